@@ -1,0 +1,34 @@
+package io.probekv.core.replication;
+
+import io.probekv.core.storage.StoreBatch;
+
+/** What a {@link StateMachine} may ask of its replica. No method calls back before it returns. */
+public interface ReplicatedLog {
+  /** Returns the server that is believed to lead the group, or 0. */
+  int getLeaderId();
+
+  /** Appends {@code command} and returns its index. Only a leader may call it. */
+  long propose(byte[] command);
+
+  /**
+   * Runs {@code onConfirmed} once a quorum has confirmed, after this call, that this replica leads.
+   */
+  void confirmLeadership(Runnable onConfirmed);
+
+  /** Returns the size of the commands that were proposed and are not yet applied. */
+  long getUnappliedBytes();
+
+  /**
+   * Takes a checkpoint after this call, even if nothing was applied since the last one. {@code
+   * onWritten} runs when the store shows it, before the next one starts. Replicas also checkpoint
+   * periodically without being asked.
+   */
+  void requestCheckpoint(Runnable onWritten);
+
+  /**
+   * Creates the group {@code childGroupId} with this group's members, from within {@link
+   * StateMachine#applyCommand}. {@code childState} is written atomically with this group's next
+   * checkpoint, and the child's replica starts once both are durable.
+   */
+  void forkGroup(int childGroupId, StoreBatch childState);
+}

@@ -1,0 +1,48 @@
+package io.probekv.core.replication;
+
+import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.StoreBatch;
+import java.util.List;
+
+/**
+ * The replicated state of one group, kept in memory and checkpointed to the {@link Store}.
+ *
+ * <p>An instance loads its state from the store when it is created, and is created only when the
+ * store holds a complete state: an initial one, a checkpoint or an installed snapshot. Before a
+ * snapshot is installed or the replica is removed, the instance is closed.
+ */
+public interface StateMachine {
+  /**
+   * Applies a committed command. Indexes increase, with gaps for the replication layer's entries.
+   */
+  void applyCommand(long index, byte[] command);
+
+  /**
+   * This replica leads, and has applied every entry in its log. It may propose until it loses
+   * leadership.
+   */
+  void onLeadershipGained();
+
+  /**
+   * Proposals may or may not commit, and pending confirmations are dropped. Also precedes a
+   * transfer and closing.
+   */
+  void onLeadershipLost();
+
+  /** Returns the changes since the previous checkpoint. At most one checkpoint is in progress. */
+  StoreBatch takeCheckpoint();
+
+  /** The store now shows the last checkpoint. */
+  void onCheckpointWritten();
+
+  /** Returns whether so much awaits a checkpoint that applying must pause until one is written. */
+  boolean isBacklogged();
+
+  /**
+   * Returns the ranges that hold the state as of now. A snapshot copies them and a removal deletes
+   * them.
+   */
+  List<KeyRange> getKeyRanges();
+
+  void close();
+}

@@ -1,0 +1,50 @@
+package io.probekv.core.runtime;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.probekv.protocol.peer.PeerMessage;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a state machine may use of its environment: one event loop of one server.
+ *
+ * <p>Every method is called on that loop, and no callback runs inside the call that registered it.
+ * The server implements it on Netty and the simulator on a seeded event queue.
+ */
+public interface Loop {
+  int getServerId();
+
+  int getLoopIndex();
+
+  /** Returns the server's number of loops. Group {@code g} belongs to loop {@code g % count}. */
+  int getLoopCount();
+
+  /** Returns a positive time for timeouts, which never decreases. It may be cached for one turn. */
+  long getMonotonicMicros();
+
+  default long getMonotonicMs() {
+    return getMonotonicMicros() / 1000;
+  }
+
+  /** Returns the Unix time, which may jump in either direction. */
+  long getWallClockMicros();
+
+  /** Returns a source whose sequence differs on every loop and after every restart. */
+  RandomGenerator getRandom();
+
+  /** Returns the server's registry. All loops share it, so a gauge needs a loop or shard tag. */
+  MeterRegistry getMeters();
+
+  /** Sends on a best-effort basis, batched per peer. A message to this server uses no network. */
+  void send(int serverId, PeerMessage message);
+
+  /**
+   * Runs {@code task} once after {@code delayMs}. Meant for periodic ticks, not for each request.
+   */
+  void schedule(long delayMs, Runnable task);
+
+  /** Runs {@code task} after the input at hand, before messages and log writes are flushed. */
+  void runAtTurnEnd(Runnable task);
+
+  /** Runs {@code task} on another loop of this server. Tasks for one loop keep their order. */
+  void runOnLoop(int loopIndex, Runnable task);
+}

@@ -1,0 +1,73 @@
+package io.probekv.core.storage;
+
+import io.probekv.protocol.peer.LogEntry;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's handle on the write-ahead log that all groups of a server share.
+ *
+ * <p>Changes become durable in the order of the calls, and callbacks run on the loop in that order.
+ * While the disk is full, callbacks are delayed. A failed fsync stops the server.
+ */
+public interface LogStore {
+  /**
+   * What the log held for a group when the server started.
+   *
+   * @param hardState the last value passed to {@link #saveHardState}, or null
+   * @param firstIndex the index of the first retained entry; entries are contiguous from there
+   * @param terms the term of each retained entry
+   * @param controlEntries the retained entries whose type is not 0, by index
+   */
+  record RecoveredLog(
+      byte @Nullable [] hardState,
+      long firstIndex,
+      long[] terms,
+      NavigableMap<Long, LogEntry> controlEntries) {}
+
+  /** Returns, once, the logs of this loop's groups by group id. */
+  Map<Integer, RecoveredLog> takeRecoveredLogs();
+
+  /** Returns whether there is proof that the log holds everything that this server ever synced. */
+  boolean isProvenCurrent();
+
+  /**
+   * Replaces the group's term, vote and other small state, which outlives {@link #releaseEntries}.
+   */
+  void saveHardState(int groupId, byte[] hardState);
+
+  /** Stores {@code entry} at {@code index}, and discards any entries at or after that index. */
+  void appendEntry(int groupId, long index, LogEntry entry);
+
+  /** Discards all of the group's entries. Its next entry has index {@code nextIndex}. */
+  void resetEntries(int groupId, long nextIndex);
+
+  /** Runs {@code onDurable} once all of this loop's earlier changes are durable. */
+  void sync(Runnable onDurable);
+
+  /**
+   * Reads durable entries from {@code firstIndex} to at most {@code lastIndex}, stopping after
+   * {@code maxBytes} but returning at least one. The list is empty if the first entry is no longer
+   * retained.
+   */
+  void readEntries(
+      int groupId, long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> onRead);
+
+  /**
+   * Allows entries up to {@code index} to be deleted. They stay readable until the log needs the
+   * space.
+   */
+  void releaseEntries(int groupId, long index);
+
+  /** Returns the index of the group's first entry that is still readable. */
+  long getFirstIndex(int groupId);
+
+  /** Returns whether the group's unreleased entries keep the log above its size limit. */
+  boolean isReleaseNeeded(int groupId);
+
+  /** Returns whether the disk is so nearly full that new writes must be refused. */
+  boolean isDiskFull();
+}

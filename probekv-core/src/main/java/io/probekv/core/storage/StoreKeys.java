@@ -1,0 +1,67 @@
+package io.probekv.core.storage;
+
+import io.probekv.protocol.Key;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** The layout of keys in the {@link Store}. */
+public final class StoreKeys {
+  /** Starts a group's metadata key: this byte, the group id in 4 bytes, then a name. */
+  public static final byte METADATA_PREFIX = 0;
+
+  /** Starts a user's key: this byte, the slot in 2 bytes, then the key. */
+  public static final byte DATA_PREFIX = 1;
+
+  public static final int DATA_HEADER_BYTES = 3;
+
+  private StoreKeys() {}
+
+  /** Returns the metadata key {@code name} of a group. */
+  public static byte[] encodeMetadataKey(int groupId, String name) {
+    byte[] suffix = name.getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(5 + suffix.length)
+        .put(METADATA_PREFIX)
+        .putInt(groupId)
+        .put(suffix)
+        .array();
+  }
+
+  /**
+   * Returns the range of a group's metadata keys whose names start with {@code directory + "/"}.
+   */
+  public static KeyRange getMetadataRange(int groupId, String directory) {
+    return new KeyRange(
+        encodeMetadataKey(groupId, directory + "/"), encodeMetadataKey(groupId, directory + "0"));
+  }
+
+  public static byte[] encodeDataKey(Key key) {
+    return encodeDataKey(key.getSlot(), key.getBytes());
+  }
+
+  /**
+   * Encodes a position in {@code slot}. {@code Key.SLOT_COUNT} gives a position after every key.
+   */
+  public static byte[] encodeDataKey(int slot, byte[] suffix) {
+    return ByteBuffer.allocate(DATA_HEADER_BYTES + suffix.length)
+        .put((byte) (DATA_PREFIX + (slot >>> 16)))
+        .putShort((short) slot)
+        .put(suffix)
+        .array();
+  }
+
+  public static Key decodeDataKey(byte[] storeKey) {
+    return Key.wrap(Arrays.copyOfRange(storeKey, DATA_HEADER_BYTES, storeKey.length));
+  }
+
+  public static int decodeSlot(byte[] storeKey) {
+    return ByteBuffer.wrap(storeKey).getChar(1);
+  }
+
+  /**
+   * Returns the range of users' keys from {@code firstSlot} up to, not including, {@code endSlot}.
+   */
+  public static KeyRange getDataRange(int firstSlot, int endSlot) {
+    return new KeyRange(encodeDataKey(firstSlot, new byte[0]), encodeDataKey(endSlot, new byte[0]));
+  }
+}

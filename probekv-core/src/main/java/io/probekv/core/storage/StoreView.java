@@ -1,0 +1,18 @@
+package io.probekv.core.storage;
+
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable view of the {@link Store}. It holds resources until it is closed. */
+public interface StoreView extends AutoCloseable {
+  byte @Nullable [] get(byte[] key);
+
+  /**
+   * Passes the keys and values in {@code range} to {@code visitor}, in unsigned order, until it
+   * returns false.
+   */
+  void scan(KeyRange range, BiPredicate<byte[], byte[]> visitor);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,34 @@
+package io.probekv.protocol;
+
+/** Why an attempt failed. The same codes appear in every client. */
+public enum ErrorCode {
+  /** The victim of a validated wait cycle. Not committed. */
+  DEADLOCK(true),
+  /** A lock wait passed its limit. Not committed. */
+  LOCK_TIMEOUT(true),
+  /** The transaction was idle or open for too long. Not committed. */
+  TXN_TIMEOUT(false),
+  /** A shard was unreachable, or lost the transaction's locks or snapshot. Not committed. */
+  UNAVAILABLE(true),
+  /** Refused by admission control. Not committed. */
+  OVERLOADED(true),
+  /** An add would cross its floor, overflow, or apply to a non-integer. Not committed. */
+  CONDITION_FAILED(false),
+  /** The idempotency key has already committed. */
+  DUPLICATE(false),
+  /** The commit was sent and its result could not be learned in time. */
+  OUTCOME_UNKNOWN(false),
+  /** A malformed, oversized or unauthorized request. Not committed. */
+  ERR(false);
+
+  private final boolean retryable;
+
+  ErrorCode(boolean retryable) {
+    this.retryable = retryable;
+  }
+
+  /** Returns whether the attempt did not commit and a new attempt may succeed. */
+  public boolean isRetryable() {
+    return retryable;
+  }
+}

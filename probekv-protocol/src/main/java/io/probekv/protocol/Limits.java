@@ -1,0 +1,68 @@
+package io.probekv.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Size limits that clients and servers both enforce. */
+public final class Limits {
+  public static final int MAX_KEY_BYTES = 4 << 10;
+  public static final int MAX_VALUE_BYTES = 1 << 20;
+  public static final int MAX_TRANSACTION_KEYS = 10_000;
+
+  /** Bounds the written keys and values of a transaction, and separately its locked keys. */
+  public static final int MAX_TRANSACTION_BYTES = 9 << 20;
+
+  /** Bounds the values in one reply. */
+  public static final int MAX_REPLY_BYTES = 16 << 20;
+
+  /** Bounds one frame. It exceeds the largest message that the limits above allow. */
+  public static final int MAX_FRAME_BYTES = 32 << 20;
+
+  public static final int MAX_LABEL_LENGTH = 128;
+  public static final int MAX_SCAN_PAGE_KEYS = 10_000;
+  public static final long MAX_TTL_MS = 100L * 365 * 24 * 3600 * 1000;
+
+  private Limits() {}
+
+  /** Returns a message that names the first limit that {@code keys} exceed, or null. */
+  public static @Nullable String checkKeys(List<Key> keys) {
+    long totalBytes = 0;
+    for (Key key : keys) {
+      if (key.getBytes().length > MAX_KEY_BYTES) {
+        return describeExcess("key length", key.getBytes().length, MAX_KEY_BYTES);
+      }
+      totalBytes += key.getBytes().length;
+    }
+    return checkTotals(keys.size(), totalBytes);
+  }
+
+  /** Returns a message that names the first limit that {@code write} exceeds, or null. */
+  public static @Nullable String checkWrite(Write write) {
+    if (write.key().getBytes().length > MAX_KEY_BYTES) {
+      return describeExcess("key length", write.key().getBytes().length, MAX_KEY_BYTES);
+    }
+    if (write instanceof Write.Put put) {
+      if (put.value().length > MAX_VALUE_BYTES) {
+        return describeExcess("value length", put.value().length, MAX_VALUE_BYTES);
+      }
+      if (put.ttlMs() < 0 || put.ttlMs() > MAX_TTL_MS) {
+        return "ttlMs " + put.ttlMs() + " is outside 0 to " + MAX_TTL_MS;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a message if a transaction of this size exceeds a limit, or null. */
+  public static @Nullable String checkTotals(int keyCount, long totalBytes) {
+    if (keyCount > MAX_TRANSACTION_KEYS) {
+      return describeExcess("transaction key count", keyCount, MAX_TRANSACTION_KEYS);
+    }
+    return totalBytes > MAX_TRANSACTION_BYTES
+        ? describeExcess("transaction size in bytes", totalBytes, MAX_TRANSACTION_BYTES)
+        : null;
+  }
+
+  public static String describeExcess(String quantity, long actual, long limit) {
+    return quantity + " " + actual + " exceeds the limit of " + limit;
+  }
+}

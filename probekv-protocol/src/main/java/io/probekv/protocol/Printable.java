@@ -1,0 +1,23 @@
+package io.probekv.protocol;
+
+/** Keeps users' text from acting as line breaks or terminal commands in logs and replies. */
+public final class Printable {
+  private Printable() {}
+
+  /** Replaces each control or formatting character of {@code text} with a hexadecimal escape. */
+  public static String escapeText(String text) {
+    StringBuilder escaped = new StringBuilder(text.length());
+    for (int i = 0; i < text.length(); i++) {
+      char next = text.charAt(i);
+      switch (Character.getType(next)) {
+        case Character.CONTROL,
+            Character.FORMAT,
+            Character.LINE_SEPARATOR,
+            Character.PARAGRAPH_SEPARATOR ->
+            escaped.append(String.format("\\x%02x", (int) next));
+        default -> escaped.append(next);
+      }
+    }
+    return escaped.toString();
+  }
+}

@@ -1,0 +1,25 @@
+package io.probekv.protocol.client;
+
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.wire.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The result of a {@link TxnRequest}. Tags 2 to 31. */
+public sealed interface TxnReply extends Reply {
+  /**
+   * One value per requested key, null if the key is missing.
+   *
+   * @param leaderId the server that served the first key, which corrects the client's routing
+   */
+  @Tag(2)
+  record Values(List<byte @Nullable []> values, int leaderId) implements TxnReply {}
+
+  /**
+   * One page of a scan. It may be short or empty; the scan has ended when {@code nextCursor} is
+   * null.
+   */
+  @Tag(3)
+  record Page(List<ScanEntry> entries, byte @Nullable [] nextCursor, long snapshotTimestamp)
+      implements TxnReply {}
+}

@@ -1,0 +1,115 @@
+package io.probekv.protocol.wire;
+
+import io.probekv.protocol.Key;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The encodings that need a loop or a lookup. {@link CodecCompiler} finds them by name. */
+final class ValueCodecs {
+  /** A list starts no larger than this, so a false count cannot allocate more than its elements. */
+  private static final int MAX_INITIAL_CAPACITY = 1024;
+
+  private static final ClassValue<Integer> TAGS =
+      new ClassValue<>() {
+        @Override
+        protected Integer computeValue(Class<?> type) {
+          return Objects.requireNonNull(type.getAnnotation(Tag.class), type + " has no @Tag")
+              .value();
+        }
+      };
+
+  private ValueCodecs() {}
+
+  static int getTag(Class<?> type) {
+    return TAGS.get(type);
+  }
+
+  static void writeKey(WireWriter output, Key key) {
+    output.writeBytes(key.getBytes());
+  }
+
+  static Key readKey(WireReader input) {
+    return Key.wrap(input.readBytes());
+  }
+
+  static void writeInts(WireWriter output, int[] values) {
+    output.writeVarInt(values.length);
+    for (int value : values) {
+      output.writeVarInt(value);
+    }
+  }
+
+  static int[] readInts(WireReader input) {
+    int[] values = new int[input.readCount()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = input.readVarInt();
+    }
+    return values;
+  }
+
+  static void writeLongs(WireWriter output, long[] values) {
+    output.writeVarInt(values.length);
+    for (long value : values) {
+      output.writeVarLong(value);
+    }
+  }
+
+  static long[] readLongs(WireReader input) {
+    long[] values = new long[input.readCount()];
+    Arrays.setAll(values, i -> input.readVarLong());
+    return values;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinal is the documented encoding.
+  static void writeEnum(Object[] constants, WireWriter output, Enum<?> value) {
+    output.writeByte(Objects.checkIndex(value.ordinal(), constants.length));
+  }
+
+  static Object readEnum(Object[] constants, WireReader input) {
+    return constants[input.readByte()];
+  }
+
+  static void writeList(TypeCodec element, WireWriter output, List<?> values) {
+    output.writeVarInt(values.size());
+    for (int i = 0; i < values.size(); i++) {
+      element.writeValue(output, values.get(i));
+    }
+  }
+
+  static List<?> readList(TypeCodec element, WireReader input) {
+    int count = input.readCount();
+    List<Object> values = new ArrayList<>(Math.min(count, MAX_INITIAL_CAPACITY));
+    for (int i = 0; i < count; i++) {
+      values.add(element.readValue(input));
+    }
+    return values;
+  }
+
+  static void writeNullable(TypeCodec present, WireWriter output, @Nullable Object value) {
+    output.writeBoolean(value != null);
+    if (value != null) {
+      present.writeValue(output, value);
+    }
+  }
+
+  static @Nullable Object readNullable(TypeCodec present, WireReader input) {
+    return input.readBoolean() ? present.readValue(input) : null;
+  }
+
+  static void writeVariant(TypeCodec[] codecsByTag, WireWriter output, Object value) {
+    int tag = getTag(value.getClass());
+    output.writeByte(tag);
+    codecsByTag[tag].writeValue(output, value);
+  }
+
+  static Object readVariant(TypeCodec[] codecsByTag, WireReader input) {
+    int tag = input.readByte();
+    if (codecsByTag[tag] == null) {
+      throw new MalformedMessageException("unknown tag " + tag);
+    }
+    return codecsByTag[tag].readValue(input);
+  }
+}

@@ -1,0 +1,107 @@
+package io.probekv.protocol.wire;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Objects;
+
+/** Reads what {@link WireWriter} wrote. Bad input throws {@link MalformedMessageException}. */
+public final class WireReader {
+  private final byte[] buffer;
+  private final int limit;
+  private int position;
+
+  public WireReader(byte[] buffer) {
+    this(buffer, 0, buffer.length);
+  }
+
+  public WireReader(byte[] buffer, int offset, int length) {
+    this.buffer = buffer;
+    this.position = Objects.checkFromIndexSize(offset, length, buffer.length);
+    this.limit = offset + length;
+  }
+
+  public int getPosition() {
+    return position;
+  }
+
+  public int getRemainingBytes() {
+    return limit - position;
+  }
+
+  public boolean hasRemaining() {
+    return position < limit;
+  }
+
+  /** Returns the next byte as a value from 0 to 255. */
+  public int readByte() {
+    return buffer[skipBytes(1)] & 0xFF;
+  }
+
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
+
+  public int readFixedInt() {
+    return (int) WireWriter.INT.get(buffer, skipBytes(Integer.BYTES));
+  }
+
+  public long readFixedLong() {
+    return (long) WireWriter.LONG.get(buffer, skipBytes(Long.BYTES));
+  }
+
+  public int readVarInt() {
+    long value = readVarLong();
+    if ((value >>> Integer.SIZE) != 0) {
+      throw new MalformedMessageException("varint " + value + " exceeds 32 bits");
+    }
+    return (int) value;
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedMessageException("varint exceeds 10 bytes");
+  }
+
+  /** Reads an element count. It is at most the remaining input, which bounds any allocation. */
+  public int readCount() {
+    int count = readVarInt();
+    requireBytes(count);
+    return count;
+  }
+
+  public byte[] readBytes() {
+    int length = readVarInt();
+    int offset = skipBytes(length);
+    return Arrays.copyOfRange(buffer, offset, offset + length);
+  }
+
+  public String readString() {
+    int length = readVarInt();
+    return length == 0 ? "" : new String(buffer, skipBytes(length), length, StandardCharsets.UTF_8);
+  }
+
+  /** Advances by {@code byteCount} and returns the previous position. */
+  public int skipBytes(int byteCount) {
+    requireBytes(byteCount);
+    position += byteCount;
+    return position - byteCount;
+  }
+
+  private void requireBytes(int byteCount) {
+    if (byteCount < 0 || byteCount > limit - position) {
+      throw new MalformedMessageException(
+          "expected "
+              + Integer.toUnsignedString(byteCount)
+              + " bytes, but "
+              + getRemainingBytes()
+              + " remain");
+    }
+  }
+}

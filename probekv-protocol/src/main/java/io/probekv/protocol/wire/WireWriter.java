@@ -1,0 +1,104 @@
+package io.probekv.protocol.wire;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Objects;
+
+/** A growable output buffer. Fixed-width integers are big-endian; varints are unsigned LEB128. */
+public final class WireWriter {
+  static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private byte[] buffer;
+  private int size;
+
+  public WireWriter(int initialCapacity) {
+    buffer = new byte[initialCapacity];
+  }
+
+  /** Returns the backing array, which is valid up to {@link #size()} until the next write. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Discards everything after the first {@code newSize} bytes. */
+  public void truncate(int newSize) {
+    size = Objects.checkIndex(newSize, size + 1);
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  public void writeByte(int value) {
+    reserveBytes(1);
+    buffer[size++] = (byte) value;
+  }
+
+  public void writeBoolean(boolean value) {
+    writeByte(value ? 1 : 0);
+  }
+
+  public void writeFixedInt(int value) {
+    reserveBytes(Integer.BYTES);
+    INT.set(buffer, size, value);
+    size += Integer.BYTES;
+  }
+
+  /** Overwrites 4 bytes at {@code offset}, such as a length prefix that was reserved earlier. */
+  public void setFixedInt(int offset, int value) {
+    INT.set(buffer, offset, value);
+  }
+
+  public void writeFixedLong(long value) {
+    reserveBytes(Long.BYTES);
+    LONG.set(buffer, size, value);
+    size += Long.BYTES;
+  }
+
+  public void writeVarInt(int value) {
+    writeVarLong(Integer.toUnsignedLong(value));
+  }
+
+  public void writeVarLong(long value) {
+    reserveBytes(10);
+    long remaining = value;
+    while ((remaining & ~0x7FL) != 0) {
+      buffer[size++] = (byte) (remaining | 0x80);
+      remaining >>>= 7;
+    }
+    buffer[size++] = (byte) remaining;
+  }
+
+  /** Writes {@code value} with a length prefix. */
+  public void writeBytes(byte[] value) {
+    writeVarInt(value.length);
+    writeRaw(value, 0, value.length);
+  }
+
+  public void writeString(String value) {
+    writeBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Writes {@code length} bytes without a length prefix. */
+  public void writeRaw(byte[] source, int offset, int length) {
+    reserveBytes(length);
+    System.arraycopy(source, offset, buffer, size, length);
+    size += length;
+  }
+
+  private void reserveBytes(int byteCount) {
+    if (buffer.length - size < byteCount) {
+      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
+    }
+  }
+}
