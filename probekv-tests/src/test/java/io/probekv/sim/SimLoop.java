@@ -1,0 +1,147 @@
+package io.probekv.sim;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.peer.PeerMessage;
+import java.util.ArrayDeque;
+import java.util.random.RandomGenerator;
+
+/**
+ * An event loop on the virtual clock. A turn runs the queued input, then turn-end tasks, then
+ * sends.
+ */
+public final class SimLoop implements Loop {
+  /** A turn starts up to this long after its first input, so that inputs form batches. */
+  private static final int MAX_WAKEUP_MICROS = 100;
+
+  private static final int MAX_TURN_END_TASKS = 1_000_000;
+  private final Simulator simulator;
+  private final SimNetwork network;
+  private final SimProcess process;
+  private final int index;
+  private final RandomGenerator random;
+  private final ArrayDeque<Runnable> input = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
+  private final ArrayDeque<Envelope> output = new ArrayDeque<>();
+  private MessageHandler handler = (from, message) -> {};
+  private boolean turnScheduled;
+
+  SimLoop(Simulator simulator, SimNetwork network, SimProcess process, int index) {
+    this.simulator = simulator;
+    this.network = network;
+    this.process = process;
+    this.index = index;
+    this.random = simulator.getRandom().split();
+  }
+
+  public void setMessageHandler(MessageHandler handler) {
+    this.handler = handler;
+  }
+
+  /** Runs {@code task} in this loop's next turn. */
+  public void submitTask(Runnable task) {
+    if (process.isRunning()) {
+      input.add(task);
+      scheduleTurn();
+    }
+  }
+
+  public void scheduleMicros(long delayMicros, Runnable task) {
+    simulator.scheduleMicros(delayMicros, () -> submitTask(task));
+  }
+
+  @Override
+  public int getServerId() {
+    return process.getServerId();
+  }
+
+  @Override
+  public int getLoopIndex() {
+    return index;
+  }
+
+  @Override
+  public int getLoopCount() {
+    return process.getLoops().size();
+  }
+
+  @Override
+  public long getMonotonicMicros() {
+    return process.getMonotonicMicros();
+  }
+
+  @Override
+  public long getWallClockMicros() {
+    return process.getWallClockMicros();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public MeterRegistry getMeters() {
+    return process.getMeters();
+  }
+
+  @Override
+  public void send(int serverId, PeerMessage message) {
+    output.add(new Envelope(getServerId(), serverId, message));
+    scheduleTurn();
+  }
+
+  @Override
+  public void schedule(long delayMs, Runnable task) {
+    scheduleMicros(delayMs * 1000, task);
+  }
+
+  @Override
+  public void runAtTurnEnd(Runnable task) {
+    turnEndTasks.add(task);
+    scheduleTurn();
+  }
+
+  @Override
+  public void runOnLoop(int loopIndex, Runnable task) {
+    process.getLoop(loopIndex).submitTask(task);
+  }
+
+  void receiveMessage(Envelope envelope) {
+    submitTask(
+        () -> {
+          simulator.traceEvent(envelope::toString);
+          handler.handleMessage(envelope.from(), envelope.message());
+        });
+  }
+
+  void scheduleTurn() {
+    if (!turnScheduled && process.isRunning() && !process.isPaused()) {
+      turnScheduled = true;
+      simulator.scheduleMicros(simulator.getRandom().nextLong(1, MAX_WAKEUP_MICROS), this::runTurn);
+    }
+  }
+
+  private void runTurn() {
+    if (!process.isRunning() || process.isPaused()) {
+      turnScheduled = false;
+      return;
+    }
+    for (int remaining = input.size(); remaining > 0 && process.isRunning(); remaining--) {
+      input.remove().run();
+    }
+    for (int taskCount = 0; !turnEndTasks.isEmpty() && process.isRunning(); taskCount++) {
+      if (taskCount == MAX_TURN_END_TASKS) {
+        throw new AssertionError("a turn on server " + getServerId() + " does not end");
+      }
+      turnEndTasks.remove().run();
+    }
+    while (!output.isEmpty() && process.isRunning() && !process.isPaused()) {
+      network.sendMessage(output.remove());
+    }
+    turnScheduled = false;
+    if (!input.isEmpty() || !turnEndTasks.isEmpty()) {
+      scheduleTurn();
+    }
+  }
+}

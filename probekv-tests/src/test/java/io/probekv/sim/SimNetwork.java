@@ -1,0 +1,160 @@
+package io.probekv.sim;
+
+import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.wire.Codec;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Connects simulated processes, with delay, loss, duplication, reordering and partitions. */
+public final class SimNetwork {
+  private static final Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
+
+  /** One remote message in this many is encoded and decoded; all of them would slow every seed. */
+  private static final int CODEC_SAMPLE_INTERVAL = 7;
+
+  private static final class Link {
+    long lastArrivalMicros;
+    int blockCount;
+  }
+
+  private final Simulator simulator;
+  private final Int2ObjectOpenHashMap<SimProcess> processes = new Int2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Link> links = new Long2ObjectOpenHashMap<>();
+  private List<Predicate<Envelope>> filters = List.of();
+  private NetworkConditions conditions = NetworkConditions.DEFAULT;
+  private long remoteMessageCount;
+
+  public SimNetwork(Simulator simulator) {
+    this.simulator = simulator;
+  }
+
+  /**
+   * Starts a new incarnation of a server. It also receives what is in flight to its predecessor.
+   */
+  public SimProcess startProcess(int serverId, int loopCount) {
+    SimProcess previous = processes.get(serverId);
+    if (previous != null && previous.isRunning()) {
+      throw new IllegalStateException("server " + serverId + " is already running");
+    }
+    SimProcess process = new SimProcess(simulator, this, serverId, loopCount);
+    processes.put(serverId, process);
+    simulator.traceEvent(() -> "start server " + serverId + " with " + loopCount + " loops");
+    return process;
+  }
+
+  public NetworkConditions getConditions() {
+    return conditions;
+  }
+
+  public void setConditions(NetworkConditions conditions) {
+    this.conditions = conditions;
+  }
+
+  public long getRemoteMessageCount() {
+    return remoteMessageCount;
+  }
+
+  /** Drops what {@code from} sends to {@code to}, until a matching {@link #unblockLink}. */
+  public void blockLink(int from, int to) {
+    getLink(from, to).blockCount++;
+  }
+
+  public void unblockLink(int from, int to) {
+    Link link = getLink(from, to);
+    link.blockCount = Math.max(0, link.blockCount - 1);
+  }
+
+  /** Blocks both directions between the two sets of servers. */
+  public void partitionServers(Collection<Integer> left, Collection<Integer> right) {
+    for (int first : left) {
+      for (int second : right) {
+        blockLink(first, second);
+        blockLink(second, first);
+      }
+    }
+  }
+
+  /** Blocks both directions between {@code serverId} and every other server started so far. */
+  public void isolateServer(int serverId) {
+    partitionServers(List.of(serverId), processes.keySet());
+  }
+
+  public void healPartitions() {
+    links.values().forEach(link -> link.blockCount = 0);
+  }
+
+  /**
+   * Shows {@code filter} every message, local ones included, after the sender's turn, and drops
+   * those for which it returns false. A filter may crash or pause servers, or keep a message for
+   * {@link #deliverMessage}.
+   *
+   * @return a task that removes the filter
+   */
+  public Runnable addFilter(Predicate<Envelope> filter) {
+    filters = new ArrayList<>(filters);
+    filters.add(filter);
+    return () -> {
+      filters = new ArrayList<>(filters);
+      filters.remove(filter);
+    };
+  }
+
+  /** Hands a message to its receiver now, regardless of filters and partitions. */
+  public void deliverMessage(Envelope envelope) {
+    SimProcess receiver = processes.get(envelope.to());
+    if (receiver != null) {
+      receiver
+          .getLoop(envelope.message().getRoutingKey() % receiver.getLoops().size())
+          .receiveMessage(envelope);
+    }
+  }
+
+  void sendMessage(Envelope envelope) {
+    for (Predicate<Envelope> filter : filters) {
+      if (!filter.test(envelope)) {
+        return;
+      }
+    }
+    if (envelope.from() == envelope.to()) {
+      deliverMessage(envelope);
+      return;
+    }
+    Envelope sent =
+        ++remoteMessageCount % CODEC_SAMPLE_INTERVAL != 0
+            ? envelope
+            : new Envelope(
+                envelope.from(), envelope.to(), CODEC.decode(CODEC.encode(envelope.message())));
+    Link link = getLink(sent.from(), sent.to());
+    if (link.blockCount > 0 || simulator.drawBoolean(conditions.lossProbability())) {
+      simulator.traceEvent(() -> "drop " + sent);
+      return;
+    }
+    long delayMicros =
+        conditions.delayMicros() + simulator.getRandom().nextLong(conditions.jitterMicros() + 1);
+    if (simulator.drawBoolean(conditions.duplicateProbability())) {
+      simulator.scheduleMicros(delayMicros + drawLateMicros(), () -> deliverMessage(sent));
+    }
+    if (simulator.drawBoolean(conditions.lateProbability())) {
+      delayMicros += drawLateMicros();
+    } else {
+      link.lastArrivalMicros =
+          Math.max(link.lastArrivalMicros, simulator.getNowMicros() + delayMicros);
+      delayMicros = link.lastArrivalMicros - simulator.getNowMicros();
+    }
+    simulator.scheduleMicros(delayMicros, () -> deliverMessage(sent));
+  }
+
+  /** Draws log-uniformly, so that short and long reorderings are both common. */
+  private long drawLateMicros() {
+    return (long)
+        (1000 * (Math.pow(conditions.maxLateMs() + 1.0, simulator.getRandom().nextDouble()) - 1));
+  }
+
+  private Link getLink(int from, int to) {
+    return links.computeIfAbsent(((long) from << 32) | to, unused -> new Link());
+  }
+}
