@@ -1,11 +1,31 @@
 package io.probekv.protocol.client;
 
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.FoundingPlan;
+import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link ClusterRequest}. Tags 32 to 63. */
 public sealed interface ClusterReply extends Reply {
   /** The cluster as the server {@code serverId} knows it. */
   @Tag(32)
   record CurrentMap(int serverId, ClusterMap map) implements ClusterReply {}
+
+  /** The server belongs to no cluster yet. See {@link FoundingPlan} for {@code nonce}. */
+  @Tag(33)
+  record Unassigned(String zone, String address, @Fixed long nonce) implements ClusterReply {}
+
+  /** The server belongs to a cluster. Only the servers of {@code plan} keep it. */
+  @Tag(34)
+  record Assigned(@Fixed long clusterId, @Nullable FoundingPlan plan) implements ClusterReply {}
+
+  /** The joining server is the member {@code serverId} of {@code map}. */
+  @Tag(35)
+  record Joined(int serverId, ClusterMap map) implements ClusterReply {}
+
+  /** The replicas of {@code groupIds} stopped waiting for recovery. */
+  @Tag(36)
+  record Vouched(List<Integer> groupIds) implements ClusterReply {}
 }

@@ -1,10 +1,42 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.cluster.FoundingPlan;
+import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.wire.Tag;
 
-/** A request about membership or placement. Tags 32 to 63. */
+/** A request about membership or placement. Each is idempotent. Tags 32 to 63. */
 public sealed interface ClusterRequest extends Request {
   /** Asks for the server's view of the cluster. The reply is {@link ClusterReply.CurrentMap}. */
   @Tag(32)
   record GetMap() implements ClusterRequest {}
+
+  /** The reply is {@link ClusterReply.Unassigned} or {@link ClusterReply.Assigned}. */
+  @Tag(33)
+  record GetIdentity() implements ClusterRequest {}
+
+  /** Gives an unassigned server its identity. The reply is {@link ClusterReply.Assigned}. */
+  @Tag(34)
+  record Found(FoundingPlan plan) implements ClusterRequest {}
+
+  /**
+   * Adds a server, or finds the member that has {@code address}. The reply is {@link
+   * ClusterReply.Joined}.
+   */
+  @Tag(35)
+  record Join(String zone, String address) implements ClusterRequest {}
+
+  /** Starts or cancels a drain, or starts a removal. The reply is {@link Reply.Ok}. */
+  @Tag(36)
+  record SetServerState(int serverId, ServerState state) implements ClusterRequest {}
+
+  /** Makes {@code slot} the first slot of a shard. The reply is {@link Reply.Ok} once it is. */
+  @Tag(37)
+  record Split(int slot) implements ClusterRequest {}
+
+  /**
+   * Declares that the disk of {@code serverId}, which must be the receiver, is current. The reply
+   * is {@link ClusterReply.Vouched}.
+   */
+  @Tag(38)
+  record Vouch(int serverId) implements ClusterRequest {}
 }

@@ -1,18 +1,65 @@
 package io.probekv.protocol.cluster;
 
+import io.probekv.protocol.Key;
 import io.probekv.protocol.wire.Fixed;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable version of the membership and of the shards, which are sorted by slot and cover
- * every slot.
+ * An immutable view of the membership and of the shards.
+ *
+ * <p>The placement group decides the membership. Each shard's own log decides its range, replicas
+ * and leader, so the map only collects observations of those, which merge in any order.
+ *
+ * @param version the last change of the placement group that this map includes
+ * @param servers sorted by id
+ * @param shards sorted by slot; they cover every slot
+ * @param placementGroup has the id {@link #PLACEMENT_GROUP_ID} and no slots
  */
 public record ClusterMap(
     @Fixed long clusterId,
     long version,
     List<ServerInfo> servers,
     List<ShardInfo> shards,
-    List<Integer> placementReplicas) {
+    ShardInfo placementGroup) {
+  public static final int PLACEMENT_GROUP_ID = 0;
+  public static final int REPLICATION_FACTOR = 3;
+  public static final int MAX_SERVERS = 4096;
+  public static final int MAX_SHARDS = 16_384;
+
+  public ClusterMap(
+      long clusterId,
+      long version,
+      List<ServerInfo> servers,
+      List<ShardInfo> shards,
+      List<Integer> placementReplicas) {
+    this(
+        clusterId,
+        version,
+        servers,
+        shards,
+        new ShardInfo(
+            PLACEMENT_GROUP_ID,
+            0,
+            0,
+            placementReplicas,
+            placementReplicas.isEmpty() ? 0 : placementReplicas.get(0)));
+  }
+
+  public List<Integer> placementReplicas() {
+    return placementGroup.replicas();
+  }
+
+  /** Returns the placement group followed by the shards. */
+  public List<ShardInfo> listGroups() {
+    List<ShardInfo> groups = new ArrayList<>(shards.size() + 1);
+    groups.add(placementGroup);
+    groups.addAll(shards);
+    return groups;
+  }
+
   /** Returns the shard whose range contains {@code slot}. */
   public ShardInfo findShard(int slot) {
     int low = 0;
@@ -26,5 +73,88 @@ public record ClusterMap(
       }
     }
     return shards.get(low);
+  }
+
+  public @Nullable ServerInfo findServer(int serverId) {
+    // Ids are distinct, positive and sorted, so a server's index is less than its id.
+    for (int i = Math.min(Math.max(serverId, 0), servers.size()) - 1;
+        i >= 0 && servers.get(i).id() >= serverId;
+        i--) {
+      if (servers.get(i).id() == serverId) {
+        return servers.get(i);
+      }
+    }
+    return null;
+  }
+
+  public @Nullable ServerInfo findServerByAddress(String address) {
+    return servers.stream()
+        .filter(server -> server.address().equals(address))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether merging {@code observed} would change this map. */
+  public boolean isChangedBy(ShardInfo observed) {
+    ShardInfo known =
+        observed.id() == PLACEMENT_GROUP_ID ? placementGroup : findShard(observed.firstSlot());
+    return known.id() != observed.id() || !known.mergeWith(observed).equals(known);
+  }
+
+  /** Merges observations of groups. Returns this instance if they add nothing. */
+  public ClusterMap mergeGroups(List<ShardInfo> observations) {
+    List<ShardInfo> changes = observations.stream().filter(this::isChangedBy).toList();
+    if (changes.isEmpty()) {
+      return this;
+    }
+    ShardInfo mergedPlacementGroup = placementGroup;
+    List<ShardInfo> sorted = new ArrayList<>(shards);
+    for (ShardInfo change : changes) {
+      if (change.id() == PLACEMENT_GROUP_ID) {
+        mergedPlacementGroup = mergedPlacementGroup.mergeWith(change);
+      } else {
+        sorted.add(change);
+      }
+    }
+    sorted.sort(Comparator.comparingInt(ShardInfo::firstSlot));
+    List<ShardInfo> merged = new ArrayList<>(sorted.size());
+    ShardInfo current = sorted.get(0);
+    for (ShardInfo next : sorted) {
+      if (next.firstSlot() == current.firstSlot()) {
+        current = current.mergeWith(next);
+      } else {
+        merged.add(current.withEndSlot(next.firstSlot()));
+        current = next;
+      }
+    }
+    merged.add(current.withEndSlot(Key.SLOT_COUNT));
+    return new ClusterMap(clusterId, version, servers, merged, mergedPlacementGroup);
+  }
+
+  /** Merges another view of the same cluster. Returns this instance if it adds nothing. */
+  public ClusterMap mergeWith(ClusterMap other) {
+    ClusterMap base =
+        other.version > version
+            ? new ClusterMap(clusterId, other.version, other.servers, shards, placementGroup)
+            : this;
+    return base.mergeGroups(other.listGroups());
+  }
+
+  /** Applies those of {@code deltas} that continue from this map's version, in order. */
+  public ClusterMap applyDeltas(List<MapDelta> deltas) {
+    long newVersion = version;
+    List<ServerInfo> newServers = servers;
+    List<ShardInfo> observations = new ArrayList<>();
+    for (MapDelta delta : deltas) {
+      if (delta.version() == newVersion + 1) {
+        newVersion++;
+        newServers = delta.applyToServers(newServers);
+        observations.addAll(delta.groups());
+      }
+    }
+    return newVersion == version
+        ? this
+        : new ClusterMap(clusterId, newVersion, newServers, shards, placementGroup)
+            .mergeGroups(observations);
   }
 }

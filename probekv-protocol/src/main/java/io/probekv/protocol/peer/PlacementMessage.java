@@ -1,6 +1,13 @@
 package io.probekv.protocol.peer;
 
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.MapDelta;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
+import java.util.List;
 
 /** A message about membership or the shard map. Tags 160 to 199. */
 public sealed interface PlacementMessage extends PeerMessage {
@@ -9,7 +16,83 @@ public sealed interface PlacementMessage extends PeerMessage {
     return 0;
   }
 
-  /** Asks for a map newer than {@code knownVersion}. */
+  /** Asks any server for a map newer than {@code knownVersion}. The answer is {@link FullMap}. */
   @Tag(160)
   record FetchMap(long knownVersion) implements PlacementMessage {}
+
+  /** The sender's whole map. */
+  @Tag(161)
+  record FullMap(ClusterMap map) implements PlacementMessage {}
+
+  /**
+   * Asks any server for the shards that start in a slot range. The answer is {@link KnownShards}.
+   */
+  @Tag(162)
+  record FetchShards(int firstSlot, int endSlot) implements PlacementMessage {}
+
+  /** A part of the sender's map. */
+  @Tag(163)
+  record KnownShards(List<ShardInfo> shards) implements PlacementMessage {}
+
+  /**
+   * The state of a group according to its leader.
+   *
+   * @param currentVoters the voters that respond and have caught up, including the leader
+   */
+  record GroupReport(ShardInfo group, long commitsPerSecond, List<Integer> currentVoters) {}
+
+  /** A server's heartbeat to the placement leader, with the groups that it leads. */
+  @Tag(164)
+  record ServerReport(
+      long knownVersion, int loopCount, long uptimeMs, boolean isStopping, List<GroupReport> groups)
+      implements PlacementMessage {}
+
+  /**
+   * The placement leader's answer to a {@link ServerReport}, with the changes that the server
+   * lacks.
+   */
+  @Tag(165)
+  record ReportAccepted(List<MapDelta> deltas) implements PlacementMessage {}
+
+  /** The sender does not lead the placement group, and knows this about it. */
+  @Tag(166)
+  record NotPlacementLeader(ShardInfo placementGroup) implements PlacementMessage {}
+
+  /** A client's request, repeated to the placement leader until it is answered. */
+  @Tag(167)
+  record ForwardedRequest(@Fixed long requestId, ClusterRequest request)
+      implements PlacementMessage {}
+
+  /** The answer to a {@link ForwardedRequest}. */
+  @Tag(168)
+  record ForwardedReply(@Fixed long requestId, Reply reply) implements PlacementMessage {}
+
+  /**
+   * An instruction of the placement leader to a group's leader. A stale or repeated one is
+   * harmless.
+   */
+  sealed interface Directive extends PlacementMessage {
+    int groupId();
+
+    @Override
+    default int getRoutingKey() {
+      return groupId();
+    }
+  }
+
+  /**
+   * Takes one step from the configuration {@code configVersion} toward the voters {@code
+   * targetReplicas}.
+   */
+  @Tag(169)
+  record Reconfigure(int groupId, long configVersion, List<Integer> targetReplicas)
+      implements Directive {}
+
+  /** Transfers the leadership of {@code term} to {@code targetServerId}. */
+  @Tag(170)
+  record TransferLeader(int groupId, long term, int targetServerId) implements Directive {}
+
+  /** Gives the slots from {@code splitSlot} on to the new shard {@code childShardId}. */
+  @Tag(171)
+  record SplitShard(int groupId, int splitSlot, int childShardId) implements Directive {}
 }

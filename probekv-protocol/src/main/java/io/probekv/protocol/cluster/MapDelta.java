@@ -1,0 +1,31 @@
+package io.probekv.protocol.cluster;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The change that leads from the previous {@link ClusterMap} to {@code version}.
+ *
+ * @param servers added or changed servers
+ * @param groups added or changed groups
+ */
+public record MapDelta(
+    long version,
+    List<ServerInfo> servers,
+    List<Integer> deletedServerIds,
+    List<ShardInfo> groups) {
+  List<ServerInfo> applyToServers(List<ServerInfo> previous) {
+    if (servers.isEmpty() && deletedServerIds.isEmpty()) {
+      return previous;
+    }
+    List<ServerInfo> result = new ArrayList<>(previous);
+    result.removeIf(server -> deletedServerIds.contains(server.id()));
+    for (ServerInfo changed : servers) {
+      result.removeIf(server -> server.id() == changed.id());
+      result.add(changed);
+    }
+    result.sort(Comparator.comparingInt(ServerInfo::id));
+    return result;
+  }
+}
