@@ -1,0 +1,73 @@
+package io.probekv.core.replication;
+
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.storage.KeyRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the {@link ReplicaHost}s of one server share: each other's addresses, and the key ranges in
+ * use.
+ *
+ * <p>A lagging parent and the child of its split would write the same store keys, so a replica
+ * claims its ranges before it accepts a snapshot. No method is on the path of a transaction.
+ */
+public final class LocalReplicas {
+  private final Map<Integer, ReplicaHost> startedHosts = new TreeMap<>();
+  private final Map<Object, List<KeyRange>> claimsByOwner = new LinkedHashMap<>();
+  private boolean areAllHostsStarted;
+
+  /** Registers a host whose stored replicas have all claimed their ranges. */
+  synchronized void registerHost(Loop loop, ReplicaHost host) {
+    startedHosts.put(loop.getLoopIndex(), host);
+    areAllHostsStarted = startedHosts.size() == loop.getLoopCount();
+  }
+
+  synchronized @Nullable ReplicaHost findHost(int loopIndex) {
+    return startedHosts.get(loopIndex);
+  }
+
+  /** Replaces the claim of {@code owner}, whose data already occupies {@code ranges}. */
+  synchronized void setClaim(Object owner, List<KeyRange> ranges) {
+    claimsByOwner.put(owner, ranges);
+  }
+
+  synchronized void releaseClaim(Object owner) {
+    claimsByOwner.remove(owner);
+  }
+
+  /**
+   * Adds {@code ranges} to the claim of {@code owner}, unless they overlap another owner's claim.
+   */
+  synchronized boolean tryExtendClaim(Object owner, List<KeyRange> ranges) {
+    if (!areAllHostsStarted) {
+      return false;
+    }
+    for (Map.Entry<Object, List<KeyRange>> claim : claimsByOwner.entrySet()) {
+      if (!claim.getKey().equals(owner) && hasOverlap(claim.getValue(), ranges)) {
+        return false;
+      }
+    }
+    List<KeyRange> extended = new ArrayList<>(claimsByOwner.getOrDefault(owner, List.of()));
+    extended.addAll(ranges);
+    claimsByOwner.put(owner, extended);
+    return true;
+  }
+
+  private static boolean hasOverlap(List<KeyRange> claimed, List<KeyRange> requested) {
+    for (KeyRange left : claimed) {
+      for (KeyRange right : requested) {
+        if (Arrays.compareUnsigned(left.start(), right.end()) < 0
+            && Arrays.compareUnsigned(right.start(), left.end()) < 0) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

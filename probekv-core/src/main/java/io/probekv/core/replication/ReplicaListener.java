@@ -1,0 +1,21 @@
+package io.probekv.core.replication;
+
+import io.probekv.protocol.cluster.Membership;
+
+/**
+ * Observes one loop's replicas. Calls come at the end of a turn, so they may use the {@link
+ * ReplicaHost}.
+ */
+public interface ReplicaListener {
+  /** The local replica now believes that {@code leaderId} leads, or knows no leader if it is 0. */
+  default void onLeaderChanged(int groupId, int leaderId, long term) {}
+
+  /** The local replica applied a committed membership change. A replay repeats old changes. */
+  default void onMembershipCommitted(int groupId, Membership membership) {}
+
+  /** The local replica of a forked group has started. It is called on the child's loop. */
+  default void onGroupForked(int parentGroupId, int childGroupId) {}
+
+  /** The local replica was replaced by a tombstone. */
+  default void onReplicaRemoved(int groupId) {}
+}

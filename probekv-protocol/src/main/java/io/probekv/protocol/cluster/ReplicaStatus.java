@@ -1,0 +1,49 @@
+package io.probekv.protocol.cluster;
+
+import java.util.List;
+
+/**
+ * One replica's view of its group.
+ *
+ * @param leaderId 0 if unknown
+ * @param membership the newest membership in the log, which may not be committed
+ * @param followers the progress of every other member, on a leader only
+ * @param waitReason why the replica cannot take full part in its group, or the empty string
+ */
+public record ReplicaStatus(
+    int groupId,
+    int serverId,
+    Role role,
+    long term,
+    int leaderId,
+    Membership membership,
+    Membership committedMembership,
+    long lastIndex,
+    long commitIndex,
+    long appliedIndex,
+    List<Follower> followers,
+    String waitReason) {
+  /** What a replica is doing. */
+  public enum Role {
+    RECOVERING,
+    LEARNER,
+    FOLLOWER,
+    CANDIDATE,
+    LEADER
+  }
+
+  /**
+   * A leader's view of another member.
+   *
+   * @param lagEntries how many committed entries the member has not yet acknowledged
+   * @param silenceMs the time since its last reply
+   * @param isCaughtUp whether it is responsive, recovered and current enough to vote or to lead
+   */
+  public record Follower(
+      int serverId,
+      long lagEntries,
+      long silenceMs,
+      boolean isRecovering,
+      boolean isReceivingSnapshot,
+      boolean isCaughtUp) {}
+}
