@@ -1,0 +1,265 @@
+package io.probekv.bench.history;
+
+import io.probekv.bench.history.TransactionPlan.Kind;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Printable;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes one plan and records what was sent and received. It does no I/O: the caller sends {@link
+ * #getRequest()} and passes the reply to {@link #handleReply} until the attempt is finished. It is
+ * never retried.
+ */
+public final class Attempt {
+  /**
+   * What the client knows. An attempt is unknown from when its commit is sent until a definite
+   * reply arrives.
+   */
+  public enum Outcome {
+    COMMITTED,
+    ABORTED,
+    UNKNOWN
+  }
+
+  private final int id;
+  private final TransactionPlan plan;
+  private final long startMicros;
+  private final Map<Key, byte @Nullable []> reads = new LinkedHashMap<>();
+  private final Map<Key, Write> writes = new LinkedHashMap<>();
+  private @Nullable TxnRequest request;
+  private int stepIndex;
+  private @Nullable Key lastScannedKey;
+  private Outcome outcome = Outcome.ABORTED;
+  private long endMicros = Long.MAX_VALUE;
+  private Reply.@Nullable Failure failure;
+  private @Nullable String readAnomaly;
+
+  Attempt(int id, TransactionPlan plan, long startMicros) {
+    this.id = id;
+    this.plan = plan;
+    this.startMicros = startMicros;
+    request =
+        createRequest(
+            new TxnOptions(plan.kind() == Kind.READ_ONLY, 0, plan.lockTimeoutMs(), "T" + id));
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public TransactionPlan getPlan() {
+    return plan;
+  }
+
+  public Outcome getOutcome() {
+    return outcome;
+  }
+
+  public long getStartMicros() {
+    return startMicros;
+  }
+
+  /** Returns when the last reply arrived, or {@code Long.MAX_VALUE} if it has not. */
+  public long getEndMicros() {
+    return endMicros;
+  }
+
+  public Reply.@Nullable Failure getFailure() {
+    return failure;
+  }
+
+  public boolean isFinished() {
+    return request == null;
+  }
+
+  public TxnRequest getRequest() {
+    return Objects.requireNonNull(request, "the attempt is finished");
+  }
+
+  /** Returns the error code, or else the outcome. */
+  public String getResultName() {
+    return failure != null
+        ? failure.code().name()
+        : outcome == Outcome.ABORTED ? "ROLLED_BACK" : outcome.name();
+  }
+
+  /**
+   * Records the reply to the current request. A lost connection is a failure with {@code
+   * OUTCOME_UNKNOWN}.
+   */
+  public void handleReply(Reply reply, long nowMicros) {
+    TxnRequest answered = getRequest();
+    request = null;
+    if (reply instanceof Reply.Failure received) {
+      failure = received;
+      if (received.code() != ErrorCode.OUTCOME_UNKNOWN) {
+        outcome = Outcome.ABORTED;
+      }
+    } else if (answered instanceof TxnRequest.Read read) {
+      recordValues(read.keys(), (TxnReply.Values) reply);
+      advanceStep();
+    } else if (answered instanceof TxnRequest.Scan scan) {
+      recordPage(scan, (TxnReply.Page) reply);
+    } else if (answered instanceof TxnRequest.Get get) {
+      recordValues(get.keys(), (TxnReply.Values) reply);
+      outcome = Outcome.COMMITTED;
+    } else if (answered instanceof TxnRequest.Commit) {
+      outcome = Outcome.COMMITTED;
+    }
+    if (request == null) {
+      endMicros = nowMicros;
+    }
+  }
+
+  /** Returns the values read; null means that the key was missing. */
+  Map<Key, byte @Nullable []> getReads() {
+    return reads;
+  }
+
+  Map<Key, Write> getWrites() {
+    return writes;
+  }
+
+  /** Returns how the attempt's own reads contradicted each other, or null. */
+  @Nullable String getReadAnomaly() {
+    return readAnomaly;
+  }
+
+  boolean isLocking() {
+    return plan.kind() == Kind.LOCKING;
+  }
+
+  /** Returns when the commit was acknowledged, or {@code Long.MAX_VALUE} if it was not. */
+  long getAcknowledgedMicros() {
+    return outcome == Outcome.COMMITTED ? endMicros : Long.MAX_VALUE;
+  }
+
+  private void advanceStep() {
+    stepIndex++;
+    lastScannedKey = null;
+    request = createRequest(null);
+  }
+
+  private TxnRequest createRequest(@Nullable TxnOptions begin) {
+    if (stepIndex == plan.reads().size()) {
+      return createFinalRequest(begin);
+    }
+    if (plan.reads().get(stepIndex) instanceof TransactionPlan.ScanPrefix scan) {
+      return new TxnRequest.Scan(id, begin, scan.prefix(), new byte[0], scan.pageKeys());
+    }
+    TransactionPlan.ReadKeys step = (TransactionPlan.ReadKeys) plan.reads().get(stepIndex);
+    return plan.kind() == Kind.GET
+        ? new TxnRequest.Get(step.keys())
+        : new TxnRequest.Read(id, begin, step.exclusive(), step.keys());
+  }
+
+  private TxnRequest createFinalRequest(@Nullable TxnOptions begin) {
+    boolean rollsBack = plan.kind() == Kind.ROLLBACK;
+    for (TransactionPlan.Mutation mutation : plan.mutations()) {
+      Write write;
+      if (mutation instanceof TransactionPlan.Append append) {
+        write = new Write.Put(append.key(), IdLists.appendId(reads.get(append.key()), id), 0);
+      } else if (mutation instanceof TransactionPlan.Adjust adjust) {
+        long balance = Decimals.parseLong(reads.get(adjust.key())).orElse(0) + adjust.delta();
+        rollsBack |= balance < 0 && KeyKind.of(adjust.key()) == KeyKind.ACCOUNT;
+        write = new Write.Put(adjust.key(), Decimals.formatLong(balance), 0);
+      } else {
+        write = ((TransactionPlan.BlindWrite) mutation).write();
+      }
+      writes.put(write.key(), write);
+    }
+    if (rollsBack) {
+      writes.clear();
+      return new TxnRequest.Rollback(id);
+    }
+    outcome = Outcome.UNKNOWN;
+    return new TxnRequest.Commit(id, begin, List.copyOf(writes.values()));
+  }
+
+  private void recordValues(List<Key> keys, TxnReply.Values reply) {
+    for (int index = 0; index < keys.size(); index++) {
+      recordValue(keys.get(index), reply.values().get(index));
+    }
+  }
+
+  private void recordValue(Key key, byte @Nullable [] value) {
+    if (reads.containsKey(key) && !Arrays.equals(reads.get(key), value)) {
+      readAnomaly =
+          key
+              + " changed from "
+              + IdLists.formatValue(reads.get(key))
+              + " to "
+              + IdLists.formatValue(value);
+    }
+    reads.put(key, value);
+  }
+
+  private void recordPage(TxnRequest.Scan scan, TxnReply.Page page) {
+    for (ScanEntry entry : page.entries()) {
+      if (!entry.key().startsWith(scan.prefix())
+          || (lastScannedKey != null && lastScannedKey.compareTo(entry.key()) >= 0)) {
+        readAnomaly =
+            "the scan of "
+                + scan.prefix()
+                + " returned "
+                + entry.key()
+                + " after "
+                + lastScannedKey;
+      }
+      lastScannedKey = entry.key();
+      recordValue(entry.key(), entry.value());
+    }
+    byte[] cursor = page.nextCursor();
+    if (cursor == null) {
+      advanceStep();
+    } else {
+      request = new TxnRequest.Scan(id, null, scan.prefix(), cursor, scan.limit());
+    }
+  }
+
+  /** Returns the summary of {@link #toString()} followed by every read and write. */
+  public String describeOperations() {
+    StringBuilder text = new StringBuilder(toString());
+    reads.forEach(
+        (key, value) ->
+            text.append(" read ").append(key).append('=').append(IdLists.formatValue(value)));
+    for (Write write : writes.values()) {
+      text.append(' ')
+          .append(
+              write instanceof Write.Put put
+                  ? "put " + put.key() + "=" + IdLists.formatValue(put.value())
+                  : write);
+    }
+    return failure == null
+        ? text.toString()
+        : text + " error " + Printable.escapeText(failure.message());
+  }
+
+  @Override
+  public String toString() {
+    return "T"
+        + id
+        + "["
+        + plan.kind()
+        + " "
+        + (isFinished() ? getResultName() : "OPEN")
+        + " "
+        + startMicros
+        + ".."
+        + (isFinished() ? endMicros : "")
+        + " us]";
+  }
+}

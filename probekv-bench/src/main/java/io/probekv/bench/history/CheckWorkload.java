@@ -1,0 +1,216 @@
+package io.probekv.bench.history;
+
+import io.probekv.bench.history.TransactionPlan.BlindWrite;
+import io.probekv.bench.history.TransactionPlan.Kind;
+import io.probekv.bench.history.TransactionPlan.Mutation;
+import io.probekv.bench.history.TransactionPlan.ReadKeys;
+import io.probekv.bench.history.TransactionPlan.ReadStep;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Generates the transactions of one history: list appends, blind writes and deletes, commuting
+ * adds, payments with floors, snapshot reads and scans. Each instance draws its own key count and
+ * shares, so some histories are nearly all of one type.
+ */
+public final class CheckWorkload {
+  /** A positive int64 has this many base-4 digits. */
+  static final int ADDS_PER_COUNTER = 31;
+
+  private static final int ACTIVE_COUNTERS = 2;
+  private final History history;
+  private final KeySpace keySpace;
+  private final Random random;
+  private final int keyCount;
+  private final double snapshotShare;
+  private final double listShare;
+  private final double counterShare;
+  private final double paymentShare;
+  private final double exclusiveShare;
+  private final int maxPaddingBytes;
+  private int addCount;
+
+  public CheckWorkload(String name, long seed) {
+    random = new Random(seed);
+    keySpace = new KeySpace(name, random.nextInt(2, 9));
+    history = new History(keySpace);
+    keyCount = 3 << random.nextInt(4);
+    snapshotShare = random.nextDouble(0.05, 0.5);
+    listShare = random.nextDouble(0.05, 1);
+    counterShare = random.nextDouble(0.05, 1);
+    paymentShare = random.nextDouble(0.05, 1);
+    exclusiveShare = random.nextDouble(0.5, 1);
+    maxPaddingBytes = random.nextInt(8) == 0 ? 8192 : 128;
+  }
+
+  public History getHistory() {
+    return history;
+  }
+
+  public Attempt startAttempt(long nowMicros) {
+    return history.startAttempt(
+        drawBoolean(snapshotShare) ? createSnapshotPlan() : createLockingPlan(), nowMicros);
+  }
+
+  private TransactionPlan createSnapshotPlan() {
+    if (drawBoolean(0.15)) {
+      Key prefix =
+          drawBoolean(0.3) ? keySpace.getPrefix() : keySpace.getTagPrefix(random.nextInt(keyCount));
+      return new TransactionPlan(
+          Kind.READ_ONLY,
+          List.of(new TransactionPlan.ScanPrefix(prefix, 8 << random.nextInt(7))),
+          List.of(),
+          0);
+    }
+    Kind kind = random.nextBoolean() ? Kind.GET : Kind.READ_ONLY;
+    List<ReadStep> reads = new ArrayList<>();
+    for (int remaining = kind == Kind.GET ? 1 : random.nextInt(1, 4); remaining > 0; remaining--) {
+      Set<Key> keys = new LinkedHashSet<>();
+      do {
+        keys.addAll(drawBoolean(0.15) ? getBalanceKeys() : drawReadKeys());
+      } while (drawBoolean(0.6));
+      reads.add(new ReadKeys(false, List.copyOf(keys)));
+    }
+    return new TransactionPlan(kind, reads, List.of(), 0);
+  }
+
+  private TransactionPlan createLockingPlan() {
+    List<ReadStep> reads = new ArrayList<>();
+    List<Mutation> mutations = new ArrayList<>();
+    boolean writes = drawBoolean(0.85);
+    while (writes && mutations.isEmpty()) {
+      if (drawBoolean(listShare / 2)) {
+        planAppends(reads, mutations);
+      }
+      if (drawBoolean(counterShare / 2)) {
+        planAdds(mutations);
+      }
+      if (drawBoolean(paymentShare / 2)) {
+        planPayment(reads, mutations);
+      }
+    }
+    while ((!writes && reads.isEmpty()) || drawBoolean(0.3)) {
+      reads.add(new ReadKeys(drawBoolean(0.1), drawReadKeys()));
+    }
+    Collections.shuffle(reads, random);
+    Kind kind = !reads.isEmpty() && drawBoolean(0.04) ? Kind.ROLLBACK : Kind.LOCKING;
+    return new TransactionPlan(
+        kind, reads, mutations, drawBoolean(0.1) ? 1 << random.nextInt(10) : 0);
+  }
+
+  private void planAppends(List<ReadStep> reads, List<Mutation> mutations) {
+    List<Key> lists = new ArrayList<>();
+    for (int index : drawDistinctIndexes(random.nextInt(1, 4), keyCount)) {
+      Key list = keySpace.getKey(KeyKind.LIST, index);
+      lists.add(list);
+      mutations.add(new TransactionPlan.Append(list));
+      Key mirror = keySpace.findMirrorKey(index);
+      if (mirror != null) {
+        mutations.add(
+            new BlindWrite(
+                drawBoolean(0.3)
+                    ? new Write.Delete(mirror)
+                    : new Write.Put(mirror, IdLists.createPaddedValue(history.getNextId(), 0), 0)));
+      }
+    }
+    if (random.nextBoolean()) {
+      reads.add(new ReadKeys(drawBoolean(exclusiveShare), lists));
+    } else {
+      lists.forEach(list -> reads.add(new ReadKeys(drawBoolean(exclusiveShare), List.of(list))));
+    }
+  }
+
+  private void planAdds(List<Mutation> mutations) {
+    for (int remaining = random.nextInt(1, ACTIVE_COUNTERS + 1); remaining > 0; remaining--) {
+      long delta = 1L << (2 * (addCount / ACTIVE_COUNTERS % ADDS_PER_COUNTER));
+      mutations.add(
+          new BlindWrite(new Write.Add(getCounterKey(addCount++), delta, Write.NO_FLOOR)));
+    }
+  }
+
+  private void planPayment(List<ReadStep> reads, List<Mutation> mutations) {
+    List<Integer> parties = drawDistinctIndexes(random.nextInt(2, 4), keyCount + 1);
+    if (!parties.contains(keyCount)
+        && drawBoolean(history.getNextId() < 4 * keyCount ? 0.7 : 0.05)) {
+      parties.set(0, keyCount);
+    }
+    long amount = random.nextInt(1, 10);
+    for (int position = 0; position < parties.size(); position++) {
+      Key key = getBalanceKey(parties.get(position));
+      long delta = position == 0 ? -amount * (parties.size() - 1) : amount;
+      if (drawBoolean(0.3)) {
+        reads.add(new ReadKeys(drawBoolean(exclusiveShare), List.of(key)));
+        mutations.add(new TransactionPlan.Adjust(key, delta));
+      } else {
+        mutations.add(
+            new BlindWrite(
+                new Write.Add(
+                    key,
+                    delta,
+                    delta < 0 && KeyKind.of(key) == KeyKind.ACCOUNT ? 0 : Write.NO_FLOOR)));
+      }
+    }
+    int id = history.getNextId();
+    mutations.add(
+        new BlindWrite(
+            new Write.Put(
+                keySpace.getKey(KeyKind.RECORD, id),
+                IdLists.createPaddedValue(id, random.nextInt(maxPaddingBytes)),
+                0)));
+  }
+
+  private List<Key> drawReadKeys() {
+    int index = random.nextInt(keyCount);
+    double choice = random.nextDouble(listShare + counterShare + paymentShare);
+    if (choice < listShare) {
+      Key list = keySpace.getKey(KeyKind.LIST, index);
+      Key mirror = keySpace.findMirrorKey(index);
+      return mirror == null || random.nextBoolean() ? List.of(list) : List.of(list, mirror);
+    }
+    if (choice < listShare + counterShare) {
+      return List.of(getCounterKey(Math.max(0, addCount - random.nextInt(4))));
+    }
+    return List.of(
+        random.nextBoolean()
+            ? getBalanceKey(index)
+            : keySpace.getKey(
+                KeyKind.RECORD, Math.max(0, history.getNextId() + random.nextInt(-6, 3))));
+  }
+
+  private Key getCounterKey(int addIndex) {
+    return keySpace.getKey(
+        KeyKind.COUNTER,
+        addIndex / (ACTIVE_COUNTERS * ADDS_PER_COUNTER) * ACTIVE_COUNTERS
+            + addIndex % ACTIVE_COUNTERS);
+  }
+
+  /** Returns an account, or the issuer if {@code index} equals the key count. */
+  private Key getBalanceKey(int index) {
+    return index == keyCount
+        ? keySpace.getKey(KeyKind.ISSUER, 0)
+        : keySpace.getKey(KeyKind.ACCOUNT, index);
+  }
+
+  private List<Key> getBalanceKeys() {
+    return IntStream.rangeClosed(0, keyCount).mapToObj(this::getBalanceKey).toList();
+  }
+
+  private List<Integer> drawDistinctIndexes(int count, int bound) {
+    Set<Integer> indexes = new LinkedHashSet<>();
+    while (indexes.size() < count) {
+      indexes.add(random.nextInt(bound));
+    }
+    return new ArrayList<>(indexes);
+  }
+
+  private boolean drawBoolean(double probability) {
+    return random.nextDouble() < probability;
+  }
+}

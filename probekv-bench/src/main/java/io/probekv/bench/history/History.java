@@ -1,0 +1,61 @@
+package io.probekv.bench.history;
+
+import io.probekv.protocol.Key;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The attempts on one key space. Strict serializability composes over disjoint key spaces, so a
+ * long run is checked as many histories of bounded size. Not thread-safe.
+ */
+public final class History {
+  private final KeySpace keySpace;
+  private final List<Attempt> attempts = new ArrayList<>();
+
+  public History(KeySpace keySpace) {
+    this.keySpace = keySpace;
+  }
+
+  public KeySpace getKeySpace() {
+    return keySpace;
+  }
+
+  /** Returns the attempts in the order of their ids, which start at 1. */
+  public List<Attempt> getAttempts() {
+    return Collections.unmodifiableList(attempts);
+  }
+
+  public int getNextId() {
+    return attempts.size() + 1;
+  }
+
+  public Attempt startAttempt(TransactionPlan plan, long nowMicros) {
+    Attempt attempt = new Attempt(getNextId(), plan, nowMicros);
+    attempts.add(attempt);
+    return attempt;
+  }
+
+  /** Starts a transaction that locks and reads every key. It also fails if a lock has leaked. */
+  public Attempt startFinalRead(long nowMicros) {
+    return startAttempt(
+        new TransactionPlan(
+            TransactionPlan.Kind.LOCKING,
+            List.of(new TransactionPlan.ReadKeys(true, collectKeys())),
+            List.of(),
+            0),
+        nowMicros);
+  }
+
+  /** Returns every key that an attempt read or tried to write, and at least one. */
+  List<Key> collectKeys() {
+    Set<Key> keys = new LinkedHashSet<>(List.of(keySpace.getKey(KeyKind.ISSUER, 0)));
+    for (Attempt attempt : attempts) {
+      keys.addAll(attempt.getReads().keySet());
+      keys.addAll(attempt.getWrites().keySet());
+    }
+    return List.copyOf(keys);
+  }
+}

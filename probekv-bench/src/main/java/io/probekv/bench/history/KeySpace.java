@@ -1,0 +1,37 @@
+package io.probekv.bench.history;
+
+import io.probekv.protocol.Key;
+import org.jspecify.annotations.Nullable;
+
+/** Names the keys of one history. They are spread over {@code tagCount} hash tags. */
+public record KeySpace(String name, int tagCount) {
+  /** Returns the prefix of all keys. */
+  public Key getPrefix() {
+    return Key.of("check:" + name + ":");
+  }
+
+  /** Returns the prefix of the keys whose index equals {@code index} modulo the tag count. */
+  public Key getTagPrefix(int index) {
+    return Key.of(formatTagPrefix(index));
+  }
+
+  public Key getKey(KeyKind kind, int index) {
+    return Key.of(formatTagPrefix(index) + index + kind.getSuffix());
+  }
+
+  /**
+   * Returns the mirror of a list, which has the next hash tag, or null: only odd lists have one.
+   */
+  @Nullable Key findMirrorKey(int listIndex) {
+    return listIndex % 2 == 0 ? null : getKey(KeyKind.MIRROR, listIndex + 1);
+  }
+
+  static int parseIndex(Key key) {
+    String text = key.toString();
+    return Integer.parseInt(text.substring(text.lastIndexOf('}') + 1, text.length() - 1));
+  }
+
+  private String formatTagPrefix(int index) {
+    return "check:" + name + ":{" + name + "." + index % tagCount + "}";
+  }
+}
