@@ -1,0 +1,71 @@
+package io.probekv.cli.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options of every command that starts a local cluster. */
+public final class ClusterOptions {
+  @Option(
+      names = "--servers",
+      paramLabel = "N",
+      description = "Server processes, in zones a, b and c round-robin (default: 3).")
+  int serverCount = 3;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "M",
+      description = "Initial shards (default: one per event loop).")
+  int shardCount;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description =
+          "Use ports P to P + 10N (default: 7400 for 'cluster start', otherwise any free range).")
+  int basePort;
+
+  @Option(
+      names = "--zone-rtt-ms",
+      paramLabel = "X",
+      description = "Added round-trip time between zones (default: 0).")
+  double zoneRttMs;
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "LIST",
+      description = "CPUs that the servers share, such as 0-11 (default: all). Needs taskset.")
+  String cpuList = "";
+
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description = "Event loops per server (default: half of its share of the CPUs, 1 to 4).")
+  int loopCount;
+
+  @Option(
+      names = "--heap-mb",
+      paramLabel = "MIB",
+      description =
+          "Java heap per server (default: its share of a quarter of the memory, 256 to 2048).")
+  int heapMb;
+
+  @Option(
+      names = "--server-option",
+      paramLabel = "NAME=VALUE",
+      description =
+          "An option of 'probekv server' without its dashes, such as lock-timeout-ms=500. Repeatable.")
+  List<String> serverOptions = new ArrayList<>();
+
+  public ClusterSettings toSettings() {
+    return new ClusterSettings(
+        serverCount,
+        shardCount,
+        basePort,
+        zoneRttMs,
+        cpuList,
+        loopCount,
+        heapMb,
+        serverOptions.stream().map(option -> "--" + option).toList());
+  }
+}

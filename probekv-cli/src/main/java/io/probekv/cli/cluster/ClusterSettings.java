@@ -1,0 +1,99 @@
+package io.probekv.cli.cluster;
+
+import static io.probekv.cli.OptionChecks.requireRange;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The settings of a local cluster, saved in its directory. Where 0 is allowed, it selects a value
+ * for this machine.
+ *
+ * @param shardCount the initial number of shards, or 0 for one per event loop of each server
+ * @param basePort the port of server 1, or 0 for any free range; each server takes 10 ports
+ * @param cpuList the CPUs that all servers share, in {@code taskset} syntax, or empty for all
+ * @param loopCount event loops per server, or 0
+ * @param heapMb Java heap per server, or 0
+ * @param serverArguments additional arguments of {@code probekv server}
+ */
+public record ClusterSettings(
+    int serverCount,
+    int shardCount,
+    int basePort,
+    double zoneRttMs,
+    String cpuList,
+    int loopCount,
+    int heapMb,
+    List<String> serverArguments) {
+  static final int PORTS_PER_SERVER = 10;
+
+  public ClusterSettings {
+    requireRange("--servers", serverCount, 1, 200);
+    requireRange("--shards", shardCount, 0, 4096);
+    requireRange("--base-port", basePort, 0, 65_535 - PORTS_PER_SERVER * serverCount);
+    requireRange("--zone-rtt-ms", zoneRttMs, 0, 1000);
+    requireRange("--loops", loopCount, 0, 64);
+    if (heapMb != 0) {
+      requireRange("--heap-mb", heapMb, 128, 1 << 20);
+    }
+    if (!cpuList.matches("(\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*)?")) {
+      throw new IllegalArgumentException("--cpus '" + cpuList + "' is not a list such as 0-3,8");
+    }
+    serverArguments = List.copyOf(serverArguments);
+  }
+
+  /**
+   * Returns settings for a small cluster, as tests use: two loops and a 512 MiB heap per server.
+   */
+  public static ClusterSettings createSmall(int serverCount, int shardCount, int basePort) {
+    return new ClusterSettings(serverCount, shardCount, basePort, 0, "", 2, 512, List.of());
+  }
+
+  public ClusterSettings withBasePort(int port) {
+    return new ClusterSettings(
+        serverCount, shardCount, port, zoneRttMs, cpuList, loopCount, heapMb, serverArguments);
+  }
+
+  public ClusterSettings withServerArguments(String... arguments) {
+    return new ClusterSettings(
+        serverCount,
+        shardCount,
+        basePort,
+        zoneRttMs,
+        cpuList,
+        loopCount,
+        heapMb,
+        List.of(arguments));
+  }
+
+  /** Replaces every 0 with its value for this machine. */
+  ClusterSettings resolveDefaults() {
+    int loops = loopCount != 0 ? loopCount : Math.max(1, Math.min(4, getCpusPerServer() / 2));
+    long memoryMb =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    return new ClusterSettings(
+        serverCount,
+        shardCount != 0 ? shardCount : serverCount * loops,
+        basePort != 0 ? basePort : LoopbackPorts.findFreeRange(PORTS_PER_SERVER * serverCount),
+        zoneRttMs,
+        cpuList,
+        loops,
+        heapMb != 0 ? heapMb : (int) Math.max(256, Math.min(2048, memoryMb / 4 / serverCount)),
+        serverArguments);
+  }
+
+  int getCpusPerServer() {
+    int cpuCount =
+        cpuList.isEmpty()
+            ? Runtime.getRuntime().availableProcessors()
+            : Arrays.stream(cpuList.split(",")).mapToInt(ClusterSettings::countCpus).sum();
+    return Math.max(1, cpuCount / serverCount);
+  }
+
+  private static int countCpus(String range) {
+    String[] bounds = range.split("-", -1);
+    return Integer.parseInt(bounds[bounds.length - 1]) - Integer.parseInt(bounds[0]) + 1;
+  }
+}

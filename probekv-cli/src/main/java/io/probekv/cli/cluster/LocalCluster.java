@@ -1,0 +1,358 @@
+package io.probekv.cli.cluster;
+
+import io.probekv.cli.OptionChecks;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster of server processes on loopback, with its data in one directory. Server ids start at 1.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
+
+  /** What happens to the servers and their data when the starting process ends. */
+  private enum Lifetime {
+    DETACHED,
+    ATTACHED,
+    TEMPORARY
+  }
+
+  private interface Condition {
+    boolean isMet() throws IOException;
+  }
+
+  private final Path directory;
+  private final ClusterSettings settings;
+  private final Lifetime lifetime;
+  private final List<LocalServer> servers = new CopyOnWriteArrayList<>();
+  private boolean initialized;
+
+  private LocalCluster(Path directory, ClusterFile file, Lifetime lifetime) throws IOException {
+    this.directory = directory.toRealPath();
+    this.settings = file.settings();
+    this.lifetime = lifetime;
+    this.initialized = file.initialized();
+    // Paths are derived again, so that a copied directory never refers to the original's data.
+    for (int index = 0; index < settings.serverCount(); index++) {
+      long pid = index < file.servers().size() ? file.servers().get(index).pid() : 0;
+      servers.add(LocalServer.create(this.directory, settings.basePort(), index + 1, pid));
+    }
+  }
+
+  /**
+   * Starts a cluster whose servers exit with this process. An existing directory keeps its
+   * settings.
+   */
+  public static LocalCluster start(Path directory, ClusterSettings settings) throws IOException {
+    return startAttached(directory, settings, Lifetime.ATTACHED);
+  }
+
+  /** Starts a cluster in a temporary directory, which {@link #close} or the JVM's exit deletes. */
+  public static LocalCluster startTemporary(ClusterSettings settings) throws IOException {
+    return startAttached(Files.createTempDirectory("probekv-"), settings, Lifetime.TEMPORARY);
+  }
+
+  /** Opens an existing cluster. Servers started through the result outlive this process. */
+  public static LocalCluster open(Path directory) throws IOException {
+    if (!existsIn(directory)) {
+      throw new IOException(directory + " contains no " + ClusterFile.NAME);
+    }
+    return new LocalCluster(directory, ClusterFile.readFrom(directory), Lifetime.DETACHED);
+  }
+
+  static LocalCluster openOrCreateDetached(Path directory, ClusterSettings settings)
+      throws IOException {
+    return openOrCreate(directory, settings, Lifetime.DETACHED);
+  }
+
+  static boolean existsIn(Path directory) {
+    return Files.exists(directory.resolve(ClusterFile.NAME));
+  }
+
+  private static LocalCluster openOrCreate(
+      Path directory, ClusterSettings settings, Lifetime lifetime) throws IOException {
+    Files.createDirectories(directory);
+    ClusterFile file =
+        existsIn(directory)
+            ? ClusterFile.readFrom(directory)
+            : new ClusterFile(List.of(), settings.resolveDefaults(), false);
+    return new LocalCluster(directory, file, lifetime);
+  }
+
+  private static LocalCluster startAttached(
+      Path directory, ClusterSettings settings, Lifetime lifetime) throws IOException {
+    LocalCluster cluster = openOrCreate(directory, settings, lifetime);
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+    try {
+      cluster.startServers();
+    } catch (IOException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+    return cluster;
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public ClusterSettings getSettings() {
+    return settings;
+  }
+
+  public List<LocalServer> getServers() {
+    return List.copyOf(servers);
+  }
+
+  public LocalServer getServer(int serverId) {
+    OptionChecks.requireRange("--server", serverId, 1, servers.size());
+    return servers.get(serverId - 1);
+  }
+
+  /** Returns every server's address, separated by commas. */
+  public String getConnectString() {
+    return servers.stream().map(LocalServer::address).collect(Collectors.joining(","));
+  }
+
+  public boolean isRunning(int serverId) {
+    return ServerProcesses.findProcess(getServer(serverId)).isPresent();
+  }
+
+  /** Starts the servers that are not running, and returns when every shard has a leader. */
+  public void startServers() throws IOException {
+    startProcesses(getServerIds().filter(id -> !isRunning(id)).toArray());
+    if (!initialized) {
+      // INIT
+      initialized = true;
+      saveFile();
+    }
+    waitUntilReady();
+  }
+
+  /** Starts one server unless it is running, and returns once it listens. */
+  public void startServer(int serverId) throws IOException {
+    if (!isRunning(serverId)) {
+      startProcesses(serverId);
+    }
+  }
+
+  /** Waits until every server's replicas have recovered and know their leaders. */
+  public void waitUntilReady() throws IOException {
+    for (LocalServer server : servers) {
+      waitForEndpoint(server, "/ready");
+    }
+  }
+
+  /** Sends SIGTERM and waits for the exit. */
+  public void stopServer(int serverId) throws IOException {
+    endProcesses(ProcessHandle::destroy, serverId);
+  }
+
+  /** Sends SIGTERM to every server and waits for the exits. */
+  public void stopServers() throws IOException {
+    endProcesses(ProcessHandle::destroy, getServerIds().toArray());
+  }
+
+  /** Sends SIGKILL and waits for the exit. */
+  public void killServer(int serverId) throws IOException {
+    endProcesses(ProcessHandle::destroyForcibly, serverId);
+  }
+
+  /** Sends SIGKILL to every server at once and waits for the exits. */
+  public void killServers() throws IOException {
+    endProcesses(ProcessHandle::destroyForcibly, getServerIds().toArray());
+  }
+
+  public void pauseServer(int serverId) throws IOException {
+    ServerProcesses.sendSignal(getServer(serverId), "STOP");
+  }
+
+  public void resumeServer(int serverId) throws IOException {
+    ServerProcesses.sendSignal(getServer(serverId), "CONT");
+  }
+
+  /** Kills the server and deletes its data directory. */
+  public void wipeServer(int serverId) throws IOException {
+    killServer(serverId);
+    deleteTree(Path.of(getServer(serverId).dataDir()));
+  }
+
+  /**
+   * Within 100 ms, the server drops what it sends to exactly {@code peerIds}. Clients are
+   * unaffected.
+   */
+  public void blockPeers(int serverId, Collection<Integer> peerIds) throws IOException {
+    ClusterFile.replaceFile(
+        getServer(serverId).getBlockedPeersFile(),
+        peerIds.stream().map(id -> id + "\n").collect(Collectors.joining()));
+  }
+
+  /**
+   * Separates {@code serverIds} from the other servers in both directions, replacing any partition.
+   */
+  public void partitionServers(Collection<Integer> serverIds) throws IOException {
+    for (LocalServer server : servers) {
+      blockPeers(
+          server.id(),
+          getServerIds()
+              .filter(id -> serverIds.contains(id) != serverIds.contains(server.id()))
+              .boxed()
+              .toList());
+    }
+  }
+
+  public void healPartition() throws IOException {
+    partitionServers(List.of());
+  }
+
+  /** Kills the servers of a cluster from {@link #start} or {@link #startTemporary}. */
+  @Override
+  public synchronized void close() {
+    try {
+      if (lifetime != Lifetime.DETACHED) {
+        killServers();
+      }
+      if (lifetime == Lifetime.TEMPORARY) {
+        deleteTree(directory);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private IntStream getServerIds() {
+    return IntStream.rangeClosed(1, servers.size());
+  }
+
+  private synchronized void saveFile() throws IOException {
+    new ClusterFile(servers, settings, initialized).writeTo(directory);
+  }
+
+  private void startProcesses(int... serverIds) throws IOException {
+    for (int serverId : serverIds) {
+      requireFreePorts(getServer(serverId));
+    }
+    for (int serverId : serverIds) {
+      long pid =
+          ServerProcesses.startProcess(
+              getServer(serverId), settings, getConnectString(), lifetime == Lifetime.DETACHED);
+      servers.set(serverId - 1, LocalServer.create(directory, settings.basePort(), serverId, pid));
+      saveFile();
+    }
+    for (int serverId : serverIds) {
+      waitForEndpoint(getServer(serverId), "/health");
+    }
+  }
+
+  private static void requireFreePorts(LocalServer server) throws IOException {
+    int port = server.getPort();
+    // A killed process keeps its sockets until the kernel has released its memory.
+    if (!waitUntil(
+        Duration.ofSeconds(3),
+        () -> IntStream.rangeClosed(port, port + 2).allMatch(LoopbackPorts::isFree))) {
+      throw new IOException(
+          "server "
+              + server.id()
+              + " needs ports "
+              + port
+              + " to "
+              + (port + 2)
+              + ", but one is in use; stop that program or change --base-port");
+    }
+  }
+
+  private void endProcesses(Consumer<ProcessHandle> sendSignal, int... serverIds)
+      throws IOException {
+    List<LocalServer> running =
+        Arrays.stream(serverIds).filter(this::isRunning).mapToObj(this::getServer).toList();
+    running.forEach(server -> ServerProcesses.findProcess(server).ifPresent(sendSignal));
+    for (LocalServer server : running) {
+      Condition hasExited =
+          () ->
+              !isRunning(server.id())
+                  && (ProcessHandle.of(server.pid()).isEmpty()
+                      || LoopbackPorts.isFree(server.getPort()));
+      if (!waitUntil(STOP_TIMEOUT, hasExited)) {
+        ServerProcesses.findProcess(server).ifPresent(ProcessHandle::destroyForcibly);
+      }
+      if (!waitUntil(STOP_TIMEOUT, hasExited)) {
+        throw new IOException("server " + server.id() + " (pid " + server.pid() + ") did not exit");
+      }
+    }
+  }
+
+  private static void waitForEndpoint(LocalServer server, String path) throws IOException {
+    URI uri = URI.create("http://" + server.httpAddress() + path);
+    Condition isServing =
+        () -> {
+          if (ProcessHandle.of(server.pid()).isEmpty()) {
+            throw new IOException(ServerProcesses.describeExit(server));
+          }
+          return returnsOk(uri);
+        };
+    if (!waitUntil(START_TIMEOUT, isServing)) {
+      throw new IOException(
+          uri
+              + " did not return 200 within "
+              + START_TIMEOUT.toSeconds()
+              + " s; see "
+              + server.getLogFile());
+    }
+  }
+
+  private static boolean returnsOk(URI uri) throws IOException {
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    connection.setConnectTimeout(2000);
+    connection.setReadTimeout(2000);
+    try {
+      return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+    } catch (IOException e) {
+      return false;
+    } finally {
+      connection.disconnect();
+    }
+  }
+
+  private static boolean waitUntil(Duration timeout, Condition condition) throws IOException {
+    long startNanos = System.nanoTime();
+    while (!condition.isMet()) {
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        return false;
+      }
+      try {
+        Thread.sleep(25);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while waiting for a server");
+      }
+    }
+    return true;
+  }
+
+  private static void deleteTree(Path root) throws IOException {
+    if (!Files.exists(root)) {
+      return;
+    }
+    try (var paths = Files.walk(root)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+}

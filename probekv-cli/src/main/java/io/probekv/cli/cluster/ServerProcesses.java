@@ -1,0 +1,114 @@
+package io.probekv.cli.cluster;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** Starts, finds and signals the processes of local servers. */
+final class ServerProcesses {
+  private ServerProcesses() {}
+
+  /**
+   * Starts {@code server} and returns its pid. Unless {@code detached}, it exits with this process.
+   */
+  static long startProcess(
+      LocalServer server, ClusterSettings settings, String seeds, boolean detached)
+      throws IOException {
+    List<String> command = new ArrayList<>();
+    if (detached) {
+      command.add(System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup");
+    }
+    if (!settings.cpuList().isEmpty()) {
+      command.addAll(List.of("taskset", "--cpu-list", settings.cpuList()));
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(getJvmOptions(settings));
+    command.addAll(
+        List.of(
+            "io.probekv.cli.Main",
+            "server",
+            getDataArgument(server),
+            "--zone=" + server.zone(),
+            "--listen=" + server.address(),
+            "--loops=" + settings.loopCount(),
+            "--zone-rtt-ms=" + settings.zoneRttMs(),
+            "--blocked-peers-file=" + server.getBlockedPeersFile(),
+            "--seeds=" + seeds));
+    if (!detached) {
+      command.add("--exit-with-pid=" + ProcessHandle.current().pid());
+    }
+    command.addAll(settings.serverArguments());
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(server.getLogFile().toFile()));
+    // On the command line, the class path would hide the arguments that findProcess reads.
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    Process process = builder.start();
+    process.getOutputStream().close();
+    return process.pid();
+  }
+
+  /** Returns the server's process. Another program that reuses its pid does not match. */
+  static Optional<ProcessHandle> findProcess(LocalServer server) {
+    return ProcessHandle.of(server.pid())
+        .filter(
+            process ->
+                process.info().commandLine().orElse("").contains(getDataArgument(server) + " "));
+  }
+
+  static void sendSignal(LocalServer server, String signalName) throws IOException {
+    if (findProcess(server).isEmpty()) {
+      return;
+    }
+    int exitCode =
+        new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + server.pid())
+            .start()
+            .onExit()
+            .join()
+            .exitValue();
+    if (exitCode != 0) {
+      throw new IOException("could not send SIG" + signalName + " to server " + server.id());
+    }
+  }
+
+  static String describeExit(LocalServer server) throws IOException {
+    try (var lines = Files.lines(server.getLogFile())) {
+      return "server "
+          + server.id()
+          + " exited; the last line of "
+          + server.getLogFile()
+          + " is: "
+          + lines.filter(line -> !line.startsWith("See '")).reduce("", (previous, next) -> next);
+    }
+  }
+
+  private static String getDataArgument(LocalServer server) {
+    return "--data-dir=" + server.dataDir();
+  }
+
+  private static List<String> getJvmOptions(ClusterSettings settings) throws IOException {
+    List<String> options = new ArrayList<>();
+    try (InputStream defaults = ServerProcesses.class.getResourceAsStream("/jvm.options")) {
+      new String(defaults.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .forEach(options::add);
+    }
+    options.add("-Xms" + settings.heapMb() + "m");
+    options.add("-Xmx" + settings.heapMb() + "m");
+    options.add(
+        "-XX:ActiveProcessorCount="
+            + Math.max(2, Math.min(2 * settings.loopCount(), settings.getCpusPerServer())));
+    Arrays.stream(System.getenv().getOrDefault("PROBEKV_JAVA_OPTS", "").split("\\s+"))
+        .filter(option -> !option.isEmpty())
+        .forEach(options::add);
+    return options;
+  }
+}
