@@ -1,0 +1,150 @@
+package io.probekv.core.placement;
+
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.cluster.ShardInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evens out load, starting with the busiest server. It transfers a leadership if that helps, since
+ * no data moves, and otherwise moves a replica within the zone.
+ *
+ * <p>An action must lower the load that its shard meets by a margin, so noise causes no
+ * oscillation. The hottest shard gains nothing by moving; the shards that share its servers leave
+ * instead.
+ */
+final class BalancePlanner {
+  private static final double MIN_TRANSFER_GAIN = 0.08;
+  private static final double MIN_MOVE_GAIN = 0.2;
+
+  /** A move considers only this many of the zone's least loaded servers. */
+  private static final int RECEIVER_CANDIDATE_COUNT = 4;
+
+  private record Candidate(ShardInfo shard, int receiverId, double gain) {}
+
+  private final ClusterMap map;
+  private final ReportTable reports;
+  private final ActionTable actions;
+  private final LoadModel load;
+  private final Map<String, List<Integer>> receiversByZone = new HashMap<>();
+
+  BalancePlanner(ClusterMap map, ReportTable reports, ActionTable actions, LoadModel load) {
+    this.map = map;
+    this.reports = reports;
+    this.actions = actions;
+    this.load = load;
+  }
+
+  void planBalance() {
+    List<ServerInfo> servers =
+        map.servers().stream()
+            .filter(server -> isAvailable(server.id()))
+            .sorted(Comparator.comparingDouble(server -> load.getMeanLoopLoad(server.id())))
+            .toList();
+    for (ServerInfo server : servers) {
+      if (!actions.isReceiving(server.id())) {
+        getReceivers(server.zone()).add(server.id());
+      }
+    }
+    for (int i = servers.size() - 1; i >= 0; i--) {
+      ServerInfo server = servers.get(i);
+      if (isAvailable(server.id()) && !transferLeadership(server.id())) {
+        moveReplica(server);
+      }
+    }
+  }
+
+  private boolean transferLeadership(int serverId) {
+    List<Candidate> candidates = new ArrayList<>();
+    for (ShardInfo shard : load.getShards(serverId)) {
+      if (shard.leaderHint() != serverId || actions.isGroupInCooldown(shard.id())) {
+        continue;
+      }
+      for (int voterId : reports.getCurrentVoters(shard)) {
+        if (voterId != serverId && reports.isWarmedUp(voterId)) {
+          candidates.add(
+              rateCandidate(
+                  shard,
+                  serverId,
+                  voterId,
+                  LoadModel.LEADER_FACTOR * load.getReplicaWeight(shard)));
+        }
+      }
+    }
+    Candidate best = findBest(candidates, MIN_TRANSFER_GAIN);
+    // A transfer that must wait for its receiver's cooldown is still cheaper than a move.
+    if (best != null && isAvailable(best.receiverId())) {
+      startAction(serverId, best, () -> actions.startTransfer(best.shard(), best.receiverId()));
+    }
+    return best != null;
+  }
+
+  private void moveReplica(ServerInfo server) {
+    List<Integer> receivers =
+        getReceivers(server.zone()).stream()
+            .filter(this::isAvailable)
+            .limit(RECEIVER_CANDIDATE_COUNT)
+            .filter(
+                id ->
+                    load.getMeanLoopLoad(id)
+                        < (1 - MIN_MOVE_GAIN) * load.getMeanLoopLoad(server.id()))
+            .toList();
+    if (receivers.isEmpty()) {
+      return;
+    }
+    List<Candidate> candidates = new ArrayList<>();
+    for (ShardInfo shard : load.getShards(server.id())) {
+      if (reports.isHealthy(shard)
+          && !actions.isGroupInCooldown(shard.id())
+          && actions.canStartMove(shard)) {
+        double weight = load.getWeightOnServer(shard, server.id());
+        receivers.stream()
+            .filter(id -> !shard.hasMember(id))
+            .min(load.compareReceivers(shard, weight))
+            .ifPresent(id -> candidates.add(rateCandidate(shard, server.id(), id, weight)));
+      }
+    }
+    Candidate best = findBest(candidates, MIN_MOVE_GAIN);
+    if (best != null) {
+      List<Integer> target = new ArrayList<>(best.shard().replicas());
+      target.remove(Integer.valueOf(server.id()));
+      target.add(best.receiverId());
+      startAction(server.id(), best, () -> actions.startMove(best.shard(), target, "balance"));
+      getReceivers(server.zone()).remove(Integer.valueOf(best.receiverId()));
+    }
+  }
+
+  private Candidate rateCandidate(ShardInfo shard, int senderId, int receiverId, double weight) {
+    return new Candidate(
+        shard,
+        receiverId,
+        1
+            - load.getEffectiveLoad(receiverId, shard, weight)
+                / load.getEffectiveLoad(senderId, shard, 0));
+  }
+
+  private static @Nullable Candidate findBest(List<Candidate> candidates, double minGain) {
+    return candidates.stream()
+        .filter(candidate -> candidate.gain() >= minGain)
+        .max(Comparator.comparingDouble(Candidate::gain))
+        .orElse(null);
+  }
+
+  private void startAction(int senderId, Candidate candidate, Runnable start) {
+    load.applyAction(candidate.shard(), start);
+    actions.startCooldown(candidate.shard().id(), senderId, candidate.receiverId());
+  }
+
+  private boolean isAvailable(int serverId) {
+    return reports.isWarmedUp(serverId) && !actions.isServerInCooldown(serverId);
+  }
+
+  private List<Integer> getReceivers(String zone) {
+    return receiversByZone.computeIfAbsent(zone, name -> new ArrayList<>());
+  }
+}

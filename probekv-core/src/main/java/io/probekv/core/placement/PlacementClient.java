@@ -1,0 +1,110 @@
+package io.probekv.core.placement;
+
+import static io.probekv.protocol.cluster.ClusterMap.PLACEMENT_GROUP_ID;
+
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage;
+import io.probekv.protocol.peer.PlacementMessage.GroupReport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Sends a server's reports to the placement leader from loop 0. The answers carry the map's
+ * changes.
+ */
+final class PlacementClient {
+  static final long RETRY_INTERVAL_MS = 500;
+  private static final long MIN_REPORT_INTERVAL_MS = 1000;
+  private static final long MAX_CLUSTER_REPORTS_PER_SECOND = 200;
+
+  /** Enough to try each placement replica twice, which outlasts an election. */
+  private static final int QUICK_RETRY_COUNT = 6;
+
+  private final Loop loop;
+  private final MapRouter router;
+  private final ServerMap serverMap;
+  private final List<List<GroupReport>> groupsByLoop;
+  private final long startMs;
+  private long nextReportMs;
+  private int lastRecipientId;
+  private int unansweredCount;
+  private boolean isReportRequested = true;
+  private boolean isStopping;
+
+  PlacementClient(Loop loop, MapRouter router, ServerMap serverMap) {
+    this.loop = loop;
+    this.router = router;
+    this.serverMap = serverMap;
+    groupsByLoop = new ArrayList<>(Collections.nCopies(loop.getLoopCount(), List.of()));
+    startMs = loop.getMonotonicMs();
+  }
+
+  /**
+   * Returns an interval that grows with the cluster, so that the placement leader's load does not.
+   */
+  static long getReportIntervalMs(ClusterMap map) {
+    return Math.max(
+        MIN_REPORT_INTERVAL_MS, map.servers().size() * 1000L / MAX_CLUSTER_REPORTS_PER_SECOND);
+  }
+
+  void setLedGroups(int loopIndex, List<GroupReport> groups) {
+    List<ShardInfo> previous =
+        groupsByLoop.set(loopIndex, groups).stream().map(GroupReport::group).toList();
+    isReportRequested |= groups.stream().anyMatch(report -> !previous.contains(report.group()));
+  }
+
+  void requestReport() {
+    isReportRequested = true;
+  }
+
+  void markStopping() {
+    isStopping = true;
+    sendReport();
+  }
+
+  void tick() {
+    if (loop.getMonotonicMs() >= nextReportMs || (isReportRequested && unansweredCount == 0)) {
+      if (unansweredCount > 0) {
+        router.suspectLeader(PLACEMENT_GROUP_ID, lastRecipientId);
+      }
+      sendReport();
+    }
+  }
+
+  private void sendReport() {
+    ClusterMap map = serverMap.getMap();
+    long nowMs = loop.getMonotonicMs();
+    lastRecipientId = router.getLeader(PLACEMENT_GROUP_ID);
+    loop.send(
+        lastRecipientId,
+        new PlacementMessage.ServerReport(
+            map.version(),
+            loop.getLoopCount(),
+            nowMs - startMs,
+            isStopping,
+            groupsByLoop.stream().flatMap(List::stream).toList()));
+    isReportRequested = false;
+    unansweredCount++;
+    nextReportMs =
+        nowMs
+            + (unansweredCount <= QUICK_RETRY_COUNT ? RETRY_INTERVAL_MS : getReportIntervalMs(map));
+    if (unansweredCount > ClusterMap.REPLICATION_FACTOR) {
+      // The placement group is down, or has moved to servers that this map does not name.
+      ServerInfo peer = map.servers().get(loop.getRandom().nextInt(map.servers().size()));
+      loop.send(peer.id(), new PlacementMessage.FetchMap(map.version()));
+    }
+  }
+
+  void handleAccepted(int from, PlacementMessage.ReportAccepted accepted) {
+    serverMap.applyDeltas(accepted.deltas());
+    router.recordLeader(PLACEMENT_GROUP_ID, from);
+    unansweredCount = 0;
+    long intervalMs = getReportIntervalMs(serverMap.getMap());
+    nextReportMs =
+        loop.getMonotonicMs() + loop.getRandom().nextLong(intervalMs * 3 / 4, intervalMs * 5 / 4);
+  }
+}

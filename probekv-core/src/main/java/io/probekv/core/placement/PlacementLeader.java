@@ -1,0 +1,169 @@
+package io.probekv.core.placement;
+
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.MapDelta;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.cluster.ServerState;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage.ForwardedReply;
+import io.probekv.protocol.peer.PlacementMessage.ForwardedRequest;
+import io.probekv.protocol.peer.PlacementMessage.FullMap;
+import io.probekv.protocol.peer.PlacementMessage.GroupReport;
+import io.probekv.protocol.peer.PlacementMessage.ReportAccepted;
+import io.probekv.protocol.peer.PlacementMessage.ServerReport;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leadership of the placement group: collects reports, answers requests and runs the planners.
+ *
+ * <p>Nothing here is replicated. A successor finds unfinished moves as groups with surplus members.
+ */
+final class PlacementLeader {
+  private final Loop loop;
+  private final PlacementGroup group;
+  private final PlacementSettings settings;
+  private final ReportTable reports;
+  private final ActionTable actions;
+  private final SplitPlanner splitPlanner;
+  private final Map<Integer, ShardInfo> unrecordedGroups = new TreeMap<>();
+  private long nextPlanMs;
+
+  PlacementLeader(Loop loop, PlacementGroup group, PlacementSettings settings) {
+    this.loop = loop;
+    this.group = group;
+    this.settings = settings;
+    reports = new ReportTable(loop, settings);
+    actions = new ActionTable(loop, reports, settings);
+    splitPlanner = new SplitPlanner(loop, group, reports, actions);
+  }
+
+  void handleReport(int from, ServerReport report) {
+    ClusterMap map = group.getMap();
+    if (map.findServer(from) == null) {
+      return;
+    }
+    reports.recordReport(from, report);
+    for (GroupReport groupReport : report.groups()) {
+      ShardInfo observed = groupReport.group();
+      if (map.isChangedBy(observed)) {
+        unrecordedGroups.merge(observed.id(), observed, ShardInfo::mergeWith);
+      }
+    }
+    List<MapDelta> deltas = group.findDeltasAfter(report.knownVersion());
+    if (deltas == null) {
+      loop.send(from, new FullMap(map));
+    }
+    loop.send(from, new ReportAccepted(deltas == null ? List.of() : deltas));
+  }
+
+  void handleRequest(int from, ForwardedRequest forwarded) {
+    Runnable retry = () -> handleRequest(from, forwarded);
+    Reply reply = null;
+    if (forwarded.request() instanceof ClusterRequest.Join join) {
+      reply = joinServer(join, retry);
+    } else if (forwarded.request() instanceof ClusterRequest.SetServerState change) {
+      reply = setServerState(change, retry);
+    } else if (forwarded.request() instanceof ClusterRequest.Split split) {
+      reply = splitPlanner.requestSplit(split.slot());
+    }
+    if (reply != null) {
+      loop.send(from, new ForwardedReply(forwarded.requestId(), reply));
+    }
+  }
+
+  private @Nullable Reply joinServer(ClusterRequest.Join join, Runnable onApplied) {
+    ClusterMap map = group.getMap();
+    Reply reply = MembershipRules.answerRejoin(map, join);
+    if (reply != null) {
+      return reply;
+    }
+    if (map.servers().size() >= ClusterMap.MAX_SERVERS) {
+      return Reply.Failure.of(
+          ErrorCode.ERR,
+          Limits.describeExcess("server count", map.servers().size() + 1L, ClusterMap.MAX_SERVERS));
+    }
+    if (group.canPropose()) {
+      group.proposeServer(
+          new ServerInfo(group.getState().nextServerId(), join.zone(), join.address()), onApplied);
+    }
+    return null;
+  }
+
+  private @Nullable Reply setServerState(ClusterRequest.SetServerState change, Runnable onApplied) {
+    ServerInfo server = group.getMap().findServer(change.serverId());
+    if (server == null) {
+      boolean wasMember =
+          change.serverId() > 0 && change.serverId() < group.getState().nextServerId();
+      return wasMember && change.state() == ServerState.REMOVING
+          ? new Reply.Ok()
+          : Reply.Failure.of(ErrorCode.ERR, "server " + change.serverId() + " is not a member");
+    }
+    if (server.state() == change.state()) {
+      return new Reply.Ok();
+    }
+    String refusal =
+        server.state() == ServerState.ACTIVE
+            ? MembershipRules.checkEvacuation(group.getMap(), server)
+            : null;
+    if (refusal != null) {
+      return Reply.Failure.of(ErrorCode.ERR, refusal);
+    }
+    if (group.canPropose()) {
+      group.proposeServer(server.withState(change.state()), onApplied);
+    }
+    return null;
+  }
+
+  void tick() {
+    if (!group.canPropose()) {
+      return;
+    }
+    ClusterMap map = group.getMap();
+    List<ShardInfo> changes = unrecordedGroups.values().stream().filter(map::isChangedBy).toList();
+    unrecordedGroups.clear();
+    List<Integer> deletedServerIds = findDeletableServers(map.mergeGroups(changes));
+    if (changes.isEmpty() && deletedServerIds.isEmpty()) {
+      runPlanners();
+    } else {
+      group.proposeChanges(deletedServerIds, changes, this::runPlanners);
+    }
+  }
+
+  private List<Integer> findDeletableServers(ClusterMap map) {
+    return map.servers().stream()
+        .filter(server -> server.state() == ServerState.REMOVING)
+        .map(ServerInfo::id)
+        .filter(
+            id ->
+                !actions.isReceiving(id)
+                    && map.listGroups().stream().noneMatch(info -> info.hasMember(id)))
+        .toList();
+  }
+
+  private void runPlanners() {
+    IndexedMap indexedMap = new IndexedMap(group.getMap());
+    ClusterMap map = indexedMap.getMap();
+    reports.updateLiveness(map);
+    actions.retireActions(indexedMap);
+    if (loop.getMonotonicMs() >= nextPlanMs) {
+      // A plan takes time proportional to the cluster's size, so its share of the loop is constant.
+      nextPlanMs = loop.getMonotonicMs() + map.servers().size();
+      LoadModel load = new LoadModel(map, reports, actions);
+      new RepairPlanner(map, reports, actions, load).planRepairs();
+      if (settings.isBalancingEnabled()) {
+        splitPlanner.planGrowthSplits();
+        new BalancePlanner(map, reports, actions, load).planBalance();
+      }
+    }
+    actions.sendDirectives(indexedMap);
+    splitPlanner.sendDirectives();
+  }
+}

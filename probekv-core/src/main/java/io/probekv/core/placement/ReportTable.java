@@ -1,0 +1,170 @@
+package io.probekv.core.placement;
+
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.cluster.ServerState;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage.GroupReport;
+import io.probekv.protocol.peer.PlacementMessage.ServerReport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the placement leader knows from reports: which servers run, and each group's health and
+ * rate.
+ */
+final class ReportTable {
+  private static final int MISSED_REPORT_LIMIT = 3;
+
+  /** The weight of a new sample in a group's moving average of commits per second. */
+  private static final double RATE_SMOOTHING = 0.25;
+
+  private static final class ServerEntry {
+    @Nullable ServerReport report;
+    long reportMs;
+
+    /** The start of the silence that counts toward a rebuild. */
+    long silentSinceMs;
+
+    boolean isUp;
+    boolean isActive;
+  }
+
+  private static final class GroupEntry {
+    long term;
+    List<Integer> currentVoters = List.of();
+    double commitsPerSecond = -1;
+  }
+
+  private final Loop loop;
+  private final PlacementSettings settings;
+  private final Map<Integer, ServerEntry> servers = new HashMap<>();
+  private final Map<Integer, GroupEntry> groups = new HashMap<>();
+
+  ReportTable(Loop loop, PlacementSettings settings) {
+    this.loop = loop;
+    this.settings = settings;
+  }
+
+  void recordReport(int serverId, ServerReport report) {
+    ServerEntry server = getServer(serverId);
+    server.report = report;
+    server.reportMs = loop.getMonotonicMs();
+    server.silentSinceMs = server.reportMs;
+    for (GroupReport groupReport : report.groups()) {
+      GroupEntry group = getGroup(groupReport.group().id());
+      if (groupReport.group().term() < group.term) {
+        continue;
+      }
+      group.term = groupReport.group().term();
+      group.currentVoters = groupReport.currentVoters();
+      long sample = groupReport.commitsPerSecond();
+      if (sample != CommitRateMeter.UNKNOWN_RATE) {
+        group.commitsPerSecond =
+            group.commitsPerSecond < 0
+                ? (double) sample
+                : group.commitsPerSecond + RATE_SMOOTHING * (sample - group.commitsPerSecond);
+      }
+    }
+  }
+
+  /**
+   * Decides which servers are up. Silence does not count toward a rebuild while several servers,
+   * and over a third of their zone, are down: the rest of the zone could not absorb their replicas.
+   */
+  void updateLiveness(ClusterMap map) {
+    long nowMs = loop.getMonotonicMs();
+    long timeoutMs = MISSED_REPORT_LIMIT * PlacementClient.getReportIntervalMs(map);
+    servers.keySet().removeIf(id -> map.findServer(id) == null);
+    Map<String, List<ServerEntry>> serversByZone = new TreeMap<>();
+    for (ServerInfo info : map.servers()) {
+      ServerEntry server = getServer(info.id());
+      server.isUp = server.report != null && nowMs - server.reportMs < timeoutMs;
+      server.isActive = info.state() == ServerState.ACTIVE;
+      if (server.isActive) {
+        serversByZone.computeIfAbsent(info.zone(), zone -> new ArrayList<>()).add(server);
+      }
+    }
+    for (List<ServerEntry> zone : serversByZone.values()) {
+      long downCount = zone.stream().filter(server -> !server.isUp).count();
+      if (downCount > 1 && downCount * 3 > zone.size()) {
+        zone.forEach(server -> server.silentSinceMs = nowMs);
+      }
+    }
+  }
+
+  boolean isUp(int serverId) {
+    return getServer(serverId).isUp;
+  }
+
+  /** Returns whether the server is active and has not been silent for the rebuild delay. */
+  boolean canKeepReplicas(int serverId) {
+    ServerEntry server = getServer(serverId);
+    return server.isActive
+        && (server.isUp
+            || loop.getMonotonicMs() - server.silentSinceMs < settings.rebuildDelayMs());
+  }
+
+  boolean canReceiveReplicas(int serverId) {
+    ServerEntry server = getServer(serverId);
+    return server.isActive && server.isUp && server.report != null && !server.report.isStopping();
+  }
+
+  /** Returns whether the server may be given load only for the sake of balance. */
+  boolean isWarmedUp(int serverId) {
+    ServerReport report = getServer(serverId).report;
+    return canReceiveReplicas(serverId)
+        && report != null
+        && report.uptimeMs() >= settings.warmUpMs();
+  }
+
+  int getLoopCount(int serverId) {
+    ServerReport report = getServer(serverId).report;
+    return report == null ? 1 : report.loopCount();
+  }
+
+  double getCommitsPerSecond(int groupId) {
+    return Math.max(0, getGroup(groupId).commitsPerSecond);
+  }
+
+  /** Returns the voters that the group's running leader reported as responsive and caught up. */
+  List<Integer> getCurrentVoters(ShardInfo info) {
+    GroupEntry group = getGroup(info.id());
+    return group.term == info.term() && isUp(info.leaderHint()) ? group.currentVoters : List.of();
+  }
+
+  int countRunningVoters(ShardInfo info) {
+    int count = 0;
+    for (int serverId : info.replicas()) {
+      count += isUp(serverId) ? 1 : 0;
+    }
+    return count;
+  }
+
+  boolean hasRunningMajority(ShardInfo info) {
+    return countRunningVoters(info) > info.replicas().size() / 2;
+  }
+
+  boolean isHealthy(ShardInfo info) {
+    return info.learners().isEmpty() && getCurrentVoters(info).containsAll(info.replicas());
+  }
+
+  private GroupEntry getGroup(int groupId) {
+    return groups.computeIfAbsent(groupId, id -> new GroupEntry());
+  }
+
+  private ServerEntry getServer(int serverId) {
+    ServerEntry server = servers.get(serverId);
+    if (server == null) {
+      server = new ServerEntry();
+      server.silentSinceMs = loop.getMonotonicMs();
+      servers.put(serverId, server);
+    }
+    return server;
+  }
+}
