@@ -1,0 +1,210 @@
+package io.probekv.core.deadlock;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.DeadlockCycle;
+import io.probekv.protocol.DeadlockReport;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.DetectorMessage.CheckId;
+import io.probekv.protocol.peer.DetectorMessage.CheckResult;
+import io.probekv.protocol.peer.WaitEdge;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validates nominated cycles at the victim's coordinator; nothing else authorizes an abort.
+ *
+ * <p>Each edge was observed before the nomination arrived and is checked again afterwards. An edge
+ * that has ended never exists again, so all edges existed when the nomination arrived.
+ */
+final class CycleValidator {
+  /** Receives a cycle whose checks have all succeeded. */
+  interface Listener {
+    /**
+     * Aborts the waiter of {@code victimEdge} if it is still in that wait, and returns whether it
+     * was.
+     */
+    boolean abortIfWaiting(WaitEdge victimEdge, DeadlockCycle cycle);
+  }
+
+  private static final long RESEND_INTERVAL_MS = 125;
+  private static final long TIMEOUT_MS = 5000;
+  private static final int MAX_VALIDATIONS_PER_VICTIM = 4;
+  private static final int MAX_RECENT_DEADLOCKS = 64;
+
+  /** Check {@code 2i} is edge {@code i} at its shard, and check {@code 2i + 1} is its waiter. */
+  private static final class Validation {
+    final long validationId;
+    final TxnId initiator;
+    final List<WaitEdge> cycle;
+    final long startedAtMs;
+    final DeadlockCycle.Member[] members;
+    final BitSet pendingChecks = new BitSet();
+    long sentAtMs;
+    long shortestWaitMs = Long.MAX_VALUE;
+
+    Validation(long validationId, TxnId initiator, List<WaitEdge> cycle, long startedAtMs) {
+      this.validationId = validationId;
+      this.initiator = initiator;
+      this.cycle = cycle;
+      this.startedAtMs = startedAtMs;
+      this.members = new DeadlockCycle.Member[cycle.size()];
+      pendingChecks.set(0, 2 * cycle.size());
+      // The victim's own wait is checked by the abort.
+      pendingChecks.clear(1);
+    }
+  }
+
+  private final Loop loop;
+  private final Listener listener;
+  private final Map<TxnId, List<Validation>> validationsByVictim = new LinkedHashMap<>();
+  private final ArrayDeque<DeadlockReport> recentDeadlocks = new ArrayDeque<>();
+  private final Counter failedCounter;
+  private final Counter victimCounter;
+  private final Timer resolutionTimer;
+  private long lastValidationId;
+
+  CycleValidator(Loop loop, Listener listener) {
+    this.loop = loop;
+    this.listener = listener;
+    this.failedCounter = loop.getMeters().counter("probekv.deadlock.validations.failed");
+    this.victimCounter = loop.getMeters().counter("probekv.deadlock.victims");
+    this.resolutionTimer =
+        Timer.builder("probekv.deadlock.resolution")
+            .serviceLevelObjectives(
+                Duration.ofMillis(5),
+                Duration.ofMillis(25),
+                Duration.ofMillis(100),
+                Duration.ofMillis(500),
+                Duration.ofSeconds(2))
+            .register(loop.getMeters());
+  }
+
+  /** Starts to validate {@code nominatedCycle}, unless that is in progress already. */
+  void startValidation(List<WaitEdge> nominatedCycle) {
+    List<WaitEdge> cycle = WaitPaths.rotateToYoungest(nominatedCycle);
+    List<Validation> running =
+        validationsByVictim.computeIfAbsent(
+            WaitPaths.getSource(cycle), unused -> new ArrayList<>());
+    if (running.stream().anyMatch(other -> other.cycle.equals(cycle))) {
+      return;
+    }
+    long nowMs = loop.getMonotonicMs();
+    if (running.size() == MAX_VALIDATIONS_PER_VICTIM) {
+      // Only the newest is replaced: validations stuck on a paused server then block no other, and
+      // the older ones can finish on a slow link.
+      int lastIndex = running.size() - 1;
+      if (nowMs - running.get(lastIndex).startedAtMs < DetectorLimits.REFRESH_INTERVAL_MS) {
+        return;
+      }
+      running.remove(lastIndex);
+    }
+    Validation validation =
+        new Validation(++lastValidationId, WaitPaths.getSource(nominatedCycle), cycle, nowMs);
+    running.add(validation);
+    sendPendingChecks(validation);
+  }
+
+  void handleResult(CheckResult result) {
+    Validation validation = findValidation(result.checkId());
+    int index = result.checkId().index();
+    if (validation == null || !validation.pendingChecks.get(index)) {
+      return;
+    }
+    validation.pendingChecks.clear(index);
+    if (result.member() != null) {
+      validation.members[index / 2] = result.member();
+      validation.shortestWaitMs = Math.min(validation.shortestWaitMs, result.waitedMs());
+    }
+    if (result.isValid() && !validation.pendingChecks.isEmpty()) {
+      return;
+    }
+    Objects.requireNonNull(validationsByVictim.get(result.txnId())).remove(validation);
+    boolean isAborted = result.isValid() && abortVictim(validation);
+    if (!isAborted) {
+      failedCounter.increment();
+    }
+    if (!isAborted || !validation.initiator.equals(result.txnId())) {
+      loop.send(
+          validation.initiator.serverId(), new DetectorMessage.RestartProbe(validation.initiator));
+    }
+  }
+
+  void cancelValidations(TxnId victim) {
+    if (!validationsByVictim.isEmpty()) {
+      validationsByVictim.remove(victim);
+    }
+  }
+
+  /** Resends unanswered checks and drops validations that have timed out. */
+  void tick() {
+    long nowMs = loop.getMonotonicMs();
+    for (List<Validation> running : validationsByVictim.values()) {
+      running.removeIf(validation -> nowMs - validation.startedAtMs >= TIMEOUT_MS);
+      for (Validation validation : running) {
+        if (nowMs - validation.sentAtMs >= RESEND_INTERVAL_MS) {
+          sendPendingChecks(validation);
+        }
+      }
+    }
+    validationsByVictim.values().removeIf(List::isEmpty);
+  }
+
+  int getVictimCount() {
+    return validationsByVictim.size();
+  }
+
+  List<DeadlockReport> getRecentDeadlocks() {
+    return List.copyOf(recentDeadlocks);
+  }
+
+  private @Nullable Validation findValidation(CheckId checkId) {
+    for (Validation validation : validationsByVictim.getOrDefault(checkId.victim(), List.of())) {
+      if (validation.validationId == checkId.validationId()) {
+        return validation;
+      }
+    }
+    return null;
+  }
+
+  private void sendPendingChecks(Validation validation) {
+    validation.sentAtMs = loop.getMonotonicMs();
+    BitSet pending = validation.pendingChecks;
+    for (int index = pending.nextSetBit(0); index >= 0; index = pending.nextSetBit(index + 1)) {
+      CheckId checkId =
+          new CheckId(WaitPaths.getSource(validation.cycle), validation.validationId, index);
+      WaitEdge edge = validation.cycle.get(index / 2);
+      if (index % 2 == 0) {
+        loop.send(edge.serverId(), new DetectorMessage.CheckEdge(checkId, edge));
+      } else {
+        loop.send(
+            edge.waiter().serverId(),
+            new DetectorMessage.CheckWait(checkId, edge.waiter(), edge.waitId()));
+      }
+    }
+  }
+
+  private boolean abortVictim(Validation validation) {
+    DeadlockCycle cycle = new DeadlockCycle(List.of(validation.members));
+    if (!listener.abortIfWaiting(validation.cycle.get(0), cycle)) {
+      return false;
+    }
+    victimCounter.increment();
+    resolutionTimer.record(Duration.ofMillis(validation.shortestWaitMs));
+    if (recentDeadlocks.size() == MAX_RECENT_DEADLOCKS) {
+      recentDeadlocks.removeLast();
+    }
+    recentDeadlocks.addFirst(
+        new DeadlockReport(loop.getWallClockMicros() / 1000, validation.shortestWaitMs, cycle));
+    return true;
+  }
+}

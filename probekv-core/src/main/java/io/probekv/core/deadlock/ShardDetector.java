@@ -1,0 +1,230 @@
+package io.probekv.core.deadlock;
+
+import io.micrometer.core.instrument.Counter;
+import io.probekv.core.lock.Hold;
+import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.LockOwner;
+import io.probekv.core.lock.LockOwner.Flag;
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.lock.Waiter;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.runtime.ShardRouter;
+import io.probekv.protocol.DeadlockCycle;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.ProbeAttachment;
+import io.probekv.protocol.peer.WaitEdge;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shard leader's side of edge chasing: it tells holders that they block others, extends probes
+ * from waiters to holders, and answers validation checks. It lives as long as its lock table.
+ */
+public final class ShardDetector {
+  private final Loop loop;
+  private final LockTable<?> table;
+  private final LocalWaitGraph graph;
+  private final PathRouter pathRouter;
+  private final StalledLockMonitor monitor;
+  private final MessageBudget probeBudget;
+  private final Counter reorderCounter;
+  private final List<LockOwner> newHolders = new ArrayList<>();
+
+  @SuppressWarnings("UnusedVariable")
+  public ShardDetector(Loop loop, ShardRouter router, int shardId, LockTable<?> table) {
+    this.loop = loop;
+    this.table = table;
+    this.graph = new LocalWaitGraph(loop.getServerId(), shardId, table);
+    this.pathRouter = new PathRouter(loop);
+    this.monitor = new StalledLockMonitor(loop, shardId, table, graph, pathRouter);
+    this.probeBudget = MessageBudget.createForProbes(loop);
+    this.reorderCounter = loop.getMeters().counter("probekv.deadlock.reorders");
+    table.setHandoverListener(this::recordHandover);
+  }
+
+  /**
+   * Reports that at least one key of a request was queued, after all of its keys were requested.
+   */
+  public void onRequestQueued(LockOwner owner, int waitId, @Nullable ProbeAttachment probe) {
+    List<Waiter> waiters = graph.listWaiters(owner.getTxnId(), waitId);
+    if (probe != null) {
+      extendProbe(waiters, probe, List.of());
+    }
+    for (Waiter waiter : waiters) {
+      Lock lock = waiter.getLock();
+      monitor.monitorLock(lock);
+      // Holders that are granted after the first waiter arrived get a handover notice instead.
+      // The second waiter notifies the first if that is an upgrade.
+      if (lock.getWaiterCount() <= 2) {
+        notifyHolders(lock, owner);
+      }
+    }
+    if (takeBlockingNotice(owner)) {
+      sendNotice(owner, true);
+    }
+  }
+
+  /**
+   * Returns whether the reply to {@code owner} must report that it was granted a lock that has
+   * waiters.
+   */
+  public boolean takeBlockingNotice(LockOwner owner) {
+    return owner.clearFlag(Flag.HANDOVER_PENDING);
+  }
+
+  public void handleMessage(int from, DetectorMessage.ToShard message) {
+    if (message instanceof DetectorMessage.WaiterProbe probe) {
+      extendProbe(graph.listWaiters(probe.waiter(), probe.waitId()), probe.header(), probe.path());
+    } else if (message instanceof DetectorMessage.CheckEdge check) {
+      loop.send(from, checkEdge(check));
+    } else if (message instanceof DetectorMessage.HolderReply reply) {
+      monitor.handleReply(reply);
+    } else if (message instanceof DetectorMessage.WaiterStatus status) {
+      handleStatus(from, status);
+    } else if (message instanceof DetectorMessage.Reorder reorder) {
+      reorderQueue(reorder.edge());
+    }
+  }
+
+  /** Runs the timers of the detector and of the lock table. The shard calls it every 25 ms. */
+  public void tick() {
+    table.tick();
+    monitor.tick();
+  }
+
+  /** Drops unsent notices at the end of the leadership. */
+  public void close() {
+    newHolders.clear();
+  }
+
+  private void notifyHolders(Lock lock, LockOwner waitingOwner) {
+    for (Hold hold : lock.listHolds()) {
+      LockOwner holder = hold.getOwner();
+      if (holder != waitingOwner && holder.setFlag(Flag.NOTICE_SENT)) {
+        sendNotice(holder, false);
+      }
+    }
+  }
+
+  private void sendNotice(LockOwner holder, boolean isHandover) {
+    loop.send(
+        holder.getTxnId().serverId(),
+        new DetectorMessage.BlockingNotice(holder.getTxnId(), isHandover));
+  }
+
+  /** A new holder that still waits here gets no reply that could carry its notice. */
+  private void recordHandover(LockOwner holder) {
+    holder.setFlag(Flag.NOTICE_SENT);
+    if (holder.hasWaiters()) {
+      if (newHolders.isEmpty()) {
+        loop.runAtTurnEnd(this::sendHandoverNotices);
+      }
+      newHolders.add(holder);
+    }
+  }
+
+  private void sendHandoverNotices() {
+    for (LockOwner holder : newHolders) {
+      if (holder.hasWaiters() && takeBlockingNotice(holder)) {
+        sendNotice(holder, true);
+      }
+    }
+    newHolders.clear();
+  }
+
+  /**
+   * Extends {@code path} by one edge to each eligible holder that blocks {@code waiters}, which
+   * have one owner.
+   */
+  private void extendProbe(List<Waiter> waiters, ProbeAttachment header, List<WaitEdge> path) {
+    if (waiters.isEmpty()) {
+      return;
+    }
+    LockOwner owner = waiters.get(0).getOwner();
+    owner.setFlag(Flag.BLOCKS_OTHERS);
+    TxnId initiator = path.isEmpty() ? owner.getTxnId() : WaitPaths.getSource(path);
+    collectEdges(waiters, header.priority())
+        .forEach(
+            (holder, edge) -> {
+              List<WaitEdge> extended = WaitPaths.concatenatePaths(path, List.of(edge));
+              if (edge.blocker().equals(initiator)) {
+                pathRouter.resolveCycle(Objects.requireNonNull(WaitPaths.findCycle(extended)));
+              } else if (extended.size() < DetectorLimits.MAX_PROBE_EDGES) {
+                holder.setFlag(Flag.NOTICE_SENT);
+                probeBudget.sendOrDrop(
+                    edge.blocker().serverId(),
+                    new DetectorMessage.HolderProbe(edge.blocker(), header, extended),
+                    extended.size());
+              }
+            });
+  }
+
+  /**
+   * Returns one edge per holder whose age is at most {@code priority}: a hard one if there is one.
+   */
+  private Map<LockOwner, WaitEdge> collectEdges(List<Waiter> waiters, long priority) {
+    Map<LockOwner, WaitEdge> edges = new LinkedHashMap<>();
+    for (Waiter waiter : waiters) {
+      for (Hold hold : waiter.getLock().listHolds()) {
+        if (hold.getOwner() != waiter.getOwner() && hold.getOwner().getAge() <= priority) {
+          edges.merge(
+              hold.getOwner(),
+              graph.createHolderEdge(waiter, hold),
+              (first, second) -> first.kind() == WaitEdge.Kind.HARD ? first : second);
+        }
+      }
+    }
+    return edges;
+  }
+
+  private DetectorMessage.CheckResult checkEdge(DetectorMessage.CheckEdge check) {
+    Waiter waiter = graph.findWaiter(check.edge());
+    if (waiter == null) {
+      return new DetectorMessage.CheckResult(check.checkId(), false, null, 0);
+    }
+    DeadlockCycle.Member member = graph.describeConflict(waiter, check.edge().blockerSerial());
+    return new DetectorMessage.CheckResult(
+        check.checkId(), member != null, member, loop.getMonotonicMs() - waiter.getQueuedAtMs());
+  }
+
+  private void handleStatus(int from, DetectorMessage.WaiterStatus status) {
+    List<Waiter> waiters = graph.listWaiters(status.waiter(), status.waitId());
+    if (waiters.isEmpty()) {
+      return;
+    }
+    LockOwner owner = waiters.get(0).getOwner();
+    if (status.blocksOthers()) {
+      owner.setFlag(Flag.BLOCKS_OTHERS);
+    }
+    if (status.waitsElsewhere()) {
+      owner.setFlag(Flag.WAITS_ELSEWHERE);
+    }
+    loop.send(
+        from,
+        new DetectorMessage.WaiterStatusAck(
+            status.waiter(), status.waitId(), status.blocksOthers(), status.waitsElsewhere()));
+  }
+
+  /** Needs no validation: a reorder for a cycle that has ended costs only fairness. */
+  private void reorderQueue(WaitEdge edge) {
+    Waiter waiter = graph.findWaiter(edge);
+    if (waiter == null) {
+      return;
+    }
+    boolean isSoft = edge.kind() == WaitEdge.Kind.SOFT;
+    if (isSoft ? table.grantOutOfOrder(waiter) : table.moveBefore(waiter, edge.blockerSerial())) {
+      reorderCounter.increment();
+    } else if (isSoft) {
+      // The edge has become hard, for example because escrow made the add exclusive.
+      extendProbe(
+          List.of(waiter),
+          new ProbeAttachment(loop.getRandom().nextLong(), Long.MAX_VALUE),
+          List.of());
+    }
+  }
+}

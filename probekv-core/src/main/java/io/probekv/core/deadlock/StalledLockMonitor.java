@@ -1,0 +1,132 @@
+package io.probekv.core.deadlock;
+
+import io.probekv.core.lock.Hold;
+import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.LockOwner.Flag;
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.lock.Waiter;
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.DetectorMessage;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The periodic part of detection, which covers lost messages, long cycles and queue-order cycles.
+ * Every lock on a cycle keeps a holder, so a lock whose holders keep changing sends nothing.
+ */
+final class StalledLockMonitor {
+  /** Only this many waiters of a queue get queue-order edges. */
+  private static final int MAX_QUEUE_ORDER_WAITERS = 32;
+
+  /**
+   * Holds whose serial is at most {@code lastSerial} are stalled if they remain at {@code dueAtMs}.
+   */
+  private record Refresh(Lock lock, long dueAtMs, long lastSerial) {}
+
+  private final Loop loop;
+  private final int shardId;
+  private final LockTable<?> table;
+  private final LocalWaitGraph graph;
+  private final PathRouter pathRouter;
+  private final Set<Lock> monitoredLocks = new HashSet<>();
+  private final ArrayDeque<Refresh> refreshQueue = new ArrayDeque<>();
+
+  StalledLockMonitor(
+      Loop loop, int shardId, LockTable<?> table, LocalWaitGraph graph, PathRouter pathRouter) {
+    this.loop = loop;
+    this.shardId = shardId;
+    this.table = table;
+    this.graph = graph;
+    this.pathRouter = pathRouter;
+  }
+
+  /** Monitors {@code lock} until it has no waiters. */
+  void monitorLock(Lock lock) {
+    if (monitoredLocks.add(lock)) {
+      refreshQueue.add(
+          new Refresh(
+              lock,
+              loop.getMonotonicMs() + DetectorLimits.REFRESH_INTERVAL_MS,
+              table.getLastSerial()));
+    }
+  }
+
+  void tick() {
+    long nowMs = loop.getMonotonicMs();
+    while (!refreshQueue.isEmpty() && refreshQueue.getFirst().dueAtMs() <= nowMs) {
+      Refresh refresh = refreshQueue.removeFirst();
+      monitoredLocks.remove(refresh.lock());
+      if (refresh.lock().getWaiterCount() > 0) {
+        refreshLock(refresh.lock(), refresh.lastSerial());
+        monitorLock(refresh.lock());
+      }
+    }
+  }
+
+  /** Sends the edges to a stalled holder as shortcuts, if that holder waits. */
+  void handleReply(DetectorMessage.HolderReply reply) {
+    Lock lock = table.findLock(reply.key());
+    Hold hold =
+        lock == null
+            ? null
+            : lock.listHolds().stream()
+                .filter(next -> next.getOwner().getTxnId().equals(reply.holder()))
+                .findFirst()
+                .orElse(null);
+    if (lock == null || hold == null) {
+      return;
+    }
+    hold.getOwner().setFlag(Flag.NOTICE_ACKNOWLEDGED);
+    if (reply.isWaiting()) {
+      for (Waiter waiter : lock.listWaiters(StalledLockMonitor::mayBeOnCycle, Integer.MAX_VALUE)) {
+        if (waiter.getOwner() != hold.getOwner()) {
+          pathRouter.sendSegment(List.of(graph.createHolderEdge(waiter, hold)));
+        }
+      }
+    }
+  }
+
+  private void refreshLock(Lock lock, long lastStalledSerial) {
+    List<Hold> stalledHolds = lock.listHolds();
+    stalledHolds.removeIf(hold -> hold.getSerial() > lastStalledSerial);
+    if (stalledHolds.isEmpty()) {
+      return;
+    }
+    List<Waiter> candidates =
+        lock.listWaiters(StalledLockMonitor::mayBeOnCycle, MAX_QUEUE_ORDER_WAITERS);
+    for (Hold hold : stalledHolds) {
+      if (!candidates.isEmpty() || !hold.getOwner().hasFlag(Flag.NOTICE_ACKNOWLEDGED)) {
+        TxnId holder = hold.getOwner().getTxnId();
+        loop.send(
+            holder.serverId(),
+            new DetectorMessage.HolderQuery(holder, shardId, lock.getKey(), !candidates.isEmpty()));
+      }
+    }
+    sendQueueOrderEdges(candidates);
+  }
+
+  /**
+   * Links each waiter to the nearest earlier one with parallel waits; the others follow by
+   * transitivity.
+   */
+  private void sendQueueOrderEdges(List<Waiter> waiters) {
+    Waiter earlier = null;
+    for (Waiter waiter : waiters) {
+      if (earlier != null && earlier.getOwner() != waiter.getOwner()) {
+        pathRouter.sendSegment(List.of(graph.createQueueOrderEdge(waiter, earlier)));
+      }
+      // The owner of an upgrade is a holder, so later waiters have an edge to it already.
+      if (waiter.getOwner().hasParallelWaits() && !waiter.isUpgrade()) {
+        earlier = waiter;
+      }
+    }
+  }
+
+  /** Returns whether any edge can point to the owner of {@code waiter}. */
+  private static boolean mayBeOnCycle(Waiter waiter) {
+    return waiter.getOwner().hasFlag(Flag.BLOCKS_OTHERS) || waiter.getOwner().hasParallelWaits();
+  }
+}

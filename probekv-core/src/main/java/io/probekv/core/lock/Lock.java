@@ -1,0 +1,168 @@
+package io.probekv.core.lock;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The holders and waiters of one key. It exists only while it has either. */
+public final class Lock {
+  final Key key;
+  // Holds are linked in grant order.
+  @Nullable Hold firstHold;
+  private @Nullable Hold lastHold;
+  private int holdCount;
+  private int sharedCount;
+  private int addCount;
+  private @Nullable Escrow escrow;
+  @Nullable WaitQueue queue;
+
+  Lock(Key key) {
+    this.key = key;
+  }
+
+  public Key getKey() {
+    return key;
+  }
+
+  public int getHoldCount() {
+    return holdCount;
+  }
+
+  public int getWaiterCount() {
+    return queue == null ? 0 : queue.length;
+  }
+
+  /** Returns a copy of the holds, in grant order. */
+  public List<Hold> listHolds() {
+    List<Hold> holds = new ArrayList<>(holdCount);
+    for (Hold hold = firstHold; hold != null; hold = hold.next) {
+      holds.add(hold);
+    }
+    return holds;
+  }
+
+  /** Returns the first {@code limit} waiters that match {@code filter}, in queue order. */
+  public List<Waiter> listWaiters(Predicate<Waiter> filter, int limit) {
+    List<Waiter> waiters = new ArrayList<>();
+    for (Waiter waiter = getHead();
+        waiter != null && waiters.size() < limit;
+        waiter = waiter.next) {
+      if (filter.test(waiter)) {
+        waiters.add(waiter);
+      }
+    }
+    return waiters;
+  }
+
+  @Nullable Waiter getHead() {
+    return queue == null ? null : queue.head;
+  }
+
+  WaitQueue requireQueue() {
+    return Objects.requireNonNull(queue, "queue is null: the lock has no waiters");
+  }
+
+  Escrow getEscrow() {
+    if (escrow == null) {
+      escrow = new Escrow();
+    }
+    return escrow;
+  }
+
+  /** Returns whether {@code mode} is compatible with every hold other than {@code ownHold}. */
+  boolean isCompatible(LockMode mode, @Nullable Hold ownHold) {
+    return switch (mode) {
+      case SHARED -> sharedCount == holdCount;
+      case ADD -> addCount == holdCount;
+      case EXCLUSIVE -> holdCount == (ownHold == null ? 0 : 1);
+    };
+  }
+
+  /** Walks the lock's and the owner's lists together, so the shorter one bounds the cost. */
+  @Nullable Hold findHold(LockOwner owner) {
+    Hold ofLock = firstHold;
+    Hold ofOwner = owner.firstHold;
+    while (ofLock != null && ofOwner != null) {
+      if (ofLock.owner == owner) {
+        return ofLock;
+      }
+      if (ofOwner.lock == this) {
+        return ofOwner;
+      }
+      ofLock = ofLock.next;
+      ofOwner = ofOwner.nextOfOwner;
+    }
+    return null;
+  }
+
+  /** Returns any waiter of {@code owner}, at the same cost as {@link #findHold}. */
+  @Nullable Waiter findWaiter(LockOwner owner) {
+    Waiter ofOwner = owner.firstWaiter;
+    for (Waiter queued = getHead(); queued != null && ofOwner != null; queued = queued.next) {
+      if (queued.owner == owner) {
+        return queued;
+      }
+      if (ofOwner.lock == this) {
+        return ofOwner;
+      }
+      ofOwner = ofOwner.nextOfOwner;
+    }
+    return null;
+  }
+
+  void addHold(LockOwner owner, long serial, LockMode mode, long delta, long floor) {
+    Hold hold = new Hold(owner, this, serial, mode);
+    hold.nextOfOwner = owner.firstHold;
+    owner.firstHold = hold;
+    hold.previous = lastHold;
+    if (lastHold == null) {
+      firstHold = hold;
+    } else {
+      lastHold.next = hold;
+    }
+    lastHold = hold;
+    holdCount++;
+    if (mode == LockMode.SHARED) {
+      sharedCount++;
+    } else if (mode == LockMode.ADD) {
+      addCount++;
+      hold.delta = delta;
+      hold.floor = floor;
+      getEscrow().addPending(delta, floor);
+    }
+  }
+
+  void upgradeHold(Hold hold) {
+    subtractMode(hold);
+    hold.mode = LockMode.EXCLUSIVE;
+  }
+
+  /** Unlinks {@code hold} from this lock, but not from its owner. */
+  void removeHold(Hold hold) {
+    if (hold.previous == null) {
+      firstHold = hold.next;
+    } else {
+      hold.previous.next = hold.next;
+    }
+    if (hold.next == null) {
+      lastHold = hold.previous;
+    } else {
+      hold.next.previous = hold.previous;
+    }
+    holdCount--;
+    subtractMode(hold);
+  }
+
+  private void subtractMode(Hold hold) {
+    if (hold.mode == LockMode.SHARED) {
+      sharedCount--;
+    } else if (hold.mode == LockMode.ADD) {
+      addCount--;
+      getEscrow().removePending(hold.delta, hold.floor);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.probekv.core.lock;
+
+import io.probekv.protocol.TxnId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One transaction's holds and waits in one {@link LockTable}. */
+public class LockOwner {
+  /** What the shard knows about the transaction's position in the wait-for graph. */
+  public enum Flag {
+    /** It was granted a lock that still has waiters, and its coordinator has not been told. */
+    HANDOVER_PENDING(1),
+    /** Its coordinator was sent a blocking notice. */
+    NOTICE_SENT(2),
+    /** Its coordinator is known to have received a blocking notice. */
+    NOTICE_ACKNOWLEDGED(4),
+    /** It blocks another transaction, on any shard. */
+    BLOCKS_OTHERS(8),
+    /** It also waits on another shard. */
+    WAITS_ELSEWHERE(16);
+
+    private final int mask;
+
+    Flag(int mask) {
+      this.mask = mask;
+    }
+  }
+
+  private final TxnId txnId;
+  private final long age;
+  private final String label;
+  private int flags;
+  @Nullable Hold firstHold;
+  @Nullable Waiter firstWaiter;
+
+  public LockOwner(TxnId txnId, long age, String label) {
+    this.txnId = txnId;
+    this.age = age;
+    this.label = label;
+  }
+
+  public final TxnId getTxnId() {
+    return txnId;
+  }
+
+  /** Returns the start time of the first attempt; smaller is older. */
+  public final long getAge() {
+    return age;
+  }
+
+  public final String getLabel() {
+    return label;
+  }
+
+  public final boolean hasFlag(Flag flag) {
+    return (flags & flag.mask) != 0;
+  }
+
+  /** Sets {@code flag} and returns whether it was clear. */
+  public final boolean setFlag(Flag flag) {
+    boolean wasClear = !hasFlag(flag);
+    flags |= flag.mask;
+    return wasClear;
+  }
+
+  /** Clears {@code flag} and returns whether it was set. */
+  public final boolean clearFlag(Flag flag) {
+    boolean wasSet = hasFlag(flag);
+    flags &= ~flag.mask;
+    return wasSet;
+  }
+
+  public final boolean hasWaiters() {
+    return firstWaiter != null;
+  }
+
+  /** Returns whether it waits for several locks, on this shard or others. */
+  public final boolean hasParallelWaits() {
+    return firstWaiter != null
+        && (firstWaiter.nextOfOwner != null || hasFlag(Flag.WAITS_ELSEWHERE));
+  }
+
+  /** Returns a copy of its queued requests, newest first. */
+  public final List<Waiter> listWaiters() {
+    List<Waiter> waiters = new ArrayList<>(2);
+    for (Waiter waiter = firstWaiter; waiter != null; waiter = waiter.nextOfOwner) {
+      waiters.add(waiter);
+    }
+    return waiters;
+  }
+
+  final void linkWaiter(Waiter waiter) {
+    waiter.nextOfOwner = firstWaiter;
+    if (firstWaiter != null) {
+      firstWaiter.previousOfOwner = waiter;
+    }
+    firstWaiter = waiter;
+  }
+
+  final void unlinkWaiter(Waiter waiter) {
+    if (waiter.previousOfOwner == null) {
+      firstWaiter = waiter.nextOfOwner;
+    } else {
+      waiter.previousOfOwner.nextOfOwner = waiter.nextOfOwner;
+    }
+    if (waiter.nextOfOwner != null) {
+      waiter.nextOfOwner.previousOfOwner = waiter.previousOfOwner;
+    }
+  }
+}

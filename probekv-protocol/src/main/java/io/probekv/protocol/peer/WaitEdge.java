@@ -1,0 +1,35 @@
+package io.probekv.protocol.peer;
+
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.wire.Fixed;
+
+/**
+ * One edge of the wait-for graph, as a shard's leader observed it. A hard edge that has ended never
+ * exists again with the same {@code epoch} and serials.
+ *
+ * @param serverId the server that has the lock table
+ * @param epoch identifies that lock table
+ * @param blockerSerial identifies the blocker's hold, or its queued request in a {@code
+ *     QUEUE_ORDER} edge
+ */
+public record WaitEdge(
+    Kind kind,
+    TxnId waiter,
+    @Fixed long waiterAge,
+    int waitId,
+    TxnId blocker,
+    int shardId,
+    int serverId,
+    @Fixed long epoch,
+    long waiterSerial,
+    long blockerSerial) {
+  /** Why the waiter cannot proceed before the blocker. */
+  public enum Kind {
+    /** The blocker holds the lock in a conflicting mode. */
+    HARD,
+    /** The blocker holds the lock in a compatible mode, and blocks an earlier waiter. */
+    SOFT,
+    /** The blocker is earlier in the queue of a stalled lock, and also waits for another lock. */
+    QUEUE_ORDER
+  }
+}
