@@ -38,7 +38,13 @@ public sealed interface Handshake {
    * zone}.
    */
   @Tag(1)
-  record Peer(@Fixed long clusterId, int serverId, int loopIndex, String zone, int targetServerId)
+  record Peer(
+      @Fixed long clusterId,
+      int serverId,
+      int loopIndex,
+      String zone,
+      int targetServerId,
+      String address)
       implements Handshake {}
 
   static void write(WireWriter output, Handshake handshake) {
