@@ -43,19 +43,25 @@ public final class StoreKeys {
    * Encodes a position in {@code slot}. {@code Key.SLOT_COUNT} gives a position after every key.
    */
   public static byte[] encodeDataKey(int slot, byte[] suffix) {
-    return ByteBuffer.allocate(DATA_HEADER_BYTES + suffix.length)
-        .put((byte) (DATA_PREFIX + (slot >>> 16)))
-        .putShort((short) slot)
-        .put(suffix)
-        .array();
+    byte[] storeKey = new byte[DATA_HEADER_BYTES + suffix.length];
+    writeDataKey(slot, suffix, storeKey, 0);
+    return storeKey;
+  }
+
+  /** Like {@link #encodeDataKey(int, byte[])}, into {@code output} at {@code offset}. */
+  public static void writeDataKey(int slot, byte[] suffix, byte[] output, int offset) {
+    output[offset] = (byte) (DATA_PREFIX + (slot >>> 16));
+    output[offset + 1] = (byte) (slot >>> 8);
+    output[offset + 2] = (byte) slot;
+    System.arraycopy(suffix, 0, output, offset + DATA_HEADER_BYTES, suffix.length);
   }
 
   public static Key decodeDataKey(byte[] storeKey) {
     return Key.wrap(Arrays.copyOfRange(storeKey, DATA_HEADER_BYTES, storeKey.length));
   }
 
-  public static int decodeSlot(byte[] storeKey) {
-    return ByteBuffer.wrap(storeKey).getChar(1);
+  public static int decodeSlot(byte[] bytes, int keyOffset) {
+    return ((bytes[keyOffset + 1] & 0xFF) << 8) | (bytes[keyOffset + 2] & 0xFF);
   }
 
   /**

@@ -1,0 +1,122 @@
+package io.probekv.core.shard.data;
+
+import java.util.Arrays;
+import java.nio.ByteOrder;
+import io.probekv.protocol.Key;
+import java.lang.invoke.MethodHandles;
+import org.jspecify.annotations.Nullable;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreWriter;
+import java.lang.invoke.VarHandle;
+/**
+ * One version of a key, as a view of its bytes in a {@link VersionCache} segment.
+ *
+ * <p>A position is a segment number and an offset, so positions increase in write order. The bucket
+ * link is the only field that changes once a checkpoint can read the version.
+ */
+record Version(byte[] segment, long position) {
+  static final int OFFSET_BITS = 22;
+
+  /** Lower than every valid position. */
+  static final long NO_POSITION = 0;
+
+  private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private static final int NEXT_IN_BUCKET = 0;
+  private static final int KEY_HASH = 8;
+  private static final int STORE_KEY_LENGTH = 12;
+  private static final int VALUE_LENGTH = 16;
+  private static final int DIRTY_INDEX = 20;
+  private static final int PREVIOUS = 24;
+  private static final int COMMIT_TIMESTAMP = 32;
+  private static final int MAX_TIMESTAMP = 40;
+  private static final int DELTA = 48;
+  private static final int IS_ADD = 56;
+  private static final int HEADER_BYTES = 57;
+  private static final int KEY = HEADER_BYTES + StoreKeys.DATA_HEADER_BYTES;
+
+  static int computeSize(Key key, byte @Nullable [] stored) { return KEY + key.getBytes().length + (stored == null ? 0 : stored.length); }
+
+  /** Writes a version with no history, which is visible at every timestamp. */
+  void initialize(Key key, byte @Nullable [] stored) {
+    byte[] keyBytes = key.getBytes();
+    int offset = getOffset();
+    setInt(KEY_HASH, key.hashCode());
+    setInt(STORE_KEY_LENGTH, StoreKeys.DATA_HEADER_BYTES + keyBytes.length);
+    setInt(VALUE_LENGTH, stored == null ? 0 : stored.length);
+    setDirtyIndex(Integer.MAX_VALUE);
+    setHistory(NO_POSITION, 0, 0);
+    segment[offset + IS_ADD] = 0;
+    StoreKeys.writeDataKey(key.getSlot(), keyBytes, segment, offset + HEADER_BYTES);
+    if (stored != null) { System.arraycopy(stored, 0, segment, offset + KEY + keyBytes.length, stored.length); }
+  }
+
+  void setHistory(long previous, long commitTimestamp, long maxTimestamp) {
+    setLong(PREVIOUS, previous);
+    setLong(COMMIT_TIMESTAMP, commitTimestamp);
+    setLong(MAX_TIMESTAMP, maxTimestamp);
+  }
+
+  void markAsAdd(long delta) {
+    segment[getOffset() + IS_ADD] = 1;
+    setLong(DELTA, delta);
+  }
+
+  boolean isAdd() { return segment[getOffset() + IS_ADD] != 0; }
+
+  long getDelta() { return getLong(DELTA); }
+
+  /** Returns the position of the version that was applied before this one. */
+  long getPrevious() { return getLong(PREVIOUS); }
+
+  long getCommitTimestamp() { return getLong(COMMIT_TIMESTAMP); }
+
+  /** Returns the largest commit timestamp that the value includes. Adds apply out of timestamp order. */
+  long getMaxTimestamp() { return getLong(MAX_TIMESTAMP); }
+
+  long getNextInBucket() { return getLong(NEXT_IN_BUCKET); }
+
+  void setNextInBucket(long next) { setLong(NEXT_IN_BUCKET, next); }
+
+  int getDirtyIndex() { return getInt(DIRTY_INDEX); }
+
+  void setDirtyIndex(int index) { setInt(DIRTY_INDEX, index); }
+
+  int getSizeBytes() { return HEADER_BYTES + getInt(STORE_KEY_LENGTH) + getInt(VALUE_LENGTH); }
+
+  boolean hasKey(Key key) {
+    return getInt(KEY_HASH) == key.hashCode() && Arrays.equals(segment, getOffset() + KEY, getValueOffset(), key.getBytes(), 0, key.getBytes().length);
+  }
+
+  int getSlot() { return StoreKeys.decodeSlot(segment, getOffset() + HEADER_BYTES); }
+
+  Key copyKey() { return Key.wrap(Arrays.copyOfRange(segment, getOffset() + KEY, getValueOffset())); }
+
+  /** Returns the stored value, or null if the key is missing. A stored value is never empty. */
+  byte @Nullable [] copyValue() {
+    int length = getInt(VALUE_LENGTH);
+    return length == 0 ? null : Arrays.copyOfRange(segment, getValueOffset(), getValueOffset() + length);
+  }
+
+  void writeTo(StoreWriter writer) {
+    int keyOffset = getOffset() + HEADER_BYTES;
+    if (getInt(VALUE_LENGTH) == 0) {
+      writer.delete(Arrays.copyOfRange(segment, keyOffset, getValueOffset()));
+    } else {
+      writer.put(segment, keyOffset, getInt(STORE_KEY_LENGTH), segment, getValueOffset(), getInt(VALUE_LENGTH));
+    }
+  }
+
+  private int getOffset() { return (int) position & ((1 << OFFSET_BITS) - 1); }
+
+  private int getValueOffset() { return getOffset() + HEADER_BYTES + getInt(STORE_KEY_LENGTH); }
+
+  private int getInt(int field) { return (int) INT.get(segment, getOffset() + field); }
+
+  private void setInt(int field, int value) { INT.set(segment, getOffset() + field, value); }
+
+  private long getLong(int field) { return (long) LONG.get(segment, getOffset() + field); }
+
+  private void setLong(int field, long value) { LONG.set(segment, getOffset() + field, value); }
+}

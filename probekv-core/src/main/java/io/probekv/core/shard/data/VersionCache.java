@@ -1,0 +1,142 @@
+package io.probekv.core.shard.data;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import io.probekv.protocol.Key;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+/**
+ * One loop's recent versions of keys: at once its read cache, write-back buffer and snapshot history.
+ *
+ * <p>Versions are appended to large byte arrays and chained into hash buckets by position, so the
+ * collector sees no object per key. The oldest segment is evicted whole once the store has its
+ * writes. A chain ends at the first evicted position, so eviction touches no bucket.
+ */
+public final class VersionCache {
+  /** Just under 4 MiB, so that the array and its header fill whole collector regions. */
+  private static final int MAX_SEGMENT_BYTES = (1 << Version.OFFSET_BITS) - 64;
+
+  private static final int MIN_SEGMENT_COUNT = 16;
+  private static final int BYTES_PER_BUCKET = 128;
+
+  private static final class Segment {
+    final byte[] bytes;
+    int usedBytes;
+    long maxTimestamp;
+
+    Segment(byte[] bytes) { this.bytes = bytes; }
+  }
+
+  private final long capacityBytes;
+  private final int segmentBytes;
+  private final long[] buckets;
+  private final List<Segment> segments = new ArrayList<>();
+  private final List<LongSupplier> evictionLimits = new ArrayList<>();
+  private long firstSegmentNumber = 1;
+  private long allocatedBytes;
+  private long maxEvictedTimestamp;
+
+  public VersionCache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+    this.segmentBytes = (int) Math.min(MAX_SEGMENT_BYTES, capacityBytes / MIN_SEGMENT_COUNT);
+    this.buckets = new long[Integer.highestOneBit((int) Math.min(1 << 28, capacityBytes / BYTES_PER_BUCKET + 1))];
+    segments.add(new Segment(new byte[0]));
+  }
+
+  /** Keeps every version at or after the position that {@code limit} supplies. */
+  void addEvictionLimit(LongSupplier limit) { evictionLimits.add(limit); }
+
+  void removeEvictionLimit(LongSupplier limit) { evictionLimits.remove(limit); }
+
+  /** Returns the timestamp below which snapshots are incomplete. */
+  long getMaxEvictedTimestamp() { return maxEvictedTimestamp; }
+
+  /** Returns a position above every existing version, and not above any future one. */
+  long getEndPosition() { return getSegmentPosition(segments.size() - 1) + getLastSegment().usedBytes; }
+
+  /** Returns whether three quarters of the capacity were appended after {@code position}. */
+  boolean isNearEviction(long position) {
+    return ((getEndPosition() - position) >> Version.OFFSET_BITS) * segmentBytes > capacityBytes / 4 * 3;
+  }
+
+  boolean isRetained(long position) { return (position >>> Version.OFFSET_BITS) >= firstSegmentNumber; }
+
+  /** Returns a view that is valid until the next append. */
+  Version getVersion(long position) {
+    return new Version(segments.get((int) ((position >>> Version.OFFSET_BITS) - firstSegmentNumber)).bytes, position);
+  }
+
+  /** Returns a form of {@link #getVersion} that another thread may use for versions under an eviction limit. */
+  java.util.function.LongFunction<Version> shareSegments() {
+    byte[][] arrays = segments.stream().map(segment -> segment.bytes).toArray(byte[][]::new);
+    long firstNumber = firstSegmentNumber;
+    return position -> new Version(arrays[(int) ((position >>> Version.OFFSET_BITS) - firstNumber)], position);
+  }
+
+  /** Returns the position of the newest version of {@code key}, or {@code NO_POSITION}. */
+  long findNewest(Key key) {
+    long position = buckets[getBucket(key)];
+    while (isRetained(position)) {
+      Version version = getVersion(position);
+      if (version.hasKey(key)) { return position; }
+      position = version.getNextInBucket();
+    }
+    return Version.NO_POSITION;
+  }
+
+  /** Appends the newest version of {@code key}, which supersedes the one at {@code superseded}. */
+  Version appendVersion(Key key, byte @Nullable [] stored, long superseded, long commitTimestamp) {
+    int sizeBytes = Version.computeSize(key, stored);
+    if (getLastSegment().bytes.length - getLastSegment().usedBytes < sizeBytes) { addSegment(Math.max(sizeBytes, segmentBytes)); }
+    Segment segment = getLastSegment();
+    Version version = new Version(segment.bytes, getEndPosition());
+    segment.usedBytes += sizeBytes;
+    segment.maxTimestamp = Math.max(segment.maxTimestamp, commitTimestamp);
+    version.initialize(key, stored);
+    int bucket = getBucket(key);
+    version.setNextInBucket(buckets[bucket]);
+    buckets[bucket] = version.position();
+    if (isRetained(superseded)) { unlinkVersion(version.position(), superseded); }
+    return version;
+  }
+
+  /** Visits each retained version that committed after {@code timestamp}. The visitor must not append. */
+  void forEachVersionAfter(long timestamp, Consumer<Version> visitor) {
+    for (int i = 0; i < segments.size(); i++) {
+      Segment segment = segments.get(i);
+      int offset = segment.maxTimestamp > timestamp ? 0 : segment.usedBytes;
+      while (offset < segment.usedBytes) {
+        Version version = new Version(segment.bytes, getSegmentPosition(i) + offset);
+        if (version.getCommitTimestamp() > timestamp) { visitor.accept(version); }
+        offset += version.getSizeBytes();
+      }
+    }
+  }
+
+  private void unlinkVersion(long head, long target) {
+    long position = head;
+    while (getVersion(position).getNextInBucket() != target) { position = getVersion(position).getNextInBucket(); }
+    getVersion(position).setNextInBucket(getVersion(target).getNextInBucket());
+  }
+
+  private void addSegment(int sizeBytes) {
+    long limit = evictionLimits.stream().mapToLong(LongSupplier::getAsLong).min().orElse(Long.MAX_VALUE);
+    byte[] reusable = null;
+    while (allocatedBytes + sizeBytes > capacityBytes && segments.size() > 1 && getSegmentPosition(1) <= limit) {
+      Segment evicted = segments.remove(0);
+      firstSegmentNumber++;
+      allocatedBytes -= evicted.bytes.length;
+      maxEvictedTimestamp = Math.max(maxEvictedTimestamp, evicted.maxTimestamp);
+      if (evicted.bytes.length == sizeBytes) { reusable = evicted.bytes; }
+    }
+    segments.add(new Segment(reusable == null ? new byte[sizeBytes] : reusable));
+    allocatedBytes += sizeBytes;
+  }
+
+  private int getBucket(Key key) { return key.hashCode() & (buckets.length - 1); }
+
+  private Segment getLastSegment() { return segments.get(segments.size() - 1); }
+
+  private long getSegmentPosition(int index) { return (firstSegmentNumber + index) << Version.OFFSET_BITS; }
+}
