@@ -1,0 +1,82 @@
+package io.probekv.core.shard;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.replication.ReplicatedLog;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.wire.WireWriter;
+/** Collects a leader's commands into one log entry per loop turn, and keeps them until they are applied. */
+final class CommandLog {
+  static final Runnable NO_CALLBACK = () -> {};
+
+  /** An entry is proposed before the turn ends once its commands reach this size. */
+  private static final int TARGET_ENTRY_BYTES = 1 << 20;
+
+  /** Commands in log order, each with the callback that follows its application. */
+  static final class Proposal {
+    final List<ShardCommand> commands = new ArrayList<>();
+    final List<Runnable> callbacks = new ArrayList<>();
+    private long index;
+    private int payloadBytes;
+  }
+
+  private final Loop loop;
+  private final ReplicatedLog replica;
+  private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
+  private Proposal open = new Proposal();
+  private boolean flushScheduled;
+  private boolean closed;
+
+  CommandLog(Loop loop, ReplicatedLog replica) {
+    this.loop = loop;
+    this.replica = replica;
+  }
+
+  /** Proposes {@code command} in this turn. {@code onApplied} runs only if this leader applies it. */
+  void appendCommand(ShardCommand command, Runnable onApplied) { appendCommand(command, 0, onApplied); }
+
+  /** Likewise, for a command that has {@code payloadBytes} of keys and values. */
+  void appendCommand(ShardCommand command, int payloadBytes, Runnable onApplied) {
+    open.commands.add(command);
+    open.callbacks.add(onApplied);
+    open.payloadBytes += payloadBytes;
+    if (open.payloadBytes >= TARGET_ENTRY_BYTES) {
+      flushCommands();
+    } else if (!flushScheduled) {
+      flushScheduled = true;
+      loop.runAtTurnEnd(() -> {
+        flushScheduled = false;
+        flushCommands();
+      });
+    }
+  }
+
+  /** Appends {@code command} in order, but proposes it only with the next entry or tick. */
+  void appendLazily(ShardCommand command) {
+    open.commands.add(command);
+    open.callbacks.add(NO_CALLBACK);
+  }
+
+  void flushCommands() {
+    if (closed || open.commands.isEmpty()) { return; }
+    Proposal proposal = open;
+    open = new Proposal();
+    WireWriter output = new WireWriter(proposal.payloadBytes + 96 * proposal.commands.size());
+    ShardCommand.Batch.CODEC.write(output, new ShardCommand.Batch(proposal.commands));
+    proposal.index = replica.propose(output.toByteArray());
+    unapplied.add(proposal);
+  }
+
+  /** Returns the proposal at {@code index}, which saves decoding it. A leader applies only its own entries. */
+  Proposal takeProposal(long index) {
+    Proposal proposal = unapplied.poll();
+    if (proposal == null || proposal.index != index) { throw new IllegalStateException("the leader did not propose the entry at index " + index); }
+    return proposal;
+  }
+
+  boolean isClosed() { return closed; }
+
+  void close() { closed = true; }
+}

@@ -1,0 +1,48 @@
+package io.probekv.core.shard;
+
+import io.probekv.core.runtime.HybridClock;
+import io.probekv.protocol.Key;
+import java.util.List;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.replication.ReplicatedLog;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.core.shard.state.ShardState;
+import io.probekv.protocol.Write;
+/** One uninterrupted period in which a replica leads, and what the leader's parts share during it. */
+final class Leadership {
+  final int shardId;
+  final ShardEnvironment environment;
+  final Loop loop;
+  final HybridClock clock;
+  final ShardState state;
+  final ReplicatedLog replica;
+  final CommandLog log;
+
+  /** The end of the slots that this leader serves. It shrinks as soon as a split is proposed. */
+  int endSlot;
+
+  Leadership(int shardId, ShardEnvironment environment, ShardState state, ReplicatedLog replica) {
+    this.shardId = shardId;
+    this.environment = environment;
+    this.loop = environment.loop;
+    this.clock = environment.clock;
+    this.state = state;
+    this.replica = replica;
+    this.log = new CommandLog(loop, replica);
+    this.endSlot = state.getEndSlot();
+  }
+
+  /** Returns the highest slot that {@code call} locks. A split moves only a shard's highest slots. */
+  static int getMaxSlot(ShardMessage.LockingCall call) {
+    if (call instanceof ShardMessage.Acquire acquire) { return getMaxSlot(acquire.keys()); }
+    int maxSlot = 0;
+    for (Write write : ((ShardMessage.Prepare) call).writes()) { maxSlot = Math.max(maxSlot, write.key().getSlot()); }
+    return maxSlot;
+  }
+
+  static int getMaxSlot(List<Key> keys) {
+    int maxSlot = 0;
+    for (Key key : keys) { maxSlot = Math.max(maxSlot, key.getSlot()); }
+    return maxSlot;
+  }
+}

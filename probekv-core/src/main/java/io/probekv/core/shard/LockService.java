@@ -1,0 +1,190 @@
+package io.probekv.core.shard;
+
+import io.probekv.core.lock.AcquireResult;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import io.probekv.protocol.LockMode;
+import io.probekv.core.lock.LockTable;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import java.util.Set;
+import io.probekv.core.deadlock.ShardDetector;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.cluster.ShardStats;
+import io.probekv.core.shard.data.StoredValues;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+/** A leader's transactions and their locks: turns a call for several keys into one result, within its timeout. */
+final class LockService implements LockTable.Listener<ShardTransaction> {
+  /** Receives the result of each call, never from inside the lock table. */
+  interface Listener {
+    void onCallGranted(ShardTransaction transaction, ShardMessage.LockingCall call);
+
+    /** The transaction has been released. */
+    void onCallFailed(ShardMessage.LockingCall call, ErrorCode code, String reason);
+  }
+
+  private record EndedWait(ShardTransaction transaction, int waitId, Key key, AcquireResult result) {}
+
+  private final Leadership leadership;
+  private final Listener listener;
+  private final LockTable<ShardTransaction> table;
+  private final ShardDetector detector;
+  private final HotKeySampler hotKeys = new HotKeySampler();
+  private final Map<TxnId, ShardTransaction> transactions = new LinkedHashMap<>();
+  private final Set<ShardTransaction> waiters = new LinkedHashSet<>();
+  private final ArrayDeque<EndedWait> endedWaits = new ArrayDeque<>();
+  private long nextLockToken;
+
+  LockService(Leadership leadership, Listener listener) {
+    this.leadership = leadership;
+    this.listener = listener;
+    table = new LockTable<>(leadership.loop, this);
+    detector = new ShardDetector(leadership.loop, leadership.environment.router, leadership.shardId, table);
+    nextLockToken = (leadership.loop.getRandom().nextLong() >>> 2) + 1;
+  }
+
+  static String describeFailedAdd(Key key) { return "refused an add to " + key + ": the result would be below its floor or outside the int64 range"; }
+
+  LockTable<ShardTransaction> getTable() { return table; }
+
+  ShardDetector getDetector() { return detector; }
+
+  List<ShardStats.HotKey> getHotKeys() { return hotKeys.getHotKeys(); }
+
+  Collection<ShardTransaction> getTransactions() { return transactions.values(); }
+
+  @Nullable ShardTransaction findTransaction(TxnId txnId) { return transactions.get(txnId); }
+
+  ShardTransaction addTransaction(TxnId txnId, long age, String label) {
+    ShardTransaction transaction = new ShardTransaction(txnId, age, label, nextLockToken++, leadership.loop.getMonotonicMs());
+    transactions.put(txnId, transaction);
+    return transaction;
+  }
+
+  /** Returns a key on which admission control refuses {@code call} a transaction's first lock, or null. */
+  @Nullable Key findOverloadedKey(ShardMessage.LockingCall call) {
+    if (call instanceof ShardMessage.Acquire acquire) {
+      for (Key key : acquire.keys()) {
+        if (!table.admitsFirstLock(key)) { return key; }
+      }
+    } else {
+      for (Write write : ((ShardMessage.Prepare) call).writes()) {
+        if (!table.admitsFirstLock(write.key())) { return write.key(); }
+      }
+    }
+    return null;
+  }
+
+  /** Requests all locks of {@code call} at once. */
+  void acquireLocks(ShardTransaction transaction, ShardMessage.LockingCall call) {
+    int queuedKeyCount = 0;
+    if (call instanceof ShardMessage.Acquire acquire) {
+      for (Key key : acquire.keys()) {
+        hotKeys.recordRequest(key);
+        queuedKeyCount += table.acquire(transaction, call.waitId(), key, acquire.mode()) == AcquireResult.QUEUED ? 1 : 0;
+      }
+    } else {
+      for (Write write : ((ShardMessage.Prepare) call).writes()) {
+        hotKeys.recordRequest(write.key());
+        AcquireResult result = write instanceof Write.Add add
+            ? table.acquireAdd(transaction, call.waitId(), add.key(), add.delta(), add.floor())
+            : table.acquire(transaction, call.waitId(), write.key(), LockMode.EXCLUSIVE);
+        if (result == AcquireResult.CONDITION_FAILED) {
+          failCall(transaction, call, ErrorCode.CONDITION_FAILED, describeFailedAdd(write.key()));
+          return;
+        }
+        queuedKeyCount += result == AcquireResult.QUEUED ? 1 : 0;
+      }
+    }
+    if (queuedKeyCount == 0) {
+      listener.onCallGranted(transaction, call);
+      return;
+    }
+    transaction.waits.add(new ShardTransaction.Wait(call, leadership.loop.getMonotonicMs() + call.options().timeoutMs(), queuedKeyCount));
+    waiters.add(transaction);
+    detector.onRequestQueued(transaction, call.waitId(), call.options().probes());
+  }
+
+  /** Forgets {@code transaction} and frees its locks, for {@code successor} first. */
+  void releaseTransaction(ShardTransaction transaction, @Nullable TxnId successor) {
+    transaction.released = true;
+    transactions.remove(transaction.getTxnId());
+    if (!transaction.waits.isEmpty()) {
+      transaction.waits.clear();
+      waiters.remove(transaction);
+    }
+    table.releaseAll(transaction, successor);
+    if (transaction.blockedReads != null) { transaction.blockedReads.forEach(SnapshotReader.BlockedRead::onWriterReleased); }
+  }
+
+  @Override
+  public void onWaitEnded(ShardTransaction transaction, int waitId, Key key, AcquireResult result) {
+    if (endedWaits.isEmpty()) { leadership.loop.runAtTurnEnd(this::processEndedWaits); }
+    endedWaits.add(new EndedWait(transaction, waitId, key, result));
+  }
+
+  @Override
+  public OptionalLong readCounter(Key key) {
+    byte[] stored = leadership.state.getData().readLatest(key);
+    if (StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY) { return Decimals.parseLong(StoredValues.decodeValue(stored, 0)); }
+    // Adds before and after an expiry time do not commute.
+    return StoredValues.getExpiry(stored) <= leadership.clock.nextTimestamp() ? OptionalLong.of(0) : OptionalLong.empty();
+  }
+
+  void tick() {
+    long nowMs = leadership.loop.getMonotonicMs();
+    hotKeys.tick(nowMs);
+    detector.tick();
+    processEndedWaits();
+    if (waiters.isEmpty()) { return; }
+    for (ShardTransaction transaction : List.copyOf(waiters)) {
+      for (ShardTransaction.Wait wait : transaction.waits) {
+        if (wait.deadlineMs <= nowMs) {
+          failCall(transaction, wait.call, ErrorCode.LOCK_TIMEOUT, "did not grant a lock within " + wait.call.options().timeoutMs() + " ms");
+          break;
+        }
+      }
+    }
+  }
+
+  /** Sends the coordinators of unanswered calls to look for the next leader. */
+  void close() {
+    endedWaits.clear();
+    detector.close();
+    for (ShardTransaction transaction : transactions.values()) {
+      transaction.waits.forEach(wait -> redirectCall(wait.call));
+      if (transaction.phase == ShardTransaction.Phase.PROPOSED && transaction.request != null) { redirectCall(transaction.request); }
+    }
+  }
+
+  private void redirectCall(ShardMessage.Call call) { leadership.environment.sendResponse(new CoordinatorMessage.Redirect(call.txnId(), call.waitId(), 0)); }
+
+  private void processEndedWaits() {
+    for (EndedWait ended = endedWaits.poll(); ended != null; ended = endedWaits.poll()) {
+      ShardTransaction transaction = ended.transaction();
+      ShardTransaction.Wait wait = transaction.findWait(ended.waitId());
+      if (wait == null) { continue; }
+      if (ended.result() == AcquireResult.CONDITION_FAILED) {
+        failCall(transaction, wait.call, ErrorCode.CONDITION_FAILED, describeFailedAdd(ended.key()));
+      } else if (--wait.queuedKeyCount == 0) {
+        transaction.waits.remove(wait);
+        if (transaction.waits.isEmpty()) { waiters.remove(transaction); }
+        listener.onCallGranted(transaction, wait.call);
+      }
+    }
+  }
+
+  private void failCall(ShardTransaction transaction, ShardMessage.LockingCall call, ErrorCode code, String reason) {
+    releaseTransaction(transaction, null);
+    listener.onCallFailed(call, code, reason);
+  }
+}

@@ -1,0 +1,124 @@
+package io.probekv.core.shard;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import io.probekv.core.runtime.Interval;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.probekv.core.runtime.ShardBroadcast;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.peer.ShardMessage;
+/**
+ * Finds out which outcomes a shard may forget, in rounds that cost two messages per other shard and
+ * none per transaction.
+ *
+ * <p>A round asks each shard that took part in a retained commit, this one included, to raise its
+ * floor to a timestamp and to list what it still has in doubt below it. The delays affect only how
+ * long a slow coordinator can learn an outcome, not safety.
+ */
+final class OutcomeCollector {
+  private static final int FLOOR_AGE_SECONDS = 11;
+
+  /** Older than a floor, so that one raise of the floor answers the queries of 2 seconds. */
+  private static final int FORGET_AGE_SECONDS = 13;
+
+  private static final long ROUND_PERIOD_MS = 20_000;
+  private static final int MAX_ROUND_ATTEMPTS = 3;
+
+  /** Above this many retained outcomes, a round starts without waiting for its period. */
+  private static final long URGENT_OUTCOME_COUNT = 200_000;
+
+  private static final long URGENT_ROUND_PERIOD_MS = 4_000;
+  private static final int MAX_REPORTED_TRANSACTIONS = 10_000;
+
+  private final Leadership leadership;
+  private final LockService locks;
+  private final Interval attemptInterval = new Interval(1000);
+  private final IntOpenHashSet pendingShardIds = new IntOpenHashSet();
+  private final IntArrayList reportedShardIds = new IntArrayList();
+  private final LongArrayList unresolvedTimestamps = new LongArrayList();
+
+  /** The timestamp of the round in progress, or 0. */
+  private long roundTimestamp;
+
+  private long roundStartMs;
+  private int attemptCount;
+
+  OutcomeCollector(Leadership leadership, LockService locks) {
+    this.leadership = leadership;
+    this.locks = locks;
+    // Leaders that were elected together must not query together.
+    this.roundStartMs = leadership.loop.getMonotonicMs() - leadership.loop.getRandom().nextLong(ROUND_PERIOD_MS);
+  }
+
+  void tick() {
+    long nowMs = leadership.loop.getMonotonicMs();
+    if (!attemptInterval.tryStart(nowMs)) { return; }
+    if (roundTimestamp == 0 && isRoundDue(nowMs)) { startRound(nowMs); }
+    if (roundTimestamp == 0) { return; }
+    if (attemptCount++ == MAX_ROUND_ATTEMPTS) { finishRound(); } else { pendingShardIds.forEach((int shardId) -> sendQuery(shardId)); }
+  }
+
+  void answerQuery(int senderId, ShardMessage.QueryUnresolved query) {
+    if (leadership.state.getFloor() < query.timestamp()) {
+      long floor = Math.max(query.timestamp(), leadership.environment.clockHistory.getTimestamp(FLOOR_AGE_SECONDS));
+      leadership.log.appendCommand(new ShardCommand.RaiseFloor(floor), () -> answerQuery(senderId, query));
+      return;
+    }
+    LongArrayList unresolved = new LongArrayList();
+    for (ShardCommand.Prepare prepare : leadership.state.listPrepares()) { addIfQueried(query, prepare.startTimestamp(), prepare.participants(), unresolved); }
+    // A prepare that was queued before the floor rose may still be logged, but only by this leader.
+    for (ShardTransaction transaction : locks.getTransactions()) {
+      if (transaction.request != null && transaction.phase != ShardTransaction.Phase.PREPARED) {
+        addIfQueried(query, transaction.request.startTimestamp(), transaction.request.participants(), unresolved);
+      }
+    }
+    if (unresolved.size() <= MAX_REPORTED_TRANSACTIONS) {
+      leadership.loop.send(senderId, new ShardMessage.UnresolvedReport(query.senderShardId(), leadership.shardId, query.timestamp(), unresolved.toLongArray()));
+    }
+  }
+
+  void handleReport(ShardMessage.UnresolvedReport report) {
+    if (report.timestamp() == roundTimestamp && pendingShardIds.remove(report.senderShardId())) {
+      reportedShardIds.add(report.senderShardId());
+      unresolvedTimestamps.addElements(unresolvedTimestamps.size(), report.startTimestamps());
+      if (pendingShardIds.isEmpty()) { finishRound(); }
+    }
+  }
+
+  private static void addIfQueried(ShardMessage.QueryUnresolved query, long startTimestamp, int[] participants, LongArrayList output) {
+    if (startTimestamp < query.timestamp() && IntArrayList.wrap(participants).contains(query.senderShardId())) { output.add(startTimestamp); }
+  }
+
+  private boolean isRoundDue(long nowMs) {
+    long outcomeCount = leadership.state.countRetainedOutcomes();
+    // Expired keys are deleted below the floor, which only a round raises.
+    return (outcomeCount > 0 || leadership.state.hasExpiringKeys())
+        && nowMs - roundStartMs >= (outcomeCount > URGENT_OUTCOME_COUNT ? URGENT_ROUND_PERIOD_MS : ROUND_PERIOD_MS);
+  }
+
+  private void startRound(long nowMs) {
+    roundTimestamp = leadership.environment.clockHistory.getTimestamp(FORGET_AGE_SECONDS);
+    if (roundTimestamp != 0) {
+      roundStartMs = nowMs;
+      attemptCount = 0;
+      pendingShardIds.addAll(leadership.state.collectParticipants(roundTimestamp));
+      pendingShardIds.add(leadership.shardId);
+    }
+  }
+
+  private void sendQuery(int shardId) {
+    ShardMessage query = new ShardMessage.QueryUnresolved(shardId, leadership.shardId, roundTimestamp);
+    int leaderId = shardId == leadership.shardId ? leadership.loop.getServerId() : leadership.environment.router.getLeader(shardId);
+    if (attemptCount == 1 && leaderId != 0) { leadership.loop.send(leaderId, query); } else { ShardBroadcast.sendToReplicas(leadership.loop, leadership.environment.router, query); }
+  }
+
+  private void finishRound() {
+    // The floor must cover what is forgotten, even if this shard's own report was lost.
+    leadership.log.appendLazily(new ShardCommand.RaiseFloor(roundTimestamp));
+    leadership.log.appendLazily(new ShardCommand.Forget(roundTimestamp, reportedShardIds.toIntArray(), unresolvedTimestamps.toLongArray()));
+    roundTimestamp = 0;
+    pendingShardIds.clear();
+    reportedShardIds.clear();
+    unresolvedTimestamps.clear();
+  }
+}

@@ -1,0 +1,79 @@
+package io.probekv.core.shard;
+
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+/** Creates the parts of a shard's leader, and delivers each message to the part that handles it. */
+final class ShardLeader {
+  private final Leadership leadership;
+  private final LockService locks;
+  private final SnapshotReader snapshots;
+  private final Participant participant;
+  private final InDoubtResolver resolver;
+  private final OwnerMonitor owners;
+  private final OutcomeCollector collector;
+  private final Splitter splitter;
+
+  ShardLeader(Leadership leadership) {
+    this.leadership = leadership;
+    participant = new Participant(leadership);
+    locks = participant.getLocks();
+    snapshots = new SnapshotReader(leadership, locks);
+    resolver = new InDoubtResolver(leadership, participant);
+    owners = new OwnerMonitor(leadership, locks, resolver);
+    collector = new OutcomeCollector(leadership, locks);
+    splitter = new Splitter(leadership, locks, participant::handleLockingCall);
+    participant.restorePrepares();
+  }
+
+  LockService getLocks() { return locks; }
+
+  CommandLog getLog() { return leadership.log; }
+
+  Splitter getSplitter() { return splitter; }
+
+  int getInDoubtCount() { return resolver.getInDoubtCount(); }
+
+  void handleMessage(int senderId, ShardMessage message) {
+    if (message instanceof ShardMessage.Decide decide) {
+      participant.decideTransaction(decide.txnId(), decide.commitTimestamp(), decide.successor());
+    } else if (message instanceof ShardMessage.LockingCall call) {
+      if (!splitter.deferCall(call)) { participant.handleLockingCall(call); }
+    } else if (message instanceof ShardMessage.ReadSnapshot read) {
+      snapshots.readSnapshot(read);
+    } else if (message instanceof ShardMessage.Release release) {
+      participant.releaseUnprepared(release);
+    } else if (message instanceof ShardMessage.Cancel cancel) {
+      participant.cancelPrepare(cancel);
+    } else if (message instanceof ShardMessage.ConfirmLocks confirm) {
+      snapshots.confirmLocks(confirm);
+    } else if (message instanceof ShardMessage.PinSnapshot pin) {
+      snapshots.pinSnapshot(pin);
+    } else if (message instanceof ShardMessage.FindLeader find) {
+      leadership.environment.sendLocation(senderId, find.loopIndex(), find.shardId(), CoordinatorMessage.Location.LEADER, leadership.loop.getServerId());
+    } else if (message instanceof ShardMessage.OwnerReport report) {
+      owners.handleReport(report);
+    } else if (message instanceof ShardMessage.QueryVote query) {
+      resolver.answerQuery(senderId, query);
+    } else if (message instanceof ShardMessage.VoteReport report) {
+      resolver.handleReport(report);
+    } else if (message instanceof ShardMessage.QueryUnresolved query) {
+      collector.answerQuery(senderId, query);
+    } else {
+      collector.handleReport((ShardMessage.UnresolvedReport) message);
+    }
+  }
+
+  void tick() {
+    locks.tick();
+    owners.checkOwners();
+    collector.tick();
+    splitter.tick();
+    snapshots.expireReads();
+    leadership.log.flushCommands();
+  }
+
+  void close() {
+    leadership.log.close();
+    locks.close();
+  }
+}

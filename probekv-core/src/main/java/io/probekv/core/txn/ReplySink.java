@@ -1,0 +1,8 @@
+package io.probekv.core.txn;
+
+import io.probekv.protocol.client.Reply;
+/** Receives the replies of a {@link ClientSession}, possibly inside the call that made the request. */
+@FunctionalInterface
+public interface ReplySink {
+  void sendReply(long requestId, Reply reply);
+}

@@ -1,0 +1,94 @@
+package io.probekv.core.txn;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+import io.probekv.protocol.peer.ShardMessage;
+/** A message to one shard that is resent until it is answered: to a new leader, or after a loss. */
+final class ShardCall {
+  /** A shard reports each queued call every 250 ms, so this much silence suggests a loss. */
+  private static final long RESEND_AFTER_MS = 600;
+
+  /** Replicas may name each other during an election; further redirects wait for the search. */
+  private static final int MAX_IMMEDIATE_REDIRECTS = 2;
+
+  private static final long REDIRECT_DELAY_MS = 50;
+
+  final Operation operation;
+  final int shardId;
+  final int waitId;
+
+  /** Whether the deadlock detector was told of this call. */
+  final boolean takesLocks;
+
+  /** The positions, in the operation's request, of the keys that this call reads. */
+  @Nullable IntArrayList keyIndexes;
+
+  private final Coordinator coordinator;
+  private final ShardLinks links;
+
+  /** The only server that can answer, or 0 for the shard's leader. */
+  private final int fixedServerId;
+
+  private ShardMessage.Call message;
+  private int serverId;
+  private int redirectCount;
+  private long resendAtMs;
+  private long lastReportMs;
+
+  ShardCall(Operation operation, ShardMessage.Call message, int fixedServerId, boolean takesLocks) {
+    this.operation = operation;
+    this.message = message;
+    this.fixedServerId = fixedServerId;
+    this.takesLocks = takesLocks;
+    shardId = message.shardId();
+    waitId = message.waitId();
+    coordinator = operation.coordinator;
+    links = coordinator.links;
+    lastReportMs = links.getRunningMs();
+  }
+
+  void sendMessage() {
+    serverId = fixedServerId != 0 ? fixedServerId : coordinator.router.getLeader(shardId);
+    resendAtMs = links.getRunningMs() + RESEND_AFTER_MS;
+    if (fixedServerId == 0) { links.recordCall(shardId); }
+    if (serverId != 0) { coordinator.loop.send(serverId, message); }
+  }
+
+  void replaceMessage(ShardMessage.Call replacement) {
+    message = replacement;
+    sendMessage();
+  }
+
+  void recordAnswer() {
+    if (fixedServerId == 0) { links.recordAnswer(shardId); }
+  }
+
+  /** Notes that {@code senderId} has the call in a lock queue. */
+  void recordQueued(int senderId) {
+    if (senderId == serverId) {
+      lastReportMs = links.getRunningMs();
+      resendAtMs = lastReportMs + RESEND_AFTER_MS;
+      recordAnswer();
+    }
+  }
+
+  void followRedirect(int senderId, int leaderId) {
+    if (senderId != serverId) { return; }
+    if (leaderId != 0 && leaderId != senderId && redirectCount++ < MAX_IMMEDIATE_REDIRECTS) {
+      coordinator.router.recordLeader(shardId, leaderId);
+      sendMessage();
+    } else {
+      resendAtMs = links.getRunningMs() + REDIRECT_DELAY_MS;
+      links.findLeader(shardId);
+    }
+  }
+
+  /** Resends the call if that is due, and returns whether it should now be given up. */
+  boolean checkProgress() {
+    boolean isDue = links.getRunningMs() >= resendAtMs;
+    if (fixedServerId != 0 ? isDue : (coordinator.router.getLeader(shardId) != serverId || (isDue && !links.isSuspected(shardId)))) { sendMessage(); }
+    return hasTimedOut() || (fixedServerId == 0 && links.isUnavailable(shardId));
+  }
+
+  boolean hasTimedOut() { return links.getRunningMs() - lastReportMs >= coordinator.settings.commitTimeoutMs(); }
+}

@@ -1,0 +1,127 @@
+package io.probekv.core.txn;
+
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.core.runtime.HybridClock;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.runtime.ShardBroadcast;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.core.runtime.ShardRouter;
+/**
+ * A coordinator's knowledge of which shards answer. It searches for the leader of a silent shard
+ * with one small message per replica, however many calls wait for it.
+ */
+final class ShardLinks {
+  /** A shard that is silent for this long is searched for, and gets no new prepare. */
+  private static final long SUSPECT_AFTER_MS = 300;
+
+  private static final long SEARCH_PERIOD_MS = 50;
+  private static final long UNAVAILABLE_SEARCH_PERIOD_MS = 250;
+
+  /** Calls to a shard that is silent for this long fail. It exceeds the duration of an election. */
+  private static final long UNAVAILABLE_AFTER_MS = 2000;
+
+  /** Well below the age of a shard's floor, which a start timestamp must not fall behind. */
+  private static final long MAX_CLOCK_AGE_MS = 5000;
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private static final class Silence {
+    final long sinceMs;
+    long nextSearchMs;
+
+    Silence(long sinceMs) {
+      this.sinceMs = sinceMs;
+      this.nextSearchMs = sinceMs + SUSPECT_AFTER_MS / 2;
+    }
+  }
+
+  private final Loop loop;
+  private final ShardRouter router;
+  private final HybridClock clock;
+
+  /** The shards that were called after their last answer. */
+  private final Int2ObjectOpenHashMap<Silence> silences = new Int2ObjectOpenHashMap<>();
+
+  private long runningMs;
+  private long clockObservedMs = NEVER;
+
+  ShardLinks(Loop loop, ShardRouter router, HybridClock clock) {
+    this.loop = loop;
+    this.router = router;
+    this.clock = clock;
+  }
+
+  /** Returns a time that advances only with ticks, so that a pause of this server is not taken for silence. */
+  long getRunningMs() { return runningMs; }
+
+  void recordCall(int shardId) { getSilence(shardId); }
+
+  void recordAnswer(int shardId) { silences.remove(shardId); }
+
+  /** Searches for the leader of {@code shardId} now, unless a search has just been sent. */
+  void findLeader(int shardId) {
+    Silence silence = getSilence(shardId);
+    if (silence.nextSearchMs > runningMs + SEARCH_PERIOD_MS && !isSuspected(shardId)) { sendSearch(shardId, silence); }
+  }
+
+  boolean isSuspected(int shardId) { return getSilentMs(shardId) >= SUSPECT_AFTER_MS; }
+
+  boolean isUnavailable(int shardId) { return getSilentMs(shardId) >= UNAVAILABLE_AFTER_MS; }
+
+  void observeShardClock(long timestamp) {
+    clock.observeTimestamp(timestamp);
+    clockObservedMs = loop.getMonotonicMs();
+  }
+
+  /** Returns whether the clock has recently followed a shard's, whatever this server's wall clock says. */
+  boolean isClockCurrent() { return loop.getMonotonicMs() - clockObservedMs < MAX_CLOCK_AGE_MS; }
+
+  /** Returns whether {@code message} may let waiting transactions continue. */
+  boolean handleLocation(int senderId, CoordinatorMessage.ShardLocation message) {
+    int shardId = message.shardId();
+    boolean enablesProgress = !isClockCurrent();
+    observeShardClock(message.timestamp());
+    switch (message.location()) {
+      case LEADER -> {
+        enablesProgress |= isSuspected(shardId) || router.getLeader(shardId) != senderId;
+        router.recordLeader(shardId, senderId);
+        recordAnswer(shardId);
+      }
+      case FOLLOWER -> {
+        // The hint may be stale, or name a server that the map lacks, so the server itself is asked.
+        if (message.leaderId() != 0 && message.leaderId() != senderId && message.leaderId() != router.getLeader(shardId)) {
+          loop.send(message.leaderId(), new ShardMessage.FindLeader(shardId, loop.getLoopIndex()));
+        }
+      }
+      case MOVED -> router.refreshShard(shardId, senderId);
+    }
+    return enablesProgress;
+  }
+
+  void tick(long elapsedMs) {
+    runningMs += elapsedMs;
+    silences.int2ObjectEntrySet().fastForEach(entry -> {
+      if (runningMs >= entry.getValue().nextSearchMs) { sendSearch(entry.getIntKey(), entry.getValue()); }
+    });
+  }
+
+  private void sendSearch(int shardId, Silence silence) {
+    silence.nextSearchMs = runningMs + (isUnavailable(shardId) ? UNAVAILABLE_SEARCH_PERIOD_MS : SEARCH_PERIOD_MS);
+    ShardBroadcast.sendToReplicas(loop, router, new ShardMessage.FindLeader(shardId, loop.getLoopIndex()));
+  }
+
+  private Silence getSilence(int shardId) {
+    Silence silence = silences.get(shardId);
+    if (silence == null) {
+      silence = new Silence(runningMs);
+      silences.put(shardId, silence);
+    }
+    return silence;
+  }
+
+  private long getSilentMs(int shardId) {
+    Silence silence = silences.get(shardId);
+    return silence == null ? 0 : runningMs - silence.sinceMs;
+  }
+}
