@@ -5,7 +5,9 @@ public final class HybridClock {
   private final Loop loop;
   private long latest;
 
-  public HybridClock(Loop loop) { this.loop = loop; }
+  public HybridClock(Loop loop) {
+    this.loop = loop;
+  }
 
   /** Returns a timestamp greater than any returned or observed before. */
   public long nextTimestamp() {
@@ -13,5 +15,7 @@ public final class HybridClock {
     return latest;
   }
 
-  public void observeTimestamp(long timestamp) { latest = Math.max(latest, timestamp); }
+  public void observeTimestamp(long timestamp) {
+    latest = Math.max(latest, timestamp);
+  }
 }

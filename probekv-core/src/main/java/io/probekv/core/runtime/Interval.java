@@ -5,11 +5,15 @@ public final class Interval {
   private final long periodMs;
   private long nextMs;
 
-  public Interval(long periodMs) { this.periodMs = periodMs; }
+  public Interval(long periodMs) {
+    this.periodMs = periodMs;
+  }
 
   /** Returns whether the task is due at {@code nowMs}, and if so starts the next period. */
   public boolean tryStart(long nowMs) {
-    if (nowMs < nextMs) { return false; }
+    if (nowMs < nextMs) {
+      return false;
+    }
     nextMs = nowMs + periodMs;
     return true;
   }

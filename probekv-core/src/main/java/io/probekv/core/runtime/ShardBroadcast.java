@@ -1,9 +1,10 @@
 package io.probekv.core.runtime;
 
-import java.util.Set;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.Set;
 import java.util.TreeSet;
+
 /** Reaches a shard whose leader is not known. */
 public final class ShardBroadcast {
   private ShardBroadcast() {}
@@ -13,7 +14,9 @@ public final class ShardBroadcast {
     Set<Integer> serverIds = new TreeSet<>();
     serverIds.add(router.getLeader(message.shardId()));
     for (ShardInfo shard : router.getClusterMap().shards()) {
-      if (shard.id() == message.shardId()) { serverIds.addAll(shard.replicas()); }
+      if (shard.id() == message.shardId()) {
+        serverIds.addAll(shard.replicas());
+      }
     }
     serverIds.remove(0);
     serverIds.forEach(serverId -> loop.send(serverId, message));

@@ -3,7 +3,10 @@ package io.probekv.core.shard;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
-/** Earlier readings of a hybrid clock. Their age is monotonic time, so a clock jump ages nothing. */
+
+/**
+ * Earlier readings of a hybrid clock. Their age is monotonic time, so a clock jump ages nothing.
+ */
 final class ClockHistory {
   private static final int MAX_AGE_SECONDS = 15;
 
@@ -25,5 +28,7 @@ final class ClockHistory {
   }
 
   /** Returns a reading that is at least {@code ageSeconds} old, or 0 if there is none yet. */
-  long getTimestamp(int ageSeconds) { return samples[ageSeconds]; }
+  long getTimestamp(int ageSeconds) {
+    return samples[ageSeconds];
+  }
 }

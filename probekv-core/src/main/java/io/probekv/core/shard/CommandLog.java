@@ -1,13 +1,17 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.replication.ReplicatedLog;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import io.probekv.core.runtime.Loop;
-import io.probekv.core.replication.ReplicatedLog;
-import io.probekv.core.shard.state.ShardCommand;
-import io.probekv.protocol.wire.WireWriter;
-/** Collects a leader's commands into one log entry per loop turn, and keeps them until they are applied. */
+
+/**
+ * Collects a leader's commands into one log entry per loop turn, and keeps them until they are
+ * applied.
+ */
 final class CommandLog {
   static final Runnable NO_CALLBACK = () -> {};
 
@@ -34,8 +38,12 @@ final class CommandLog {
     this.replica = replica;
   }
 
-  /** Proposes {@code command} in this turn. {@code onApplied} runs only if this leader applies it. */
-  void appendCommand(ShardCommand command, Runnable onApplied) { appendCommand(command, 0, onApplied); }
+  /**
+   * Proposes {@code command} in this turn. {@code onApplied} runs only if this leader applies it.
+   */
+  void appendCommand(ShardCommand command, Runnable onApplied) {
+    appendCommand(command, 0, onApplied);
+  }
 
   /** Likewise, for a command that has {@code payloadBytes} of keys and values. */
   void appendCommand(ShardCommand command, int payloadBytes, Runnable onApplied) {
@@ -46,10 +54,11 @@ final class CommandLog {
       flushCommands();
     } else if (!flushScheduled) {
       flushScheduled = true;
-      loop.runAtTurnEnd(() -> {
-        flushScheduled = false;
-        flushCommands();
-      });
+      loop.runAtTurnEnd(
+          () -> {
+            flushScheduled = false;
+            flushCommands();
+          });
     }
   }
 
@@ -60,7 +69,9 @@ final class CommandLog {
   }
 
   void flushCommands() {
-    if (closed || open.commands.isEmpty()) { return; }
+    if (closed || open.commands.isEmpty()) {
+      return;
+    }
     Proposal proposal = open;
     open = new Proposal();
     WireWriter output = new WireWriter(proposal.payloadBytes + 96 * proposal.commands.size());
@@ -69,14 +80,23 @@ final class CommandLog {
     unapplied.add(proposal);
   }
 
-  /** Returns the proposal at {@code index}, which saves decoding it. A leader applies only its own entries. */
+  /**
+   * Returns the proposal at {@code index}, which saves decoding it. A leader applies only its own
+   * entries.
+   */
   Proposal takeProposal(long index) {
     Proposal proposal = unapplied.poll();
-    if (proposal == null || proposal.index != index) { throw new IllegalStateException("the leader did not propose the entry at index " + index); }
+    if (proposal == null || proposal.index != index) {
+      throw new IllegalStateException("the leader did not propose the entry at index " + index);
+    }
     return proposal;
   }
 
-  boolean isClosed() { return closed; }
+  boolean isClosed() {
+    return closed;
+  }
 
-  void close() { closed = true; }
+  void close() {
+    closed = true;
+  }
 }

@@ -2,10 +2,11 @@ package io.probekv.core.shard;
 
 import io.probekv.core.runtime.Interval;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.cluster.ShardStats;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.probekv.protocol.cluster.ShardStats;
+
 /** Finds a shard's most requested keys of the last second from a sample of its lock requests. */
 final class HotKeySampler {
   /** Prime, so that the sample does not follow the fixed key order of one transaction type. */
@@ -19,20 +20,31 @@ final class HotKeySampler {
   private List<ShardStats.HotKey> hotKeys = List.of();
   private int requestsUntilSample = SAMPLE_PERIOD;
 
-  List<ShardStats.HotKey> getHotKeys() { return hotKeys; }
+  List<ShardStats.HotKey> getHotKeys() {
+    return hotKeys;
+  }
 
   void recordRequest(Key key) {
     if (--requestsUntilSample == 0) {
       requestsUntilSample = SAMPLE_PERIOD;
-      if (sampleCounts.size() < MAX_SAMPLED_KEYS || sampleCounts.containsKey(key)) { sampleCounts.merge(key, 1, Integer::sum); }
+      if (sampleCounts.size() < MAX_SAMPLED_KEYS || sampleCounts.containsKey(key)) {
+        sampleCounts.merge(key, 1, Integer::sum);
+      }
     }
   }
 
   void tick(long nowMs) {
     if (reportInterval.tryStart(nowMs)) {
-      hotKeys = sampleCounts.entrySet().stream().filter(entry -> entry.getValue() > 1)
-          .sorted(Map.Entry.<Key, Integer>comparingByValue().reversed()).limit(MAX_REPORTED_KEYS)
-          .map(entry -> new ShardStats.HotKey(entry.getKey(), (long) entry.getValue() * SAMPLE_PERIOD)).toList();
+      hotKeys =
+          sampleCounts.entrySet().stream()
+              .filter(entry -> entry.getValue() > 1)
+              .sorted(Map.Entry.<Key, Integer>comparingByValue().reversed())
+              .limit(MAX_REPORTED_KEYS)
+              .map(
+                  entry ->
+                      new ShardStats.HotKey(
+                          entry.getKey(), (long) entry.getValue() * SAMPLE_PERIOD))
+              .toList();
       sampleCounts.clear();
     }
   }

@@ -1,22 +1,32 @@
 package io.probekv.core.shard;
 
 import io.micrometer.core.instrument.Counter;
+import io.probekv.core.runtime.ShardBroadcast;
+import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.function.IntConsumer;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
 import java.util.Objects;
-import io.probekv.core.runtime.ShardBroadcast;
-import io.probekv.core.shard.state.ShardCommand;
-import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.protocol.peer.Vote;
-/** Decides prepared transactions without their coordinator, from the votes of the other participants. */
+import java.util.function.IntConsumer;
+
+/**
+ * Decides prepared transactions without their coordinator, from the votes of the other
+ * participants.
+ */
 final class InDoubtResolver {
-  /** With this many transactions waiting for one shard's vote, no more are prepared together with it. */
+  /**
+   * With this many transactions waiting for one shard's vote, no more are prepared together with
+   * it.
+   */
   private static final int MAX_IN_DOUBT_PER_SHARD = 1000;
 
-  private static final Vote.Refused FENCED = new Vote.Refused(ErrorCode.UNAVAILABLE, "had not prepared the transaction when another participant began recovery");
+  private static final Vote.Refused FENCED =
+      new Vote.Refused(
+          ErrorCode.UNAVAILABLE,
+          "had not prepared the transaction when another participant began recovery");
 
   private final Leadership leadership;
   private final Participant participant;
@@ -31,11 +41,22 @@ final class InDoubtResolver {
     this.recoveredCounter = leadership.loop.getMeters().counter("probekv.transactions.recovered");
   }
 
-  int getInDoubtCount() { return inDoubtCount; }
+  int getInDoubtCount() {
+    return inDoubtCount;
+  }
 
   void queryVotes(ShardTransaction transaction) {
-    forEachMissingVote(transaction, shardId -> ShardBroadcast.sendToReplicas(leadership.loop, leadership.environment.router,
-        new ShardMessage.QueryVote(shardId, leadership.shardId, transaction.getTxnId(), Objects.requireNonNull(transaction.prepare).startTimestamp())));
+    forEachMissingVote(
+        transaction,
+        shardId ->
+            ShardBroadcast.sendToReplicas(
+                leadership.loop,
+                leadership.environment.router,
+                new ShardMessage.QueryVote(
+                    shardId,
+                    leadership.shardId,
+                    transaction.getTxnId(),
+                    Objects.requireNonNull(transaction.prepare).startTimestamp())));
   }
 
   /** Takes note of all transactions whose coordinator is currently gone. */
@@ -45,25 +66,38 @@ final class InDoubtResolver {
     IntOpenHashSet unresolvedShardIds = new IntOpenHashSet();
     for (ShardTransaction transaction : transactions) {
       inDoubtCount += transaction.released ? 0 : 1;
-      forEachMissingVote(transaction, shardId -> {
-        if (missingVoteCounts.addTo(shardId, 1) + 1 >= MAX_IN_DOUBT_PER_SHARD) { unresolvedShardIds.add(shardId); }
-      });
+      forEachMissingVote(
+          transaction,
+          shardId -> {
+            if (missingVoteCounts.addTo(shardId, 1) + 1 >= MAX_IN_DOUBT_PER_SHARD) {
+              unresolvedShardIds.add(shardId);
+            }
+          });
     }
     participant.setUnresolvedShards(unresolvedShardIds);
   }
 
   void answerQuery(int senderId, ShardMessage.QueryVote query) {
     ShardTransaction transaction = locks.findTransaction(query.txnId());
-    // A queued prepare keeps waiting while its coordinator answers this shard. The sender asks again.
+    // A queued prepare keeps waiting while its coordinator answers this shard. The sender asks
+    // again.
     if (transaction == null || transaction.phase != ShardTransaction.Phase.PREPARING) {
-      participant.forceVote(new ShardCommand.Fence(query.txnId(), query.startTimestamp(), FENCED), null,
-          vote -> leadership.loop.send(senderId, new ShardMessage.VoteReport(query.senderShardId(), leadership.shardId, query.txnId(), vote)));
+      participant.forceVote(
+          new ShardCommand.Fence(query.txnId(), query.startTimestamp(), FENCED),
+          null,
+          vote ->
+              leadership.loop.send(
+                  senderId,
+                  new ShardMessage.VoteReport(
+                      query.senderShardId(), leadership.shardId, query.txnId(), vote)));
     }
   }
 
   void handleReport(ShardMessage.VoteReport report) {
     ShardTransaction transaction = locks.findTransaction(report.txnId());
-    if (transaction == null || transaction.phase != ShardTransaction.Phase.PREPARED) { return; }
+    if (transaction == null || transaction.phase != ShardTransaction.Phase.PREPARED) {
+      return;
+    }
     if (report.vote() instanceof Vote.Prepared prepared) {
       recordPreparedVote(transaction, report.senderShardId(), prepared.timestamp());
     } else if (report.vote() instanceof Vote.Committed committed) {
@@ -73,19 +107,27 @@ final class InDoubtResolver {
     } else {
       // A commit is forgotten only after this shard has logged it. So the transaction aborted, or
       // this leader is deposed. Only the log can tell which, so the abort waits for it.
-      leadership.log.appendCommand(new ShardCommand.Outcome(report.txnId(), ShardMessage.ABORTED), () -> {
-        if (!transaction.released) { locks.releaseTransaction(transaction, null); }
-      });
+      leadership.log.appendCommand(
+          new ShardCommand.Outcome(report.txnId(), ShardMessage.ABORTED),
+          () -> {
+            if (!transaction.released) {
+              locks.releaseTransaction(transaction, null);
+            }
+          });
     }
   }
 
   private void recordPreparedVote(ShardTransaction transaction, int shardId, long timestamp) {
     ShardCommand.Prepare prepare = Objects.requireNonNull(transaction.prepare);
-    if (transaction.recoveredVotes == null) { transaction.recoveredVotes = new Int2LongOpenHashMap(); }
+    if (transaction.recoveredVotes == null) {
+      transaction.recoveredVotes = new Int2LongOpenHashMap();
+    }
     Int2LongOpenHashMap votes = transaction.recoveredVotes;
     votes.put(leadership.shardId, prepare.timestamp());
     votes.put(shardId, timestamp);
-    if (votes.size() == prepare.participants().length) { decideTransaction(transaction, votes.values().longStream().max().orElseThrow()); }
+    if (votes.size() == prepare.participants().length) {
+      decideTransaction(transaction, votes.values().longStream().max().orElseThrow());
+    }
   }
 
   private void decideTransaction(ShardTransaction transaction, long commitTimestamp) {
@@ -94,9 +136,15 @@ final class InDoubtResolver {
   }
 
   private void forEachMissingVote(ShardTransaction transaction, IntConsumer action) {
-    if (transaction.phase != ShardTransaction.Phase.PREPARED) { return; }
+    if (transaction.phase != ShardTransaction.Phase.PREPARED) {
+      return;
+    }
     for (int shardId : Objects.requireNonNull(transaction.prepare).participants()) {
-      if (shardId != leadership.shardId && (transaction.recoveredVotes == null || !transaction.recoveredVotes.containsKey(shardId))) { action.accept(shardId); }
+      if (shardId != leadership.shardId
+          && (transaction.recoveredVotes == null
+              || !transaction.recoveredVotes.containsKey(shardId))) {
+        action.accept(shardId);
+      }
     }
   }
 }

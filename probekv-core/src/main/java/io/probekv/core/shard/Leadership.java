@@ -1,14 +1,17 @@
 package io.probekv.core.shard;
 
-import io.probekv.core.runtime.HybridClock;
-import io.probekv.protocol.Key;
-import java.util.List;
-import io.probekv.core.runtime.Loop;
 import io.probekv.core.replication.ReplicatedLog;
-import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.core.runtime.HybridClock;
+import io.probekv.core.runtime.Loop;
 import io.probekv.core.shard.state.ShardState;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
-/** One uninterrupted period in which a replica leads, and what the leader's parts share during it. */
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.List;
+
+/**
+ * One uninterrupted period in which a replica leads, and what the leader's parts share during it.
+ */
 final class Leadership {
   final int shardId;
   final ShardEnvironment environment;
@@ -32,17 +35,25 @@ final class Leadership {
     this.endSlot = state.getEndSlot();
   }
 
-  /** Returns the highest slot that {@code call} locks. A split moves only a shard's highest slots. */
+  /**
+   * Returns the highest slot that {@code call} locks. A split moves only a shard's highest slots.
+   */
   static int getMaxSlot(ShardMessage.LockingCall call) {
-    if (call instanceof ShardMessage.Acquire acquire) { return getMaxSlot(acquire.keys()); }
+    if (call instanceof ShardMessage.Acquire acquire) {
+      return getMaxSlot(acquire.keys());
+    }
     int maxSlot = 0;
-    for (Write write : ((ShardMessage.Prepare) call).writes()) { maxSlot = Math.max(maxSlot, write.key().getSlot()); }
+    for (Write write : ((ShardMessage.Prepare) call).writes()) {
+      maxSlot = Math.max(maxSlot, write.key().getSlot());
+    }
     return maxSlot;
   }
 
   static int getMaxSlot(List<Key> keys) {
     int maxSlot = 0;
-    for (Key key : keys) { maxSlot = Math.max(maxSlot, key.getSlot()); }
+    for (Key key : keys) {
+      maxSlot = Math.max(maxSlot, key.getSlot());
+    }
     return maxSlot;
   }
 }

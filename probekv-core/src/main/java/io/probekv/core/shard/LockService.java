@@ -1,28 +1,32 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.deadlock.ShardDetector;
 import io.probekv.core.lock.AcquireResult;
-import java.util.ArrayDeque;
-import java.util.Collection;
-import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.shard.data.StoredValues;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.cluster.ShardStats;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.probekv.protocol.LockMode;
-import io.probekv.core.lock.LockTable;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.OptionalLong;
 import java.util.Set;
-import io.probekv.core.deadlock.ShardDetector;
-import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.protocol.cluster.ShardStats;
-import io.probekv.core.shard.data.StoredValues;
-import io.probekv.protocol.TxnId;
-import io.probekv.protocol.Write;
-/** A leader's transactions and their locks: turns a call for several keys into one result, within its timeout. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's transactions and their locks: turns a call for several keys into one result, within
+ * its timeout.
+ */
 final class LockService implements LockTable.Listener<ShardTransaction> {
   /** Receives the result of each call, never from inside the lock table. */
   interface Listener {
@@ -32,7 +36,8 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
     void onCallFailed(ShardMessage.LockingCall call, ErrorCode code, String reason);
   }
 
-  private record EndedWait(ShardTransaction transaction, int waitId, Key key, AcquireResult result) {}
+  private record EndedWait(
+      ShardTransaction transaction, int waitId, Key key, AcquireResult result) {}
 
   private final Leadership leadership;
   private final Listener listener;
@@ -48,37 +53,61 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
     this.leadership = leadership;
     this.listener = listener;
     table = new LockTable<>(leadership.loop, this);
-    detector = new ShardDetector(leadership.loop, leadership.environment.router, leadership.shardId, table);
+    detector =
+        new ShardDetector(
+            leadership.loop, leadership.environment.router, leadership.shardId, table);
     nextLockToken = (leadership.loop.getRandom().nextLong() >>> 2) + 1;
   }
 
-  static String describeFailedAdd(Key key) { return "refused an add to " + key + ": the result would be below its floor or outside the int64 range"; }
+  static String describeFailedAdd(Key key) {
+    return "refused an add to "
+        + key
+        + ": the result would be below its floor or outside the int64 range";
+  }
 
-  LockTable<ShardTransaction> getTable() { return table; }
+  LockTable<ShardTransaction> getTable() {
+    return table;
+  }
 
-  ShardDetector getDetector() { return detector; }
+  ShardDetector getDetector() {
+    return detector;
+  }
 
-  List<ShardStats.HotKey> getHotKeys() { return hotKeys.getHotKeys(); }
+  List<ShardStats.HotKey> getHotKeys() {
+    return hotKeys.getHotKeys();
+  }
 
-  Collection<ShardTransaction> getTransactions() { return transactions.values(); }
+  Collection<ShardTransaction> getTransactions() {
+    return transactions.values();
+  }
 
-  @Nullable ShardTransaction findTransaction(TxnId txnId) { return transactions.get(txnId); }
+  @Nullable ShardTransaction findTransaction(TxnId txnId) {
+    return transactions.get(txnId);
+  }
 
   ShardTransaction addTransaction(TxnId txnId, long age, String label) {
-    ShardTransaction transaction = new ShardTransaction(txnId, age, label, nextLockToken++, leadership.loop.getMonotonicMs());
+    ShardTransaction transaction =
+        new ShardTransaction(txnId, age, label, nextLockToken++, leadership.loop.getMonotonicMs());
     transactions.put(txnId, transaction);
     return transaction;
   }
 
-  /** Returns a key on which admission control refuses {@code call} a transaction's first lock, or null. */
+  /**
+   * Returns a key on which admission control refuses {@code call} a transaction's first lock, or
+   * null.
+   */
   @Nullable Key findOverloadedKey(ShardMessage.LockingCall call) {
     if (call instanceof ShardMessage.Acquire acquire) {
       for (Key key : acquire.keys()) {
-        if (!table.admitsFirstLock(key)) { return key; }
+        if (!table.admitsFirstLock(key)) {
+          return key;
+        }
       }
     } else {
       for (Write write : ((ShardMessage.Prepare) call).writes()) {
-        if (!table.admitsFirstLock(write.key())) { return write.key(); }
+        if (!table.admitsFirstLock(write.key())) {
+          return write.key();
+        }
       }
     }
     return null;
@@ -90,14 +119,18 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
     if (call instanceof ShardMessage.Acquire acquire) {
       for (Key key : acquire.keys()) {
         hotKeys.recordRequest(key);
-        queuedKeyCount += table.acquire(transaction, call.waitId(), key, acquire.mode()) == AcquireResult.QUEUED ? 1 : 0;
+        queuedKeyCount +=
+            table.acquire(transaction, call.waitId(), key, acquire.mode()) == AcquireResult.QUEUED
+                ? 1
+                : 0;
       }
     } else {
       for (Write write : ((ShardMessage.Prepare) call).writes()) {
         hotKeys.recordRequest(write.key());
-        AcquireResult result = write instanceof Write.Add add
-            ? table.acquireAdd(transaction, call.waitId(), add.key(), add.delta(), add.floor())
-            : table.acquire(transaction, call.waitId(), write.key(), LockMode.EXCLUSIVE);
+        AcquireResult result =
+            write instanceof Write.Add add
+                ? table.acquireAdd(transaction, call.waitId(), add.key(), add.delta(), add.floor())
+                : table.acquire(transaction, call.waitId(), write.key(), LockMode.EXCLUSIVE);
         if (result == AcquireResult.CONDITION_FAILED) {
           failCall(transaction, call, ErrorCode.CONDITION_FAILED, describeFailedAdd(write.key()));
           return;
@@ -109,7 +142,9 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
       listener.onCallGranted(transaction, call);
       return;
     }
-    transaction.waits.add(new ShardTransaction.Wait(call, leadership.loop.getMonotonicMs() + call.options().timeoutMs(), queuedKeyCount));
+    transaction.waits.add(
+        new ShardTransaction.Wait(
+            call, leadership.loop.getMonotonicMs() + call.options().timeoutMs(), queuedKeyCount));
     waiters.add(transaction);
     detector.onRequestQueued(transaction, call.waitId(), call.options().probes());
   }
@@ -123,21 +158,29 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
       waiters.remove(transaction);
     }
     table.releaseAll(transaction, successor);
-    if (transaction.blockedReads != null) { transaction.blockedReads.forEach(SnapshotReader.BlockedRead::onWriterReleased); }
+    if (transaction.blockedReads != null) {
+      transaction.blockedReads.forEach(SnapshotReader.BlockedRead::onWriterReleased);
+    }
   }
 
   @Override
   public void onWaitEnded(ShardTransaction transaction, int waitId, Key key, AcquireResult result) {
-    if (endedWaits.isEmpty()) { leadership.loop.runAtTurnEnd(this::processEndedWaits); }
+    if (endedWaits.isEmpty()) {
+      leadership.loop.runAtTurnEnd(this::processEndedWaits);
+    }
     endedWaits.add(new EndedWait(transaction, waitId, key, result));
   }
 
   @Override
   public OptionalLong readCounter(Key key) {
     byte[] stored = leadership.state.getData().readLatest(key);
-    if (StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY) { return Decimals.parseLong(StoredValues.decodeValue(stored, 0)); }
+    if (StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY) {
+      return Decimals.parseLong(StoredValues.decodeValue(stored, 0));
+    }
     // Adds before and after an expiry time do not commute.
-    return StoredValues.getExpiry(stored) <= leadership.clock.nextTimestamp() ? OptionalLong.of(0) : OptionalLong.empty();
+    return StoredValues.getExpiry(stored) <= leadership.clock.nextTimestamp()
+        ? OptionalLong.of(0)
+        : OptionalLong.empty();
   }
 
   void tick() {
@@ -145,11 +188,17 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
     hotKeys.tick(nowMs);
     detector.tick();
     processEndedWaits();
-    if (waiters.isEmpty()) { return; }
+    if (waiters.isEmpty()) {
+      return;
+    }
     for (ShardTransaction transaction : List.copyOf(waiters)) {
       for (ShardTransaction.Wait wait : transaction.waits) {
         if (wait.deadlineMs <= nowMs) {
-          failCall(transaction, wait.call, ErrorCode.LOCK_TIMEOUT, "did not grant a lock within " + wait.call.options().timeoutMs() + " ms");
+          failCall(
+              transaction,
+              wait.call,
+              ErrorCode.LOCK_TIMEOUT,
+              "did not grant a lock within " + wait.call.options().timeoutMs() + " ms");
           break;
         }
       }
@@ -162,28 +211,39 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
     detector.close();
     for (ShardTransaction transaction : transactions.values()) {
       transaction.waits.forEach(wait -> redirectCall(wait.call));
-      if (transaction.phase == ShardTransaction.Phase.PROPOSED && transaction.request != null) { redirectCall(transaction.request); }
+      if (transaction.phase == ShardTransaction.Phase.PROPOSED && transaction.request != null) {
+        redirectCall(transaction.request);
+      }
     }
   }
 
-  private void redirectCall(ShardMessage.Call call) { leadership.environment.sendResponse(new CoordinatorMessage.Redirect(call.txnId(), call.waitId(), 0)); }
+  private void redirectCall(ShardMessage.Call call) {
+    leadership.environment.sendResponse(
+        new CoordinatorMessage.Redirect(call.txnId(), call.waitId(), 0));
+  }
 
   private void processEndedWaits() {
     for (EndedWait ended = endedWaits.poll(); ended != null; ended = endedWaits.poll()) {
       ShardTransaction transaction = ended.transaction();
       ShardTransaction.Wait wait = transaction.findWait(ended.waitId());
-      if (wait == null) { continue; }
+      if (wait == null) {
+        continue;
+      }
       if (ended.result() == AcquireResult.CONDITION_FAILED) {
-        failCall(transaction, wait.call, ErrorCode.CONDITION_FAILED, describeFailedAdd(ended.key()));
+        failCall(
+            transaction, wait.call, ErrorCode.CONDITION_FAILED, describeFailedAdd(ended.key()));
       } else if (--wait.queuedKeyCount == 0) {
         transaction.waits.remove(wait);
-        if (transaction.waits.isEmpty()) { waiters.remove(transaction); }
+        if (transaction.waits.isEmpty()) {
+          waiters.remove(transaction);
+        }
         listener.onCallGranted(transaction, wait.call);
       }
     }
   }
 
-  private void failCall(ShardTransaction transaction, ShardMessage.LockingCall call, ErrorCode code, String reason) {
+  private void failCall(
+      ShardTransaction transaction, ShardMessage.LockingCall call, ErrorCode code, String reason) {
     releaseTransaction(transaction, null);
     listener.onCallFailed(call, code, reason);
   }

@@ -1,12 +1,13 @@
 package io.probekv.core.shard;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import io.probekv.core.runtime.Interval;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.probekv.core.runtime.ShardBroadcast;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.peer.ShardMessage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
 /**
  * Finds out which outcomes a shard may forget, in rounds that cost two messages per other shard and
  * none per transaction.
@@ -47,33 +48,60 @@ final class OutcomeCollector {
     this.leadership = leadership;
     this.locks = locks;
     // Leaders that were elected together must not query together.
-    this.roundStartMs = leadership.loop.getMonotonicMs() - leadership.loop.getRandom().nextLong(ROUND_PERIOD_MS);
+    this.roundStartMs =
+        leadership.loop.getMonotonicMs() - leadership.loop.getRandom().nextLong(ROUND_PERIOD_MS);
   }
 
   void tick() {
     long nowMs = leadership.loop.getMonotonicMs();
-    if (!attemptInterval.tryStart(nowMs)) { return; }
-    if (roundTimestamp == 0 && isRoundDue(nowMs)) { startRound(nowMs); }
-    if (roundTimestamp == 0) { return; }
-    if (attemptCount++ == MAX_ROUND_ATTEMPTS) { finishRound(); } else { pendingShardIds.forEach((int shardId) -> sendQuery(shardId)); }
+    if (!attemptInterval.tryStart(nowMs)) {
+      return;
+    }
+    if (roundTimestamp == 0 && isRoundDue(nowMs)) {
+      startRound(nowMs);
+    }
+    if (roundTimestamp == 0) {
+      return;
+    }
+    if (attemptCount++ == MAX_ROUND_ATTEMPTS) {
+      finishRound();
+    } else {
+      pendingShardIds.forEach((int shardId) -> sendQuery(shardId));
+    }
   }
 
   void answerQuery(int senderId, ShardMessage.QueryUnresolved query) {
     if (leadership.state.getFloor() < query.timestamp()) {
-      long floor = Math.max(query.timestamp(), leadership.environment.clockHistory.getTimestamp(FLOOR_AGE_SECONDS));
-      leadership.log.appendCommand(new ShardCommand.RaiseFloor(floor), () -> answerQuery(senderId, query));
+      long floor =
+          Math.max(
+              query.timestamp(),
+              leadership.environment.clockHistory.getTimestamp(FLOOR_AGE_SECONDS));
+      leadership.log.appendCommand(
+          new ShardCommand.RaiseFloor(floor), () -> answerQuery(senderId, query));
       return;
     }
     LongArrayList unresolved = new LongArrayList();
-    for (ShardCommand.Prepare prepare : leadership.state.listPrepares()) { addIfQueried(query, prepare.startTimestamp(), prepare.participants(), unresolved); }
+    for (ShardCommand.Prepare prepare : leadership.state.listPrepares()) {
+      addIfQueried(query, prepare.startTimestamp(), prepare.participants(), unresolved);
+    }
     // A prepare that was queued before the floor rose may still be logged, but only by this leader.
     for (ShardTransaction transaction : locks.getTransactions()) {
       if (transaction.request != null && transaction.phase != ShardTransaction.Phase.PREPARED) {
-        addIfQueried(query, transaction.request.startTimestamp(), transaction.request.participants(), unresolved);
+        addIfQueried(
+            query,
+            transaction.request.startTimestamp(),
+            transaction.request.participants(),
+            unresolved);
       }
     }
     if (unresolved.size() <= MAX_REPORTED_TRANSACTIONS) {
-      leadership.loop.send(senderId, new ShardMessage.UnresolvedReport(query.senderShardId(), leadership.shardId, query.timestamp(), unresolved.toLongArray()));
+      leadership.loop.send(
+          senderId,
+          new ShardMessage.UnresolvedReport(
+              query.senderShardId(),
+              leadership.shardId,
+              query.timestamp(),
+              unresolved.toLongArray()));
     }
   }
 
@@ -81,19 +109,29 @@ final class OutcomeCollector {
     if (report.timestamp() == roundTimestamp && pendingShardIds.remove(report.senderShardId())) {
       reportedShardIds.add(report.senderShardId());
       unresolvedTimestamps.addElements(unresolvedTimestamps.size(), report.startTimestamps());
-      if (pendingShardIds.isEmpty()) { finishRound(); }
+      if (pendingShardIds.isEmpty()) {
+        finishRound();
+      }
     }
   }
 
-  private static void addIfQueried(ShardMessage.QueryUnresolved query, long startTimestamp, int[] participants, LongArrayList output) {
-    if (startTimestamp < query.timestamp() && IntArrayList.wrap(participants).contains(query.senderShardId())) { output.add(startTimestamp); }
+  private static void addIfQueried(
+      ShardMessage.QueryUnresolved query,
+      long startTimestamp,
+      int[] participants,
+      LongArrayList output) {
+    if (startTimestamp < query.timestamp()
+        && IntArrayList.wrap(participants).contains(query.senderShardId())) {
+      output.add(startTimestamp);
+    }
   }
 
   private boolean isRoundDue(long nowMs) {
     long outcomeCount = leadership.state.countRetainedOutcomes();
     // Expired keys are deleted below the floor, which only a round raises.
     return (outcomeCount > 0 || leadership.state.hasExpiringKeys())
-        && nowMs - roundStartMs >= (outcomeCount > URGENT_OUTCOME_COUNT ? URGENT_ROUND_PERIOD_MS : ROUND_PERIOD_MS);
+        && nowMs - roundStartMs
+            >= (outcomeCount > URGENT_OUTCOME_COUNT ? URGENT_ROUND_PERIOD_MS : ROUND_PERIOD_MS);
   }
 
   private void startRound(long nowMs) {
@@ -107,15 +145,25 @@ final class OutcomeCollector {
   }
 
   private void sendQuery(int shardId) {
-    ShardMessage query = new ShardMessage.QueryUnresolved(shardId, leadership.shardId, roundTimestamp);
-    int leaderId = shardId == leadership.shardId ? leadership.loop.getServerId() : leadership.environment.router.getLeader(shardId);
-    if (attemptCount == 1 && leaderId != 0) { leadership.loop.send(leaderId, query); } else { ShardBroadcast.sendToReplicas(leadership.loop, leadership.environment.router, query); }
+    ShardMessage query =
+        new ShardMessage.QueryUnresolved(shardId, leadership.shardId, roundTimestamp);
+    int leaderId =
+        shardId == leadership.shardId
+            ? leadership.loop.getServerId()
+            : leadership.environment.router.getLeader(shardId);
+    if (attemptCount == 1 && leaderId != 0) {
+      leadership.loop.send(leaderId, query);
+    } else {
+      ShardBroadcast.sendToReplicas(leadership.loop, leadership.environment.router, query);
+    }
   }
 
   private void finishRound() {
     // The floor must cover what is forgotten, even if this shard's own report was lost.
     leadership.log.appendLazily(new ShardCommand.RaiseFloor(roundTimestamp));
-    leadership.log.appendLazily(new ShardCommand.Forget(roundTimestamp, reportedShardIds.toIntArray(), unresolvedTimestamps.toLongArray()));
+    leadership.log.appendLazily(
+        new ShardCommand.Forget(
+            roundTimestamp, reportedShardIds.toIntArray(), unresolvedTimestamps.toLongArray()));
     roundTimestamp = 0;
     pendingShardIds.clear();
     reportedShardIds.clear();

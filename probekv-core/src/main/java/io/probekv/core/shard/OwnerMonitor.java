@@ -1,15 +1,17 @@
 package io.probekv.core.shard;
 
-import java.util.ArrayList;
-import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.core.runtime.Interval;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.protocol.TxnId;
+
 /**
- * Asks coordinators about transactions that stay on a shard for long, in one message per coordinator.
+ * Asks coordinators about transactions that stay on a shard for long, in one message per
+ * coordinator.
  *
  * <p>A transaction whose coordinator is silent or has ended it is released, or resolved if it is
  * prepared. Silence is counted in checks, so a pause of this server expires nothing.
@@ -34,21 +36,35 @@ final class OwnerMonitor {
 
   void checkOwners() {
     long nowMs = leadership.loop.getMonotonicMs();
-    if (!checkInterval.tryStart(nowMs)) { return; }
+    if (!checkInterval.tryStart(nowMs)) {
+      return;
+    }
     Map<CoordinatorAddress, List<CoordinatorMessage.OwnerStatus>> checks = new LinkedHashMap<>();
     List<ShardTransaction> expired = new ArrayList<>();
     for (ShardTransaction transaction : locks.getTransactions()) {
       boolean restored = transaction.prepare != null && transaction.request == null;
-      if (!restored && nowMs - transaction.createdMs < MIN_CHECKED_AGE_MS) { break; }
+      if (!restored && nowMs - transaction.createdMs < MIN_CHECKED_AGE_MS) {
+        break;
+      }
       if (transaction.unansweredCheckCount++ >= MAX_UNANSWERED_CHECKS) {
         expired.add(transaction);
         continue;
       }
       TxnId txnId = transaction.getTxnId();
-      int[] queuedWaitIds = transaction.waits.stream().mapToInt(wait -> wait.call.waitId()).toArray();
-      checks.computeIfAbsent(new CoordinatorAddress(txnId.serverId(), txnId.loopIndex()), unused -> new ArrayList<>()).add(new CoordinatorMessage.OwnerStatus(txnId, queuedWaitIds));
+      int[] queuedWaitIds =
+          transaction.waits.stream().mapToInt(wait -> wait.call.waitId()).toArray();
+      checks
+          .computeIfAbsent(
+              new CoordinatorAddress(txnId.serverId(), txnId.loopIndex()),
+              unused -> new ArrayList<>())
+          .add(new CoordinatorMessage.OwnerStatus(txnId, queuedWaitIds));
     }
-    checks.forEach((address, owners) -> leadership.loop.send(address.serverId(), new CoordinatorMessage.CheckOwners(address.loopIndex(), leadership.shardId, owners)));
+    checks.forEach(
+        (address, owners) ->
+            leadership.loop.send(
+                address.serverId(),
+                new CoordinatorMessage.CheckOwners(
+                    address.loopIndex(), leadership.shardId, owners)));
     expired.forEach(this::expireTransaction);
     resolver.recordInDoubt(expired);
   }
@@ -56,7 +72,9 @@ final class OwnerMonitor {
   void handleReport(ShardMessage.OwnerReport report) {
     for (TxnId txnId : report.active()) {
       ShardTransaction transaction = locks.findTransaction(txnId);
-      if (transaction != null) { transaction.unansweredCheckCount = 0; }
+      if (transaction != null) {
+        transaction.unansweredCheckCount = 0;
+      }
     }
     for (TxnId txnId : report.ended()) {
       ShardTransaction transaction = locks.findTransaction(txnId);
@@ -68,6 +86,10 @@ final class OwnerMonitor {
   }
 
   private void expireTransaction(ShardTransaction transaction) {
-    if (transaction.prepare == null) { locks.releaseTransaction(transaction, null); } else { resolver.queryVotes(transaction); }
+    if (transaction.prepare == null) {
+      locks.releaseTransaction(transaction, null);
+    } else {
+      resolver.queryVotes(transaction);
+    }
   }
 }

@@ -1,32 +1,36 @@
 package io.probekv.core.shard;
 
-import java.util.function.Consumer;
-import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.core.shard.state.ShardState;
 import io.probekv.protocol.ErrorCode;
-import java.util.HashMap;
-import java.util.HashSet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
-import io.probekv.core.lock.LockTable;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import io.probekv.core.shard.state.ShardCommand;
-import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.core.shard.state.ShardState;
-import io.probekv.core.shard.data.StoredValues;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.peer.Vote;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.Vote;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** A shard leader's side of two-phase locking and of the one-round commit. */
 final class Participant implements LockService.Listener {
-  static final String LOCKS_LOST = "lost the transaction's locks in a leader change or after its coordinator was silent";
+  static final String LOCKS_LOST =
+      "lost the transaction's locks in a leader change or after its coordinator was silent";
 
   /** New transactions are refused while this much of the log awaits a quorum. */
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
-  private static final Vote.Refused CANCELLED = new Vote.Refused(ErrorCode.UNAVAILABLE, "had not prepared the transaction when it was cancelled");
+  private static final Vote.Refused CANCELLED =
+      new Vote.Refused(
+          ErrorCode.UNAVAILABLE, "had not prepared the transaction when it was cancelled");
 
   private final Leadership leadership;
   private final ShardEnvironment environment;
@@ -42,12 +46,20 @@ final class Participant implements LockService.Listener {
     this.locks = new LockService(leadership, this);
   }
 
-  LockService getLocks() { return locks; }
+  LockService getLocks() {
+    return locks;
+  }
 
-  /** Refuses new transactions with any of {@code shardIds}, which already leave too many in doubt. */
-  void setUnresolvedShards(IntOpenHashSet shardIds) { unresolvedShardIds = shardIds; }
+  /**
+   * Refuses new transactions with any of {@code shardIds}, which already leave too many in doubt.
+   */
+  void setUnresolvedShards(IntOpenHashSet shardIds) {
+    unresolvedShardIds = shardIds;
+  }
 
-  /** Takes the locks of the transactions that earlier leaders prepared. It must precede every call. */
+  /**
+   * Takes the locks of the transactions that earlier leaders prepared. It must precede every call.
+   */
   void restorePrepares() {
     Set<TxnId> decided = new HashSet<>();
     for (ShardCommand.Outcome outcome : state.listUnloggedOutcomes()) {
@@ -55,22 +67,33 @@ final class Participant implements LockService.Listener {
       leadership.log.appendLazily(outcome);
     }
     for (ShardCommand.Prepare prepare : state.listPrepares()) {
-      if (!decided.contains(prepare.txnId())) { restoreLocks(prepare); }
+      if (!decided.contains(prepare.txnId())) {
+        restoreLocks(prepare);
+      }
     }
   }
 
   void handleLockingCall(ShardMessage.LockingCall call) {
     ShardTransaction transaction = locks.findTransaction(call.txnId());
-    if (isRepeatedCall(transaction, call)) { return; }
+    if (isRepeatedCall(transaction, call)) {
+      return;
+    }
     int maxSlot = Leadership.getMaxSlot(call);
-    Vote.Refused refusal = maxSlot >= leadership.endSlot
-        ? new Vote.Refused(ErrorCode.UNAVAILABLE, environment.reportMovedSlots(call)) : findRefusal(transaction, call);
+    Vote.Refused refusal =
+        maxSlot >= leadership.endSlot
+            ? new Vote.Refused(ErrorCode.UNAVAILABLE, environment.reportMovedSlots(call))
+            : findRefusal(transaction, call);
     if (refusal != null) {
-      if (transaction != null) { locks.releaseTransaction(transaction, null); }
+      if (transaction != null) {
+        locks.releaseTransaction(transaction, null);
+      }
       onCallFailed(call, refusal.code(), refusal.message());
       return;
     }
-    if (transaction == null) { transaction = locks.addTransaction(call.txnId(), call.options().age(), call.options().label()); }
+    if (transaction == null) {
+      transaction =
+          locks.addTransaction(call.txnId(), call.options().age(), call.options().label());
+    }
     if (call instanceof ShardMessage.Prepare request) {
       transaction.phase = ShardTransaction.Phase.PREPARING;
       transaction.request = request;
@@ -81,39 +104,57 @@ final class Participant implements LockService.Listener {
 
   void releaseUnprepared(ShardMessage.Release release) {
     ShardTransaction transaction = locks.findTransaction(release.txnId());
-    if (transaction != null && transaction.prepare == null) { locks.releaseTransaction(transaction, release.successor()); }
+    if (transaction != null && transaction.prepare == null) {
+      locks.releaseTransaction(transaction, release.successor());
+    }
   }
 
   void cancelPrepare(ShardMessage.Cancel cancel) {
-    forceVote(new ShardCommand.Fence(cancel.txnId(), cancel.startTimestamp(), CANCELLED), cancel.successor(), vote -> sendVote(cancel, vote, false));
+    forceVote(
+        new ShardCommand.Fence(cancel.txnId(), cancel.startTimestamp(), CANCELLED),
+        cancel.successor(),
+        vote -> sendVote(cancel, vote, false));
   }
 
   /**
-   * Passes this shard's vote to {@code onVote}, after logging {@code fence} if it has none. There is
-   * no answer while the transaction's prepare is being logged.
+   * Passes this shard's vote to {@code onVote}, after logging {@code fence} if it has none. There
+   * is no answer while the transaction's prepare is being logged.
    */
   void forceVote(ShardCommand.Fence fence, @Nullable TxnId successor, Consumer<Vote> onVote) {
     ShardTransaction transaction = locks.findTransaction(fence.txnId());
-    if (transaction != null && transaction.phase == ShardTransaction.Phase.PROPOSED) { return; }
-    if (transaction != null && transaction.prepare == null) { locks.releaseTransaction(transaction, successor); }
+    if (transaction != null && transaction.phase == ShardTransaction.Phase.PROPOSED) {
+      return;
+    }
+    if (transaction != null && transaction.prepare == null) {
+      locks.releaseTransaction(transaction, successor);
+    }
     Vote vote = state.findVote(fence.txnId(), fence.startTimestamp());
     if (vote != null) {
       onVote.accept(vote);
       return;
     }
     ShardCommand.Fence firstFence = unappliedFences.computeIfAbsent(fence.txnId(), unused -> fence);
-    leadership.log.appendCommand(firstFence, () -> {
-      unappliedFences.remove(fence.txnId());
-      onVote.accept(firstFence.vote());
-    });
+    leadership.log.appendCommand(
+        firstFence,
+        () -> {
+          unappliedFences.remove(fence.txnId());
+          onVote.accept(firstFence.vote());
+        });
   }
 
-  /** Applies an outcome that durable votes decided, and releases the locks without waiting for the log. */
+  /**
+   * Applies an outcome that durable votes decided, and releases the locks without waiting for the
+   * log.
+   */
   void decideTransaction(TxnId txnId, long commitTimestamp, @Nullable TxnId successor) {
     ShardTransaction transaction = locks.findTransaction(txnId);
-    if (transaction == null) { return; }
-    if (transaction.phase == ShardTransaction.Phase.PROPOSED && commitTimestamp != ShardMessage.ABORTED) {
-      // Only a later leader can have cast this shard's vote. The writes are not applied here, so the locks stay.
+    if (transaction == null) {
+      return;
+    }
+    if (transaction.phase == ShardTransaction.Phase.PROPOSED
+        && commitTimestamp != ShardMessage.ABORTED) {
+      // Only a later leader can have cast this shard's vote. The writes are not applied here, so
+      // the locks stay.
       return;
     }
     if (transaction.prepare != null) {
@@ -126,51 +167,90 @@ final class Participant implements LockService.Listener {
 
   @Override
   public void onCallGranted(ShardTransaction transaction, ShardMessage.LockingCall call) {
-    if (call instanceof ShardMessage.Acquire acquire) { sendValues(transaction, acquire); } else { logPrepare(transaction, (ShardMessage.Prepare) call); }
+    if (call instanceof ShardMessage.Acquire acquire) {
+      sendValues(transaction, acquire);
+    } else {
+      logPrepare(transaction, (ShardMessage.Prepare) call);
+    }
   }
 
   @Override
   public void onCallFailed(ShardMessage.LockingCall call, ErrorCode code, String reason) {
     if (call instanceof ShardMessage.Prepare request) {
-      forceVote(new ShardCommand.Fence(call.txnId(), request.startTimestamp(), new Vote.Refused(code, reason)), null, vote -> sendVote(call, vote, false));
+      forceVote(
+          new ShardCommand.Fence(
+              call.txnId(), request.startTimestamp(), new Vote.Refused(code, reason)),
+          null,
+          vote -> sendVote(call, vote, false));
     } else {
       environment.rejectCall(call, code, reason);
     }
   }
 
-  /** Returns whether {@code call} is already in progress or obsolete, and repeats the vote if there is one. */
-  private boolean isRepeatedCall(@Nullable ShardTransaction transaction, ShardMessage.LockingCall call) {
-    ShardTransaction.Phase phase = transaction == null ? ShardTransaction.Phase.READING : transaction.phase;
+  /**
+   * Returns whether {@code call} is already in progress or obsolete, and repeats the vote if there
+   * is one.
+   */
+  private boolean isRepeatedCall(
+      @Nullable ShardTransaction transaction, ShardMessage.LockingCall call) {
+    ShardTransaction.Phase phase =
+        transaction == null ? ShardTransaction.Phase.READING : transaction.phase;
     if (!(call instanceof ShardMessage.Prepare request)) {
-      return phase != ShardTransaction.Phase.READING || (transaction != null && transaction.findWait(call.waitId()) != null);
+      return phase != ShardTransaction.Phase.READING
+          || (transaction != null && transaction.findWait(call.waitId()) != null);
     }
-    if (phase == ShardTransaction.Phase.PREPARING || phase == ShardTransaction.Phase.PROPOSED) { return true; }
+    if (phase == ShardTransaction.Phase.PREPARING || phase == ShardTransaction.Phase.PROPOSED) {
+      return true;
+    }
     Vote vote = state.findVote(call.txnId(), request.startTimestamp());
-    if (vote != null) { sendVote(call, vote, false); }
+    if (vote != null) {
+      sendVote(call, vote, false);
+    }
     return vote != null;
   }
 
-  private Vote.@Nullable Refused findRefusal(@Nullable ShardTransaction transaction, ShardMessage.LockingCall call) {
+  private Vote.@Nullable Refused findRefusal(
+      @Nullable ShardTransaction transaction, ShardMessage.LockingCall call) {
     if (call instanceof ShardMessage.Prepare request) {
       String reason = findPrepareObstacle(transaction, request);
-      if (reason != null) { return new Vote.Refused(ErrorCode.UNAVAILABLE, reason); }
+      if (reason != null) {
+        return new Vote.Refused(ErrorCode.UNAVAILABLE, reason);
+      }
     }
-    if (transaction != null || !call.options().first()) { return null; }
+    if (transaction != null || !call.options().first()) {
+      return null;
+    }
     if (leadership.replica.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
-      return new Vote.Refused(ErrorCode.OVERLOADED, "has more than " + MAX_UNAPPLIED_BYTES + " bytes waiting for replication");
+      return new Vote.Refused(
+          ErrorCode.OVERLOADED,
+          "has more than " + MAX_UNAPPLIED_BYTES + " bytes waiting for replication");
     }
     Key overloadedKey = locks.findOverloadedKey(call);
-    return overloadedKey == null ? null : new Vote.Refused(ErrorCode.OVERLOADED, "admits no new transaction to the lock queue of " + overloadedKey);
+    return overloadedKey == null
+        ? null
+        : new Vote.Refused(
+            ErrorCode.OVERLOADED,
+            "admits no new transaction to the lock queue of " + overloadedKey);
   }
 
-  private @Nullable String findPrepareObstacle(@Nullable ShardTransaction transaction, ShardMessage.Prepare request) {
-    if (!unappliedFences.isEmpty() && unappliedFences.containsKey(request.txnId())) { return CANCELLED.message(); }
-    if (request.lockToken() != 0 && (transaction == null || transaction.lockToken != request.lockToken())) { return LOCKS_LOST; }
+  private @Nullable String findPrepareObstacle(
+      @Nullable ShardTransaction transaction, ShardMessage.Prepare request) {
+    if (!unappliedFences.isEmpty() && unappliedFences.containsKey(request.txnId())) {
+      return CANCELLED.message();
+    }
+    if (request.lockToken() != 0
+        && (transaction == null || transaction.lockToken != request.lockToken())) {
+      return LOCKS_LOST;
+    }
     if (!request.writes().isEmpty() && environment.isDiskFull.getAsBoolean()) {
-      return "refuses writes because the disk of server " + leadership.loop.getServerId() + " is full";
+      return "refuses writes because the disk of server "
+          + leadership.loop.getServerId()
+          + " is full";
     }
     for (int shardId : request.participants()) {
-      if (unresolvedShardIds.contains(shardId)) { return "has too many transactions in doubt because shard " + shardId + " does not vote"; }
+      if (unresolvedShardIds.contains(shardId)) {
+        return "has too many transactions in doubt because shard " + shardId + " does not vote";
+      }
     }
     return null;
   }
@@ -184,7 +264,13 @@ final class Participant implements LockService.Listener {
         return;
       }
     }
-    environment.sendResponse(new CoordinatorMessage.Granted(acquire.txnId(), acquire.waitId(), transaction.lockToken, locks.getDetector().takeBlockingNotice(transaction), values.toList()));
+    environment.sendResponse(
+        new CoordinatorMessage.Granted(
+            acquire.txnId(),
+            acquire.waitId(),
+            transaction.lockToken,
+            locks.getDetector().takeBlockingNotice(transaction),
+            values.toList()));
   }
 
   private void logPrepare(ShardTransaction transaction, ShardMessage.Prepare request) {
@@ -198,19 +284,26 @@ final class Participant implements LockService.Listener {
     ShardCommand.Prepare prepare = builder.buildPrepare();
     transaction.phase = ShardTransaction.Phase.PROPOSED;
     transaction.prepare = prepare;
-    leadership.log.appendCommand(prepare, builder.getPayloadBytes(), () -> {
-      transaction.phase = ShardTransaction.Phase.PREPARED;
-      if (prepare.participants().length == 1) {
-        sendVote(request, new Vote.Committed(prepare.timestamp()), false);
-        locks.releaseTransaction(transaction, null);
-      } else if (!transaction.released) {
-        sendVote(request, new Vote.Prepared(prepare.timestamp()), locks.getDetector().takeBlockingNotice(transaction));
-      }
-    });
+    leadership.log.appendCommand(
+        prepare,
+        builder.getPayloadBytes(),
+        () -> {
+          transaction.phase = ShardTransaction.Phase.PREPARED;
+          if (prepare.participants().length == 1) {
+            sendVote(request, new Vote.Committed(prepare.timestamp()), false);
+            locks.releaseTransaction(transaction, null);
+          } else if (!transaction.released) {
+            sendVote(
+                request,
+                new Vote.Prepared(prepare.timestamp()),
+                locks.getDetector().takeBlockingNotice(transaction));
+          }
+        });
   }
 
   private void sendVote(ShardMessage.Call call, Vote vote, boolean blocksOthers) {
-    environment.sendResponse(new CoordinatorMessage.Voted(call.txnId(), call.waitId(), vote, blocksOthers));
+    environment.sendResponse(
+        new CoordinatorMessage.Voted(call.txnId(), call.waitId(), vote, blocksOthers));
   }
 
   private void restoreLocks(ShardCommand.Prepare prepare) {
@@ -220,10 +313,19 @@ final class Participant implements LockService.Listener {
     transaction.maxSlot = leadership.endSlot - 1;
     LockTable<ShardTransaction> table = locks.getTable();
     for (Write write : prepare.writes()) {
-      if (write instanceof Write.Add add) { table.restoreLock(transaction, add.key(), LockMode.ADD, add.delta(), add.floor()); }
-      else { table.restoreLock(transaction, write.key(), LockMode.EXCLUSIVE, 0, Write.NO_FLOOR); }
+      if (write instanceof Write.Add add) {
+        table.restoreLock(transaction, add.key(), LockMode.ADD, add.delta(), add.floor());
+      } else {
+        table.restoreLock(transaction, write.key(), LockMode.EXCLUSIVE, 0, Write.NO_FLOOR);
+      }
     }
-    prepare.replacements().forEach(entry -> table.restoreLock(transaction, entry.key(), LockMode.EXCLUSIVE, 0, Write.NO_FLOOR));
-    prepare.readKeys().forEach(key -> table.restoreLock(transaction, key, LockMode.SHARED, 0, Write.NO_FLOOR));
+    prepare
+        .replacements()
+        .forEach(
+            entry ->
+                table.restoreLock(transaction, entry.key(), LockMode.EXCLUSIVE, 0, Write.NO_FLOOR));
+    prepare
+        .readKeys()
+        .forEach(key -> table.restoreLock(transaction, key, LockMode.SHARED, 0, Write.NO_FLOOR));
   }
 }

@@ -1,21 +1,22 @@
 package io.probekv.core.shard;
 
-import java.util.ArrayList;
-import io.probekv.protocol.Decimals;
-import java.util.HashSet;
-import io.probekv.protocol.Key;
-import java.util.List;
-import io.probekv.protocol.LockMode;
 import io.probekv.core.lock.LockTable;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
-import io.probekv.protocol.ScanEntry;
-import java.util.Set;
-import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.data.ShardData;
-import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Turns a prepare request whose locks are all granted into its log record. */
 final class PrepareBuilder {
   /** Up to this many writes, comparing keys is cheaper than building a set. */
@@ -36,51 +37,79 @@ final class PrepareBuilder {
   }
 
   /** Evaluates the adds that escrow did not grant. Returns why one fails its condition, or null. */
-  @Nullable String resolveWrites(ShardTransaction transaction, LockTable<ShardTransaction> table, ShardData data) {
+  @Nullable String resolveWrites(
+      ShardTransaction transaction, LockTable<ShardTransaction> table, ShardData data) {
     for (Write write : request.writes()) {
       payloadBytes += write.getSizeBytes();
-      if (write instanceof Write.Add add && table.getHeldMode(transaction, add.key()) == LockMode.EXCLUSIVE) {
+      if (write instanceof Write.Add add
+          && table.getHeldMode(transaction, add.key()) == LockMode.EXCLUSIVE) {
         String failure = resolveAdd(add, data.readLatest(add.key()));
-        if (failure != null) { return failure; }
+        if (failure != null) {
+          return failure;
+        }
       } else {
         writes.add(write);
       }
     }
     if (request.lockToken() != 0) {
-      table.forEachHeldLock(transaction, (key, mode) -> {
-        if (!isWritten(key)) {
-          readKeys.add(key);
-          payloadBytes += key.getBytes().length;
-        }
-      });
+      table.forEachHeldLock(
+          transaction,
+          (key, mode) -> {
+            if (!isWritten(key)) {
+              readKeys.add(key);
+              payloadBytes += key.getBytes().length;
+            }
+          });
     }
     return null;
   }
 
-  int getPayloadBytes() { return payloadBytes; }
+  int getPayloadBytes() {
+    return payloadBytes;
+  }
 
   ShardCommand.Prepare buildPrepare() {
-    return new ShardCommand.Prepare(request.txnId(), request.options().age(), request.startTimestamp(), timestamp, request.participants(), writes, replacements, readKeys);
+    return new ShardCommand.Prepare(
+        request.txnId(),
+        request.options().age(),
+        request.startTimestamp(),
+        timestamp,
+        request.participants(),
+        writes,
+        replacements,
+        readKeys);
   }
 
   private @Nullable String resolveAdd(Write.Add add, byte @Nullable [] stored) {
     byte[] value = StoredValues.decodeValue(stored, timestamp);
     OptionalLong counter = Decimals.parseLong(value);
-    if (counter.isEmpty()) { return "refused an add to " + add.key() + ": the value is not a decimal int64"; }
+    if (counter.isEmpty()) {
+      return "refused an add to " + add.key() + ": the value is not a decimal int64";
+    }
     long sum = counter.getAsLong() + add.delta();
     boolean overflowed = (sum < counter.getAsLong()) != (add.delta() < 0);
-    if (overflowed || sum < add.floor()) { return LockService.describeFailedAdd(add.key()); }
-    replacements.add(new ScanEntry(add.key(), Decimals.formatLong(sum), value == null ? StoredValues.NO_EXPIRY : StoredValues.getExpiry(stored)));
+    if (overflowed || sum < add.floor()) {
+      return LockService.describeFailedAdd(add.key());
+    }
+    replacements.add(
+        new ScanEntry(
+            add.key(),
+            Decimals.formatLong(sum),
+            value == null ? StoredValues.NO_EXPIRY : StoredValues.getExpiry(stored)));
     return null;
   }
 
   private boolean isWritten(Key key) {
     if (request.writes().size() > MAX_LINEAR_SEARCH) {
-      if (writtenKeys == null) { writtenKeys = new HashSet<>(request.writes().stream().map(Write::key).toList()); }
+      if (writtenKeys == null) {
+        writtenKeys = new HashSet<>(request.writes().stream().map(Write::key).toList());
+      }
       return writtenKeys.contains(key);
     }
     for (Write write : request.writes()) {
-      if (write.key().equals(key)) { return true; }
+      if (write.key().equals(key)) {
+        return true;
+      }
     }
     return false;
   }

@@ -1,19 +1,23 @@
 package io.probekv.core.shard;
 
-import io.probekv.core.runtime.Interval;
-import io.probekv.protocol.Key;
-import io.probekv.core.storage.KeyRange;
-import java.util.List;
 import io.probekv.core.lock.LockTable;
-import org.jspecify.annotations.Nullable;
 import io.probekv.core.replication.ReplicatedLog;
+import io.probekv.core.replication.StateMachine;
+import io.probekv.core.runtime.Interval;
+import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
-import io.probekv.protocol.cluster.ShardStats;
-import io.probekv.core.replication.StateMachine;
+import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
-import io.probekv.core.shard.data.StoredValues;
-/** One replica of a shard: applies the log to its {@link ShardState}, and has a {@link ShardLeader} while it leads. */
+import io.probekv.protocol.Key;
+import io.probekv.protocol.cluster.ShardStats;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a shard: applies the log to its {@link ShardState}, and has a {@link ShardLeader}
+ * while it leads.
+ */
 public final class Shard implements StateMachine {
   /** Bounds one checkpoint, and with it the memory of a replica whose store falls behind. */
   private static final long MAX_DIRTY_BYTES = 64 << 20;
@@ -28,7 +32,12 @@ public final class Shard implements StateMachine {
   private final Interval sweepInterval = new Interval(100);
   private @Nullable ShardLeader leader;
 
-  Shard(int id, ShardEnvironment environment, ShardState state, ReplicatedLog log, Runnable onClosed) {
+  Shard(
+      int id,
+      ShardEnvironment environment,
+      ShardState state,
+      ReplicatedLog log,
+      Runnable onClosed) {
     this.id = id;
     this.environment = environment;
     this.state = state;
@@ -36,36 +45,67 @@ public final class Shard implements StateMachine {
     this.onClosed = onClosed;
   }
 
-  public int getId() { return id; }
-
-  public int getFirstSlot() { return state.getFirstSlot(); }
-
-  public int getEndSlot() { return state.getEndSlot(); }
-
-  public boolean isLeader() { return leader != null; }
-
-  /** Returns the value that this replica has applied for {@code key}, without any isolation. */
-  public byte @Nullable [] readAppliedValue(Key key) { return StoredValues.decodeValue(state.getData().readLatest(key), environment.clock.nextTimestamp()); }
-
-  /** Tries to move the slots from {@code splitSlot} on to a new shard. Only a leader does, and repeating is safe. */
-  public void requestSplit(int splitSlot, int childShardId) {
-    if (leader != null) { leader.getSplitter().requestSplit(new ShardCommand.Split(splitSlot, childShardId)); }
+  public int getId() {
+    return id;
   }
 
-  public @Nullable LockTable<?> getLockTable() { return leader == null ? null : leader.getLocks().getTable(); }
+  public int getFirstSlot() {
+    return state.getFirstSlot();
+  }
+
+  public int getEndSlot() {
+    return state.getEndSlot();
+  }
+
+  public boolean isLeader() {
+    return leader != null;
+  }
+
+  /** Returns the value that this replica has applied for {@code key}, without any isolation. */
+  public byte @Nullable [] readAppliedValue(Key key) {
+    return StoredValues.decodeValue(
+        state.getData().readLatest(key), environment.clock.nextTimestamp());
+  }
+
+  /**
+   * Tries to move the slots from {@code splitSlot} on to a new shard. Only a leader does, and
+   * repeating is safe.
+   */
+  public void requestSplit(int splitSlot, int childShardId) {
+    if (leader != null) {
+      leader.getSplitter().requestSplit(new ShardCommand.Split(splitSlot, childShardId));
+    }
+  }
+
+  public @Nullable LockTable<?> getLockTable() {
+    return leader == null ? null : leader.getLocks().getTable();
+  }
 
   public ShardStats getStats() {
-    return new ShardStats(state.getCommitCount(), state.getWrittenBytes(), state.getPreparedCount(), leader == null ? 0 : leader.getInDoubtCount(),
-        leader == null ? 0 : leader.getLocks().getTransactions().size(), state.countRetainedOutcomes(), leader == null ? List.of() : leader.getLocks().getHotKeys());
+    return new ShardStats(
+        state.getCommitCount(),
+        state.getWrittenBytes(),
+        state.getPreparedCount(),
+        leader == null ? 0 : leader.getInDoubtCount(),
+        leader == null ? 0 : leader.getLocks().getTransactions().size(),
+        state.countRetainedOutcomes(),
+        leader == null ? List.of() : leader.getLocks().getHotKeys());
   }
 
   @Override
   public void applyCommand(long index, byte[] command) {
     CommandLog.Proposal proposal = leader == null ? null : leader.getLog().takeProposal(index);
-    List<ShardCommand> commands = proposal == null ? ShardCommand.Batch.CODEC.decode(command).commands() : proposal.commands;
+    List<ShardCommand> commands =
+        proposal == null ? ShardCommand.Batch.CODEC.decode(command).commands() : proposal.commands;
     for (int i = 0; i < commands.size(); i++) {
-      if (commands.get(i) instanceof ShardCommand.Split split) { log.forkGroup(split.childShardId(), state.applySplit(split)); } else { state.applyCommand(commands.get(i)); }
-      if (proposal != null) { proposal.callbacks.get(i).run(); }
+      if (commands.get(i) instanceof ShardCommand.Split split) {
+        log.forkGroup(split.childShardId(), state.applySplit(split));
+      } else {
+        state.applyCommand(commands.get(i));
+      }
+      if (proposal != null) {
+        proposal.callbacks.get(i).run();
+      }
     }
   }
 
@@ -86,19 +126,26 @@ public final class Shard implements StateMachine {
   }
 
   @Override
-  public StoreBatch takeCheckpoint() { return state.takeCheckpoint(); }
+  public StoreBatch takeCheckpoint() {
+    return state.takeCheckpoint();
+  }
 
   @Override
-  public void onCheckpointWritten() { state.onCheckpointWritten(); }
+  public void onCheckpointWritten() {
+    state.onCheckpointWritten();
+  }
 
   @Override
   public boolean isBacklogged() {
     long dirtyBytes = state.getData().getDirtyBytes();
-    return dirtyBytes > MAX_DIRTY_BYTES || (dirtyBytes > MIN_BACKLOG_BYTES && state.getData().isBlockingEviction());
+    return dirtyBytes > MAX_DIRTY_BYTES
+        || (dirtyBytes > MIN_BACKLOG_BYTES && state.getData().isBlockingEviction());
   }
 
   @Override
-  public List<KeyRange> getKeyRanges() { return state.getKeyRanges(); }
+  public List<KeyRange> getKeyRanges() {
+    return state.getKeyRanges();
+  }
 
   @Override
   public void close() {
@@ -107,12 +154,20 @@ public final class Shard implements StateMachine {
     onClosed.run();
   }
 
-  @Nullable ShardLeader getLeader() { return leader; }
+  @Nullable ShardLeader getLeader() {
+    return leader;
+  }
 
-  int getLeaderId() { return log.getLeaderId(); }
+  int getLeaderId() {
+    return log.getLeaderId();
+  }
 
   void tick() {
-    if (leader != null) { leader.tick(); }
-    if (sweepInterval.tryStart(environment.loop.getMonotonicMs()) && !isBacklogged()) { state.sweepExpiredKeys(); }
+    if (leader != null) {
+      leader.tick();
+    }
+    if (sweepInterval.tryStart(environment.loop.getMonotonicMs()) && !isBacklogged()) {
+      state.sweepExpiredKeys();
+    }
   }
 }

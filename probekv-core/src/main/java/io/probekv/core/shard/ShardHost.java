@@ -1,20 +1,22 @@
 package io.probekv.core.shard;
 
-import java.util.function.BooleanSupplier;
-import java.util.Collection;
-import java.util.Collections;
-import io.probekv.protocol.peer.CoordinatorMessage;
-import io.probekv.protocol.peer.DetectorMessage;
-import io.probekv.core.runtime.Loop;
-import org.jspecify.annotations.Nullable;
 import io.probekv.core.replication.ReplicatedLog;
-import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.core.runtime.ShardRouter;
-import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.replication.StateMachine;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.runtime.ShardRouter;
+import io.probekv.core.shard.data.VersionCache;
+import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
-import io.probekv.core.shard.data.VersionCache;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /** The shard replicas of one loop: opens them, delivers their messages and drives their timers. */
 public final class ShardHost {
   private static final long TICK_MS = 25;
@@ -22,9 +24,10 @@ public final class ShardHost {
   private final ShardEnvironment environment;
   private final Store store;
   private final VersionCache cache;
-  private final it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap<Shard> shards = new it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectLinkedOpenHashMap<Shard> shards = new Int2ObjectLinkedOpenHashMap<>();
 
-  public ShardHost(Loop loop, ShardRouter router, Store store, BooleanSupplier isDiskFull, long cacheBytes) {
+  public ShardHost(
+      Loop loop, ShardRouter router, Store store, BooleanSupplier isDiskFull, long cacheBytes) {
     this.environment = new ShardEnvironment(loop, router, isDiskFull);
     this.store = store;
     this.cache = new VersionCache(cacheBytes);
@@ -32,20 +35,34 @@ public final class ShardHost {
   }
 
   /** Returns the stored state of an empty shard. */
-  public static StoreBatch createInitialState(int shardId, int firstSlot, int endSlot) { return ShardState.createInitialState(shardId, firstSlot, endSlot); }
+  public static StoreBatch createInitialState(int shardId, int firstSlot, int endSlot) {
+    return ShardState.createInitialState(shardId, firstSlot, endSlot);
+  }
 
   /** Loads a shard from the store. It is hosted until it is closed. */
   public StateMachine openShard(int shardId, ReplicatedLog log) {
-    Shard shard = new Shard(shardId, environment, new ShardState(shardId, store, cache, environment.clock), log, () -> shards.remove(shardId));
+    Shard shard =
+        new Shard(
+            shardId,
+            environment,
+            new ShardState(shardId, store, cache, environment.clock),
+            log,
+            () -> shards.remove(shardId));
     shards.put(shardId, shard);
     return shard;
   }
 
-  public @Nullable Shard findShard(int shardId) { return shards.get(shardId); }
+  public @Nullable Shard findShard(int shardId) {
+    return shards.get(shardId);
+  }
 
-  public Collection<Shard> getShards() { return Collections.unmodifiableCollection(shards.values()); }
+  public Collection<Shard> getShards() {
+    return Collections.unmodifiableCollection(shards.values());
+  }
 
-  public int getPinnedSnapshotCount() { return environment.pins.size(); }
+  public int getPinnedSnapshotCount() {
+    return environment.pins.size();
+  }
 
   public void handleMessage(int senderId, ShardMessage message) {
     if (message instanceof ShardMessage.ReadPage read) {
@@ -59,24 +76,33 @@ public final class ShardHost {
     }
     Shard shard = shards.get(message.shardId());
     ShardLeader leader = shard == null ? null : shard.getLeader();
-    if (leader != null) { leader.handleMessage(senderId, message); } else { redirectSender(senderId, message, shard); }
+    if (leader != null) {
+      leader.handleMessage(senderId, message);
+    } else {
+      redirectSender(senderId, message, shard);
+    }
   }
 
   public void handleDetectorMessage(int senderId, DetectorMessage.ToShard message) {
     Shard shard = shards.get(message.shardId());
     ShardLeader leader = shard == null ? null : shard.getLeader();
-    if (leader != null) { leader.getLocks().getDetector().handleMessage(senderId, message); }
+    if (leader != null) {
+      leader.getLocks().getDetector().handleMessage(senderId, message);
+    }
   }
 
   private void redirectSender(int senderId, ShardMessage message, @Nullable Shard shard) {
     int leaderId = shard == null ? 0 : shard.getLeaderId();
-    CoordinatorMessage.Location location = shard == null ? CoordinatorMessage.Location.MOVED : CoordinatorMessage.Location.FOLLOWER;
+    CoordinatorMessage.Location location =
+        shard == null ? CoordinatorMessage.Location.MOVED : CoordinatorMessage.Location.FOLLOWER;
     if (message instanceof ShardMessage.Call call) {
-      environment.sendResponse(new CoordinatorMessage.Redirect(call.txnId(), call.waitId(), leaderId));
+      environment.sendResponse(
+          new CoordinatorMessage.Redirect(call.txnId(), call.waitId(), leaderId));
     } else if (message instanceof ShardMessage.FindLeader find) {
       environment.sendLocation(senderId, find.loopIndex(), find.shardId(), location, leaderId);
     } else if (message instanceof ShardMessage.Query query) {
-      environment.sendLocation(senderId, query.senderShardId(), query.shardId(), location, leaderId);
+      environment.sendLocation(
+          senderId, query.senderShardId(), query.shardId(), location, leaderId);
     }
   }
 

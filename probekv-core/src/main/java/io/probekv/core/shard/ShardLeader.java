@@ -2,6 +2,7 @@ package io.probekv.core.shard;
 
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+
 /** Creates the parts of a shard's leader, and delivers each message to the part that handles it. */
 final class ShardLeader {
   private final Leadership leadership;
@@ -25,19 +26,29 @@ final class ShardLeader {
     participant.restorePrepares();
   }
 
-  LockService getLocks() { return locks; }
+  LockService getLocks() {
+    return locks;
+  }
 
-  CommandLog getLog() { return leadership.log; }
+  CommandLog getLog() {
+    return leadership.log;
+  }
 
-  Splitter getSplitter() { return splitter; }
+  Splitter getSplitter() {
+    return splitter;
+  }
 
-  int getInDoubtCount() { return resolver.getInDoubtCount(); }
+  int getInDoubtCount() {
+    return resolver.getInDoubtCount();
+  }
 
   void handleMessage(int senderId, ShardMessage message) {
     if (message instanceof ShardMessage.Decide decide) {
       participant.decideTransaction(decide.txnId(), decide.commitTimestamp(), decide.successor());
     } else if (message instanceof ShardMessage.LockingCall call) {
-      if (!splitter.deferCall(call)) { participant.handleLockingCall(call); }
+      if (!splitter.deferCall(call)) {
+        participant.handleLockingCall(call);
+      }
     } else if (message instanceof ShardMessage.ReadSnapshot read) {
       snapshots.readSnapshot(read);
     } else if (message instanceof ShardMessage.Release release) {
@@ -49,7 +60,12 @@ final class ShardLeader {
     } else if (message instanceof ShardMessage.PinSnapshot pin) {
       snapshots.pinSnapshot(pin);
     } else if (message instanceof ShardMessage.FindLeader find) {
-      leadership.environment.sendLocation(senderId, find.loopIndex(), find.shardId(), CoordinatorMessage.Location.LEADER, leadership.loop.getServerId());
+      leadership.environment.sendLocation(
+          senderId,
+          find.loopIndex(),
+          find.shardId(),
+          CoordinatorMessage.Location.LEADER,
+          leadership.loop.getServerId());
     } else if (message instanceof ShardMessage.OwnerReport report) {
       owners.handleReport(report);
     } else if (message instanceof ShardMessage.QueryVote query) {

@@ -1,14 +1,15 @@
 package io.probekv.core.shard;
 
-import java.util.ArrayList;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.List;
 import io.probekv.core.lock.LockOwner;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import io.probekv.core.shard.state.ShardCommand;
-import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.ShardMessage;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A transaction's state in a leader's memory.
  *
@@ -68,7 +69,9 @@ final class ShardTransaction extends LockOwner {
 
   @Nullable Wait findWait(int waitId) {
     for (Wait wait : waits) {
-      if (wait.call.waitId() == waitId) { return wait; }
+      if (wait.call.waitId() == waitId) {
+        return wait;
+      }
     }
     return null;
   }

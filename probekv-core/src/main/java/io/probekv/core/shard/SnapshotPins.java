@@ -1,20 +1,24 @@
 package io.probekv.core.shard;
 
-import io.probekv.protocol.peer.CoordinatorMessage;
-import io.probekv.protocol.ErrorCode;
-import java.util.HashMap;
 import io.probekv.core.runtime.Interval;
-import java.util.LinkedHashMap;
-import java.util.List;
 import io.probekv.core.runtime.Loop;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.probekv.core.shard.data.PinnedSnapshot;
 import io.probekv.core.shard.data.ShardData;
-import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.core.shard.data.SnapshotTooOldException;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.TxnId;
-/** The snapshots that scans have pinned on one loop. A pin outlives leader changes, moves and splits. */
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The snapshots that scans have pinned on one loop. A pin outlives leader changes, moves and
+ * splits.
+ */
 final class SnapshotPins {
   static final int MAX_PIN_COUNT = 4096;
 
@@ -26,7 +30,9 @@ final class SnapshotPins {
     final int shardId;
     int unansweredCheckCount;
 
-    Owner(int shardId) { this.shardId = shardId; }
+    Owner(int shardId) {
+      this.shardId = shardId;
+    }
   }
 
   private final Loop loop;
@@ -34,16 +40,29 @@ final class SnapshotPins {
   private final Interval checkInterval = new Interval(CHECK_PERIOD_MS);
   private int pinCount;
 
-  SnapshotPins(Loop loop) { this.loop = loop; }
+  SnapshotPins(Loop loop) {
+    this.loop = loop;
+  }
 
-  int size() { return pinCount; }
+  int size() {
+    return pinCount;
+  }
 
-  /** Pins the snapshot of {@code pin} unless it already is. Returns false if the limit is reached. */
+  /**
+   * Pins the snapshot of {@code pin} unless it already is. Returns false if the limit is reached.
+   */
   boolean addPin(ShardMessage.PinSnapshot pin, ShardData data) throws SnapshotTooOldException {
-    if (findSnapshot(pin.txnId(), pin.waitId()) != null) { return true; }
-    if (pinCount == MAX_PIN_COUNT) { return false; }
+    if (findSnapshot(pin.txnId(), pin.waitId()) != null) {
+      return true;
+    }
+    if (pinCount == MAX_PIN_COUNT) {
+      return false;
+    }
     PinnedSnapshot snapshot = data.pinSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
-    owners.computeIfAbsent(pin.txnId(), unused -> new Owner(pin.shardId())).snapshotsByWaitId.put(pin.waitId(), snapshot);
+    owners
+        .computeIfAbsent(pin.txnId(), unused -> new Owner(pin.shardId()))
+        .snapshotsByWaitId
+        .put(pin.waitId(), snapshot);
     pinCount++;
     return true;
   }
@@ -51,11 +70,21 @@ final class SnapshotPins {
   void readPage(ShardMessage.ReadPage read) {
     PinnedSnapshot snapshot = findSnapshot(read.txnId(), read.pinWaitId());
     if (snapshot == null) {
-      loop.send(read.txnId().serverId(), new CoordinatorMessage.Rejected(read.txnId(), read.waitId(), ErrorCode.UNAVAILABLE, "lost the scan's snapshot on server " + loop.getServerId()));
+      loop.send(
+          read.txnId().serverId(),
+          new CoordinatorMessage.Rejected(
+              read.txnId(),
+              read.waitId(),
+              ErrorCode.UNAVAILABLE,
+              "lost the scan's snapshot on server " + loop.getServerId()));
       return;
     }
-    PinnedSnapshot.Page page = snapshot.readPage(read.prefix(), read.cursor(), read.endSlot(), read.limit());
-    loop.send(read.txnId().serverId(), new CoordinatorMessage.PageRead(read.txnId(), read.waitId(), page.entries(), page.nextCursor()));
+    PinnedSnapshot.Page page =
+        snapshot.readPage(read.prefix(), read.cursor(), read.endSlot(), read.limit());
+    loop.send(
+        read.txnId().serverId(),
+        new CoordinatorMessage.PageRead(
+            read.txnId(), read.waitId(), page.entries(), page.nextCursor()));
   }
 
   void releasePins(TxnId txnId) {
@@ -67,18 +96,32 @@ final class SnapshotPins {
   }
 
   void checkOwners() {
-    if (!checkInterval.tryStart(loop.getMonotonicMs())) { return; }
-    new LinkedHashMap<>(owners).forEach((txnId, owner) -> {
-      if (owner.unansweredCheckCount++ == MAX_UNANSWERED_CHECKS) { releasePins(txnId); }
-      else { loop.send(txnId.serverId(), new CoordinatorMessage.CheckOwners(txnId.loopIndex(), owner.shardId, List.of(new CoordinatorMessage.OwnerStatus(txnId, new int[0])))); }
-    });
+    if (!checkInterval.tryStart(loop.getMonotonicMs())) {
+      return;
+    }
+    new LinkedHashMap<>(owners)
+        .forEach(
+            (txnId, owner) -> {
+              if (owner.unansweredCheckCount++ == MAX_UNANSWERED_CHECKS) {
+                releasePins(txnId);
+              } else {
+                loop.send(
+                    txnId.serverId(),
+                    new CoordinatorMessage.CheckOwners(
+                        txnId.loopIndex(),
+                        owner.shardId,
+                        List.of(new CoordinatorMessage.OwnerStatus(txnId, new int[0]))));
+              }
+            });
   }
 
   void handleOwnerReport(ShardMessage.OwnerReport report) {
     report.ended().forEach(this::releasePins);
     for (TxnId txnId : report.active()) {
       Owner owner = owners.get(txnId);
-      if (owner != null) { owner.unansweredCheckCount = 0; }
+      if (owner != null) {
+        owner.unansweredCheckCount = 0;
+      }
     }
   }
 

@@ -1,33 +1,37 @@
 package io.probekv.core.shard;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import io.probekv.protocol.peer.CoordinatorMessage;
-import io.probekv.protocol.ErrorCode;
-import java.util.Iterator;
-import io.probekv.protocol.Key;
-import java.util.LinkedHashSet;
-import java.util.List;
-import io.probekv.protocol.LockMode;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Set;
-import io.probekv.core.shard.state.ShardCommand;
-import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.core.shard.data.SnapshotTooOldException;
 import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Serves the calls of transactions that log nothing.
  *
- * <p>A read at a timestamp moves the clock past it, so later prepares commit after it; waits for the
- * replicated ceiling to reach it, so later leaders' prepares do too; and waits for the outcome of
- * the writers that were prepared at or before it.
+ * <p>A read at a timestamp moves the clock past it, so later prepares commit after it; waits for
+ * the replicated ceiling to reach it, so later leaders' prepares do too; and waits for the outcome
+ * of the writers that were prepared at or before it.
  */
 final class SnapshotReader {
   /** How far the ceiling leads the wall clock. A new leader's clock may jump by this much. */
   private static final long CEILING_LEAD_MICROS = 1_000_000;
 
-  /** Its lead over a clock that is already ahead of the wall clock, where repeated jumps would add up. */
+  /**
+   * Its lead over a clock that is already ahead of the wall clock, where repeated jumps would add
+   * up.
+   */
   private static final long MIN_CEILING_LEAD_MICROS = 50_000;
 
   private static final long READ_TIMEOUT_MS = 3000;
@@ -40,7 +44,8 @@ final class SnapshotReader {
     private final long deadlineMs = leadership.loop.getMonotonicMs() + READ_TIMEOUT_MS;
     private int releasedWriterCount;
 
-    private BlockedRead(ShardMessage.Call call, Set<ShardTransaction> writers, Runnable continuation) {
+    private BlockedRead(
+        ShardMessage.Call call, Set<ShardTransaction> writers, Runnable continuation) {
       this.call = call;
       this.writers = writers;
       this.continuation = continuation;
@@ -73,28 +78,60 @@ final class SnapshotReader {
       readKeysAt(read, read.timestamp());
       return;
     }
-    // An acknowledged commit is applied or still prepared here. Its outcome moves the clock past it.
-    leadership.replica.confirmLeadership(() -> awaitWriters(read, read.keys(), Long.MAX_VALUE, () -> {
-      long timestamp = leadership.clock.nextTimestamp();
-      if (read.mode() == ShardMessage.SnapshotMode.READ_LATEST) { readKeysAt(read, timestamp); }
-      else if (checkSlot(read, Leadership.getMaxSlot(read.keys()))) { completeCall(read, timestamp, List.of()); }
-    }));
+    // An acknowledged commit is applied or still prepared here. Its outcome moves the clock past
+    // it.
+    leadership.replica.confirmLeadership(
+        () ->
+            awaitWriters(
+                read,
+                read.keys(),
+                Long.MAX_VALUE,
+                () -> {
+                  long timestamp = leadership.clock.nextTimestamp();
+                  if (read.mode() == ShardMessage.SnapshotMode.READ_LATEST) {
+                    readKeysAt(read, timestamp);
+                  } else if (checkSlot(read, Leadership.getMaxSlot(read.keys()))) {
+                    completeCall(read, timestamp, List.of());
+                  }
+                }));
   }
 
   void pinSnapshot(ShardMessage.PinSnapshot pin) {
     leadership.clock.observeTimestamp(pin.timestamp());
-    awaitCeiling(pin.timestamp(), () -> awaitWriters(pin, List.of(), pin.timestamp(), () -> leadership.replica.requestCheckpoint(() -> {
-      if (leadership.log.isClosed() || !checkSlot(pin, pin.endSlot() - 1)) { return; }
-      try {
-        if (environment.pins.addPin(pin, leadership.state.getData())) { completeCall(pin, pin.timestamp(), List.of()); }
-        else { environment.rejectCall(pin, ErrorCode.OVERLOADED, "already serves the limit of " + SnapshotPins.MAX_PIN_COUNT + " scans"); }
-      } catch (SnapshotTooOldException e) {
-        rejectOldSnapshot(pin, e);
-      }
-    })));
+    awaitCeiling(
+        pin.timestamp(),
+        () ->
+            awaitWriters(
+                pin,
+                List.of(),
+                pin.timestamp(),
+                () ->
+                    leadership.replica.requestCheckpoint(
+                        () -> {
+                          if (leadership.log.isClosed() || !checkSlot(pin, pin.endSlot() - 1)) {
+                            return;
+                          }
+                          try {
+                            if (environment.pins.addPin(pin, leadership.state.getData())) {
+                              completeCall(pin, pin.timestamp(), List.of());
+                            } else {
+                              environment.rejectCall(
+                                  pin,
+                                  ErrorCode.OVERLOADED,
+                                  "already serves the limit of "
+                                      + SnapshotPins.MAX_PIN_COUNT
+                                      + " scans");
+                            }
+                          } catch (SnapshotTooOldException e) {
+                            rejectOldSnapshot(pin, e);
+                          }
+                        })));
   }
 
-  /** Checks that a transaction has held its locks until now. It takes no more, so they are released at once. */
+  /**
+   * Checks that a transaction has held its locks until now. It takes no more, so they are released
+   * at once.
+   */
   void confirmLocks(ShardMessage.ConfirmLocks confirm) {
     ShardTransaction transaction = locks.findTransaction(confirm.txnId());
     if (transaction == null || transaction.lockToken != confirm.lockToken()) {
@@ -104,64 +141,107 @@ final class SnapshotReader {
     locks.releaseTransaction(transaction, null);
     // The ceiling keeps a later leader from reviving a key that this transaction saw as expired.
     long timestamp = leadership.clock.nextTimestamp();
-    leadership.replica.confirmLeadership(() -> awaitCeiling(timestamp, () -> completeCall(confirm, timestamp, List.of())));
+    leadership.replica.confirmLeadership(
+        () -> awaitCeiling(timestamp, () -> completeCall(confirm, timestamp, List.of())));
   }
 
   void expireReads() {
     for (Iterator<BlockedRead> iterator = blockedReads.iterator(); iterator.hasNext(); ) {
       BlockedRead read = iterator.next();
-      if (read.deadlineMs > leadership.loop.getMonotonicMs()) { return; }
+      if (read.deadlineMs > leadership.loop.getMonotonicMs()) {
+        return;
+      }
       iterator.remove();
       read.writers.forEach(writer -> Objects.requireNonNull(writer.blockedReads).remove(read));
-      environment.rejectCall(read.call, ErrorCode.UNAVAILABLE, "did not learn the outcome of a transaction on a requested key within " + READ_TIMEOUT_MS + " ms");
+      environment.rejectCall(
+          read.call,
+          ErrorCode.UNAVAILABLE,
+          "did not learn the outcome of a transaction on a requested key within "
+              + READ_TIMEOUT_MS
+              + " ms");
     }
   }
 
   private void readKeysAt(ShardMessage.ReadSnapshot read, long timestamp) {
-    awaitCeiling(timestamp, () -> awaitWriters(read, read.keys(), timestamp, () -> {
-      if (!checkSlot(read, Leadership.getMaxSlot(read.keys()))) { return; }
-      try {
-        ValueList values = new ValueList(read.keys().size());
-        for (Key key : read.keys()) {
-          if (!values.addValue(StoredValues.decodeValue(leadership.state.getData().readAt(key, timestamp), timestamp))) {
-            environment.rejectCall(read, ErrorCode.ERR, ValueList.TOO_LARGE);
-            return;
-          }
-        }
-        completeCall(read, timestamp, values.toList());
-      } catch (SnapshotTooOldException e) {
-        rejectOldSnapshot(read, e);
-      }
-    }));
+    awaitCeiling(
+        timestamp,
+        () ->
+            awaitWriters(
+                read,
+                read.keys(),
+                timestamp,
+                () -> {
+                  if (!checkSlot(read, Leadership.getMaxSlot(read.keys()))) {
+                    return;
+                  }
+                  try {
+                    ValueList values = new ValueList(read.keys().size());
+                    for (Key key : read.keys()) {
+                      if (!values.addValue(
+                          StoredValues.decodeValue(
+                              leadership.state.getData().readAt(key, timestamp), timestamp))) {
+                        environment.rejectCall(read, ErrorCode.ERR, ValueList.TOO_LARGE);
+                        return;
+                      }
+                    }
+                    completeCall(read, timestamp, values.toList());
+                  } catch (SnapshotTooOldException e) {
+                    rejectOldSnapshot(read, e);
+                  }
+                }));
   }
 
   private void rejectOldSnapshot(ShardMessage.Call call, SnapshotTooOldException cause) {
     // The location carries this shard's clock, so that a retry chooses a late enough timestamp.
-    environment.sendLocation(call.txnId().serverId(), call.txnId().loopIndex(), call.shardId(), CoordinatorMessage.Location.LEADER, leadership.loop.getServerId());
+    environment.sendLocation(
+        call.txnId().serverId(),
+        call.txnId().loopIndex(),
+        call.shardId(),
+        CoordinatorMessage.Location.LEADER,
+        leadership.loop.getServerId());
     environment.rejectCall(call, ErrorCode.UNAVAILABLE, String.valueOf(cause.getMessage()));
   }
 
   /** Returns whether the shard still has {@code slot}, and otherwise rejects {@code call}. */
   private boolean checkSlot(ShardMessage.Call call, int slot) {
-    if (slot >= leadership.endSlot) { environment.rejectCall(call, ErrorCode.UNAVAILABLE, environment.reportMovedSlots(call)); }
+    if (slot >= leadership.endSlot) {
+      environment.rejectCall(call, ErrorCode.UNAVAILABLE, environment.reportMovedSlots(call));
+    }
     return slot < leadership.endSlot;
   }
 
-  private void completeCall(ShardMessage.Call call, long timestamp, List<byte @Nullable []> values) {
-    environment.sendResponse(new CoordinatorMessage.Completed(call.txnId(), call.waitId(), timestamp, values));
+  private void completeCall(
+      ShardMessage.Call call, long timestamp, List<byte @Nullable []> values) {
+    environment.sendResponse(
+        new CoordinatorMessage.Completed(call.txnId(), call.waitId(), timestamp, values));
   }
 
-  /** Waits for the writers of {@code keys} (of any key, if empty) that were prepared at or before {@code timestamp}. */
-  private void awaitWriters(ShardMessage.Call call, List<Key> keys, long timestamp, Runnable continuation) {
+  /**
+   * Waits for the writers of {@code keys} (of any key, if empty) that were prepared at or before
+   * {@code timestamp}.
+   */
+  private void awaitWriters(
+      ShardMessage.Call call, List<Key> keys, long timestamp, Runnable continuation) {
     Set<ShardTransaction> writers = new LinkedHashSet<>();
-    Consumer<ShardTransaction> addIfPrepared = transaction -> {
-      if (transaction.prepare != null && transaction.prepare.timestamp() <= timestamp) { writers.add(transaction); }
-    };
-    if (keys.isEmpty()) { locks.getTransactions().forEach(addIfPrepared); }
+    Consumer<ShardTransaction> addIfPrepared =
+        transaction -> {
+          if (transaction.prepare != null && transaction.prepare.timestamp() <= timestamp) {
+            writers.add(transaction);
+          }
+        };
+    if (keys.isEmpty()) {
+      locks.getTransactions().forEach(addIfPrepared);
+    }
     for (Key key : keys) {
-      locks.getTable().forEachHolder(key, holder -> {
-        if (locks.getTable().getHeldMode(holder, key) != LockMode.SHARED) { addIfPrepared.accept(holder); }
-      });
+      locks
+          .getTable()
+          .forEachHolder(
+              key,
+              holder -> {
+                if (locks.getTable().getHeldMode(holder, key) != LockMode.SHARED) {
+                  addIfPrepared.accept(holder);
+                }
+              });
     }
     if (writers.isEmpty()) {
       continuation.run();
@@ -170,24 +250,35 @@ final class SnapshotReader {
     BlockedRead read = new BlockedRead(call, writers, continuation);
     blockedReads.add(read);
     for (ShardTransaction writer : writers) {
-      if (writer.blockedReads == null) { writer.blockedReads = new LinkedHashSet<>(); }
+      if (writer.blockedReads == null) {
+        writer.blockedReads = new LinkedHashSet<>();
+      }
       writer.blockedReads.add(read);
     }
   }
 
   private void awaitCeiling(long timestamp, Runnable continuation) {
     long ceiling = leadership.state.getCeiling();
-    long leadMicros = Math.max(MIN_CEILING_LEAD_MICROS, leadership.loop.getWallClockMicros() + CEILING_LEAD_MICROS - timestamp);
+    long leadMicros =
+        Math.max(
+            MIN_CEILING_LEAD_MICROS,
+            leadership.loop.getWallClockMicros() + CEILING_LEAD_MICROS - timestamp);
     // Raising it at half of the lead keeps a steady stream of reads from ever waiting.
     if (!raisingCeiling && ceiling < timestamp + leadMicros / 2) {
       raisingCeiling = true;
-      leadership.log.appendCommand(new ShardCommand.RaiseCeiling(timestamp + leadMicros), () -> {
-        List<Runnable> waiters = ceilingWaiters;
-        ceilingWaiters = new ArrayList<>();
-        raisingCeiling = false;
-        waiters.forEach(Runnable::run);
-      });
+      leadership.log.appendCommand(
+          new ShardCommand.RaiseCeiling(timestamp + leadMicros),
+          () -> {
+            List<Runnable> waiters = ceilingWaiters;
+            ceilingWaiters = new ArrayList<>();
+            raisingCeiling = false;
+            waiters.forEach(Runnable::run);
+          });
     }
-    if (timestamp <= ceiling) { continuation.run(); } else { ceilingWaiters.add(() -> awaitCeiling(timestamp, continuation)); }
+    if (timestamp <= ceiling) {
+      continuation.run();
+    } else {
+      ceilingWaiters.add(() -> awaitCeiling(timestamp, continuation));
+    }
   }
 }

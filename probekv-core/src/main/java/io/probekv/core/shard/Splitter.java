@@ -1,12 +1,13 @@
 package io.probekv.core.shard;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import io.probekv.core.runtime.Interval;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Proposes a split once nothing is locked in the slots that move. Until then it defers the calls
  * that would take a transaction's first lock there, and it gives up if holders stay too long.
@@ -23,7 +24,8 @@ final class Splitter {
   private ShardCommand.@Nullable Split pendingSplit;
   private long deadlineMs;
 
-  Splitter(Leadership leadership, LockService locks, Consumer<ShardMessage.LockingCall> callHandler) {
+  Splitter(
+      Leadership leadership, LockService locks, Consumer<ShardMessage.LockingCall> callHandler) {
     this.leadership = leadership;
     this.locks = locks;
     this.callHandler = callHandler;
@@ -31,7 +33,10 @@ final class Splitter {
 
   void requestSplit(ShardCommand.Split split) {
     long nowMs = leadership.loop.getMonotonicMs();
-    if (pendingSplit == null && split.splitSlot() > leadership.state.getFirstSlot() && split.splitSlot() < leadership.endSlot && attemptInterval.tryStart(nowMs)) {
+    if (pendingSplit == null
+        && split.splitSlot() > leadership.state.getFirstSlot()
+        && split.splitSlot() < leadership.endSlot
+        && attemptInterval.tryStart(nowMs)) {
       pendingSplit = split;
       deadlineMs = nowMs + DRAIN_TIMEOUT_MS;
       tick();
@@ -40,15 +45,21 @@ final class Splitter {
 
   /** Returns whether {@code call} was deferred. */
   boolean deferCall(ShardMessage.LockingCall call) {
-    if (pendingSplit == null || Leadership.getMaxSlot(call) < pendingSplit.splitSlot()) { return false; }
+    if (pendingSplit == null || Leadership.getMaxSlot(call) < pendingSplit.splitSlot()) {
+      return false;
+    }
     ShardTransaction transaction = locks.findTransaction(call.txnId());
-    return (transaction == null || transaction.maxSlot < pendingSplit.splitSlot()) && deferredCalls.add(call);
+    return (transaction == null || transaction.maxSlot < pendingSplit.splitSlot())
+        && deferredCalls.add(call);
   }
 
   void tick() {
     ShardCommand.Split split = pendingSplit;
-    if (split == null) { return; }
-    if (locks.getTransactions().stream().allMatch(transaction -> transaction.maxSlot < split.splitSlot())) {
+    if (split == null) {
+      return;
+    }
+    if (locks.getTransactions().stream()
+        .allMatch(transaction -> transaction.maxSlot < split.splitSlot())) {
       leadership.endSlot = split.splitSlot();
       leadership.log.appendCommand(split, CommandLog.NO_CALLBACK);
     } else if (leadership.loop.getMonotonicMs() < deadlineMs) {

@@ -2,20 +2,24 @@ package io.probekv.core.txn;
 
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Limits;
-import java.util.List;
 import io.probekv.protocol.LockMode;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import org.jspecify.annotations.Nullable;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
-import io.probekv.protocol.Write;
-/** The transactions of one client connection. It validates each request and starts its operation. */
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactions of one client connection. It validates each request and starts its operation.
+ */
 public final class ClientSession {
 
   private final Coordinator coordinator;
   private final ReplySink sink;
-  private final Long2ObjectOpenHashMap<Transaction> transactionsByHandle = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Transaction> transactionsByHandle =
+      new Long2ObjectOpenHashMap<>();
   private boolean closed;
 
   ClientSession(Coordinator coordinator, ReplySink sink) {
@@ -24,22 +28,36 @@ public final class ClientSession {
   }
 
   public void handleRequest(long requestId, TxnRequest request) {
-    if (closed) { return; }
+    if (closed) {
+      return;
+    }
     if (request instanceof TxnRequest.Read read) {
       Transaction transaction = resolveTransaction(requestId, read.handle(), read.begin());
-      if (transaction != null) { startRead(transaction, requestId, read); }
+      if (transaction != null) {
+        startRead(transaction, requestId, read);
+      }
     } else if (request instanceof TxnRequest.Commit commit) {
       Transaction transaction = resolveTransaction(requestId, commit.handle(), commit.begin());
-      if (transaction != null) { startCommit(transaction, requestId, commit.writes()); }
+      if (transaction != null) {
+        startCommit(transaction, requestId, commit.writes());
+      }
     } else if (request instanceof TxnRequest.Get get) {
       Transaction transaction = beginTransaction(requestId, TxnOptions.READ_ONLY);
-      if (transaction != null) { new SnapshotRead(transaction, requestId, get.keys(), true).start(Limits.checkKeys(get.keys())); }
+      if (transaction != null) {
+        new SnapshotRead(transaction, requestId, get.keys(), true)
+            .start(Limits.checkKeys(get.keys()));
+      }
     } else if (request instanceof TxnRequest.Scan scan) {
       Transaction transaction = resolveTransaction(requestId, scan.handle(), scan.begin());
-      if (transaction != null) { new ScanPage(transaction, requestId, scan).start(RequestChecks.checkScan(transaction, scan)); }
+      if (transaction != null) {
+        new ScanPage(transaction, requestId, scan)
+            .start(RequestChecks.checkScan(transaction, scan));
+      }
     } else {
       Transaction transaction = transactionsByHandle.get(((TxnRequest.Rollback) request).handle());
-      if (transaction != null && !transaction.isCommitting()) { transaction.abort(ErrorCode.ERR, "the transaction was rolled back"); }
+      if (transaction != null && !transaction.isCommitting()) {
+        transaction.abort(ErrorCode.ERR, "the transaction was rolled back");
+      }
       sendReply(requestId, Operation.OK);
     }
   }
@@ -48,30 +66,46 @@ public final class ClientSession {
   public void close() {
     closed = true;
     for (Transaction transaction : List.copyOf(transactionsByHandle.values())) {
-      if (!transaction.isCommitting()) { transaction.abort(ErrorCode.ERR, "the connection was closed"); }
+      if (!transaction.isCommitting()) {
+        transaction.abort(ErrorCode.ERR, "the connection was closed");
+      }
     }
   }
 
   void sendReply(long requestId, Reply reply) {
-    if (!closed) { sink.sendReply(requestId, reply); }
+    if (!closed) {
+      sink.sendReply(requestId, reply);
+    }
   }
 
-  void removeTransaction(Transaction transaction) { transactionsByHandle.remove(transaction.handle, transaction); }
+  void removeTransaction(Transaction transaction) {
+    transactionsByHandle.remove(transaction.handle, transaction);
+  }
 
   private static void startRead(Transaction transaction, long requestId, TxnRequest.Read read) {
-    Operation operation = transaction.options.readOnly() ? new SnapshotRead(transaction, requestId, read.keys(), false)
-        : new LockingRead(transaction, requestId, read.keys(), read.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED);
+    Operation operation =
+        transaction.options.readOnly()
+            ? new SnapshotRead(transaction, requestId, read.keys(), false)
+            : new LockingRead(
+                transaction,
+                requestId,
+                read.keys(),
+                read.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED);
     operation.start(RequestChecks.checkRead(transaction, read));
   }
 
   private static void startCommit(Transaction transaction, long requestId, List<Write> writes) {
     String problem = RequestChecks.checkCommit(transaction, writes);
-    Operation operation = writes.isEmpty() ? new ReadOnlyCommit(transaction, requestId) : new WriteCommit(transaction, requestId, writes);
+    Operation operation =
+        writes.isEmpty()
+            ? new ReadOnlyCommit(transaction, requestId)
+            : new WriteCommit(transaction, requestId, writes);
     operation.start(problem);
   }
 
   /** Returns the transaction of a request, or null after replying with the reason. */
-  private @Nullable Transaction resolveTransaction(long requestId, long handle, @Nullable TxnOptions begin) {
+  private @Nullable Transaction resolveTransaction(
+      long requestId, long handle, @Nullable TxnOptions begin) {
     Transaction transaction = transactionsByHandle.get(handle);
     if (transaction == null && begin != null) {
       transaction = beginTransaction(requestId, begin);
@@ -81,9 +115,20 @@ public final class ClientSession {
       }
     } else if (transaction == null) {
       TxnSettings settings = coordinator.settings;
-      sendReply(requestId, Reply.Failure.of(ErrorCode.TXN_TIMEOUT, "the transaction is no longer open; the limits are " + settings.idleTimeoutMs() + " ms idle and " + settings.maxDurationMs() + " ms in total"));
+      sendReply(
+          requestId,
+          Reply.Failure.of(
+              ErrorCode.TXN_TIMEOUT,
+              "the transaction is no longer open; the limits are "
+                  + settings.idleTimeoutMs()
+                  + " ms idle and "
+                  + settings.maxDurationMs()
+                  + " ms in total"));
     } else if (transaction.isCommitting()) {
-      sendReply(requestId, Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "handle " + handle + " is already committing"));
+      sendReply(
+          requestId,
+          Reply.Failure.of(
+              ErrorCode.OUTCOME_UNKNOWN, "handle " + handle + " is already committing"));
       return null;
     }
     return transaction;
@@ -91,8 +136,13 @@ public final class ClientSession {
 
   private @Nullable Transaction beginTransaction(long requestId, TxnOptions options) {
     String problem = RequestChecks.checkOptions(options);
-    Reply.Failure refusal = problem == null ? coordinator.admission.findRefusal() : Reply.Failure.of(ErrorCode.ERR, problem);
-    if (refusal == null) { return coordinator.beginTransaction(this, options); }
+    Reply.Failure refusal =
+        problem == null
+            ? coordinator.admission.findRefusal()
+            : Reply.Failure.of(ErrorCode.ERR, problem);
+    if (refusal == null) {
+      return coordinator.beginTransaction(this, options);
+    }
     coordinator.metrics.recordFailure(refusal.code());
     sendReply(requestId, new Reply.Failure(refusal.code(), refusal.message(), options.age(), null));
     return null;

@@ -1,21 +1,25 @@
 package io.probekv.core.txn;
 
-import java.util.ArrayList;
 import io.probekv.core.deadlock.CoordinatorDetector;
-import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.core.runtime.HybridClock;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
-import io.probekv.core.runtime.HybridClock;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import io.probekv.core.runtime.Loop;
-import org.jspecify.annotations.Nullable;
-import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
-/** Runs the transactions of one loop's clients. It logs nothing: the participants' logs decide every outcome. */
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the transactions of one loop's clients. It logs nothing: the participants' logs decide every
+ * outcome.
+ */
 public final class Coordinator {
   private static final long TICK_MS = 25;
 
@@ -28,7 +32,8 @@ public final class Coordinator {
   final TxnMetrics metrics;
   final CoordinatorDetector<Transaction> detector;
 
-  private final Long2ObjectLinkedOpenHashMap<Transaction> transactionsBySequence = new Long2ObjectLinkedOpenHashMap<>(1024);
+  private final Long2ObjectLinkedOpenHashMap<Transaction> transactionsBySequence =
+      new Long2ObjectLinkedOpenHashMap<>(1024);
   private final long incarnation;
   private long nextSequence = 1;
 
@@ -45,37 +50,59 @@ public final class Coordinator {
     loop.schedule(TICK_MS, this::tick);
   }
 
-  public ClientSession openSession(ReplySink sink) { return new ClientSession(this, sink); }
+  public ClientSession openSession(ReplySink sink) {
+    return new ClientSession(this, sink);
+  }
 
-  public CoordinatorDetector<?> getDetector() { return detector; }
+  public CoordinatorDetector<?> getDetector() {
+    return detector;
+  }
 
-  public int getOpenTransactionCount() { return transactionsBySequence.size(); }
+  public int getOpenTransactionCount() {
+    return transactionsBySequence.size();
+  }
 
   /** Refuses new transactions with {@code UNAVAILABLE}, and lets the open ones finish. */
-  public void startDraining() { admission.startDraining(); }
+  public void startDraining() {
+    admission.startDraining();
+  }
 
   public void handleMessage(int senderId, CoordinatorMessage message) {
     if (message instanceof CoordinatorMessage.ShardLocation location) {
-      if (links.handleLocation(senderId, location)) { checkTransactions(); }
+      if (links.handleLocation(senderId, location)) {
+        checkTransactions();
+      }
     } else if (message instanceof CoordinatorMessage.CheckOwners check) {
       reportOwners(senderId, check);
     } else {
       CoordinatorMessage.Response response = (CoordinatorMessage.Response) message;
       Transaction transaction = findOwnTransaction(response.txnId());
-      if (transaction != null) { transaction.handleResponse(senderId, response); }
+      if (transaction != null) {
+        transaction.handleResponse(senderId, response);
+      }
     }
   }
 
   Transaction beginTransaction(ClientSession session, TxnOptions options) {
     TxnId txnId = new TxnId(loop.getServerId(), loop.getLoopIndex(), incarnation, nextSequence++);
-    Transaction transaction = new Transaction(this, session, txnId, options.age() > 0 ? options.age() : clock.nextTimestamp(), options);
+    Transaction transaction =
+        new Transaction(
+            this,
+            session,
+            txnId,
+            options.age() > 0 ? options.age() : clock.nextTimestamp(),
+            options);
     transactionsBySequence.put(txnId.sequence(), transaction);
     return transaction;
   }
 
-  void removeTransaction(Transaction transaction) { transactionsBySequence.remove(transaction.getTxnId().sequence()); }
+  void removeTransaction(Transaction transaction) {
+    transactionsBySequence.remove(transaction.getTxnId().sequence());
+  }
 
-  private @Nullable Transaction findOwnTransaction(TxnId txnId) { return txnId.incarnation() == incarnation ? transactionsBySequence.get(txnId.sequence()) : null; }
+  private @Nullable Transaction findOwnTransaction(TxnId txnId) {
+    return txnId.incarnation() == incarnation ? transactionsBySequence.get(txnId.sequence()) : null;
+  }
 
   private void reportOwners(int senderId, CoordinatorMessage.CheckOwners check) {
     List<TxnId> active = new ArrayList<>();
@@ -86,7 +113,9 @@ public final class Coordinator {
         ended.add(owner.txnId());
       } else {
         active.add(owner.txnId());
-        for (int waitId : owner.queuedWaitIds()) { transaction.recordQueuedCall(senderId, waitId); }
+        for (int waitId : owner.queuedWaitIds()) {
+          transaction.recordQueuedCall(senderId, waitId);
+        }
       }
     }
     loop.send(senderId, new ShardMessage.OwnerReport(check.shardId(), active, ended));
@@ -100,7 +129,9 @@ public final class Coordinator {
   }
 
   private void checkTransactions() {
-    if (!transactionsBySequence.isEmpty()) { new ArrayList<>(transactionsBySequence.values()).forEach(Transaction::checkProgress); }
+    if (!transactionsBySequence.isEmpty()) {
+      new ArrayList<>(transactionsBySequence.values()).forEach(Transaction::checkProgress);
+    }
   }
 
   private final class DetectorHost implements CoordinatorDetector.Host<Transaction> {
@@ -112,7 +143,9 @@ public final class Coordinator {
 
     @Override
     public void abortVictim(Transaction victim, int waitId, DeadlockCycle cycle, TxnId successor) {
-      victim.abort(new Reply.Failure(ErrorCode.DEADLOCK, cycle.toString(), victim.getAge(), cycle), successor);
+      victim.abort(
+          new Reply.Failure(ErrorCode.DEADLOCK, cycle.toString(), victim.getAge(), cycle),
+          successor);
     }
   }
 }

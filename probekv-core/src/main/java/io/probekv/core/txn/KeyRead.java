@@ -1,18 +1,19 @@
 package io.probekv.core.txn;
 
-import java.util.Arrays;
-import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.ErrorCode;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ShardInfo;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.cluster.ShardInfo;
-import io.probekv.protocol.client.TxnReply;
+
 /** A read of keys on any number of shards, which returns the values in the order of the keys. */
 abstract class KeyRead extends Operation {
   /** Sends the call for one shard's keys. */
@@ -35,7 +36,9 @@ abstract class KeyRead extends Operation {
   final boolean isOnOneShard() {
     ShardInfo shard = coordinator.router.getClusterMap().findShard(keys.get(0).getSlot());
     for (Key key : keys) {
-      if (key.getSlot() < shard.firstSlot() || key.getSlot() >= shard.endSlot()) { return false; }
+      if (key.getSlot() < shard.firstSlot() || key.getSlot() >= shard.endSlot()) {
+        return false;
+      }
     }
     return true;
   }
@@ -47,8 +50,15 @@ abstract class KeyRead extends Operation {
       return;
     }
     Map<Integer, IntArrayList> indexesByShard = new LinkedHashMap<>();
-    for (int i = 0; i < keys.size(); i++) { indexesByShard.computeIfAbsent(map.findShard(keys.get(i).getSlot()).id(), unused -> new IntArrayList()).add(i); }
-    indexesByShard.forEach((shardId, indexes) -> sender.sendKeys(shardId, indexes.intStream().mapToObj(keys::get).toList()).keyIndexes = indexes);
+    for (int i = 0; i < keys.size(); i++) {
+      indexesByShard
+          .computeIfAbsent(map.findShard(keys.get(i).getSlot()).id(), unused -> new IntArrayList())
+          .add(i);
+    }
+    indexesByShard.forEach(
+        (shardId, indexes) ->
+            sender.sendKeys(shardId, indexes.intStream().mapToObj(keys::get).toList()).keyIndexes =
+                indexes);
   }
 
   final void storeValues(ShardCall call, int senderId, List<byte @Nullable []> shardValues) {
@@ -57,10 +67,18 @@ abstract class KeyRead extends Operation {
       byte[] value = shardValues.get(i);
       values[index] = value;
       valueBytes += value == null ? 0 : value.length;
-      if (index == 0) { firstKeyServerId = senderId; }
+      if (index == 0) {
+        firstKeyServerId = senderId;
+      }
     }
-    if (valueBytes > Limits.MAX_REPLY_BYTES) { transaction.abort(ErrorCode.ERR, Limits.describeExcess("reply size in bytes", valueBytes, Limits.MAX_REPLY_BYTES)); }
+    if (valueBytes > Limits.MAX_REPLY_BYTES) {
+      transaction.abort(
+          ErrorCode.ERR,
+          Limits.describeExcess("reply size in bytes", valueBytes, Limits.MAX_REPLY_BYTES));
+    }
   }
 
-  final Reply createReply() { return new TxnReply.Values(Arrays.asList(values), firstKeyServerId); }
+  final Reply createReply() {
+    return new TxnReply.Values(Arrays.asList(values), firstKeyServerId);
+  }
 }

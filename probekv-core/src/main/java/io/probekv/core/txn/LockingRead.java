@@ -1,11 +1,12 @@
 package io.probekv.core.txn;
 
-import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
-import java.util.List;
 import io.probekv.protocol.LockMode;
+import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.List;
+
 /** Locks and reads keys. */
 final class LockingRead extends KeyRead {
   private final LockMode mode;
@@ -22,21 +23,35 @@ final class LockingRead extends KeyRead {
       return;
     }
     boolean first = transaction.lockTokens.isEmpty();
-    sendToShards((shardId, shardKeys) -> {
-      transaction.lockTokens.putIfAbsent(shardId, 0L);
-      int waitId = transaction.allocateWaitId();
-      return sendLockingCall(new ShardMessage.Acquire(shardId, transaction.getTxnId(), waitId, transaction.startLockWait(waitId, shardId, first), mode, shardKeys));
-    });
+    sendToShards(
+        (shardId, shardKeys) -> {
+          transaction.lockTokens.putIfAbsent(shardId, 0L);
+          int waitId = transaction.allocateWaitId();
+          return sendLockingCall(
+              new ShardMessage.Acquire(
+                  shardId,
+                  transaction.getTxnId(),
+                  waitId,
+                  transaction.startLockWait(waitId, shardId, first),
+                  mode,
+                  shardKeys));
+        });
   }
 
   @Override
   void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
     CoordinatorMessage.Granted granted = (CoordinatorMessage.Granted) response;
     long earlierToken = transaction.lockTokens.put(call.shardId, granted.lockToken());
-    if (earlierToken != 0 && earlierToken != granted.lockToken()) { transaction.abort(ErrorCode.UNAVAILABLE, "shard " + call.shardId + " lost the transaction's earlier locks"); }
-    else { storeValues(call, senderId, granted.values()); }
+    if (earlierToken != 0 && earlierToken != granted.lockToken()) {
+      transaction.abort(
+          ErrorCode.UNAVAILABLE, "shard " + call.shardId + " lost the transaction's earlier locks");
+    } else {
+      storeValues(call, senderId, granted.values());
+    }
   }
 
   @Override
-  void onRoundCompleted() { transaction.completeOperation(this, createReply()); }
+  void onRoundCompleted() {
+    transaction.completeOperation(this, createReply());
+  }
 }

@@ -1,10 +1,11 @@
 package io.probekv.core.txn;
 
-import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.ErrorCode;
-import org.jspecify.annotations.Nullable;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import org.jspecify.annotations.Nullable;
+
 /** One client request in progress. It sends rounds of calls to shards, and ends with one reply. */
 abstract class Operation {
   static final Reply OK = new Reply.Ok();
@@ -23,20 +24,32 @@ abstract class Operation {
   /** Runs the operation, or aborts its transaction if the request has a {@code problem}. */
   final void start(@Nullable String problem) {
     transaction.addOperation(this);
-    if (problem == null) { run(); } else { transaction.abort(ErrorCode.ERR, problem); }
+    if (problem == null) {
+      run();
+    } else {
+      transaction.abort(ErrorCode.ERR, problem);
+    }
   }
 
   final void handleResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
     pendingCallCount--;
     onResponse(call, senderId, response);
-    if (pendingCallCount == 0 && !transaction.hasEnded()) { onRoundCompleted(); }
+    if (pendingCallCount == 0 && !transaction.hasEnded()) {
+      onRoundCompleted();
+    }
   }
 
-  final ShardCall sendCall(ShardMessage.Call message) { return startCall(new ShardCall(this, message, 0, false)); }
+  final ShardCall sendCall(ShardMessage.Call message) {
+    return startCall(new ShardCall(this, message, 0, false));
+  }
 
-  final ShardCall sendLockingCall(ShardMessage.Call message) { return startCall(new ShardCall(this, message, 0, true)); }
+  final ShardCall sendLockingCall(ShardMessage.Call message) {
+    return startCall(new ShardCall(this, message, 0, true));
+  }
 
-  final void sendCallToServer(int serverId, ShardMessage.Call message) { startCall(new ShardCall(this, message, serverId, false)); }
+  final void sendCallToServer(int serverId, ShardMessage.Call message) {
+    startCall(new ShardCall(this, message, serverId, false));
+  }
 
   abstract void run();
 

@@ -2,15 +2,27 @@ package io.probekv.core.txn;
 
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
-/** Commits a transaction without writes: each shard confirms its leadership and the locks, and logs nothing. */
+
+/**
+ * Commits a transaction without writes: each shard confirms its leadership and the locks, and logs
+ * nothing.
+ */
 final class ReadOnlyCommit extends Operation {
-  ReadOnlyCommit(Transaction transaction, long requestId) { super(transaction, requestId); }
+  ReadOnlyCommit(Transaction transaction, long requestId) {
+    super(transaction, requestId);
+  }
 
   @Override
   void run() {
     transaction.markCommitting();
-    if (transaction.lockTokens.isEmpty()) { onRoundCompleted(); }
-    transaction.lockTokens.forEach((shardId, lockToken) -> sendCall(new ShardMessage.ConfirmLocks(shardId, transaction.getTxnId(), transaction.allocateWaitId(), lockToken)));
+    if (transaction.lockTokens.isEmpty()) {
+      onRoundCompleted();
+    }
+    transaction.lockTokens.forEach(
+        (shardId, lockToken) ->
+            sendCall(
+                new ShardMessage.ConfirmLocks(
+                    shardId, transaction.getTxnId(), transaction.allocateWaitId(), lockToken)));
   }
 
   @Override
@@ -19,5 +31,7 @@ final class ReadOnlyCommit extends Operation {
   }
 
   @Override
-  void onRoundCompleted() { transaction.end(OK); }
+  void onRoundCompleted() {
+    transaction.end(OK);
+  }
 }

@@ -1,7 +1,10 @@
 package io.probekv.core.txn;
 
 import io.probekv.protocol.client.Reply;
-/** Receives the replies of a {@link ClientSession}, possibly inside the call that made the request. */
+
+/**
+ * Receives the replies of a {@link ClientSession}, possibly inside the call that made the request.
+ */
 @FunctionalInterface
 public interface ReplySink {
   void sendReply(long requestId, Reply reply);

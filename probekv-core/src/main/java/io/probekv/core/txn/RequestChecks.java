@@ -1,49 +1,75 @@
 package io.probekv.core.txn;
 
+import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import io.probekv.core.storage.StoreKeys;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
-import io.probekv.protocol.Write;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Validates client requests. Each method returns a message that names the problem, or null. */
 final class RequestChecks {
   private RequestChecks() {}
 
   static @Nullable String checkOptions(TxnOptions options) {
-    if (options.label().length() > Limits.MAX_LABEL_LENGTH) { return Limits.describeExcess("label length", options.label().length(), Limits.MAX_LABEL_LENGTH); }
-    return options.lockTimeoutMs() < 0 ? "lockTimeoutMs " + options.lockTimeoutMs() + " is negative" : null;
+    if (options.label().length() > Limits.MAX_LABEL_LENGTH) {
+      return Limits.describeExcess(
+          "label length", options.label().length(), Limits.MAX_LABEL_LENGTH);
+    }
+    return options.lockTimeoutMs() < 0
+        ? "lockTimeoutMs " + options.lockTimeoutMs() + " is negative"
+        : null;
   }
 
   static @Nullable String checkRead(Transaction transaction, TxnRequest.Read read) {
     String problem = Limits.checkKeys(read.keys());
-    if (problem != null) { return problem; }
-    if (transaction.options.readOnly()) { return read.exclusive() ? "a read-only transaction cannot lock keys for update" : null; }
+    if (problem != null) {
+      return problem;
+    }
+    if (transaction.options.readOnly()) {
+      return read.exclusive() ? "a read-only transaction cannot lock keys for update" : null;
+    }
     return transaction.lockedKeys.addKeys(read.keys());
   }
 
   static @Nullable String checkCommit(Transaction transaction, List<Write> writes) {
-    if (transaction.hasOperations()) { return "a transaction cannot commit while one of its reads is pending"; }
-    if (transaction.options.readOnly() && !writes.isEmpty()) { return "a read-only transaction cannot write"; }
-    Set<Key> keys = new it.unimi.dsi.fastutil.objects.ObjectOpenHashSet<>(Math.min(writes.size(), Limits.MAX_TRANSACTION_KEYS));
+    if (transaction.hasOperations()) {
+      return "a transaction cannot commit while one of its reads is pending";
+    }
+    if (transaction.options.readOnly() && !writes.isEmpty()) {
+      return "a read-only transaction cannot write";
+    }
+    Set<Key> keys = new ObjectOpenHashSet<>(Math.min(writes.size(), Limits.MAX_TRANSACTION_KEYS));
     long totalBytes = 0;
     for (Write write : writes) {
-      String problem = keys.add(write.key()) ? Limits.checkWrite(write) : "a commit has two writes to one key";
-      if (problem != null) { return problem; }
+      String problem =
+          keys.add(write.key()) ? Limits.checkWrite(write) : "a commit has two writes to one key";
+      if (problem != null) {
+        return problem;
+      }
       totalBytes += write.getSizeBytes();
     }
     return Limits.checkTotals(writes.size(), totalBytes);
   }
 
   static @Nullable String checkScan(Transaction transaction, TxnRequest.Scan scan) {
-    if (!transaction.options.readOnly()) { return "a scan requires a read-only transaction"; }
-    if (scan.limit() < 1 || scan.limit() > Limits.MAX_SCAN_PAGE_KEYS) { return "scan limit " + scan.limit() + " is outside 1 to " + Limits.MAX_SCAN_PAGE_KEYS; }
+    if (!transaction.options.readOnly()) {
+      return "a scan requires a read-only transaction";
+    }
+    if (scan.limit() < 1 || scan.limit() > Limits.MAX_SCAN_PAGE_KEYS) {
+      return "scan limit " + scan.limit() + " is outside 1 to " + Limits.MAX_SCAN_PAGE_KEYS;
+    }
     byte[] cursor = scan.cursor();
-    if (cursor.length > 0 && (cursor.length < StoreKeys.DATA_HEADER_BYTES || cursor.length > StoreKeys.DATA_HEADER_BYTES + Limits.MAX_KEY_BYTES
-        || cursor[0] != StoreKeys.DATA_PREFIX || (scan.prefix().hasHashTag() && StoreKeys.decodeSlot(cursor, 0) != scan.prefix().getSlot()))) {
+    if (cursor.length > 0
+        && (cursor.length < StoreKeys.DATA_HEADER_BYTES
+            || cursor.length > StoreKeys.DATA_HEADER_BYTES + Limits.MAX_KEY_BYTES
+            || cursor[0] != StoreKeys.DATA_PREFIX
+            || (scan.prefix().hasHashTag()
+                && StoreKeys.decodeSlot(cursor, 0) != scan.prefix().getSlot()))) {
       return "the scan cursor was not returned by a scan of this prefix";
     }
     return Limits.checkKeys(List.of(scan.prefix()));

@@ -1,8 +1,9 @@
 package io.probekv.core.txn;
 
+import io.probekv.protocol.peer.ShardMessage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
-import io.probekv.protocol.peer.ShardMessage;
+
 /** A message to one shard that is resent until it is answered: to a new leader, or after a loss. */
 final class ShardCall {
   /** A shard reports each queued call every 250 ms, so this much silence suggests a loss. */
@@ -50,8 +51,12 @@ final class ShardCall {
   void sendMessage() {
     serverId = fixedServerId != 0 ? fixedServerId : coordinator.router.getLeader(shardId);
     resendAtMs = links.getRunningMs() + RESEND_AFTER_MS;
-    if (fixedServerId == 0) { links.recordCall(shardId); }
-    if (serverId != 0) { coordinator.loop.send(serverId, message); }
+    if (fixedServerId == 0) {
+      links.recordCall(shardId);
+    }
+    if (serverId != 0) {
+      coordinator.loop.send(serverId, message);
+    }
   }
 
   void replaceMessage(ShardMessage.Call replacement) {
@@ -60,7 +65,9 @@ final class ShardCall {
   }
 
   void recordAnswer() {
-    if (fixedServerId == 0) { links.recordAnswer(shardId); }
+    if (fixedServerId == 0) {
+      links.recordAnswer(shardId);
+    }
   }
 
   /** Notes that {@code senderId} has the call in a lock queue. */
@@ -73,7 +80,9 @@ final class ShardCall {
   }
 
   void followRedirect(int senderId, int leaderId) {
-    if (senderId != serverId) { return; }
+    if (senderId != serverId) {
+      return;
+    }
     if (leaderId != 0 && leaderId != senderId && redirectCount++ < MAX_IMMEDIATE_REDIRECTS) {
       coordinator.router.recordLeader(shardId, leaderId);
       sendMessage();
@@ -86,9 +95,16 @@ final class ShardCall {
   /** Resends the call if that is due, and returns whether it should now be given up. */
   boolean checkProgress() {
     boolean isDue = links.getRunningMs() >= resendAtMs;
-    if (fixedServerId != 0 ? isDue : (coordinator.router.getLeader(shardId) != serverId || (isDue && !links.isSuspected(shardId)))) { sendMessage(); }
+    if (fixedServerId != 0
+        ? isDue
+        : (coordinator.router.getLeader(shardId) != serverId
+            || (isDue && !links.isSuspected(shardId)))) {
+      sendMessage();
+    }
     return hasTimedOut() || (fixedServerId == 0 && links.isUnavailable(shardId));
   }
 
-  boolean hasTimedOut() { return links.getRunningMs() - lastReportMs >= coordinator.settings.commitTimeoutMs(); }
+  boolean hasTimedOut() {
+    return links.getRunningMs() - lastReportMs >= coordinator.settings.commitTimeoutMs();
+  }
 }

@@ -1,12 +1,13 @@
 package io.probekv.core.txn;
 
-import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.core.runtime.HybridClock;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardBroadcast;
-import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.core.runtime.ShardRouter;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+
 /**
  * A coordinator's knowledge of which shards answer. It searches for the leader of a silent shard
  * with one small message per replica, however many calls wait for it.
@@ -52,30 +53,50 @@ final class ShardLinks {
     this.clock = clock;
   }
 
-  /** Returns a time that advances only with ticks, so that a pause of this server is not taken for silence. */
-  long getRunningMs() { return runningMs; }
+  /**
+   * Returns a time that advances only with ticks, so that a pause of this server is not taken for
+   * silence.
+   */
+  long getRunningMs() {
+    return runningMs;
+  }
 
-  void recordCall(int shardId) { getSilence(shardId); }
+  void recordCall(int shardId) {
+    getSilence(shardId);
+  }
 
-  void recordAnswer(int shardId) { silences.remove(shardId); }
+  void recordAnswer(int shardId) {
+    silences.remove(shardId);
+  }
 
   /** Searches for the leader of {@code shardId} now, unless a search has just been sent. */
   void findLeader(int shardId) {
     Silence silence = getSilence(shardId);
-    if (silence.nextSearchMs > runningMs + SEARCH_PERIOD_MS && !isSuspected(shardId)) { sendSearch(shardId, silence); }
+    if (silence.nextSearchMs > runningMs + SEARCH_PERIOD_MS && !isSuspected(shardId)) {
+      sendSearch(shardId, silence);
+    }
   }
 
-  boolean isSuspected(int shardId) { return getSilentMs(shardId) >= SUSPECT_AFTER_MS; }
+  boolean isSuspected(int shardId) {
+    return getSilentMs(shardId) >= SUSPECT_AFTER_MS;
+  }
 
-  boolean isUnavailable(int shardId) { return getSilentMs(shardId) >= UNAVAILABLE_AFTER_MS; }
+  boolean isUnavailable(int shardId) {
+    return getSilentMs(shardId) >= UNAVAILABLE_AFTER_MS;
+  }
 
   void observeShardClock(long timestamp) {
     clock.observeTimestamp(timestamp);
     clockObservedMs = loop.getMonotonicMs();
   }
 
-  /** Returns whether the clock has recently followed a shard's, whatever this server's wall clock says. */
-  boolean isClockCurrent() { return loop.getMonotonicMs() - clockObservedMs < MAX_CLOCK_AGE_MS; }
+  /**
+   * Returns whether the clock has recently followed a shard's, whatever this server's wall clock
+   * says.
+   */
+  boolean isClockCurrent() {
+    return loop.getMonotonicMs() - clockObservedMs < MAX_CLOCK_AGE_MS;
+  }
 
   /** Returns whether {@code message} may let waiting transactions continue. */
   boolean handleLocation(int senderId, CoordinatorMessage.ShardLocation message) {
@@ -89,8 +110,11 @@ final class ShardLinks {
         recordAnswer(shardId);
       }
       case FOLLOWER -> {
-        // The hint may be stale, or name a server that the map lacks, so the server itself is asked.
-        if (message.leaderId() != 0 && message.leaderId() != senderId && message.leaderId() != router.getLeader(shardId)) {
+        // The hint may be stale, or name a server that the map lacks, so the server itself is
+        // asked.
+        if (message.leaderId() != 0
+            && message.leaderId() != senderId
+            && message.leaderId() != router.getLeader(shardId)) {
           loop.send(message.leaderId(), new ShardMessage.FindLeader(shardId, loop.getLoopIndex()));
         }
       }
@@ -101,14 +125,21 @@ final class ShardLinks {
 
   void tick(long elapsedMs) {
     runningMs += elapsedMs;
-    silences.int2ObjectEntrySet().fastForEach(entry -> {
-      if (runningMs >= entry.getValue().nextSearchMs) { sendSearch(entry.getIntKey(), entry.getValue()); }
-    });
+    silences
+        .int2ObjectEntrySet()
+        .fastForEach(
+            entry -> {
+              if (runningMs >= entry.getValue().nextSearchMs) {
+                sendSearch(entry.getIntKey(), entry.getValue());
+              }
+            });
   }
 
   private void sendSearch(int shardId, Silence silence) {
-    silence.nextSearchMs = runningMs + (isUnavailable(shardId) ? UNAVAILABLE_SEARCH_PERIOD_MS : SEARCH_PERIOD_MS);
-    ShardBroadcast.sendToReplicas(loop, router, new ShardMessage.FindLeader(shardId, loop.getLoopIndex()));
+    silence.nextSearchMs =
+        runningMs + (isUnavailable(shardId) ? UNAVAILABLE_SEARCH_PERIOD_MS : SEARCH_PERIOD_MS);
+    ShardBroadcast.sendToReplicas(
+        loop, router, new ShardMessage.FindLeader(shardId, loop.getLoopIndex()));
   }
 
   private Silence getSilence(int shardId) {

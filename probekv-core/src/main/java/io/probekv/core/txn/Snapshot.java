@@ -4,9 +4,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-/** The timestamp of a read-only transaction, which its first read chooses, and the pins of its scans. */
+
+/**
+ * The timestamp of a read-only transaction, which its first read chooses, and the pins of its
+ * scans.
+ */
 final class Snapshot {
-  /** The slots from {@code firstSlot} up to {@code endSlot}, which the call {@code waitId} pinned on {@code serverId}. */
+  /**
+   * The slots from {@code firstSlot} up to {@code endSlot}, which the call {@code waitId} pinned on
+   * {@code serverId}.
+   */
   record Pin(int shardId, int serverId, int waitId, int firstSlot, int endSlot) {}
 
   private final List<Operation> waitingOperations = new ArrayList<>(0);
@@ -14,11 +21,18 @@ final class Snapshot {
   private long timestamp;
   private boolean choosing;
 
-  boolean hasTimestamp() { return timestamp != 0; }
+  boolean hasTimestamp() {
+    return timestamp != 0;
+  }
 
-  long getTimestamp() { return timestamp; }
+  long getTimestamp() {
+    return timestamp;
+  }
 
-  /** Returns whether {@code operation} is to choose the timestamp. If not, it runs again once another has. */
+  /**
+   * Returns whether {@code operation} is to choose the timestamp. If not, it runs again once
+   * another has.
+   */
   boolean claimChoice(Operation operation) {
     if (choosing) {
       waitingOperations.add(operation);
@@ -34,10 +48,15 @@ final class Snapshot {
     waitingOperations.clear();
   }
 
-  List<Pin> getPins() { return pins; }
+  List<Pin> getPins() {
+    return pins;
+  }
 
   /** Returns the widest pin that has {@code slot}, or null. */
   @Nullable Pin findPin(int slot) {
-    return pins.stream().filter(pin -> pin.firstSlot() <= slot && slot < pin.endSlot()).max(Comparator.comparingInt(Pin::endSlot)).orElse(null);
+    return pins.stream()
+        .filter(pin -> pin.firstSlot() <= slot && slot < pin.endSlot())
+        .max(Comparator.comparingInt(Pin::endSlot))
+        .orElse(null);
   }
 }

@@ -1,10 +1,14 @@
 package io.probekv.core.txn;
 
-import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.Key;
-import java.util.List;
+import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
-/** Reads keys at the transaction's snapshot. A first read on several shards takes a round to choose the timestamp. */
+import java.util.List;
+
+/**
+ * Reads keys at the transaction's snapshot. A first read on several shards takes a round to choose
+ * the timestamp.
+ */
 final class SnapshotRead extends KeyRead {
   private final boolean endsTransaction;
   private ShardMessage.SnapshotMode mode = ShardMessage.SnapshotMode.READ_AT;
@@ -18,10 +22,16 @@ final class SnapshotRead extends KeyRead {
   @Override
   void run() {
     Snapshot snapshot = transaction.getSnapshot();
-    if (keys.isEmpty()) { onRoundCompleted(); }
-    else if (snapshot.hasTimestamp()) { sendReads(ShardMessage.SnapshotMode.READ_AT, snapshot.getTimestamp()); }
-    else if (snapshot.claimChoice(this)) {
-      sendReads(isOnOneShard() ? ShardMessage.SnapshotMode.READ_LATEST : ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP, coordinator.clock.nextTimestamp());
+    if (keys.isEmpty()) {
+      onRoundCompleted();
+    } else if (snapshot.hasTimestamp()) {
+      sendReads(ShardMessage.SnapshotMode.READ_AT, snapshot.getTimestamp());
+    } else if (snapshot.claimChoice(this)) {
+      sendReads(
+          isOnOneShard()
+              ? ShardMessage.SnapshotMode.READ_LATEST
+              : ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP,
+          coordinator.clock.nextTimestamp());
     }
   }
 
@@ -38,13 +48,26 @@ final class SnapshotRead extends KeyRead {
       coordinator.links.observeShardClock(maxShardTimestamp);
       transaction.getSnapshot().setTimestamp(maxShardTimestamp);
     }
-    if (mode == ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP) { run(); }
-    else if (endsTransaction) { transaction.end(createReply()); }
-    else { transaction.completeOperation(this, createReply()); }
+    if (mode == ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP) {
+      run();
+    } else if (endsTransaction) {
+      transaction.end(createReply());
+    } else {
+      transaction.completeOperation(this, createReply());
+    }
   }
 
   private void sendReads(ShardMessage.SnapshotMode newMode, long timestamp) {
     mode = newMode;
-    sendToShards((shardId, shardKeys) -> sendCall(new ShardMessage.ReadSnapshot(shardId, transaction.getTxnId(), transaction.allocateWaitId(), newMode, timestamp, shardKeys)));
+    sendToShards(
+        (shardId, shardKeys) ->
+            sendCall(
+                new ShardMessage.ReadSnapshot(
+                    shardId,
+                    transaction.getTxnId(),
+                    transaction.allocateWaitId(),
+                    newMode,
+                    timestamp,
+                    shardKeys)));
   }
 }

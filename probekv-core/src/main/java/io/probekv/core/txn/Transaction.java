@@ -1,16 +1,17 @@
 package io.probekv.core.txn;
 
-import java.util.ArrayList;
-import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.core.deadlock.TrackedTransaction;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.core.deadlock.TrackedTransaction;
-import io.probekv.protocol.TxnId;
-import io.probekv.protocol.client.TxnOptions;
+
 /**
  * One attempt at its coordinator.
  *
@@ -23,7 +24,9 @@ final class Transaction extends TrackedTransaction {
   final TxnOptions options;
   final LockedKeys lockedKeys = new LockedKeys();
 
-  /** The shards that were asked for locks, each with its lock token, or 0 before the first grant. */
+  /**
+   * The shards that were asked for locks, each with its lock token, or 0 before the first grant.
+   */
   final Int2LongOpenHashMap lockTokens = new Int2LongOpenHashMap(2);
 
   long handle;
@@ -39,7 +42,8 @@ final class Transaction extends TrackedTransaction {
   private boolean aborting;
   private boolean ended;
 
-  Transaction(Coordinator coordinator, ClientSession session, TxnId txnId, long age, TxnOptions options) {
+  Transaction(
+      Coordinator coordinator, ClientSession session, TxnId txnId, long age, TxnOptions options) {
     super(txnId, age, options.label());
     this.coordinator = coordinator;
     this.session = session;
@@ -47,37 +51,67 @@ final class Transaction extends TrackedTransaction {
     this.startMicros = coordinator.loop.getMonotonicMicros();
   }
 
-  boolean isCommitting() { return committing; }
+  boolean isCommitting() {
+    return committing;
+  }
 
-  boolean isAborting() { return aborting; }
+  boolean isAborting() {
+    return aborting;
+  }
 
-  boolean hasEnded() { return ended; }
+  boolean hasEnded() {
+    return ended;
+  }
 
-  boolean hasOperations() { return !operations.isEmpty(); }
+  boolean hasOperations() {
+    return !operations.isEmpty();
+  }
 
-  void markCommitting() { committing = true; }
+  void markCommitting() {
+    committing = true;
+  }
 
   /** From now on only the participants' votes can end the transaction. */
-  void markPreparesSent(WriteCommit commit) { preparedCommit = commit; }
+  void markPreparesSent(WriteCommit commit) {
+    preparedCommit = commit;
+  }
 
   Snapshot getSnapshot() {
-    if (snapshot == null) { snapshot = new Snapshot(); }
+    if (snapshot == null) {
+      snapshot = new Snapshot();
+    }
     return snapshot;
   }
 
-  int allocateWaitId() { return nextWaitId++; }
+  int allocateWaitId() {
+    return nextWaitId++;
+  }
 
   /** Tells the deadlock detector of a call that takes locks, and returns how the call waits. */
   ShardMessage.LockOptions startLockWait(int waitId, int shardId, boolean first) {
-    int timeoutMs = options.lockTimeoutMs() > 0 ? options.lockTimeoutMs() : coordinator.settings.lockTimeoutMs();
-    return new ShardMessage.LockOptions(getAge(), getLabel(), timeoutMs, first, coordinator.detector.onWaitStarted(this, waitId, shardId));
+    int timeoutMs =
+        options.lockTimeoutMs() > 0
+            ? options.lockTimeoutMs()
+            : coordinator.settings.lockTimeoutMs();
+    return new ShardMessage.LockOptions(
+        getAge(),
+        getLabel(),
+        timeoutMs,
+        first,
+        coordinator.detector.onWaitStarted(this, waitId, shardId));
   }
 
-  void addOperation(Operation operation) { operations.add(operation); }
+  void addOperation(Operation operation) {
+    operations.add(operation);
+  }
 
-  void addCall(ShardCall call) { calls.add(call); }
+  void addCall(ShardCall call) {
+    calls.add(call);
+  }
 
-  List<ShardCall> getCalls() { return calls; }
+  List<ShardCall> getCalls() {
+    return calls;
+  }
 
   /** Replies to {@code operation}, and leaves the transaction open. */
   void completeOperation(Operation operation, Reply reply) {
@@ -88,7 +122,9 @@ final class Transaction extends TrackedTransaction {
 
   void handleResponse(int senderId, CoordinatorMessage.Response response) {
     ShardCall call = findCall(response.waitId());
-    if (call == null) { return; }
+    if (call == null) {
+      return;
+    }
     if (response instanceof CoordinatorMessage.Redirect redirect) {
       call.followRedirect(senderId, redirect.leaderId());
       return;
@@ -96,66 +132,105 @@ final class Transaction extends TrackedTransaction {
     calls.remove(call);
     call.recordAnswer();
     if (call.takesLocks && !aborting) {
-      boolean blocksOthers = response instanceof CoordinatorMessage.Granted granted ? granted.blocksOthers() : (response instanceof CoordinatorMessage.Voted voted && voted.blocksOthers());
+      boolean blocksOthers =
+          response instanceof CoordinatorMessage.Granted granted
+              ? granted.blocksOthers()
+              : (response instanceof CoordinatorMessage.Voted voted && voted.blocksOthers());
       coordinator.detector.onWaitEnded(this, call.waitId, blocksOthers);
     }
-    if (response instanceof CoordinatorMessage.Rejected rejected) { abort(rejected.code(), "shard " + call.shardId + " " + rejected.message()); }
-    else if (!ended) { call.operation.handleResponse(call, senderId, response); }
+    if (response instanceof CoordinatorMessage.Rejected rejected) {
+      abort(rejected.code(), "shard " + call.shardId + " " + rejected.message());
+    } else if (!ended) {
+      call.operation.handleResponse(call, senderId, response);
+    }
   }
 
   void recordQueuedCall(int senderId, int waitId) {
     ShardCall call = findCall(waitId);
-    if (call != null) { call.recordQueued(senderId); }
+    if (call != null) {
+      call.recordQueued(senderId);
+    }
   }
 
   /** Resends calls and enforces timeouts. */
   void checkProgress() {
-    if (ended) { return; }
+    if (ended) {
+      return;
+    }
     ShardCall failedCall = null;
     for (ShardCall call : calls) {
-      if (call.checkProgress() && (failedCall == null || call.hasTimedOut())) { failedCall = call; }
+      if (call.checkProgress() && (failedCall == null || call.hasTimedOut())) {
+        failedCall = call;
+      }
     }
     long nowMs = coordinator.loop.getMonotonicMs();
     TxnSettings settings = coordinator.settings;
     if (failedCall != null && preparedCommit != null && failedCall.hasTimedOut()) {
       // The participants find the transaction ended at their next check, and recover it.
-      end(createFailure(ErrorCode.OUTCOME_UNKNOWN, "shard " + failedCall.shardId + " did not vote within " + settings.commitTimeoutMs() + " ms"));
+      end(
+          createFailure(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "shard "
+                  + failedCall.shardId
+                  + " did not vote within "
+                  + settings.commitTimeoutMs()
+                  + " ms"));
     } else if (failedCall != null) {
       abortAsUnreachable(failedCall.shardId);
     } else if (committing) {
       operations.get(0).checkProgress();
     } else if (operations.isEmpty() && nowMs - idleSinceMs >= settings.idleTimeoutMs()) {
-      abort(ErrorCode.TXN_TIMEOUT, "the transaction was idle for " + settings.idleTimeoutMs() + " ms");
+      abort(
+          ErrorCode.TXN_TIMEOUT,
+          "the transaction was idle for " + settings.idleTimeoutMs() + " ms");
     } else if (!options.readOnly() && nowMs - startMicros / 1000 >= settings.maxDurationMs()) {
-      abort(ErrorCode.TXN_TIMEOUT, "the transaction was open for " + settings.maxDurationMs() + " ms");
+      abort(
+          ErrorCode.TXN_TIMEOUT,
+          "the transaction was open for " + settings.maxDurationMs() + " ms");
     }
   }
 
-  Reply.Failure createFailure(ErrorCode code, String message) { return new Reply.Failure(code, message, getAge(), null); }
-
-  void abortAsUnreachable(int shardId) {
-    if (!aborting) { abort(ErrorCode.UNAVAILABLE, "shard " + shardId + " has no reachable leader"); }
+  Reply.Failure createFailure(ErrorCode code, String message) {
+    return new Reply.Failure(code, message, getAge(), null);
   }
 
-  void abort(ErrorCode code, String message) { abort(createFailure(code, message), null); }
+  void abortAsUnreachable(int shardId) {
+    if (!aborting) {
+      abort(ErrorCode.UNAVAILABLE, "shard " + shardId + " has no reachable leader");
+    }
+  }
+
+  void abort(ErrorCode code, String message) {
+    abort(createFailure(code, message), null);
+  }
 
   /** Aborts with {@code failure}. The locks go to {@code successor} first. */
   void abort(Reply.Failure failure, @Nullable TxnId successor) {
-    if (ended || aborting) { return; }
+    if (ended || aborting) {
+      return;
+    }
     aborting = true;
     coordinator.detector.onTransactionEnded(this);
     if (preparedCommit != null) {
       preparedCommit.cancelPrepares(failure, successor);
       return;
     }
-    lockTokens.keySet().forEach((int shardId) -> sendToLeader(new ShardMessage.Release(shardId, getTxnId(), successor)));
+    lockTokens
+        .keySet()
+        .forEach(
+            (int shardId) ->
+                sendToLeader(new ShardMessage.Release(shardId, getTxnId(), successor)));
     end(failure);
   }
 
-  /** Sends {@code message} once. If it is lost, the shard's next owner check has the same effect. */
+  /**
+   * Sends {@code message} once. If it is lost, the shard's next owner check has the same effect.
+   */
   void sendToLeader(ShardMessage message) {
     int leaderId = coordinator.router.getLeader(message.shardId());
-    if (leaderId != 0) { coordinator.loop.send(leaderId, message); }
+    if (leaderId != 0) {
+      coordinator.loop.send(leaderId, message);
+    }
   }
 
   /** Forgets the transaction, and answers all of its pending requests with {@code reply}. */
@@ -164,9 +239,16 @@ final class Transaction extends TrackedTransaction {
     calls.clear();
     coordinator.removeTransaction(this);
     session.removeTransaction(this);
-    if (!aborting) { coordinator.detector.onTransactionEnded(this); }
+    if (!aborting) {
+      coordinator.detector.onTransactionEnded(this);
+    }
     if (snapshot != null) {
-      snapshot.getPins().forEach(pin -> coordinator.loop.send(pin.serverId(), new ShardMessage.Release(pin.shardId(), getTxnId(), null)));
+      snapshot
+          .getPins()
+          .forEach(
+              pin ->
+                  coordinator.loop.send(
+                      pin.serverId(), new ShardMessage.Release(pin.shardId(), getTxnId(), null)));
     }
     if (!(reply instanceof Reply.Failure failure)) {
       coordinator.metrics.recordCommit(coordinator.loop.getMonotonicMicros() - startMicros);
@@ -174,12 +256,16 @@ final class Transaction extends TrackedTransaction {
       // A rollback that interrupts no request is not a failure.
       coordinator.metrics.recordFailure(failure.code());
     }
-    for (Operation operation : operations) { session.sendReply(operation.requestId, reply); }
+    for (Operation operation : operations) {
+      session.sendReply(operation.requestId, reply);
+    }
   }
 
   private @Nullable ShardCall findCall(int waitId) {
     for (ShardCall call : calls) {
-      if (call.waitId == waitId) { return call; }
+      if (call.waitId == waitId) {
+        return call;
+      }
     }
     return null;
   }

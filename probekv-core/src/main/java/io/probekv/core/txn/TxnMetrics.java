@@ -1,15 +1,16 @@
 package io.probekv.core.txn;
 
-import java.util.Arrays;
 import io.micrometer.core.instrument.Counter;
-import java.time.Duration;
-import java.util.EnumMap;
-import io.probekv.protocol.ErrorCode;
-import java.util.Map;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.probekv.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import io.micrometer.core.instrument.Timer;
+
 /** A coordinator's meters. */
 final class TxnMetrics {
   private static final long[] LATENCY_BUCKETS_MS = {1, 2, 5, 10, 20, 50, 100, 250, 1000, 5000};
@@ -18,12 +19,25 @@ final class TxnMetrics {
   private final Timer latency;
 
   TxnMetrics(MeterRegistry meters) {
-    for (ErrorCode code : ErrorCode.values()) { failureCounters.put(code, meters.counter("probekv.transactions.aborted", "code", code.name())); }
-    latency = Timer.builder("probekv.transaction.duration").description("Time from the first request of a committed attempt to its reply")
-        .serviceLevelObjectives(Arrays.stream(LATENCY_BUCKETS_MS).mapToObj(Duration::ofMillis).toArray(Duration[]::new)).register(meters);
+    for (ErrorCode code : ErrorCode.values()) {
+      failureCounters.put(
+          code, meters.counter("probekv.transactions.aborted", "code", code.name()));
+    }
+    latency =
+        Timer.builder("probekv.transaction.duration")
+            .description("Time from the first request of a committed attempt to its reply")
+            .serviceLevelObjectives(
+                Arrays.stream(LATENCY_BUCKETS_MS)
+                    .mapToObj(Duration::ofMillis)
+                    .toArray(Duration[]::new))
+            .register(meters);
   }
 
-  void recordCommit(long durationMicros) { latency.record(durationMicros, TimeUnit.MICROSECONDS); }
+  void recordCommit(long durationMicros) {
+    latency.record(durationMicros, TimeUnit.MICROSECONDS);
+  }
 
-  void recordFailure(ErrorCode code) { Objects.requireNonNull(failureCounters.get(code)).increment(); }
+  void recordFailure(ErrorCode code) {
+    Objects.requireNonNull(failureCounters.get(code)).increment();
+  }
 }

@@ -10,8 +10,14 @@ package io.probekv.core.txn;
  *     unknown; shards forget outcomes after 13 s, so a longer timeout gains nothing
  * @param maxOpenTransactions per loop; a transaction beyond it is refused with {@code OVERLOADED}
  */
-public record TxnSettings(int lockTimeoutMs, int idleTimeoutMs, int maxDurationMs, int commitTimeoutMs, int maxOpenTransactions) {
-  public static final TxnSettings DEFAULT = new TxnSettings(10_000, 30_000, 300_000, 10_000, 32_768);
+public record TxnSettings(
+    int lockTimeoutMs,
+    int idleTimeoutMs,
+    int maxDurationMs,
+    int commitTimeoutMs,
+    int maxOpenTransactions) {
+  public static final TxnSettings DEFAULT =
+      new TxnSettings(10_000, 30_000, 300_000, 10_000, 32_768);
 
   public TxnSettings {
     requirePositive("lockTimeoutMs", lockTimeoutMs);
@@ -22,6 +28,8 @@ public record TxnSettings(int lockTimeoutMs, int idleTimeoutMs, int maxDurationM
   }
 
   private static void requirePositive(String name, int value) {
-    if (value <= 0) { throw new IllegalArgumentException(name + " must be positive, but is " + value); }
+    if (value <= 0) {
+      throw new IllegalArgumentException(name + " must be positive, but is " + value);
+    }
   }
 }

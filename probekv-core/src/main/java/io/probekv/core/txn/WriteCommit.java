@@ -1,17 +1,18 @@
 package io.probekv.core.txn;
 
-import java.util.ArrayList;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.CoordinatorMessage;
-import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.protocol.TxnId;
-import io.probekv.protocol.peer.Vote;
-import io.probekv.protocol.Write;
+
 /**
  * Commits in one replication round. The transaction is committed exactly when every participant has
  * logged its prepare, so an abort needs one participant's durable refusal.
@@ -38,33 +39,54 @@ final class WriteCommit extends Operation {
   void run() {
     transaction.markCommitting();
     ClusterMap map = coordinator.router.getClusterMap();
-    transaction.lockTokens.keySet().forEach((int shardId) -> writesByShard.put(shardId, new ArrayList<>(2)));
+    transaction
+        .lockTokens
+        .keySet()
+        .forEach((int shardId) -> writesByShard.put(shardId, new ArrayList<>(2)));
     for (Write write : writes) {
-      writesByShard.computeIfAbsent(map.findShard(write.key().getSlot()).id(), (int unused) -> new ArrayList<>(2)).add(write);
+      writesByShard
+          .computeIfAbsent(
+              map.findShard(write.key().getSlot()).id(), (int unused) -> new ArrayList<>(2))
+          .add(write);
     }
     participants = writesByShard.keySet().toIntArray();
     checkProgress();
   }
 
-  /** Sends the prepares once every participant answers. One that does not would leave the others in doubt. */
+  /**
+   * Sends the prepares once every participant answers. One that does not would leave the others in
+   * doubt.
+   */
   @Override
   void checkProgress() {
-    if (startTimestamp != 0) { return; }
+    if (startTimestamp != 0) {
+      return;
+    }
     for (int shardId : participants) {
       if (coordinator.links.isSuspected(shardId)) {
-        if (coordinator.links.isUnavailable(shardId)) { transaction.abortAsUnreachable(shardId); }
+        if (coordinator.links.isUnavailable(shardId)) {
+          transaction.abortAsUnreachable(shardId);
+        }
         return;
       }
     }
-    if (coordinator.links.isClockCurrent()) { sendPrepares(); } else { coordinator.links.findLeader(participants[0]); }
+    if (coordinator.links.isClockCurrent()) {
+      sendPrepares();
+    } else {
+      coordinator.links.findLeader(participants[0]);
+    }
   }
 
-  /** Asks each participant that has not voted to refuse. {@code failure} is reported if one does. */
+  /**
+   * Asks each participant that has not voted to refuse. {@code failure} is reported if one does.
+   */
   void cancelPrepares(Reply.Failure failure, @Nullable TxnId lockSuccessor) {
     cancellation = failure;
     successor = lockSuccessor;
     for (ShardCall call : transaction.getCalls()) {
-      call.replaceMessage(new ShardMessage.Cancel(call.shardId, transaction.getTxnId(), call.waitId, startTimestamp, successor));
+      call.replaceMessage(
+          new ShardMessage.Cancel(
+              call.shardId, transaction.getTxnId(), call.waitId, startTimestamp, successor));
     }
   }
 
@@ -77,7 +99,11 @@ final class WriteCommit extends Operation {
       reportCommit(committed.commitTimestamp());
     } else if (vote instanceof Vote.Refused refused) {
       sendDecision(ShardMessage.ABORTED);
-      transaction.end(cancellation != null ? cancellation : transaction.createFailure(refused.code(), "shard " + call.shardId + " " + refused.message()));
+      transaction.end(
+          cancellation != null
+              ? cancellation
+              : transaction.createFailure(
+                  refused.code(), "shard " + call.shardId + " " + refused.message()));
     } else {
       forgottenShardId = call.shardId;
     }
@@ -85,8 +111,14 @@ final class WriteCommit extends Operation {
 
   @Override
   void onRoundCompleted() {
-    if (forgottenShardId == 0) { reportCommit(maxPrepareTimestamp); }
-    else { transaction.end(transaction.createFailure(ErrorCode.OUTCOME_UNKNOWN, "shard " + forgottenShardId + " no longer has the outcome")); }
+    if (forgottenShardId == 0) {
+      reportCommit(maxPrepareTimestamp);
+    } else {
+      transaction.end(
+          transaction.createFailure(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "shard " + forgottenShardId + " no longer has the outcome"));
+    }
   }
 
   private void sendPrepares() {
@@ -94,8 +126,18 @@ final class WriteCommit extends Operation {
     transaction.markPreparesSent(this);
     for (int shardId : participants) {
       int waitId = transaction.allocateWaitId();
-      ShardMessage.LockOptions options = transaction.startLockWait(waitId, shardId, transaction.lockTokens.isEmpty());
-      sendLockingCall(new ShardMessage.Prepare(shardId, transaction.getTxnId(), waitId, options, startTimestamp, transaction.lockTokens.get(shardId), participants, writesByShard.get(shardId)));
+      ShardMessage.LockOptions options =
+          transaction.startLockWait(waitId, shardId, transaction.lockTokens.isEmpty());
+      sendLockingCall(
+          new ShardMessage.Prepare(
+              shardId,
+              transaction.getTxnId(),
+              waitId,
+              options,
+              startTimestamp,
+              transaction.lockTokens.get(shardId),
+              participants,
+              writesByShard.get(shardId)));
     }
   }
 
@@ -107,7 +149,10 @@ final class WriteCommit extends Operation {
 
   private void sendDecision(long commitTimestamp) {
     if (participants.length > 1) {
-      for (int shardId : participants) { transaction.sendToLeader(new ShardMessage.Decide(shardId, transaction.getTxnId(), commitTimestamp, successor)); }
+      for (int shardId : participants) {
+        transaction.sendToLeader(
+            new ShardMessage.Decide(shardId, transaction.getTxnId(), commitTimestamp, successor));
+      }
     }
   }
 }

@@ -1,12 +1,13 @@
 package io.probekv.protocol.peer;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.probekv.protocol.ScanEntry;
-import io.probekv.protocol.wire.Tag;
-import io.probekv.protocol.TxnId;
+
 /** A message from a shard to a coordinator. Tags 80 to 119. */
 public sealed interface CoordinatorMessage extends PeerMessage {
   /** Answers the {@link ShardMessage.Call} with the same {@code txnId} and {@code waitId}. */
@@ -16,30 +17,44 @@ public sealed interface CoordinatorMessage extends PeerMessage {
     int waitId();
 
     @Override
-    default int getRoutingKey() { return txnId().loopIndex(); }
+    default int getRoutingKey() {
+      return txnId().loopIndex();
+    }
   }
 
   /** The receiver does not lead the shard; {@code leaderId} may, unless it is 0. */
-  @Tag(80) record Redirect(TxnId txnId, int waitId, int leaderId) implements Response {}
+  @Tag(80)
+  record Redirect(TxnId txnId, int waitId, int leaderId) implements Response {}
 
   /**
    * The locks are held.
    *
    * @param lockToken changes whenever the transaction's earlier locks on the shard were lost
    */
-  @Tag(81) record Granted(TxnId txnId, int waitId, long lockToken, boolean blocksOthers, List<byte @Nullable []> values) implements Response {}
+  @Tag(81)
+  record Granted(
+      TxnId txnId, int waitId, long lockToken, boolean blocksOthers, List<byte @Nullable []> values)
+      implements Response {}
 
   /** Answers a prepare or its cancellation. */
-  @Tag(82) record Voted(TxnId txnId, int waitId, Vote vote, boolean blocksOthers) implements Response {}
+  @Tag(82)
+  record Voted(TxnId txnId, int waitId, Vote vote, boolean blocksOthers) implements Response {}
 
   /** A call other than a prepare failed. */
-  @Tag(83) record Rejected(TxnId txnId, int waitId, ErrorCode code, String message) implements Response {}
+  @Tag(83)
+  record Rejected(TxnId txnId, int waitId, ErrorCode code, String message) implements Response {}
 
   /** Answers a snapshot read at {@code timestamp}; a pin or a lock confirmation has no values. */
-  @Tag(84) record Completed(TxnId txnId, int waitId, @Fixed long timestamp, List<byte @Nullable []> values) implements Response {}
+  @Tag(84)
+  record Completed(TxnId txnId, int waitId, @Fixed long timestamp, List<byte @Nullable []> values)
+      implements Response {}
 
-  /** One page of a pinned snapshot; {@code nextCursor} is null at the end of the requested slots. */
-  @Tag(85) record PageRead(TxnId txnId, int waitId, List<ScanEntry> entries, byte @Nullable [] nextCursor) implements Response {}
+  /**
+   * One page of a pinned snapshot; {@code nextCursor} is null at the end of the requested slots.
+   */
+  @Tag(85)
+  record PageRead(TxnId txnId, int waitId, List<ScanEntry> entries, byte @Nullable [] nextCursor)
+      implements Response {}
 
   /** What the sender knows about a shard. */
   enum Location {
@@ -51,18 +66,30 @@ public sealed interface CoordinatorMessage extends PeerMessage {
     MOVED
   }
 
-  /** Corrects the routing of the loop {@code routingKey}, and advances its clock to {@code timestamp}. */
-  @Tag(86) record ShardLocation(int routingKey, int shardId, Location location, int leaderId, @Fixed long timestamp) implements CoordinatorMessage {
+  /**
+   * Corrects the routing of the loop {@code routingKey}, and advances its clock to {@code
+   * timestamp}.
+   */
+  @Tag(86)
+  record ShardLocation(
+      int routingKey, int shardId, Location location, int leaderId, @Fixed long timestamp)
+      implements CoordinatorMessage {
     @Override
-    public int getRoutingKey() { return routingKey; }
+    public int getRoutingKey() {
+      return routingKey;
+    }
   }
 
   /** A transaction that has state on a shard, and its calls that are queued for locks there. */
   record OwnerStatus(TxnId txnId, int[] queuedWaitIds) {}
 
   /** Asks which of {@code owners} are still active. */
-  @Tag(87) record CheckOwners(int loopIndex, int shardId, List<OwnerStatus> owners) implements CoordinatorMessage {
+  @Tag(87)
+  record CheckOwners(int loopIndex, int shardId, List<OwnerStatus> owners)
+      implements CoordinatorMessage {
     @Override
-    public int getRoutingKey() { return loopIndex; }
+    public int getRoutingKey() {
+      return loopIndex;
+    }
   }
 }

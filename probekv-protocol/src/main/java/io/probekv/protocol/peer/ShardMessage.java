@@ -1,13 +1,14 @@
 package io.probekv.protocol.peer;
 
-import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.Key;
-import java.util.List;
 import io.probekv.protocol.LockMode;
-import org.jspecify.annotations.Nullable;
-import io.probekv.protocol.wire.Tag;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** A message to a shard's leader. Tags 40 to 79. Handling any of them twice is harmless. */
 public sealed interface ShardMessage extends PeerMessage {
   /** The commit timestamp of a transaction that aborted. */
@@ -16,7 +17,9 @@ public sealed interface ShardMessage extends PeerMessage {
   int shardId();
 
   @Override
-  default int getRoutingKey() { return shardId(); }
+  default int getRoutingKey() {
+    return shardId();
+  }
 
   /** A message that the coordinator resends until it gets a {@link CoordinatorMessage.Response}. */
   sealed interface Call extends ShardMessage {
@@ -36,10 +39,18 @@ public sealed interface ShardMessage extends PeerMessage {
    *
    * @param first whether the transaction holds no lock yet, so admission control may refuse it
    */
-  record LockOptions(@Fixed long age, String label, int timeoutMs, boolean first, @Nullable ProbeAttachment probes) {}
+  record LockOptions(
+      @Fixed long age,
+      String label,
+      int timeoutMs,
+      boolean first,
+      @Nullable ProbeAttachment probes) {}
 
   /** Locks and reads {@code keys}. */
-  @Tag(41) record Acquire(int shardId, TxnId txnId, int waitId, LockOptions options, LockMode mode, List<Key> keys) implements LockingCall {}
+  @Tag(41)
+  record Acquire(
+      int shardId, TxnId txnId, int waitId, LockOptions options, LockMode mode, List<Key> keys)
+      implements LockingCall {}
 
   /**
    * Locks {@code writes} and logs them.
@@ -47,19 +58,41 @@ public sealed interface ShardMessage extends PeerMessage {
    * @param startTimestamp when the commit began; unique within the coordinator's incarnation
    * @param lockToken the token of the locks that the transaction holds on this shard, or 0 if none
    */
-  @Tag(42) record Prepare(int shardId, TxnId txnId, int waitId, LockOptions options, @Fixed long startTimestamp, long lockToken, int[] participants, List<Write> writes) implements LockingCall {}
+  @Tag(42)
+  record Prepare(
+      int shardId,
+      TxnId txnId,
+      int waitId,
+      LockOptions options,
+      @Fixed long startTimestamp,
+      long lockToken,
+      int[] participants,
+      List<Write> writes)
+      implements LockingCall {}
 
   /** Replaces a {@link Prepare}: refuses the transaction durably unless it is already prepared. */
-  @Tag(43) record Cancel(int shardId, TxnId txnId, int waitId, @Fixed long startTimestamp, @Nullable TxnId successor) implements Call {}
+  @Tag(43)
+  record Cancel(
+      int shardId, TxnId txnId, int waitId, @Fixed long startTimestamp, @Nullable TxnId successor)
+      implements Call {}
 
-  /** Reports a commit timestamp, or {@link #ABORTED}. {@code successor} is next in line for the locks. */
-  @Tag(44) record Decide(int shardId, TxnId txnId, @Fixed long commitTimestamp, @Nullable TxnId successor) implements ShardMessage {}
+  /**
+   * Reports a commit timestamp, or {@link #ABORTED}. {@code successor} is next in line for the
+   * locks.
+   */
+  @Tag(44)
+  record Decide(int shardId, TxnId txnId, @Fixed long commitTimestamp, @Nullable TxnId successor)
+      implements ShardMessage {}
 
   /** Releases the locks or the pinned snapshots of a transaction that sent no prepare. */
-  @Tag(40) record Release(int shardId, TxnId txnId, @Nullable TxnId successor) implements ShardMessage {}
+  @Tag(40)
+  record Release(int shardId, TxnId txnId, @Nullable TxnId successor) implements ShardMessage {}
 
-  /** Commits a transaction without writes: checks that its locks were never lost, and releases them. */
-  @Tag(45) record ConfirmLocks(int shardId, TxnId txnId, int waitId, long lockToken) implements Call {}
+  /**
+   * Commits a transaction without writes: checks that its locks were never lost, and releases them.
+   */
+  @Tag(45)
+  record ConfirmLocks(int shardId, TxnId txnId, int waitId, long lockToken) implements Call {}
 
   /** What a {@link ReadSnapshot} does with its timestamp. */
   enum SnapshotMode {
@@ -72,19 +105,48 @@ public sealed interface ShardMessage extends PeerMessage {
   }
 
   /** Reads {@code keys} without locks. */
-  @Tag(46) record ReadSnapshot(int shardId, TxnId txnId, int waitId, SnapshotMode mode, @Fixed long timestamp, List<Key> keys) implements Call {}
+  @Tag(46)
+  record ReadSnapshot(
+      int shardId,
+      TxnId txnId,
+      int waitId,
+      SnapshotMode mode,
+      @Fixed long timestamp,
+      List<Key> keys)
+      implements Call {}
 
-  /** Keeps the slots from {@code firstSlot} up to {@code endSlot} readable at {@code timestamp} until the transaction ends. */
-  @Tag(47) record PinSnapshot(int shardId, TxnId txnId, int waitId, @Fixed long timestamp, int firstSlot, int endSlot) implements Call {}
+  /**
+   * Keeps the slots from {@code firstSlot} up to {@code endSlot} readable at {@code timestamp}
+   * until the transaction ends.
+   */
+  @Tag(47)
+  record PinSnapshot(
+      int shardId, TxnId txnId, int waitId, @Fixed long timestamp, int firstSlot, int endSlot)
+      implements Call {}
 
-  /** Reads from the snapshot that the call {@code pinWaitId} pinned on the receiver, which need not lead any more. */
-  @Tag(48) record ReadPage(int shardId, TxnId txnId, int waitId, int pinWaitId, Key prefix, byte[] cursor, int endSlot, int limit) implements Call {}
+  /**
+   * Reads from the snapshot that the call {@code pinWaitId} pinned on the receiver, which need not
+   * lead any more.
+   */
+  @Tag(48)
+  record ReadPage(
+      int shardId,
+      TxnId txnId,
+      int waitId,
+      int pinWaitId,
+      Key prefix,
+      byte[] cursor,
+      int endSlot,
+      int limit)
+      implements Call {}
 
   /** Asks for a {@link CoordinatorMessage.ShardLocation}. */
-  @Tag(49) record FindLeader(int shardId, int loopIndex) implements ShardMessage {}
+  @Tag(49)
+  record FindLeader(int shardId, int loopIndex) implements ShardMessage {}
 
   /** Answers {@link CoordinatorMessage.CheckOwners}. */
-  @Tag(50) record OwnerReport(int shardId, List<TxnId> active, List<TxnId> ended) implements ShardMessage {}
+  @Tag(50)
+  record OwnerReport(int shardId, List<TxnId> active, List<TxnId> ended) implements ShardMessage {}
 
   /** A question from the leader of another shard. */
   sealed interface Query extends ShardMessage {
@@ -92,17 +154,25 @@ public sealed interface ShardMessage extends PeerMessage {
   }
 
   /** Asks for a participant's vote. A participant that has not prepared refuses durably first. */
-  @Tag(51) record QueryVote(int shardId, int senderShardId, TxnId txnId, @Fixed long startTimestamp) implements Query {}
+  @Tag(51)
+  record QueryVote(int shardId, int senderShardId, TxnId txnId, @Fixed long startTimestamp)
+      implements Query {}
 
   /** Answers {@link QueryVote}. */
-  @Tag(52) record VoteReport(int shardId, int senderShardId, TxnId txnId, Vote vote) implements ShardMessage {}
+  @Tag(52)
+  record VoteReport(int shardId, int senderShardId, TxnId txnId, Vote vote)
+      implements ShardMessage {}
 
   /** Asks a participant to accept no new prepare that started before {@code timestamp}. */
-  @Tag(53) record QueryUnresolved(int shardId, int senderShardId, @Fixed long timestamp) implements Query {}
+  @Tag(53)
+  record QueryUnresolved(int shardId, int senderShardId, @Fixed long timestamp) implements Query {}
 
   /**
    * Answers {@link QueryUnresolved}: of the transactions of both shards that started before {@code
    * timestamp}, the sender can only ever be in doubt about those with these start timestamps.
    */
-  @Tag(54) record UnresolvedReport(int shardId, int senderShardId, @Fixed long timestamp, long[] startTimestamps) implements ShardMessage {}
+  @Tag(54)
+  record UnresolvedReport(
+      int shardId, int senderShardId, @Fixed long timestamp, long[] startTimestamps)
+      implements ShardMessage {}
 }

@@ -3,17 +3,22 @@ package io.probekv.protocol.peer;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
+
 /** What a participant's log says about a transaction. Every vote is durable and final. */
 public sealed interface Vote {
   /** The prepare is logged with {@code timestamp}. The commit timestamp is the largest of these. */
-  @Tag(0) record Prepared(@Fixed long timestamp) implements Vote {}
+  @Tag(0)
+  record Prepared(@Fixed long timestamp) implements Vote {}
 
   /** The transaction committed. */
-  @Tag(1) record Committed(@Fixed long commitTimestamp) implements Vote {}
+  @Tag(1)
+  record Committed(@Fixed long commitTimestamp) implements Vote {}
 
   /** The transaction can never commit. */
-  @Tag(2) record Refused(ErrorCode code, String message) implements Vote {}
+  @Tag(2)
+  record Refused(ErrorCode code, String message) implements Vote {}
 
   /** The transaction aborted, or else it committed and every participant has logged that. */
-  @Tag(3) record Forgotten() implements Vote {}
+  @Tag(3)
+  record Forgotten() implements Vote {}
 }

@@ -1,12 +1,13 @@
 package io.probekv.core.shard.data;
 
-import java.util.Arrays;
-import io.probekv.protocol.Key;
 import io.probekv.core.storage.KeyRange;
-import org.jspecify.annotations.Nullable;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
+import io.probekv.protocol.Key;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Frees the space of one replica's expired keys. Reads already treat them as missing, so each
  * replica deletes them at its own pace and logs nothing.
@@ -31,18 +32,28 @@ public final class ExpirySweeper {
   }
 
   /** Returns a lower bound on the expiry time of every key. */
-  public long getEarliestExpiry() { return earliestExpiry; }
+  public long getEarliestExpiry() {
+    return earliestExpiry;
+  }
 
-  /** Accounts for keys that a checkpoint added to the store, of which the first expires at {@code expiry}. */
+  /**
+   * Accounts for keys that a checkpoint added to the store, of which the first expires at {@code
+   * expiry}.
+   */
   public void recordExpiry(long expiry) {
     earliestExpiry = Math.min(earliestExpiry, expiry);
     earliestExpiryInPass = Math.min(earliestExpiryInPass, expiry);
   }
 
-  /** Examines the next keys of {@code range}, and deletes those that expired before {@code timestamp}. */
+  /**
+   * Examines the next keys of {@code range}, and deletes those that expired before {@code
+   * timestamp}.
+   */
   public void sweepKeys(KeyRange range, long timestamp) {
     if (cursor == null) {
-      if (earliestExpiry >= timestamp) { return; }
+      if (earliestExpiry >= timestamp) {
+        return;
+      }
       earliestExpiryInPass = NEVER;
     }
     KeyRange remaining = cursor == null ? range : new KeyRange(cursor, range.end());
@@ -53,7 +64,9 @@ public final class ExpirySweeper {
         view.scan(remaining, (storeKey, stored) -> visitKey(storeKey, stored, timestamp));
       }
     }
-    if (cursor == null) { earliestExpiry = earliestExpiryInPass; }
+    if (cursor == null) {
+      earliestExpiry = earliestExpiryInPass;
+    }
   }
 
   private boolean visitKey(byte[] storeKey, byte[] stored, long timestamp) {
@@ -67,7 +80,9 @@ public final class ExpirySweeper {
       recordExpiry(expiry);
     } else if (expiry != StoredValues.NO_EXPIRY) {
       Key key = StoreKeys.decodeDataKey(storeKey);
-      if (StoredValues.getExpiry(data.peekLatest(key)) == expiry) { data.putValue(key, null, expiry, false); }
+      if (StoredValues.getExpiry(data.peekLatest(key)) == expiry) {
+        data.putValue(key, null, expiry, false);
+      }
     }
     return true;
   }

@@ -1,19 +1,24 @@
 package io.probekv.core.shard.data;
 
-import java.util.Arrays;
-import io.probekv.protocol.Key;
-import java.util.LinkedHashSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.function.LongSupplier;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.Set;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.protocol.Key;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-/** The committed keys of one replica: the store, overlaid with the versions in the loop's cache. Values are in {@link StoredValues} form. */
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed keys of one replica: the store, overlaid with the versions in the loop's cache.
+ * Values are in {@link StoredValues} form.
+ */
 public final class ShardData {
   private static final long NO_LIMIT = Long.MAX_VALUE;
 
@@ -43,12 +48,16 @@ public final class ShardData {
     cache.addEvictionLimit(evictionLimit);
   }
 
-  public byte @Nullable [] readLatest(Key key) { return cache.getVersion(loadNewest(key)).copyValue(); }
+  public byte @Nullable [] readLatest(Key key) {
+    return cache.getVersion(loadNewest(key)).copyValue();
+  }
 
   /** Like {@link #readLatest}, but leaves the cache unchanged. */
   byte @Nullable [] peekLatest(Key key) {
     long position = cache.findNewest(key);
-    return position >= firstValidPosition ? cache.getVersion(position).copyValue() : store.get(StoreKeys.encodeDataKey(key));
+    return position >= firstValidPosition
+        ? cache.getVersion(position).copyValue()
+        : store.get(StoreKeys.encodeDataKey(key));
   }
 
   /** Returns the result of exactly the applied commits at or before {@code timestamp}. */
@@ -62,10 +71,14 @@ public final class ShardData {
         hasVisibleAdds = true;
         visibleDelta += version.getDelta();
       }
-      if (!cache.isRetained(version.getPrevious())) { throw new SnapshotTooOldException(timestamp); }
+      if (!cache.isRetained(version.getPrevious())) {
+        throw new SnapshotTooOldException(timestamp);
+      }
       version = cache.getVersion(version.getPrevious());
     }
-    return hasVisibleAdds ? StoredValues.addDelta(version.copyValue(), visibleDelta) : version.copyValue();
+    return hasVisibleAdds
+        ? StoredValues.addDelta(version.copyValue(), visibleDelta)
+        : version.copyValue();
   }
 
   /**
@@ -73,8 +86,10 @@ public final class ShardData {
    *
    * @param keepsHistory whether earlier snapshots must stay readable, which may cost a store read
    */
-  public void putValue(Key key, byte @Nullable [] stored, long commitTimestamp, boolean keepsHistory) {
-    appendCommit(key, stored, keepsHistory ? retainNewest(key) : cache.findNewest(key), commitTimestamp);
+  public void putValue(
+      Key key, byte @Nullable [] stored, long commitTimestamp, boolean keepsHistory) {
+    appendCommit(
+        key, stored, keepsHistory ? retainNewest(key) : cache.findNewest(key), commitTimestamp);
   }
 
   public void addDelta(Key key, long delta, long commitTimestamp) {
@@ -83,41 +98,62 @@ public final class ShardData {
     appendCommit(key, sum, previous, commitTimestamp).markAsAdd(delta);
   }
 
-  public long getDirtyBytes() { return dirtyBytes; }
+  public long getDirtyBytes() {
+    return dirtyBytes;
+  }
 
-  /** Returns whether versions that the store lacks are about to keep the cache above its capacity. */
-  public boolean isBlockingEviction() { return cache.isNearEviction(Math.min(getFirstUnwrittenPosition(), cache.getEndPosition())); }
+  /**
+   * Returns whether versions that the store lacks are about to keep the cache above its capacity.
+   */
+  public boolean isBlockingEviction() {
+    return cache.isNearEviction(Math.min(getFirstUnwrittenPosition(), cache.getEndPosition()));
+  }
 
-  /** Returns the changes since the last checkpoint, in slot order, which the store inserts faster. */
+  /**
+   * Returns the changes since the last checkpoint, in slot order, which the store inserts faster.
+   */
   public StoreBatch takeCheckpoint() {
     LongArrayList positions = dirtyPositions;
-    java.util.function.LongFunction<Version> versions = cache.shareSegments();
+    LongFunction<Version> versions = cache.shareSegments();
     dirtyPositions = new LongArrayList(positions.size());
     firstCheckpointPosition = getFirstUnwrittenPosition();
     firstDirtyPosition = NO_LIMIT;
     dirtyBytes = 0;
     return writer -> {
       long[] slotsAndIndexes = new long[positions.size()];
-      Arrays.setAll(slotsAndIndexes, i -> ((long) versions.apply(positions.getLong(i)).getSlot() << Integer.SIZE) | i);
+      Arrays.setAll(
+          slotsAndIndexes,
+          i -> ((long) versions.apply(positions.getLong(i)).getSlot() << Integer.SIZE) | i);
       Arrays.sort(slotsAndIndexes);
-      for (long slotAndIndex : slotsAndIndexes) { versions.apply(positions.getLong((int) slotAndIndex)).writeTo(writer); }
+      for (long slotAndIndex : slotsAndIndexes) {
+        versions.apply(positions.getLong((int) slotAndIndex)).writeTo(writer);
+      }
     };
   }
 
-  public void onCheckpointWritten() { firstCheckpointPosition = NO_LIMIT; }
+  public void onCheckpointWritten() {
+    firstCheckpointPosition = NO_LIMIT;
+  }
 
   /**
-   * Pins the slots from {@code firstSlot} up to {@code endSlot} at {@code timestamp}. The store must
-   * already show every commit at or before it.
+   * Pins the slots from {@code firstSlot} up to {@code endSlot} at {@code timestamp}. The store
+   * must already show every commit at or before it.
    */
-  public PinnedSnapshot pinSnapshot(long timestamp, int firstSlot, int endSlot) throws SnapshotTooOldException {
+  public PinnedSnapshot pinSnapshot(long timestamp, int firstSlot, int endSlot)
+      throws SnapshotTooOldException {
     requireHistory(timestamp);
     Set<Key> changedKeys = new LinkedHashSet<>();
-    cache.forEachVersionAfter(timestamp, version -> {
-      if (version.getSlot() >= firstSlot && version.getSlot() < endSlot) { changedKeys.add(version.copyKey()); }
-    });
+    cache.forEachVersionAfter(
+        timestamp,
+        version -> {
+          if (version.getSlot() >= firstSlot && version.getSlot() < endSlot) {
+            changedKeys.add(version.copyKey());
+          }
+        });
     NavigableMap<byte[], Optional<byte[]>> earlierValues = new TreeMap<>(Arrays::compareUnsigned);
-    for (Key key : changedKeys) { earlierValues.put(StoreKeys.encodeDataKey(key), Optional.ofNullable(readAt(key, timestamp))); }
+    for (Key key : changedKeys) {
+      earlierValues.put(StoreKeys.encodeDataKey(key), Optional.ofNullable(readAt(key, timestamp)));
+    }
     return new PinnedSnapshot(store.openView(), earlierValues, timestamp);
   }
 
@@ -126,34 +162,54 @@ public final class ShardData {
     store.write(writer -> {}, () -> cache.removeEvictionLimit(evictionLimit));
   }
 
-  private long getFirstUnwrittenPosition() { return Math.min(firstDirtyPosition, firstCheckpointPosition); }
+  private long getFirstUnwrittenPosition() {
+    return Math.min(firstDirtyPosition, firstCheckpointPosition);
+  }
 
   private void requireHistory(long timestamp) throws SnapshotTooOldException {
-    if (timestamp < openTimestamp || timestamp < cache.getMaxEvictedTimestamp()) { throw new SnapshotTooOldException(timestamp); }
+    if (timestamp < openTimestamp || timestamp < cache.getMaxEvictedTimestamp()) {
+      throw new SnapshotTooOldException(timestamp);
+    }
   }
 
   private long loadNewest(Key key) {
     long position = cache.findNewest(key);
-    if (position >= firstValidPosition) { return position; }
-    return cache.appendVersion(key, store.get(StoreKeys.encodeDataKey(key)), position, 0).position();
+    if (position >= firstValidPosition) {
+      return position;
+    }
+    return cache
+        .appendVersion(key, store.get(StoreKeys.encodeDataKey(key)), position, 0)
+        .position();
   }
 
-  /** Loads the newest version, and copies it forward if it would be evicted long before its successor. */
+  /**
+   * Loads the newest version, and copies it forward if it would be evicted long before its
+   * successor.
+   */
   private long retainNewest(Key key) {
     long position = loadNewest(key);
-    if (!cache.isNearEviction(position) || position >= firstDirtyPosition) { return position; }
+    if (!cache.isNearEviction(position) || position >= firstDirtyPosition) {
+      return position;
+    }
     long maxTimestamp = cache.getVersion(position).getMaxTimestamp();
     Version copy = cache.appendVersion(key, cache.getVersion(position).copyValue(), position, 0);
     copy.setHistory(position, 0, maxTimestamp);
     return copy.position();
   }
 
-  private Version appendCommit(Key key, byte @Nullable [] stored, long superseded, long commitTimestamp) {
+  private Version appendCommit(
+      Key key, byte @Nullable [] stored, long superseded, long commitTimestamp) {
     boolean hasPrevious = superseded >= firstValidPosition;
     long previousTimestamp = hasPrevious ? cache.getVersion(superseded).getMaxTimestamp() : 0;
-    int dirtyIndex = superseded >= firstDirtyPosition ? cache.getVersion(superseded).getDirtyIndex() : Integer.MAX_VALUE;
+    int dirtyIndex =
+        superseded >= firstDirtyPosition
+            ? cache.getVersion(superseded).getDirtyIndex()
+            : Integer.MAX_VALUE;
     Version version = cache.appendVersion(key, stored, superseded, commitTimestamp);
-    version.setHistory(hasPrevious ? superseded : Version.NO_POSITION, commitTimestamp, Math.max(previousTimestamp, commitTimestamp));
+    version.setHistory(
+        hasPrevious ? superseded : Version.NO_POSITION,
+        commitTimestamp,
+        Math.max(previousTimestamp, commitTimestamp));
     if (dirtyIndex < dirtyPositions.size()) {
       version.setDirtyIndex(dirtyIndex);
       dirtyPositions.set(dirtyIndex, version.position());

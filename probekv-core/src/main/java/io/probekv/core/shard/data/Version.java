@@ -1,13 +1,14 @@
 package io.probekv.core.shard.data;
 
-import java.util.Arrays;
-import java.nio.ByteOrder;
-import io.probekv.protocol.Key;
-import java.lang.invoke.MethodHandles;
-import org.jspecify.annotations.Nullable;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreWriter;
+import io.probekv.protocol.Key;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One version of a key, as a view of its bytes in a {@link VersionCache} segment.
  *
@@ -20,8 +21,10 @@ record Version(byte[] segment, long position) {
   /** Lower than every valid position. */
   static final long NO_POSITION = 0;
 
-  private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final int NEXT_IN_BUCKET = 0;
   private static final int KEY_HASH = 8;
@@ -36,7 +39,9 @@ record Version(byte[] segment, long position) {
   private static final int HEADER_BYTES = 57;
   private static final int KEY = HEADER_BYTES + StoreKeys.DATA_HEADER_BYTES;
 
-  static int computeSize(Key key, byte @Nullable [] stored) { return KEY + key.getBytes().length + (stored == null ? 0 : stored.length); }
+  static int computeSize(Key key, byte @Nullable [] stored) {
+    return KEY + key.getBytes().length + (stored == null ? 0 : stored.length);
+  }
 
   /** Writes a version with no history, which is visible at every timestamp. */
   void initialize(Key key, byte @Nullable [] stored) {
@@ -49,7 +54,9 @@ record Version(byte[] segment, long position) {
     setHistory(NO_POSITION, 0, 0);
     segment[offset + IS_ADD] = 0;
     StoreKeys.writeDataKey(key.getSlot(), keyBytes, segment, offset + HEADER_BYTES);
-    if (stored != null) { System.arraycopy(stored, 0, segment, offset + KEY + keyBytes.length, stored.length); }
+    if (stored != null) {
+      System.arraycopy(stored, 0, segment, offset + KEY + keyBytes.length, stored.length);
+    }
   }
 
   void setHistory(long previous, long commitTimestamp, long maxTimestamp) {
@@ -63,40 +70,71 @@ record Version(byte[] segment, long position) {
     setLong(DELTA, delta);
   }
 
-  boolean isAdd() { return segment[getOffset() + IS_ADD] != 0; }
-
-  long getDelta() { return getLong(DELTA); }
-
-  /** Returns the position of the version that was applied before this one. */
-  long getPrevious() { return getLong(PREVIOUS); }
-
-  long getCommitTimestamp() { return getLong(COMMIT_TIMESTAMP); }
-
-  /** Returns the largest commit timestamp that the value includes. Adds apply out of timestamp order. */
-  long getMaxTimestamp() { return getLong(MAX_TIMESTAMP); }
-
-  long getNextInBucket() { return getLong(NEXT_IN_BUCKET); }
-
-  void setNextInBucket(long next) { setLong(NEXT_IN_BUCKET, next); }
-
-  int getDirtyIndex() { return getInt(DIRTY_INDEX); }
-
-  void setDirtyIndex(int index) { setInt(DIRTY_INDEX, index); }
-
-  int getSizeBytes() { return HEADER_BYTES + getInt(STORE_KEY_LENGTH) + getInt(VALUE_LENGTH); }
-
-  boolean hasKey(Key key) {
-    return getInt(KEY_HASH) == key.hashCode() && Arrays.equals(segment, getOffset() + KEY, getValueOffset(), key.getBytes(), 0, key.getBytes().length);
+  boolean isAdd() {
+    return segment[getOffset() + IS_ADD] != 0;
   }
 
-  int getSlot() { return StoreKeys.decodeSlot(segment, getOffset() + HEADER_BYTES); }
+  long getDelta() {
+    return getLong(DELTA);
+  }
 
-  Key copyKey() { return Key.wrap(Arrays.copyOfRange(segment, getOffset() + KEY, getValueOffset())); }
+  /** Returns the position of the version that was applied before this one. */
+  long getPrevious() {
+    return getLong(PREVIOUS);
+  }
+
+  long getCommitTimestamp() {
+    return getLong(COMMIT_TIMESTAMP);
+  }
+
+  /**
+   * Returns the largest commit timestamp that the value includes. Adds apply out of timestamp
+   * order.
+   */
+  long getMaxTimestamp() {
+    return getLong(MAX_TIMESTAMP);
+  }
+
+  long getNextInBucket() {
+    return getLong(NEXT_IN_BUCKET);
+  }
+
+  void setNextInBucket(long next) {
+    setLong(NEXT_IN_BUCKET, next);
+  }
+
+  int getDirtyIndex() {
+    return getInt(DIRTY_INDEX);
+  }
+
+  void setDirtyIndex(int index) {
+    setInt(DIRTY_INDEX, index);
+  }
+
+  int getSizeBytes() {
+    return HEADER_BYTES + getInt(STORE_KEY_LENGTH) + getInt(VALUE_LENGTH);
+  }
+
+  boolean hasKey(Key key) {
+    return getInt(KEY_HASH) == key.hashCode()
+        && Arrays.equals(
+            segment, getOffset() + KEY, getValueOffset(), key.getBytes(), 0, key.getBytes().length);
+  }
+
+  int getSlot() {
+    return StoreKeys.decodeSlot(segment, getOffset() + HEADER_BYTES);
+  }
+
+  Key copyKey() {
+    return Key.wrap(Arrays.copyOfRange(segment, getOffset() + KEY, getValueOffset()));
+  }
 
   /** Returns the stored value, or null if the key is missing. A stored value is never empty. */
   byte @Nullable [] copyValue() {
     int length = getInt(VALUE_LENGTH);
-    return length == 0 ? null : Arrays.copyOfRange(segment, getValueOffset(), getValueOffset() + length);
+    return length == 0
+        ? null
+        : Arrays.copyOfRange(segment, getValueOffset(), getValueOffset() + length);
   }
 
   void writeTo(StoreWriter writer) {
@@ -104,19 +142,37 @@ record Version(byte[] segment, long position) {
     if (getInt(VALUE_LENGTH) == 0) {
       writer.delete(Arrays.copyOfRange(segment, keyOffset, getValueOffset()));
     } else {
-      writer.put(segment, keyOffset, getInt(STORE_KEY_LENGTH), segment, getValueOffset(), getInt(VALUE_LENGTH));
+      writer.put(
+          segment,
+          keyOffset,
+          getInt(STORE_KEY_LENGTH),
+          segment,
+          getValueOffset(),
+          getInt(VALUE_LENGTH));
     }
   }
 
-  private int getOffset() { return (int) position & ((1 << OFFSET_BITS) - 1); }
+  private int getOffset() {
+    return (int) position & ((1 << OFFSET_BITS) - 1);
+  }
 
-  private int getValueOffset() { return getOffset() + HEADER_BYTES + getInt(STORE_KEY_LENGTH); }
+  private int getValueOffset() {
+    return getOffset() + HEADER_BYTES + getInt(STORE_KEY_LENGTH);
+  }
 
-  private int getInt(int field) { return (int) INT.get(segment, getOffset() + field); }
+  private int getInt(int field) {
+    return (int) INT.get(segment, getOffset() + field);
+  }
 
-  private void setInt(int field, int value) { INT.set(segment, getOffset() + field, value); }
+  private void setInt(int field, int value) {
+    INT.set(segment, getOffset() + field, value);
+  }
 
-  private long getLong(int field) { return (long) LONG.get(segment, getOffset() + field); }
+  private long getLong(int field) {
+    return (long) LONG.get(segment, getOffset() + field);
+  }
 
-  private void setLong(int field, long value) { LONG.set(segment, getOffset() + field, value); }
+  private void setLong(int field, long value) {
+    LONG.set(segment, getOffset() + field, value);
+  }
 }

@@ -1,13 +1,16 @@
 package io.probekv.core.shard.data;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import io.probekv.protocol.Key;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+
 /**
- * One loop's recent versions of keys: at once its read cache, write-back buffer and snapshot history.
+ * One loop's recent versions of keys: at once its read cache, write-back buffer and snapshot
+ * history.
  *
  * <p>Versions are appended to large byte arrays and chained into hash buckets by position, so the
  * collector sees no object per key. The oldest segment is evicted whole once the store has its
@@ -25,7 +28,9 @@ public final class VersionCache {
     int usedBytes;
     long maxTimestamp;
 
-    Segment(byte[] bytes) { this.bytes = bytes; }
+    Segment(byte[] bytes) {
+      this.bytes = bytes;
+    }
   }
 
   private final long capacityBytes;
@@ -40,38 +45,57 @@ public final class VersionCache {
   public VersionCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
     this.segmentBytes = (int) Math.min(MAX_SEGMENT_BYTES, capacityBytes / MIN_SEGMENT_COUNT);
-    this.buckets = new long[Integer.highestOneBit((int) Math.min(1 << 28, capacityBytes / BYTES_PER_BUCKET + 1))];
+    this.buckets =
+        new long
+            [Integer.highestOneBit((int) Math.min(1 << 28, capacityBytes / BYTES_PER_BUCKET + 1))];
     segments.add(new Segment(new byte[0]));
   }
 
   /** Keeps every version at or after the position that {@code limit} supplies. */
-  void addEvictionLimit(LongSupplier limit) { evictionLimits.add(limit); }
+  void addEvictionLimit(LongSupplier limit) {
+    evictionLimits.add(limit);
+  }
 
-  void removeEvictionLimit(LongSupplier limit) { evictionLimits.remove(limit); }
+  void removeEvictionLimit(LongSupplier limit) {
+    evictionLimits.remove(limit);
+  }
 
   /** Returns the timestamp below which snapshots are incomplete. */
-  long getMaxEvictedTimestamp() { return maxEvictedTimestamp; }
+  long getMaxEvictedTimestamp() {
+    return maxEvictedTimestamp;
+  }
 
   /** Returns a position above every existing version, and not above any future one. */
-  long getEndPosition() { return getSegmentPosition(segments.size() - 1) + getLastSegment().usedBytes; }
+  long getEndPosition() {
+    return getSegmentPosition(segments.size() - 1) + getLastSegment().usedBytes;
+  }
 
   /** Returns whether three quarters of the capacity were appended after {@code position}. */
   boolean isNearEviction(long position) {
-    return ((getEndPosition() - position) >> Version.OFFSET_BITS) * segmentBytes > capacityBytes / 4 * 3;
+    return ((getEndPosition() - position) >> Version.OFFSET_BITS) * segmentBytes
+        > capacityBytes / 4 * 3;
   }
 
-  boolean isRetained(long position) { return (position >>> Version.OFFSET_BITS) >= firstSegmentNumber; }
+  boolean isRetained(long position) {
+    return (position >>> Version.OFFSET_BITS) >= firstSegmentNumber;
+  }
 
   /** Returns a view that is valid until the next append. */
   Version getVersion(long position) {
-    return new Version(segments.get((int) ((position >>> Version.OFFSET_BITS) - firstSegmentNumber)).bytes, position);
+    return new Version(
+        segments.get((int) ((position >>> Version.OFFSET_BITS) - firstSegmentNumber)).bytes,
+        position);
   }
 
-  /** Returns a form of {@link #getVersion} that another thread may use for versions under an eviction limit. */
-  java.util.function.LongFunction<Version> shareSegments() {
+  /**
+   * Returns a form of {@link #getVersion} that another thread may use for versions under an
+   * eviction limit.
+   */
+  LongFunction<Version> shareSegments() {
     byte[][] arrays = segments.stream().map(segment -> segment.bytes).toArray(byte[][]::new);
     long firstNumber = firstSegmentNumber;
-    return position -> new Version(arrays[(int) ((position >>> Version.OFFSET_BITS) - firstNumber)], position);
+    return position ->
+        new Version(arrays[(int) ((position >>> Version.OFFSET_BITS) - firstNumber)], position);
   }
 
   /** Returns the position of the newest version of {@code key}, or {@code NO_POSITION}. */
@@ -79,7 +103,9 @@ public final class VersionCache {
     long position = buckets[getBucket(key)];
     while (isRetained(position)) {
       Version version = getVersion(position);
-      if (version.hasKey(key)) { return position; }
+      if (version.hasKey(key)) {
+        return position;
+      }
       position = version.getNextInBucket();
     }
     return Version.NO_POSITION;
@@ -88,7 +114,9 @@ public final class VersionCache {
   /** Appends the newest version of {@code key}, which supersedes the one at {@code superseded}. */
   Version appendVersion(Key key, byte @Nullable [] stored, long superseded, long commitTimestamp) {
     int sizeBytes = Version.computeSize(key, stored);
-    if (getLastSegment().bytes.length - getLastSegment().usedBytes < sizeBytes) { addSegment(Math.max(sizeBytes, segmentBytes)); }
+    if (getLastSegment().bytes.length - getLastSegment().usedBytes < sizeBytes) {
+      addSegment(Math.max(sizeBytes, segmentBytes));
+    }
     Segment segment = getLastSegment();
     Version version = new Version(segment.bytes, getEndPosition());
     segment.usedBytes += sizeBytes;
@@ -97,18 +125,25 @@ public final class VersionCache {
     int bucket = getBucket(key);
     version.setNextInBucket(buckets[bucket]);
     buckets[bucket] = version.position();
-    if (isRetained(superseded)) { unlinkVersion(version.position(), superseded); }
+    if (isRetained(superseded)) {
+      unlinkVersion(version.position(), superseded);
+    }
     return version;
   }
 
-  /** Visits each retained version that committed after {@code timestamp}. The visitor must not append. */
+  /**
+   * Visits each retained version that committed after {@code timestamp}. The visitor must not
+   * append.
+   */
   void forEachVersionAfter(long timestamp, Consumer<Version> visitor) {
     for (int i = 0; i < segments.size(); i++) {
       Segment segment = segments.get(i);
       int offset = segment.maxTimestamp > timestamp ? 0 : segment.usedBytes;
       while (offset < segment.usedBytes) {
         Version version = new Version(segment.bytes, getSegmentPosition(i) + offset);
-        if (version.getCommitTimestamp() > timestamp) { visitor.accept(version); }
+        if (version.getCommitTimestamp() > timestamp) {
+          visitor.accept(version);
+        }
         offset += version.getSizeBytes();
       }
     }
@@ -116,27 +151,40 @@ public final class VersionCache {
 
   private void unlinkVersion(long head, long target) {
     long position = head;
-    while (getVersion(position).getNextInBucket() != target) { position = getVersion(position).getNextInBucket(); }
+    while (getVersion(position).getNextInBucket() != target) {
+      position = getVersion(position).getNextInBucket();
+    }
     getVersion(position).setNextInBucket(getVersion(target).getNextInBucket());
   }
 
   private void addSegment(int sizeBytes) {
-    long limit = evictionLimits.stream().mapToLong(LongSupplier::getAsLong).min().orElse(Long.MAX_VALUE);
+    long limit =
+        evictionLimits.stream().mapToLong(LongSupplier::getAsLong).min().orElse(Long.MAX_VALUE);
     byte[] reusable = null;
-    while (allocatedBytes + sizeBytes > capacityBytes && segments.size() > 1 && getSegmentPosition(1) <= limit) {
+    while (allocatedBytes + sizeBytes > capacityBytes
+        && segments.size() > 1
+        && getSegmentPosition(1) <= limit) {
       Segment evicted = segments.remove(0);
       firstSegmentNumber++;
       allocatedBytes -= evicted.bytes.length;
       maxEvictedTimestamp = Math.max(maxEvictedTimestamp, evicted.maxTimestamp);
-      if (evicted.bytes.length == sizeBytes) { reusable = evicted.bytes; }
+      if (evicted.bytes.length == sizeBytes) {
+        reusable = evicted.bytes;
+      }
     }
     segments.add(new Segment(reusable == null ? new byte[sizeBytes] : reusable));
     allocatedBytes += sizeBytes;
   }
 
-  private int getBucket(Key key) { return key.hashCode() & (buckets.length - 1); }
+  private int getBucket(Key key) {
+    return key.hashCode() & (buckets.length - 1);
+  }
 
-  private Segment getLastSegment() { return segments.get(segments.size() - 1); }
+  private Segment getLastSegment() {
+    return segments.get(segments.size() - 1);
+  }
 
-  private long getSegmentPosition(int index) { return (firstSegmentNumber + index) << Version.OFFSET_BITS; }
+  private long getSegmentPosition(int index) {
+    return (firstSegmentNumber + index) << Version.OFFSET_BITS;
+  }
 }

@@ -1,19 +1,22 @@
 package io.probekv.core.shard.state;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.probekv.protocol.wire.Codec;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.Iterator;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
+import io.probekv.protocol.wire.Codec;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The commits that another participant or a coordinator may still ask about.
@@ -28,8 +31,16 @@ final class OutcomeLedger {
   private static final int FIELDS_PER_COMMIT = 3;
   private static final Codec<Chunk> CODEC = Codec.of(Chunk.class);
 
-  /** {@code commits} has an incarnation, a start timestamp and the commit timestamp's offset from it, per commit. */
-  private record Chunk(long number, long minStartTimestamp, long maxStartTimestamp, int[] participants, long[] commits) {}
+  /**
+   * {@code commits} has an incarnation, a start timestamp and the commit timestamp's offset from
+   * it, per commit.
+   */
+  private record Chunk(
+      long number,
+      long minStartTimestamp,
+      long maxStartTimestamp,
+      int[] participants,
+      long[] commits) {}
 
   private final int shardId;
   private final List<Chunk> chunks = new ArrayList<>();
@@ -37,7 +48,9 @@ final class OutcomeLedger {
   private final LongArrayList openCommits = new LongArrayList();
   private final IntOpenHashSet openParticipants = new IntOpenHashSet();
 
-  /** By incarnation. A coordinator's start timestamps increase, so a new prepare needs no search. */
+  /**
+   * By incarnation. A coordinator's start timestamps increase, so a new prepare needs no search.
+   */
   private final Long2LongOpenHashMap newestStartTimestamps = new Long2LongOpenHashMap();
 
   private long forgottenTimestamp;
@@ -48,47 +61,67 @@ final class OutcomeLedger {
     this.shardId = shardId;
     this.forgottenTimestamp = forgottenTimestamp;
     try (StoreView view = store.openView()) {
-      view.scan(StoreKeys.getMetadataRange(shardId, DIRECTORY), (key, value) -> chunks.add(CODEC.decode(value)));
+      view.scan(
+          StoreKeys.getMetadataRange(shardId, DIRECTORY),
+          (key, value) -> chunks.add(CODEC.decode(value)));
     }
     for (Chunk chunk : chunks) {
       nextChunkNumber = Math.max(nextChunkNumber, chunk.number() + 1);
-      for (int i = 0; i < chunk.commits().length; i += FIELDS_PER_COMMIT) { recordStartTimestamp(chunk.commits()[i], chunk.commits()[i + 1]); }
+      for (int i = 0; i < chunk.commits().length; i += FIELDS_PER_COMMIT) {
+        recordStartTimestamp(chunk.commits()[i], chunk.commits()[i + 1]);
+      }
     }
     firstUnwrittenChunkNumber = nextChunkNumber;
   }
 
   /** Returns the start timestamp below which a commit may have been forgotten. */
-  long getForgottenTimestamp() { return forgottenTimestamp; }
+  long getForgottenTimestamp() {
+    return forgottenTimestamp;
+  }
 
   long countCommits() {
-    return (openCommits.size() + chunks.stream().mapToLong(chunk -> chunk.commits().length).sum()) / FIELDS_PER_COMMIT;
+    return (openCommits.size() + chunks.stream().mapToLong(chunk -> chunk.commits().length).sum())
+        / FIELDS_PER_COMMIT;
   }
 
   void addCommit(ShardCommand.Prepare prepare, long commitTimestamp) {
     openCommits.add(prepare.txnId().incarnation());
     openCommits.add(prepare.startTimestamp());
     openCommits.add(commitTimestamp - prepare.startTimestamp());
-    for (int participant : prepare.participants()) { openParticipants.add(participant); }
+    for (int participant : prepare.participants()) {
+      openParticipants.add(participant);
+    }
     recordStartTimestamp(prepare.txnId().incarnation(), prepare.startTimestamp());
   }
 
   /** Returns the commit timestamp of a transaction, or {@link #NOT_FOUND}. */
   long findCommit(long incarnation, long startTimestamp) {
-    if (startTimestamp >= forgottenTimestamp && startTimestamp > newestStartTimestamps.get(incarnation)) { return NOT_FOUND; }
-    long found = searchCommits(openCommits.elements(), openCommits.size(), incarnation, startTimestamp);
+    if (startTimestamp >= forgottenTimestamp
+        && startTimestamp > newestStartTimestamps.get(incarnation)) {
+      return NOT_FOUND;
+    }
+    long found =
+        searchCommits(openCommits.elements(), openCommits.size(), incarnation, startTimestamp);
     for (Chunk chunk : chunks) {
-      if (found == NOT_FOUND && startTimestamp >= chunk.minStartTimestamp() && startTimestamp <= chunk.maxStartTimestamp()) {
+      if (found == NOT_FOUND
+          && startTimestamp >= chunk.minStartTimestamp()
+          && startTimestamp <= chunk.maxStartTimestamp()) {
         found = searchCommits(chunk.commits(), chunk.commits().length, incarnation, startTimestamp);
       }
     }
     return found;
   }
 
-  /** Returns the shards that must report before the commits before {@code timestamp} can be forgotten. */
+  /**
+   * Returns the shards that must report before the commits before {@code timestamp} can be
+   * forgotten.
+   */
   IntOpenHashSet collectParticipants(long timestamp) {
     IntOpenHashSet participants = new IntOpenHashSet(openParticipants);
     for (Chunk chunk : chunks) {
-      if (chunk.minStartTimestamp() < timestamp) { participants.addAll(IntArrayList.wrap(chunk.participants())); }
+      if (chunk.minStartTimestamp() < timestamp) {
+        participants.addAll(IntArrayList.wrap(chunk.participants()));
+      }
     }
     return participants;
   }
@@ -100,8 +133,10 @@ final class OutcomeLedger {
     LongOpenHashSet unresolved = new LongOpenHashSet(command.unresolvedStartTimestamps());
     for (Iterator<Chunk> iterator = chunks.iterator(); iterator.hasNext(); ) {
       Chunk chunk = iterator.next();
-      if (chunk.maxStartTimestamp() < command.timestamp() && reported.containsAll(IntArrayList.wrap(chunk.participants()))
-          && (unresolved.isEmpty() || streamStartTimestamps(chunk.commits()).noneMatch(unresolved::contains))) {
+      if (chunk.maxStartTimestamp() < command.timestamp()
+          && reported.containsAll(IntArrayList.wrap(chunk.participants()))
+          && (unresolved.isEmpty()
+              || streamStartTimestamps(chunk.commits()).noneMatch(unresolved::contains))) {
         iterator.remove();
         forgottenChunkNumbers.add(chunk.number());
       }
@@ -111,7 +146,8 @@ final class OutcomeLedger {
   /** Returns the changes since the last checkpoint. */
   StoreBatch takeCheckpoint() {
     sealChunk();
-    List<Chunk> added = chunks.stream().filter(chunk -> chunk.number() >= firstUnwrittenChunkNumber).toList();
+    List<Chunk> added =
+        chunks.stream().filter(chunk -> chunk.number() >= firstUnwrittenChunkNumber).toList();
     long[] removed = forgottenChunkNumbers.toLongArray();
     firstUnwrittenChunkNumber = nextChunkNumber;
     forgottenChunkNumbers.clear();
@@ -122,25 +158,41 @@ final class OutcomeLedger {
   }
 
   private void sealChunk() {
-    if (openCommits.isEmpty()) { return; }
+    if (openCommits.isEmpty()) {
+      return;
+    }
     long[] commits = openCommits.toLongArray();
-    java.util.LongSummaryStatistics range = streamStartTimestamps(commits).summaryStatistics();
-    chunks.add(new Chunk(nextChunkNumber++, range.getMin(), range.getMax(), openParticipants.toIntArray(), commits));
+    LongSummaryStatistics range = streamStartTimestamps(commits).summaryStatistics();
+    chunks.add(
+        new Chunk(
+            nextChunkNumber++,
+            range.getMin(),
+            range.getMax(),
+            openParticipants.toIntArray(),
+            commits));
     openCommits.clear();
     openParticipants.clear();
   }
 
-  private void recordStartTimestamp(long incarnation, long startTimestamp) { newestStartTimestamps.mergeLong(incarnation, startTimestamp, Math::max); }
-
-  private byte[] getStoreKey(long chunkNumber) { return StoreKeys.encodeMetadataKey(shardId, DIRECTORY + "/" + chunkNumber); }
-
-  private static java.util.stream.LongStream streamStartTimestamps(long[] commits) {
-    return java.util.stream.IntStream.range(0, commits.length / FIELDS_PER_COMMIT).mapToLong(i -> commits[i * FIELDS_PER_COMMIT + 1]);
+  private void recordStartTimestamp(long incarnation, long startTimestamp) {
+    newestStartTimestamps.mergeLong(incarnation, startTimestamp, Math::max);
   }
 
-  private static long searchCommits(long[] commits, int length, long incarnation, long startTimestamp) {
+  private byte[] getStoreKey(long chunkNumber) {
+    return StoreKeys.encodeMetadataKey(shardId, DIRECTORY + "/" + chunkNumber);
+  }
+
+  private static LongStream streamStartTimestamps(long[] commits) {
+    return IntStream.range(0, commits.length / FIELDS_PER_COMMIT)
+        .mapToLong(i -> commits[i * FIELDS_PER_COMMIT + 1]);
+  }
+
+  private static long searchCommits(
+      long[] commits, int length, long incarnation, long startTimestamp) {
     for (int i = 0; i < length; i += FIELDS_PER_COMMIT) {
-      if (commits[i + 1] == startTimestamp && commits[i] == incarnation) { return startTimestamp + commits[i + 2]; }
+      if (commits[i + 1] == startTimestamp && commits[i] == incarnation) {
+        return startTimestamp + commits[i + 2];
+      }
     }
     return NOT_FOUND;
   }

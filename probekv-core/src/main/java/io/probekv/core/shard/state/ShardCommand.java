@@ -1,23 +1,28 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.Vote;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
-import io.probekv.protocol.Key;
-import java.util.List;
-import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.wire.Tag;
-import io.probekv.protocol.TxnId;
-import io.probekv.protocol.peer.Vote;
-import io.probekv.protocol.Write;
+import java.util.List;
+
 /** A record in a shard's replicated log. */
 public sealed interface ShardCommand {
   /** One log entry: the commands of one loop turn. */
   record Batch(int formatVersion, List<ShardCommand> commands) {
     public static final Codec<Batch> CODEC = Codec.of(Batch.class);
 
-    public Batch { ShardMetadata.requireKnownVersion(formatVersion); }
+    public Batch {
+      ShardMetadata.requireKnownVersion(formatVersion);
+    }
 
-    public Batch(List<ShardCommand> commands) { this(ShardMetadata.FORMAT_VERSION, commands); }
+    public Batch(List<ShardCommand> commands) {
+      this(ShardMetadata.FORMAT_VERSION, commands);
+    }
   }
 
   /**
@@ -28,23 +33,47 @@ public sealed interface ShardCommand {
    * @param replacements the results of adds under exclusive locks, which keep the key's expiry time
    * @param readKeys keys that are locked and not written
    */
-  @Tag(0) record Prepare(TxnId txnId, @Fixed long age, @Fixed long startTimestamp, @Fixed long timestamp, int[] participants, List<Write> writes, List<ScanEntry> replacements, List<Key> readKeys) implements ShardCommand {}
+  @Tag(0)
+  record Prepare(
+      TxnId txnId,
+      @Fixed long age,
+      @Fixed long startTimestamp,
+      @Fixed long timestamp,
+      int[] participants,
+      List<Write> writes,
+      List<ScanEntry> replacements,
+      List<Key> readKeys)
+      implements ShardCommand {}
 
   /** The commit timestamp of a prepared transaction, or {@code ShardMessage.ABORTED}. */
-  @Tag(1) record Outcome(TxnId txnId, @Fixed long commitTimestamp) implements ShardCommand {}
+  @Tag(1)
+  record Outcome(TxnId txnId, @Fixed long commitTimestamp) implements ShardCommand {}
 
   /** This shard has not prepared the transaction and never will. */
-  @Tag(2) record Fence(TxnId txnId, @Fixed long startTimestamp, Vote.Refused vote) implements ShardCommand {}
+  @Tag(2)
+  record Fence(TxnId txnId, @Fixed long startTimestamp, Vote.Refused vote)
+      implements ShardCommand {}
 
-  /** Refuses every prepare that arrives later and started before {@code timestamp}, which replaces their fences. */
-  @Tag(3) record RaiseFloor(@Fixed long timestamp) implements ShardCommand {}
+  /**
+   * Refuses every prepare that arrives later and started before {@code timestamp}, which replaces
+   * their fences.
+   */
+  @Tag(3)
+  record RaiseFloor(@Fixed long timestamp) implements ShardCommand {}
 
   /** Lets leaders serve snapshots up to {@code timestamp}. A later leader's clock starts there. */
-  @Tag(4) record RaiseCeiling(@Fixed long timestamp) implements ShardCommand {}
+  @Tag(4)
+  record RaiseCeiling(@Fixed long timestamp) implements ShardCommand {}
 
-  /** No shard in {@code shardIds} needs the outcome of a transaction that started before {@code timestamp}, except those listed. */
-  @Tag(5) record Forget(@Fixed long timestamp, int[] shardIds, long[] unresolvedStartTimestamps) implements ShardCommand {}
+  /**
+   * No shard in {@code shardIds} needs the outcome of a transaction that started before {@code
+   * timestamp}, except those listed.
+   */
+  @Tag(5)
+  record Forget(@Fixed long timestamp, int[] shardIds, long[] unresolvedStartTimestamps)
+      implements ShardCommand {}
 
   /** Moves the slots from {@code splitSlot} on, in which nothing is locked, to a new shard. */
-  @Tag(6) record Split(int splitSlot, int childShardId) implements ShardCommand {}
+  @Tag(6)
+  record Split(int splitSlot, int childShardId) implements ShardCommand {}
 }

@@ -1,37 +1,69 @@
 package io.probekv.core.shard.state;
 
-import io.probekv.protocol.wire.Codec;
-import java.util.List;
-import java.util.Objects;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreWriter;
+import io.probekv.protocol.wire.Codec;
+import java.util.List;
+import java.util.Objects;
+
 /** A shard's state apart from its keys and commit outcomes, as a checkpoint stores it. */
-record ShardMetadata(int formatVersion, int firstSlot, int endSlot, long floor, long ceiling, long maxTimestamp, long forgottenTimestamp, long earliestExpiry,
-    List<ShardCommand.Prepare> prepares, List<ShardCommand.Outcome> unloggedOutcomes, List<ShardCommand.Fence> fences) {
+record ShardMetadata(
+    int formatVersion,
+    int firstSlot,
+    int endSlot,
+    long floor,
+    long ceiling,
+    long maxTimestamp,
+    long forgottenTimestamp,
+    long earliestExpiry,
+    List<ShardCommand.Prepare> prepares,
+    List<ShardCommand.Outcome> unloggedOutcomes,
+    List<ShardCommand.Fence> fences) {
   static final int FORMAT_VERSION = 1;
   static final String DIRECTORY = "shard";
 
   private static final Codec<ShardMetadata> CODEC = Codec.of(ShardMetadata.class);
 
-  ShardMetadata { requireKnownVersion(formatVersion); }
+  ShardMetadata {
+    requireKnownVersion(formatVersion);
+  }
 
   static void requireKnownVersion(int formatVersion) {
     if (formatVersion != FORMAT_VERSION) {
-      throw new IllegalArgumentException("shard format version is " + formatVersion + ", expected " + FORMAT_VERSION);
+      throw new IllegalArgumentException(
+          "shard format version is " + formatVersion + ", expected " + FORMAT_VERSION);
     }
   }
 
   /** Returns the metadata of a shard that has taken part in no transaction. */
-  static ShardMetadata createInitial(int firstSlot, int endSlot, long ceiling, long maxTimestamp, long earliestExpiry) {
-    return new ShardMetadata(FORMAT_VERSION, firstSlot, endSlot, 0, ceiling, maxTimestamp, 0, earliestExpiry, List.of(), List.of(), List.of());
+  static ShardMetadata createInitial(
+      int firstSlot, int endSlot, long ceiling, long maxTimestamp, long earliestExpiry) {
+    return new ShardMetadata(
+        FORMAT_VERSION,
+        firstSlot,
+        endSlot,
+        0,
+        ceiling,
+        maxTimestamp,
+        0,
+        earliestExpiry,
+        List.of(),
+        List.of(),
+        List.of());
   }
 
   static ShardMetadata readFrom(Store store, int shardId) {
-    return CODEC.decode(Objects.requireNonNull(store.get(getStoreKey(shardId)), "no metadata for shard " + shardId));
+    return CODEC.decode(
+        Objects.requireNonNull(
+            store.get(getStoreKey(shardId)), "no metadata for shard " + shardId));
   }
 
-  void writeTo(StoreWriter writer, int shardId) { writer.put(getStoreKey(shardId), CODEC.encode(this)); }
+  void writeTo(StoreWriter writer, int shardId) {
+    writer.put(getStoreKey(shardId), CODEC.encode(this));
+  }
 
-  private static byte[] getStoreKey(int shardId) { return StoreKeys.encodeMetadataKey(shardId, DIRECTORY + "/state"); }
+  private static byte[] getStoreKey(int shardId) {
+    return StoreKeys.encodeMetadataKey(shardId, DIRECTORY + "/state");
+  }
 }

@@ -1,27 +1,28 @@
 package io.probekv.core.shard.state;
 
-import io.probekv.protocol.ErrorCode;
-import io.probekv.core.shard.data.ExpirySweeper;
 import io.probekv.core.runtime.HybridClock;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import io.probekv.protocol.Key;
-import io.probekv.core.storage.KeyRange;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.probekv.protocol.ScanEntry;
+import io.probekv.core.shard.data.ExpirySweeper;
 import io.probekv.core.shard.data.ShardData;
-import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.shard.data.VersionCache;
+import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
-import io.probekv.core.shard.data.StoredValues;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.TxnId;
-import io.probekv.core.shard.data.VersionCache;
-import io.probekv.protocol.peer.Vote;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.Vote;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a shard's log has established: its keys, prepared transactions, outcomes and timestamps.
  *
@@ -30,15 +31,19 @@ import io.probekv.protocol.Write;
  * listed as prepared until the outcome record is applied too, which then changes no key.
  */
 public final class ShardState {
-  private static final Vote.Refused ABORTED_VOTE = new Vote.Refused(ErrorCode.UNAVAILABLE, "aborted the transaction during recovery");
-  private static final Vote.Refused TOO_OLD_VOTE = new Vote.Refused(ErrorCode.UNAVAILABLE, "received the prepare too late");
+  private static final Vote.Refused ABORTED_VOTE =
+      new Vote.Refused(ErrorCode.UNAVAILABLE, "aborted the transaction during recovery");
+  private static final Vote.Refused TOO_OLD_VOTE =
+      new Vote.Refused(ErrorCode.UNAVAILABLE, "received the prepare too late");
   private static final long UNDECIDED = 0;
 
   private static final class PreparedTransaction {
     final ShardCommand.Prepare prepare;
     long commitTimestamp = UNDECIDED;
 
-    PreparedTransaction(ShardCommand.Prepare prepare) { this.prepare = prepare; }
+    PreparedTransaction(ShardCommand.Prepare prepare) {
+      this.prepare = prepare;
+    }
   }
 
   private final int shardId;
@@ -71,54 +76,101 @@ public final class ShardState {
     sweeper = new ExpirySweeper(store, data, metadata.earliestExpiry());
     ledger = new OutcomeLedger(store, shardId, metadata.forgottenTimestamp());
     observeTimestamp(metadata.maxTimestamp());
-    metadata.prepares().forEach(prepare -> prepared.put(prepare.txnId(), new PreparedTransaction(prepare)));
-    metadata.unloggedOutcomes().forEach(outcome -> Objects.requireNonNull(prepared.get(outcome.txnId())).commitTimestamp = outcome.commitTimestamp());
+    metadata
+        .prepares()
+        .forEach(prepare -> prepared.put(prepare.txnId(), new PreparedTransaction(prepare)));
+    metadata
+        .unloggedOutcomes()
+        .forEach(
+            outcome ->
+                Objects.requireNonNull(prepared.get(outcome.txnId())).commitTimestamp =
+                    outcome.commitTimestamp());
     metadata.fences().forEach(fence -> fences.put(fence.txnId(), fence));
   }
 
   /** Returns the stored state of an empty shard. */
   public static StoreBatch createInitialState(int shardId, int firstSlot, int endSlot) {
-    return writer -> ShardMetadata.createInitial(firstSlot, endSlot, 0, 0, ExpirySweeper.NEVER).writeTo(writer, shardId);
+    return writer ->
+        ShardMetadata.createInitial(firstSlot, endSlot, 0, 0, ExpirySweeper.NEVER)
+            .writeTo(writer, shardId);
   }
 
-  public ShardData getData() { return data; }
+  public ShardData getData() {
+    return data;
+  }
 
-  public int getFirstSlot() { return firstSlot; }
+  public int getFirstSlot() {
+    return firstSlot;
+  }
 
-  public int getEndSlot() { return endSlot; }
+  public int getEndSlot() {
+    return endSlot;
+  }
 
-  public long getFloor() { return floor; }
+  public long getFloor() {
+    return floor;
+  }
 
-  public long getCeiling() { return ceiling; }
+  public long getCeiling() {
+    return ceiling;
+  }
 
-  public long getCommitCount() { return commitCount; }
+  public long getCommitCount() {
+    return commitCount;
+  }
 
-  public long getWrittenBytes() { return writtenBytes; }
+  public long getWrittenBytes() {
+    return writtenBytes;
+  }
 
-  public int getPreparedCount() { return prepared.size(); }
+  public int getPreparedCount() {
+    return prepared.size();
+  }
 
-  public long countRetainedOutcomes() { return ledger.countCommits() + fences.size(); }
+  public long countRetainedOutcomes() {
+    return ledger.countCommits() + fences.size();
+  }
 
-  public boolean hasExpiringKeys() { return getEarliestExpiry() != ExpirySweeper.NEVER; }
+  public boolean hasExpiringKeys() {
+    return getEarliestExpiry() != ExpirySweeper.NEVER;
+  }
 
-  /** Sets whether a write loads the value that it replaces. Only a leader serves snapshots that need it. */
-  public void setKeepsHistory(boolean keepsHistory) { this.keepsHistory = keepsHistory; }
+  /**
+   * Sets whether a write loads the value that it replaces. Only a leader serves snapshots that need
+   * it.
+   */
+  public void setKeepsHistory(boolean keepsHistory) {
+    this.keepsHistory = keepsHistory;
+  }
 
   public List<KeyRange> getKeyRanges() {
-    return List.of(StoreKeys.getMetadataRange(shardId, ShardMetadata.DIRECTORY), StoreKeys.getDataRange(firstSlot, endSlot));
+    return List.of(
+        StoreKeys.getMetadataRange(shardId, ShardMetadata.DIRECTORY),
+        StoreKeys.getDataRange(firstSlot, endSlot));
   }
 
   /** Returns the prepares whose outcome record has not been applied. */
-  public List<ShardCommand.Prepare> listPrepares() { return prepared.values().stream().map(transaction -> transaction.prepare).toList(); }
+  public List<ShardCommand.Prepare> listPrepares() {
+    return prepared.values().stream().map(transaction -> transaction.prepare).toList();
+  }
 
   /** Returns the outcomes that were applied ahead of the log. */
   public List<ShardCommand.Outcome> listUnloggedOutcomes() {
-    return prepared.values().stream().filter(transaction -> transaction.commitTimestamp != UNDECIDED)
-        .map(transaction -> new ShardCommand.Outcome(transaction.prepare.txnId(), transaction.commitTimestamp)).toList();
+    return prepared.values().stream()
+        .filter(transaction -> transaction.commitTimestamp != UNDECIDED)
+        .map(
+            transaction ->
+                new ShardCommand.Outcome(transaction.prepare.txnId(), transaction.commitTimestamp))
+        .toList();
   }
 
-  /** Returns the shards that must report before the commits before {@code timestamp} can be forgotten. */
-  public IntOpenHashSet collectParticipants(long timestamp) { return ledger.collectParticipants(timestamp); }
+  /**
+   * Returns the shards that must report before the commits before {@code timestamp} can be
+   * forgotten.
+   */
+  public IntOpenHashSet collectParticipants(long timestamp) {
+    return ledger.collectParticipants(timestamp);
+  }
 
   /**
    * Returns this shard's vote, or null if it has none yet. The caller must first rule out a prepare
@@ -126,12 +178,20 @@ public final class ShardState {
    */
   public @Nullable Vote findVote(TxnId txnId, long startTimestamp) {
     long commitTimestamp = ledger.findCommit(txnId.incarnation(), startTimestamp);
-    if (commitTimestamp != OutcomeLedger.NOT_FOUND) { return new Vote.Committed(commitTimestamp); }
+    if (commitTimestamp != OutcomeLedger.NOT_FOUND) {
+      return new Vote.Committed(commitTimestamp);
+    }
     ShardCommand.Fence fence = fences.get(txnId);
-    if (fence != null) { return fence.vote(); }
+    if (fence != null) {
+      return fence.vote();
+    }
     PreparedTransaction transaction = prepared.get(txnId);
-    if (transaction != null) { return new Vote.Prepared(transaction.prepare.timestamp()); }
-    if (startTimestamp < ledger.getForgottenTimestamp()) { return new Vote.Forgotten(); }
+    if (transaction != null) {
+      return new Vote.Prepared(transaction.prepare.timestamp());
+    }
+    if (startTimestamp < ledger.getForgottenTimestamp()) {
+      return new Vote.Forgotten();
+    }
     return startTimestamp < floor ? TOO_OLD_VOTE : null;
   }
 
@@ -139,7 +199,11 @@ public final class ShardState {
   public void applyCommand(ShardCommand command) {
     if (command instanceof ShardCommand.Prepare prepare) {
       observeTimestamp(prepare.timestamp());
-      if (prepare.participants().length == 1) { commitWrites(prepare, prepare.timestamp()); } else { prepared.put(prepare.txnId(), new PreparedTransaction(prepare)); }
+      if (prepare.participants().length == 1) {
+        commitWrites(prepare, prepare.timestamp());
+      } else {
+        prepared.put(prepare.txnId(), new PreparedTransaction(prepare));
+      }
     } else if (command instanceof ShardCommand.Outcome outcome) {
       decideTransaction(prepared.remove(outcome.txnId()), outcome.commitTimestamp());
     } else if (command instanceof ShardCommand.Fence fence) {
@@ -156,23 +220,43 @@ public final class ShardState {
   }
 
   /** Applies the outcome of a prepared transaction ahead of its log record. */
-  public void applyOutcomeEarly(TxnId txnId, long commitTimestamp) { decideTransaction(prepared.get(txnId), commitTimestamp); }
+  public void applyOutcomeEarly(TxnId txnId, long commitTimestamp) {
+    decideTransaction(prepared.get(txnId), commitTimestamp);
+  }
 
   /** Gives up the slots that {@code split} moves, and returns the new shard's stored state. */
   public StoreBatch applySplit(ShardCommand.Split split) {
-    ShardMetadata child = ShardMetadata.createInitial(split.splitSlot(), endSlot, ceiling, maxTimestamp, getEarliestExpiry());
+    ShardMetadata child =
+        ShardMetadata.createInitial(
+            split.splitSlot(), endSlot, ceiling, maxTimestamp, getEarliestExpiry());
     endSlot = split.splitSlot();
     return writer -> child.writeTo(writer, split.childShardId());
   }
 
-  /** Deletes some expired keys. Every later leader's clock is above the floor, so none can read them. */
+  /**
+   * Deletes some expired keys. Every later leader's clock is above the floor, so none can read
+   * them.
+   */
   public void sweepExpiredKeys() {
-    if (hasExpiringKeys()) { sweeper.sweepKeys(StoreKeys.getDataRange(firstSlot, endSlot), floor); }
+    if (hasExpiringKeys()) {
+      sweeper.sweepKeys(StoreKeys.getDataRange(firstSlot, endSlot), floor);
+    }
   }
 
   public StoreBatch takeCheckpoint() {
-    ShardMetadata metadata = new ShardMetadata(ShardMetadata.FORMAT_VERSION, firstSlot, endSlot, floor, ceiling, maxTimestamp, ledger.getForgottenTimestamp(),
-        getEarliestExpiry(), listPrepares(), listUnloggedOutcomes(), List.copyOf(fences.values()));
+    ShardMetadata metadata =
+        new ShardMetadata(
+            ShardMetadata.FORMAT_VERSION,
+            firstSlot,
+            endSlot,
+            floor,
+            ceiling,
+            maxTimestamp,
+            ledger.getForgottenTimestamp(),
+            getEarliestExpiry(),
+            listPrepares(),
+            listUnloggedOutcomes(),
+            List.copyOf(fences.values()));
     earliestCheckpointExpiry = earliestDirtyExpiry;
     earliestDirtyExpiry = ExpirySweeper.NEVER;
     StoreBatch outcomes = ledger.takeCheckpoint();
@@ -190,17 +274,32 @@ public final class ShardState {
     earliestCheckpointExpiry = ExpirySweeper.NEVER;
   }
 
-  private long getEarliestExpiry() { return Math.min(sweeper.getEarliestExpiry(), Math.min(earliestDirtyExpiry, earliestCheckpointExpiry)); }
+  private long getEarliestExpiry() {
+    return Math.min(
+        sweeper.getEarliestExpiry(), Math.min(earliestDirtyExpiry, earliestCheckpointExpiry));
+  }
 
   private void decideTransaction(@Nullable PreparedTransaction transaction, long commitTimestamp) {
-    if (transaction == null || transaction.commitTimestamp == commitTimestamp) { return; }
+    if (transaction == null || transaction.commitTimestamp == commitTimestamp) {
+      return;
+    }
     ShardCommand.Prepare prepare = transaction.prepare;
     if (transaction.commitTimestamp != UNDECIDED) {
-      throw new IllegalStateException("transaction " + prepare.txnId() + " has outcomes " + transaction.commitTimestamp + " and " + commitTimestamp + " on shard " + shardId);
+      throw new IllegalStateException(
+          "transaction "
+              + prepare.txnId()
+              + " has outcomes "
+              + transaction.commitTimestamp
+              + " and "
+              + commitTimestamp
+              + " on shard "
+              + shardId);
     }
     transaction.commitTimestamp = commitTimestamp;
     if (commitTimestamp == ShardMessage.ABORTED) {
-      fences.put(prepare.txnId(), new ShardCommand.Fence(prepare.txnId(), prepare.startTimestamp(), ABORTED_VOTE));
+      fences.put(
+          prepare.txnId(),
+          new ShardCommand.Fence(prepare.txnId(), prepare.startTimestamp(), ABORTED_VOTE));
     } else {
       commitWrites(prepare, commitTimestamp);
     }
@@ -213,18 +312,27 @@ public final class ShardState {
       if (write instanceof Write.Add add) {
         data.addDelta(add.key(), add.delta(), commitTimestamp);
       } else if (write instanceof Write.Put put) {
-        putValue(put.key(), put.value(), put.ttlMs() == 0 ? StoredValues.NO_EXPIRY : commitTimestamp + put.ttlMs() * 1000, commitTimestamp);
+        putValue(
+            put.key(),
+            put.value(),
+            put.ttlMs() == 0 ? StoredValues.NO_EXPIRY : commitTimestamp + put.ttlMs() * 1000,
+            commitTimestamp);
       } else {
         data.putValue(write.key(), null, commitTimestamp, keepsHistory);
       }
     }
-    for (ScanEntry replacement : prepare.replacements()) { putValue(replacement.key(), replacement.value(), replacement.expiresAtMicros(), commitTimestamp); }
+    for (ScanEntry replacement : prepare.replacements()) {
+      putValue(
+          replacement.key(), replacement.value(), replacement.expiresAtMicros(), commitTimestamp);
+    }
     ledger.addCommit(prepare, commitTimestamp);
     commitCount++;
   }
 
   private void putValue(Key key, byte[] value, long expiry, long commitTimestamp) {
-    if (expiry != StoredValues.NO_EXPIRY) { earliestDirtyExpiry = Math.min(earliestDirtyExpiry, expiry); }
+    if (expiry != StoredValues.NO_EXPIRY) {
+      earliestDirtyExpiry = Math.min(earliestDirtyExpiry, expiry);
+    }
     data.putValue(key, StoredValues.encodeValue(value, expiry), commitTimestamp, keepsHistory);
   }
 
