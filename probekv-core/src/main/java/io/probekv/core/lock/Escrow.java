@@ -1,5 +1,6 @@
 package io.probekv.core.lock;
 
+import io.probekv.protocol.Write;
 import it.unimi.dsi.fastutil.longs.Long2IntRBTreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,6 @@ final class Escrow {
     /** The result depends on the outcomes, so the add needs the exclusive lock. */
     UNDECIDED
   }
-
-  private static final long NO_FLOOR = Long.MIN_VALUE;
 
   private long debitSum;
   private long creditSum;
@@ -43,7 +42,7 @@ final class Escrow {
   void addPending(long delta, long floor) {
     debitSum += Math.min(delta, 0);
     creditSum += Math.max(delta, 0);
-    if (floor != NO_FLOOR) {
+    if (floor != Write.NO_FLOOR) {
       if (lowerBounds == null) {
         lowerBounds = new Long2IntRBTreeMap();
       }
@@ -54,7 +53,7 @@ final class Escrow {
   void removePending(long delta, long floor) {
     debitSum -= Math.min(delta, 0);
     creditSum -= Math.max(delta, 0);
-    if (floor != NO_FLOOR && lowerBounds != null) {
+    if (floor != Write.NO_FLOOR && lowerBounds != null) {
       long bound = computeLowerBound(delta, floor);
       if (lowerBounds.addTo(bound, -1) == 1) {
         lowerBounds.remove(bound);

@@ -4,6 +4,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -65,7 +66,7 @@ public final class LockTable<O extends LockOwner> {
    * exclusive.
    */
   public AcquireResult acquire(O owner, int waitId, Key key, LockMode mode) {
-    return requestLock(owner, waitId, key, mode, 0, Long.MIN_VALUE);
+    return requestLock(owner, waitId, key, mode, 0, Write.NO_FLOOR);
   }
 
   /**

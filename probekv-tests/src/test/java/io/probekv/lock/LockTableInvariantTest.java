@@ -1,0 +1,119 @@
+package io.probekv.lock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.core.lock.AcquireResult;
+import io.probekv.core.lock.Hold;
+import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.LockOwner;
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.lock.Waiter;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.sim.Simulator;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** Checks the table's invariants after each step of seeded random histories. */
+class LockTableInvariantTest {
+  private record PendingAdd(LockOwner owner, long delta, long floor) {}
+
+  @Test
+  void holdersNeverConflictAndNoGrantableHeadWaitsAndNothingLeaks() {
+    for (int seed = 0; seed < 200; seed++) {
+      LockTableFixture fixture = new LockTableFixture(seed);
+      List<LockOwner> owners = new ArrayList<>();
+      for (int i = 0; i < 6; i++) {
+        owners.add(fixture.createOwner("owner" + i));
+      }
+      for (int step = 0; step < 500; step++) {
+        runRandomStep(fixture, owners, step);
+        fixture.table.getLocks().forEach(LockTableInvariantTest::checkLock);
+      }
+      owners.forEach(owner -> fixture.table.releaseAll(owner, null));
+      assertThat(fixture.table.getLocks()).isEmpty();
+      assertThat(fixture.table.getContendedLocks()).isEmpty();
+      assertThat(fixture.table.getWaitingOwnerCount()).isZero();
+    }
+  }
+
+  @Test
+  void noOrderOfCommitsAndAbortsCrossesTheFloorOfAGrantedAdd() {
+    LockTableFixture fixture = new LockTableFixture(1);
+    RandomGenerator random = fixture.simulator.getRandom();
+    Key key = Key.of("counter");
+    List<PendingAdd> granted = new ArrayList<>();
+    int commitCount = 0;
+    for (int step = 0; step < 100_000; step++) {
+      PendingAdd add =
+          new PendingAdd(
+              fixture.createOwner(""), random.nextLong(-12, 10), random.nextLong(-10, 10));
+      if (fixture.table.acquireAdd(add.owner(), 1, key, add.delta(), add.floor())
+          == AcquireResult.GRANTED) {
+        granted.add(add);
+      } else {
+        fixture.table.releaseAll(add.owner(), null);
+      }
+      if (granted.size() > random.nextInt(6)) {
+        PendingAdd ended = granted.remove(random.nextInt(granted.size()));
+        if (random.nextBoolean()) {
+          fixture.counterValue = OptionalLong.of(fixture.counterValue.getAsLong() + ended.delta());
+          assertThat(fixture.counterValue.getAsLong()).isGreaterThanOrEqualTo(ended.floor());
+          commitCount++;
+        }
+        fixture.table.releaseAll(ended.owner(), null);
+      }
+    }
+    assertThat(commitCount).isGreaterThan(5000);
+  }
+
+  private static void runRandomStep(LockTableFixture fixture, List<LockOwner> owners, int waitId) {
+    Simulator simulator = fixture.simulator;
+    RandomGenerator random = simulator.getRandom();
+    LockTable<LockOwner> table = fixture.table;
+    LockOwner owner = simulator.drawElement(owners);
+    Key key = Key.of("key" + random.nextInt(3));
+    switch (random.nextInt(owner.hasWaiters() ? 9 : 7)) {
+      case 0, 1 -> table.acquire(owner, waitId, key, LockMode.SHARED);
+      case 2 -> table.acquire(owner, waitId, key, LockMode.EXCLUSIVE);
+      case 3 -> table.acquireAdd(owner, waitId, key, random.nextLong(-4, 5), -3);
+      case 4, 5 -> table.releaseAll(owner, simulator.drawElement(owners).getTxnId());
+      case 6 -> {
+        simulator.runForMs(20);
+        table.tick();
+      }
+      case 7 -> table.grantOutOfOrder(simulator.drawElement(owner.listWaiters()));
+      default ->
+          table.moveBefore(
+              simulator.drawElement(owner.listWaiters()),
+              table.getLastSerial() - random.nextInt(8));
+    }
+  }
+
+  private static void checkLock(Lock lock) {
+    List<Hold> holds = lock.listHolds();
+    assertThat(holds).isNotEmpty().extracting(Hold::getOwner).doesNotHaveDuplicates();
+    assertThat(holds.subList(1, holds.size()))
+        .noneMatch(hold -> hold.getMode().conflictsWith(holds.get(0).getMode()));
+    List<Waiter> waiters = lock.listWaiters(waiter -> true, Integer.MAX_VALUE);
+    assertThat(waiters)
+        .hasSize(lock.getWaiterCount())
+        .allMatch(
+            waiter ->
+                waiter.isUpgrade()
+                    == holds.stream().anyMatch(hold -> hold.getOwner() == waiter.getOwner()))
+        .isSortedAccordingTo(Comparator.comparing(Waiter::isUpgrade).reversed());
+    if (!waiters.isEmpty()) {
+      Waiter head = waiters.get(0);
+      assertThat(holds)
+          .anyMatch(
+              hold ->
+                  hold.getOwner() != head.getOwner()
+                      && hold.getMode().conflictsWith(head.getMode()));
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.probekv.lock;
+
+import static io.probekv.core.lock.AcquireResult.CONDITION_FAILED;
+import static io.probekv.core.lock.AcquireResult.GRANTED;
+import static io.probekv.core.lock.AcquireResult.QUEUED;
+import static io.probekv.protocol.LockMode.ADD;
+import static io.probekv.protocol.LockMode.EXCLUSIVE;
+import static io.probekv.protocol.LockMode.SHARED;
+import static io.probekv.protocol.Write.NO_FLOOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.core.lock.AcquireResult;
+import io.probekv.core.lock.LockOwner;
+import io.probekv.core.lock.LockTable;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class LockTableTest {
+  private static final Key KEY = Key.of("key");
+  private final LockTableFixture fixture = new LockTableFixture(1);
+  private final LockTable<LockOwner> table = fixture.table;
+
+  @Test
+  void releaseGrantsCompatibleWaitersInArrivalOrder() {
+    LockOwner holder = requestLock("holder", EXCLUSIVE, GRANTED);
+    requestLock("reader1", SHARED, QUEUED);
+    requestLock("reader2", SHARED, QUEUED);
+    requestLock("writer", EXCLUSIVE, QUEUED);
+    requestLock("reader3", SHARED, QUEUED);
+    table.releaseAll(holder, null);
+    assertThat(fixture.endedWaits).containsExactly("reader1 GRANTED", "reader2 GRANTED");
+  }
+
+  @Test
+  void abortedWaiterLeavesTheMiddleOfTheQueueAtOnce() {
+    requestLock("holder", SHARED, GRANTED);
+    LockOwner head = requestLock("head", EXCLUSIVE, QUEUED);
+    LockOwner middle = requestLock("middle", EXCLUSIVE, QUEUED);
+    requestLock("reader", SHARED, QUEUED);
+    table.releaseAll(middle, null);
+    assertThat(table.findLock(KEY).getWaiterCount()).isEqualTo(2);
+    table.releaseAll(head, null);
+    assertThat(fixture.endedWaits).containsExactly("reader GRANTED");
+  }
+
+  @Test
+  void victimsSuccessorIsGrantedAfterUpgradesAndBeforeEarlierWaiters() {
+    LockOwner victim = requestLock("victim", SHARED, GRANTED);
+    LockOwner upgrader = requestLock("upgrader", SHARED, GRANTED);
+    requestLock("earlier", EXCLUSIVE, QUEUED);
+    LockOwner successor = requestLock("successor", EXCLUSIVE, QUEUED);
+    assertThat(table.acquire(upgrader, 2, KEY, EXCLUSIVE)).isEqualTo(QUEUED);
+    table.releaseAll(victim, successor.getTxnId());
+    table.releaseAll(upgrader, null);
+    assertThat(fixture.endedWaits).containsExactly("upgrader GRANTED", "successor GRANTED");
+  }
+
+  @Test
+  void ownersSecondWaitOnOneKeyDoesNotStayBehindAWaiterThatItBlocks() {
+    LockOwner holder = requestLock("holder", EXCLUSIVE, GRANTED);
+    LockOwner owner = requestLock("owner", SHARED, QUEUED);
+    requestLock("writer", EXCLUSIVE, QUEUED);
+    table.acquire(owner, 2, KEY, EXCLUSIVE);
+    table.releaseAll(holder, null);
+    assertThat(fixture.endedWaits).containsExactly("owner GRANTED", "owner GRANTED");
+    assertThat(table.getHeldMode(owner, KEY)).isEqualTo(EXCLUSIVE);
+  }
+
+  @Test
+  void debitIsGrantedFailedOrMadeExclusiveAccordingToPendingOutcomes() {
+    fixture.counterValue = OptionalLong.of(100);
+    LockOwner debit = requestAdd("debit", -60, 0, GRANTED);
+    LockOwner credit = requestAdd("credit", 10, NO_FLOOR, GRANTED);
+    requestAdd("failed", -111, 0, CONDITION_FAILED);
+    LockOwner undecided = requestAdd("undecided", -41, 0, QUEUED);
+    table.releaseAll(debit, null);
+    assertThat(fixture.endedWaits).isEmpty();
+    table.releaseAll(credit, null);
+    assertThat(table.getHeldMode(undecided, KEY)).isEqualTo(EXCLUSIVE);
+  }
+
+  @Test
+  void debitWithoutAFloorRespectsTheFloorOfARestoredHolder() {
+    fixture.counterValue = OptionalLong.of(100);
+    table.restoreLock(fixture.createOwner("restored"), KEY, ADD, -60, 0);
+    requestAdd("safe", -40, NO_FLOOR, GRANTED);
+    requestAdd("unsafe", -1, NO_FLOOR, QUEUED);
+  }
+
+  @Test
+  void addThatMayOverflowBecomesExclusive() {
+    fixture.counterValue = OptionalLong.of(Long.MAX_VALUE - 10);
+    requestAdd("first", 10, NO_FLOOR, GRANTED);
+    requestAdd("second", 1, NO_FLOOR, QUEUED);
+  }
+
+  @Test
+  void queuedDebitIsCheckedAgainstTheValueAtItsGrant() {
+    fixture.counterValue = OptionalLong.of(100);
+    LockOwner writer = requestLock("writer", EXCLUSIVE, GRANTED);
+    requestAdd("debit", -50, 0, QUEUED);
+    fixture.counterValue = OptionalLong.of(49);
+    table.releaseAll(writer, null);
+    assertThat(fixture.endedWaits).containsExactly("debit CONDITION_FAILED");
+    assertThat(table.getLocks()).isEmpty();
+  }
+
+  @Test
+  void addsPassAWriterOnlyWhileTheStalledHolderRemains() {
+    LockOwner stalled = requestAdd("stalled", 1, NO_FLOOR, GRANTED);
+    requestLock("writer", EXCLUSIVE, QUEUED);
+    LockOwner early = requestAdd("early", 1, NO_FLOOR, QUEUED);
+    advancePastConvoyDelay();
+    LockOwner late = requestAdd("late", 1, NO_FLOOR, GRANTED);
+    table.releaseAll(stalled, null);
+    requestAdd("last", 1, NO_FLOOR, QUEUED);
+    advancePastConvoyDelay();
+    table.releaseAll(early, null);
+    table.releaseAll(late, null);
+    assertThat(fixture.endedWaits).containsExactly("early GRANTED", "writer GRANTED");
+  }
+
+  @Test
+  void writerIsGrantedAlthoughOverlappingReadersNeverLeaveTheKeyFree() {
+    LockOwner reader = requestLock("reader", SHARED, GRANTED);
+    LockOwner writer = requestLock("writer", EXCLUSIVE, QUEUED);
+    for (int generation = 0; generation < 2; generation++) {
+      advancePastConvoyDelay();
+      LockOwner nextReader = fixture.createOwner("reader");
+      table.acquire(nextReader, 1, KEY, SHARED);
+      table.releaseAll(reader, null);
+      reader = nextReader;
+    }
+    assertThat(table.getHeldMode(writer, KEY)).isEqualTo(EXCLUSIVE);
+  }
+
+  private void advancePastConvoyDelay() {
+    fixture.simulator.runForMs(LockTable.CONVOY_DELAY_MS);
+    table.tick();
+  }
+
+  private LockOwner requestLock(String label, LockMode mode, AcquireResult expected) {
+    LockOwner owner = fixture.createOwner(label);
+    assertThat(table.acquire(owner, 1, KEY, mode)).as(label).isEqualTo(expected);
+    return owner;
+  }
+
+  private LockOwner requestAdd(String label, long delta, long floor, AcquireResult expected) {
+    LockOwner owner = fixture.createOwner(label);
+    assertThat(table.acquireAdd(owner, 1, KEY, delta, floor)).as(label).isEqualTo(expected);
+    return owner;
+  }
+}
