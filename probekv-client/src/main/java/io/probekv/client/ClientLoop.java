@@ -1,0 +1,180 @@
+package io.probekv.client;
+
+import io.netty.channel.EventLoop;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.wire.Handshake;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop of a client, with its connections, routing and retry budget. A transaction stays
+ * on one loop, so none of this needs a lock. Only {@link #execute} and {@link #getRoutingTable} may
+ * be called from other threads.
+ */
+final class ClientLoop {
+  private static final long RECONNECT_INTERVAL_MS = 200;
+  private static final long REFRESH_INTERVAL_MS = 30_000;
+  private static final long STALE_REFRESH_INTERVAL_MS = 2_000;
+
+  private final EventLoop eventLoop;
+  private final ClientOptions options;
+  private final List<String> seeds;
+  private final Handshake.Client handshake;
+  private final Map<String, Connection> connectionsByAddress = new HashMap<>();
+  private final Set<String> recentlyConnectedAddresses = new HashSet<>();
+  private final Set<Runnable> delayedTasks = new HashSet<>();
+  private final RetryBudget retryBudget = new RetryBudget();
+  private volatile RoutingTable routingTable;
+  private long elapsedMs;
+  private long refreshedAtMs;
+  private long lastHandle;
+  private boolean mapSuspected;
+  private boolean closed;
+
+  ClientLoop(
+      EventLoop eventLoop,
+      int routingKey,
+      ClientOptions options,
+      List<String> seeds,
+      RoutingTable routingTable) {
+    this.eventLoop = eventLoop;
+    this.options = options;
+    this.seeds = seeds;
+    this.routingTable = routingTable;
+    this.handshake =
+        new Handshake.Client(routingTable.getMap().clusterId(), routingKey, options.password());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the event loop.
+  void start() {
+    eventLoop.scheduleWithFixedDelay(
+        this::tick, Connection.TICK_MS, Connection.TICK_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Runs {@code task} on this loop, or fails {@code result} if the loop has stopped. */
+  void execute(Runnable task, CompletableFuture<?> result) {
+    if (eventLoop.inEventLoop()) {
+      task.run();
+      return;
+    }
+    try {
+      eventLoop.execute(task);
+    } catch (RejectedExecutionException e) {
+      result.completeExceptionally(new ProbeKvException(ClientThreads.CLIENT_CLOSED));
+    }
+  }
+
+  /** Runs {@code task} after {@code delayMicros}, or as soon as the client closes. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Tasks report through their own futures.
+  void schedule(long delayMicros, Runnable task) {
+    if (closed) {
+      task.run();
+      return;
+    }
+    delayedTasks.add(task);
+    eventLoop.schedule(
+        () -> {
+          if (delayedTasks.remove(task)) {
+            task.run();
+          }
+        },
+        delayMicros,
+        TimeUnit.MICROSECONDS);
+  }
+
+  RoutingTable getRoutingTable() {
+    return routingTable;
+  }
+
+  RetryBudget getRetryBudget() {
+    return retryBudget;
+  }
+
+  long allocateHandle() {
+    return ++lastHandle;
+  }
+
+  /**
+   * Returns the connection to the best coordinator for {@code slot}, or null if the client is
+   * closed.
+   */
+  @Nullable Connection selectConnection(int slot) {
+    if (closed) {
+      return null;
+    }
+    String leaderAddress = routingTable.findLeaderAddress(slot);
+    Connection connection = leaderAddress == null ? null : getConnection(leaderAddress);
+    if (connection == null || !connection.isResponsive()) {
+      mapSuspected = true;
+      connection = selectAlternative(routingTable.listAlternatives(slot, seeds));
+    }
+    if (elapsedMs - refreshedAtMs
+            >= (mapSuspected ? STALE_REFRESH_INTERVAL_MS : REFRESH_INTERVAL_MS)
+        && connection.isResponsive()) {
+      refreshedAtMs = elapsedMs;
+      mapSuspected = false;
+      connection.send(new ClusterRequest.GetMap(), true, this::adoptMap);
+    }
+    return connection;
+  }
+
+  /** Prefers a responsive connection, then an open one. A closed one reports why it failed. */
+  private Connection selectAlternative(List<String> addresses) {
+    Connection fallback = getConnection(addresses.get(0));
+    for (String address : addresses) {
+      Connection connection = getConnection(address);
+      if (connection.isResponsive()) {
+        return connection;
+      }
+      if (fallback.getCloseCause() != null) {
+        fallback = connection;
+      }
+    }
+    return fallback;
+  }
+
+  private Connection getConnection(String address) {
+    Connection connection = connectionsByAddress.get(address);
+    if (connection == null
+        || (connection.getCloseCause() != null && recentlyConnectedAddresses.add(address))) {
+      connection = new Connection(eventLoop, address, options, handshake, connection == null);
+      connectionsByAddress.put(address, connection);
+    }
+    return connection;
+  }
+
+  private void adoptMap(Reply reply) {
+    if (reply instanceof ClusterReply.CurrentMap current
+        && current.map().version() > routingTable.getMap().version()) {
+      routingTable = new RoutingTable(current.map());
+      connectionsByAddress.values().removeIf(connection -> connection.getCloseCause() != null);
+    }
+  }
+
+  private void tick() {
+    elapsedMs += Connection.TICK_MS;
+    if (elapsedMs % RECONNECT_INTERVAL_MS == 0) {
+      recentlyConnectedAddresses.clear();
+    }
+    retryBudget.recordElapsed(Connection.TICK_MS);
+    List.copyOf(connectionsByAddress.values()).forEach(Connection::tick);
+  }
+
+  void close() {
+    closed = true;
+    List.copyOf(connectionsByAddress.values())
+        .forEach(connection -> connection.close(ClientThreads.CLIENT_CLOSED));
+    List<Runnable> tasks = List.copyOf(delayedTasks);
+    delayedTasks.clear();
+    tasks.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,80 @@
+package io.probekv.client;
+
+import io.netty.handler.ssl.SslContext;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a client. Start from {@link #DEFAULT}.
+ *
+ * @param threadCount event loops; each opens its own connection to every server that it uses
+ * @param failoverTimeout how long a server may leave pings unanswered before the client avoids it
+ *     and fails the requests that are safe to retry
+ * @param connectionTimeout how long a server may leave pings unanswered before the client closes
+ *     the connection; commits pending on it get {@code OUTCOME_UNKNOWN}
+ * @param maxPendingTransactions asynchronous transactions beyond this number get {@code OVERLOADED}
+ * @param sslContext null for plain TCP
+ * @param password empty for none
+ */
+public record ClientOptions(
+    int threadCount,
+    Duration failoverTimeout,
+    Duration connectionTimeout,
+    int maxPendingTransactions,
+    @Nullable SslContext sslContext,
+    String password) {
+  public static final ClientOptions DEFAULT =
+      new ClientOptions(2, Duration.ofSeconds(1), Duration.ofSeconds(10), 500_000, null, "");
+
+  public ClientOptions {
+    Arguments.requireRange("threadCount", threadCount, 1, 256);
+    Arguments.requireRange(
+        "failoverTimeout in ms", failoverTimeout.toMillis(), 300, Integer.MAX_VALUE);
+    Arguments.requireRange(
+        "connectionTimeout in ms", connectionTimeout.toMillis(), 300, Integer.MAX_VALUE);
+    Arguments.requireRange("maxPendingTransactions", maxPendingTransactions, 1, Integer.MAX_VALUE);
+    Arguments.requireRange("password length", password.length(), 0, 512);
+  }
+
+  public ClientOptions withThreadCount(int value) {
+    return new ClientOptions(
+        value, failoverTimeout, connectionTimeout, maxPendingTransactions, sslContext, password);
+  }
+
+  public ClientOptions withFailoverTimeout(Duration value) {
+    return new ClientOptions(
+        threadCount, value, connectionTimeout, maxPendingTransactions, sslContext, password);
+  }
+
+  public ClientOptions withConnectionTimeout(Duration value) {
+    return new ClientOptions(
+        threadCount, failoverTimeout, value, maxPendingTransactions, sslContext, password);
+  }
+
+  public ClientOptions withMaxPendingTransactions(int value) {
+    return new ClientOptions(
+        threadCount, failoverTimeout, connectionTimeout, value, sslContext, password);
+  }
+
+  public ClientOptions withSslContext(@Nullable SslContext value) {
+    return new ClientOptions(
+        threadCount, failoverTimeout, connectionTimeout, maxPendingTransactions, value, password);
+  }
+
+  public ClientOptions withPassword(String value) {
+    return new ClientOptions(
+        threadCount, failoverTimeout, connectionTimeout, maxPendingTransactions, sslContext, value);
+  }
+
+  /** Omits the password. */
+  @Override
+  public String toString() {
+    return "ClientOptions[threadCount="
+        + threadCount
+        + ", failoverTimeout="
+        + failoverTimeout
+        + ", tls="
+        + (sslContext != null)
+        + "]";
+  }
+}

@@ -1,0 +1,59 @@
+package io.probekv.client;
+
+import io.probekv.protocol.DeadlockCycle;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** A failed request or attempt. Its code says whether the transaction may have committed. */
+public final class ProbeKvException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final ErrorCode code;
+  private final String detail;
+  private final long age;
+  private final transient @Nullable DeadlockCycle cycle;
+
+  public ProbeKvException(ErrorCode code, String detail) {
+    this(Reply.Failure.of(code, detail));
+  }
+
+  /** Wraps a reply without a stack trace, which would show only the client's event loop. */
+  public ProbeKvException(Reply.Failure failure) {
+    this(failure, null, false);
+  }
+
+  ProbeKvException(Reply.Failure failure, @Nullable Throwable cause, boolean hasStackTrace) {
+    super(failure.code() + " " + failure.message(), cause, true, hasStackTrace);
+    this.code = failure.code();
+    this.detail = failure.message();
+    this.age = failure.age();
+    this.cycle = failure.cycle();
+  }
+
+  public ErrorCode getCode() {
+    return code;
+  }
+
+  /** Returns the wait cycle if the code is {@code DEADLOCK}, otherwise null. */
+  public @Nullable DeadlockCycle getCycle() {
+    return cycle;
+  }
+
+  /** Returns whether the attempt did not commit and a new attempt may succeed. */
+  public boolean isRetryable() {
+    return code.isRetryable();
+  }
+
+  /**
+   * Returns the value for {@link TransactionOptions#withAge} when the caller retries the attempt
+   * itself.
+   */
+  public long getAge() {
+    return age;
+  }
+
+  public Reply.Failure toFailure() {
+    return new Reply.Failure(code, detail, age, cycle);
+  }
+}

@@ -1,0 +1,75 @@
+package io.probekv.client;
+
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Decides whether and when one transaction is retried, and what it reports when it is not. */
+final class RetryState {
+  static final long NO_RETRY = -1;
+
+  private final TransactionOptions options;
+  private final long startNanos = System.nanoTime();
+  private long age;
+  private int failureCount;
+  private boolean outcomeUnknown;
+
+  RetryState(TransactionOptions options) {
+    this.options = options;
+    this.age = options.age();
+  }
+
+  TxnOptions getAttemptOptions() {
+    return options.toAttemptOptions(age);
+  }
+
+  /**
+   * Returns whether an earlier attempt may have committed. An exception from the function then
+   * counts only after its reads are validated: a deposed leader can hide that commit's record.
+   */
+  boolean isOutcomeUnknown() {
+    return outcomeUnknown;
+  }
+
+  /**
+   * Records a failed attempt and returns the delay before the next in microseconds, or {@link
+   * #NO_RETRY}.
+   */
+  long recordFailure(ProbeKvException failure) {
+    options.abortListener().accept(failure);
+    failureCount++;
+    age = age == 0 ? failure.getAge() : age;
+    boolean unknown = failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+    outcomeUnknown |= unknown;
+    if (!(unknown ? options.idempotent() : failure.isRetryable())
+        || failureCount >= options.maxAttempts()) {
+      return NO_RETRY;
+    }
+    long delayMicros =
+        switch (failure.getCode()) {
+          case DEADLOCK, LOCK_TIMEOUT -> drawBackoffMicros(200, 5_000);
+          case OVERLOADED -> drawBackoffMicros(10_000, 500_000);
+          default -> drawBackoffMicros(20_000, 250_000);
+        };
+    return System.nanoTime() - startNanos + delayMicros * 1000 > options.retryTimeout().toNanos()
+        ? NO_RETRY
+        : delayMicros;
+  }
+
+  /** Returns what to report after the last attempt. A definite code must cover every attempt. */
+  ProbeKvException getFinalFailure(ProbeKvException lastFailure) {
+    if (!outcomeUnknown || lastFailure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+      return lastFailure;
+    }
+    String message =
+        "an earlier attempt may have committed; the last failed with " + lastFailure.getMessage();
+    return new ProbeKvException(
+        Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, message), lastFailure, false);
+  }
+
+  private long drawBackoffMicros(long initialMicros, long maxMicros) {
+    long limitMicros = Math.min(maxMicros, initialMicros << Math.min(failureCount - 1, 20));
+    return ThreadLocalRandom.current().nextLong(limitMicros / 2, limitMicros);
+  }
+}

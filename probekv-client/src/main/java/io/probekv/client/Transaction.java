@@ -1,0 +1,124 @@
+package io.probekv.client;
+
+import static io.probekv.client.ClientThreads.awaitResult;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.TxnReply;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a transaction, whose reads block. After any {@link ProbeKvException} the attempt
+ * has ended, and every later read or commit throws the same code.
+ */
+public final class Transaction implements TransactionWriter, AutoCloseable {
+  private static final int SCAN_PAGE_KEYS = 1_000;
+
+  private final AsyncTransaction delegate;
+
+  Transaction(AsyncTransaction delegate) {
+    this.delegate = delegate;
+  }
+
+  /**
+   * Reads {@code key} under a shared lock, or at the snapshot if read-only. A missing key is null.
+   */
+  public byte @Nullable [] get(Key key) {
+    return awaitResult(() -> delegate.get(key));
+  }
+
+  public byte @Nullable [] get(String key) {
+    return get(Key.of(key));
+  }
+
+  /** Reads {@code key} as {@link #get(Key)} does and decodes it as UTF-8. */
+  public @Nullable String getString(String key) {
+    byte[] value = get(key);
+    return value == null ? null : new String(value, StandardCharsets.UTF_8);
+  }
+
+  /** Reads {@code key} under an exclusive lock. A missing key is locked too. */
+  public byte @Nullable [] getForUpdate(Key key) {
+    return awaitResult(() -> delegate.getForUpdate(key));
+  }
+
+  public byte @Nullable [] getForUpdate(String key) {
+    return getForUpdate(Key.of(key));
+  }
+
+  /**
+   * Reads a counter. A missing key is 0; a value that is not a decimal int64 is {@code
+   * CONDITION_FAILED}.
+   */
+  public long getLong(Key key) {
+    return awaitResult(() -> delegate.getLong(key));
+  }
+
+  public long getLong(String key) {
+    return getLong(Key.of(key));
+  }
+
+  public long getLongForUpdate(Key key) {
+    return awaitResult(() -> delegate.getLongForUpdate(key));
+  }
+
+  public long getLongForUpdate(String key) {
+    return getLongForUpdate(Key.of(key));
+  }
+
+  /**
+   * Reads {@code keys} in one round trip, as {@link #get(Key)} does. The values are in the same
+   * order.
+   */
+  public List<byte @Nullable []> getAll(List<Key> keys) {
+    return awaitResult(() -> delegate.getAll(keys));
+  }
+
+  /** Locks {@code keys} exclusively, in parallel, and reads them in one round trip. */
+  public List<byte @Nullable []> getAllForUpdate(List<Key> keys) {
+    return awaitResult(() -> delegate.getAllForUpdate(keys));
+  }
+
+  /** Reads one page, as {@link AsyncTransaction#scanPage} does. */
+  public TxnReply.Page scanPage(Key prefix, byte[] cursor, int limit) {
+    return awaitResult(() -> delegate.scanPage(prefix, cursor, limit));
+  }
+
+  /**
+   * Passes every key that starts with {@code prefix} to {@code consumer}, in a read-only
+   * transaction. Keys with the same hash tag arrive in byte order.
+   */
+  public void scan(String prefix, Consumer<ScanEntry> consumer) {
+    byte[] cursor = {};
+    while (cursor != null) {
+      TxnReply.Page page = scanPage(Key.of(prefix), cursor, SCAN_PAGE_KEYS);
+      page.entries().forEach(consumer);
+      cursor = page.nextCursor();
+    }
+  }
+
+  @Override
+  public void write(Write write) {
+    delegate.write(write);
+  }
+
+  /** Commits. Reads are valid only if this succeeds, even without writes. */
+  public void commit() {
+    awaitResult(delegate::commit);
+  }
+
+  /** Discards the writes and releases the locks. Does nothing after {@link #commit()}. */
+  public void rollback() {
+    awaitResult(delegate::rollback);
+  }
+
+  /** Starts {@link #rollback()} without waiting for it. */
+  @Override
+  public void close() {
+    delegate.close();
+  }
+}
