@@ -50,8 +50,7 @@ final class ClientLoop {
     this.options = options;
     this.seeds = seeds;
     this.routingTable = routingTable;
-    this.handshake =
-        new Handshake.Client(routingTable.getMap().clusterId(), routingKey, options.password());
+    this.handshake = new Handshake.Client(routingTable.getMap().clusterId(), routingKey);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the event loop.

@@ -1,7 +1,10 @@
 package io.probekv.client;
 
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.nio.file.Path;
 import java.time.Duration;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,17 +17,15 @@ import org.jspecify.annotations.Nullable;
  *     the connection; commits pending on it get {@code OUTCOME_UNKNOWN}
  * @param maxPendingTransactions asynchronous transactions beyond this number get {@code OVERLOADED}
  * @param sslContext null for plain TCP
- * @param password empty for none
  */
 public record ClientOptions(
     int threadCount,
     Duration failoverTimeout,
     Duration connectionTimeout,
     int maxPendingTransactions,
-    @Nullable SslContext sslContext,
-    String password) {
+    @Nullable SslContext sslContext) {
   public static final ClientOptions DEFAULT =
-      new ClientOptions(2, Duration.ofSeconds(1), Duration.ofSeconds(10), 500_000, null, "");
+      new ClientOptions(2, Duration.ofSeconds(1), Duration.ofSeconds(10), 500_000, null);
 
   public ClientOptions {
     Arguments.requireRange("threadCount", threadCount, 1, 256);
@@ -33,48 +34,49 @@ public record ClientOptions(
     Arguments.requireRange(
         "connectionTimeout in ms", connectionTimeout.toMillis(), 300, Integer.MAX_VALUE);
     Arguments.requireRange("maxPendingTransactions", maxPendingTransactions, 1, Integer.MAX_VALUE);
-    Arguments.requireRange("password length", password.length(), 0, 512);
   }
 
   public ClientOptions withThreadCount(int value) {
     return new ClientOptions(
-        value, failoverTimeout, connectionTimeout, maxPendingTransactions, sslContext, password);
+        value, failoverTimeout, connectionTimeout, maxPendingTransactions, sslContext);
   }
 
   public ClientOptions withFailoverTimeout(Duration value) {
     return new ClientOptions(
-        threadCount, value, connectionTimeout, maxPendingTransactions, sslContext, password);
+        threadCount, value, connectionTimeout, maxPendingTransactions, sslContext);
   }
 
   public ClientOptions withConnectionTimeout(Duration value) {
     return new ClientOptions(
-        threadCount, failoverTimeout, value, maxPendingTransactions, sslContext, password);
+        threadCount, failoverTimeout, value, maxPendingTransactions, sslContext);
   }
 
   public ClientOptions withMaxPendingTransactions(int value) {
-    return new ClientOptions(
-        threadCount, failoverTimeout, connectionTimeout, value, sslContext, password);
+    return new ClientOptions(threadCount, failoverTimeout, connectionTimeout, value, sslContext);
   }
 
   public ClientOptions withSslContext(@Nullable SslContext value) {
     return new ClientOptions(
-        threadCount, failoverTimeout, connectionTimeout, maxPendingTransactions, value, password);
+        threadCount, failoverTimeout, connectionTimeout, maxPendingTransactions, value);
   }
 
-  public ClientOptions withPassword(String value) {
-    return new ClientOptions(
-        threadCount, failoverTimeout, connectionTimeout, maxPendingTransactions, sslContext, value);
-  }
-
-  /** Omits the password. */
-  @Override
-  public String toString() {
-    return "ClientOptions[threadCount="
-        + threadCount
-        + ", failoverTimeout="
-        + failoverTimeout
-        + ", tls="
-        + (sslContext != null)
-        + "]";
+  /**
+   * Enables mutual TLS with the PEM files {@code ca.crt}, {@code tls.crt} and {@code tls.key} in
+   * {@code directory}.
+   */
+  public ClientOptions withCredentials(Path directory) {
+    try {
+      return withSslContext(
+          SslContextBuilder.forClient()
+              .protocols("TLSv1.3")
+              .endpointIdentificationAlgorithm("HTTPS")
+              .trustManager(directory.resolve("ca.crt").toFile())
+              .keyManager(
+                  directory.resolve("tls.crt").toFile(), directory.resolve("tls.key").toFile())
+              .build());
+    } catch (SSLException e) {
+      throw new IllegalArgumentException(
+          "cannot load the credentials in " + directory + ": " + e.getMessage(), e);
+    }
   }
 }

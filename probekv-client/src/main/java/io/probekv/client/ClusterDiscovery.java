@@ -55,11 +55,7 @@ final class ClusterDiscovery {
     if (!result.isDone() && connections.size() < seeds.size()) {
       Connection connection =
           new Connection(
-              loop,
-              seeds.get(connections.size()),
-              options,
-              new Handshake.Client(0, 0, options.password()),
-              true);
+              loop, seeds.get(connections.size()), options, new Handshake.Client(0, 0), true);
       connections.add(connection);
       connection.send(new ClusterRequest.GetMap(), false, this::handleReply);
     }

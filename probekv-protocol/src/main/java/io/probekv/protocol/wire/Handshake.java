@@ -23,15 +23,9 @@ public sealed interface Handshake {
    *
    * @param clusterId the cluster that the client expects, or 0 for any
    * @param routingKey not negative; the serving loop is this value modulo the loop count
-   * @param password empty if the client has none
    */
   @Tag(0)
-  record Client(@Fixed long clusterId, int routingKey, String password) implements Handshake {
-    @Override
-    public String toString() {
-      return "Client[clusterId=" + clusterId + ", routingKey=" + routingKey + "]";
-    }
-  }
+  record Client(@Fixed long clusterId, int routingKey) implements Handshake {}
 
   /**
    * Starts a one-way stream of peer messages from one loop of {@code serverId}, which is in {@code
