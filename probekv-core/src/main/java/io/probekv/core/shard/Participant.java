@@ -204,7 +204,8 @@ final class Participant implements LockService.Listener {
     }
     Vote vote = state.findVote(call.txnId(), request.startTimestamp());
     if (vote != null) {
-      sendVote(call, vote, false);
+      // The lost response may have carried a blocking notice.
+      sendVote(call, vote, true);
     }
     return vote != null;
   }
@@ -269,6 +270,7 @@ final class Participant implements LockService.Listener {
             acquire.txnId(),
             acquire.waitId(),
             transaction.lockToken,
+            timestamp,
             locks.getDetector().takeBlockingNotice(transaction),
             values.toList()));
   }

@@ -138,8 +138,10 @@ final class SnapshotReader {
       environment.rejectCall(confirm, ErrorCode.UNAVAILABLE, Participant.LOCKS_LOST);
       return;
     }
+    // The next writer of these keys, under any leader, must commit after everything that this
+    // transaction read on any shard. Otherwise a snapshot could order the two the other way.
+    leadership.clock.observeTimestamp(confirm.timestamp());
     locks.releaseTransaction(transaction, null);
-    // The ceiling keeps a later leader from reviving a key that this transaction saw as expired.
     long timestamp = leadership.clock.nextTimestamp();
     leadership.replica.confirmLeadership(
         () -> awaitCeiling(timestamp, () -> completeCall(confirm, timestamp, List.of())));

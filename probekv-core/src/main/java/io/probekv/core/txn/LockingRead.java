@@ -41,6 +41,7 @@ final class LockingRead extends KeyRead {
   @Override
   void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
     CoordinatorMessage.Granted granted = (CoordinatorMessage.Granted) response;
+    coordinator.links.observeShardClock(granted.timestamp());
     long earlierToken = transaction.lockTokens.put(call.shardId, granted.lockToken());
     if (earlierToken != 0 && earlierToken != granted.lockToken()) {
       transaction.abort(

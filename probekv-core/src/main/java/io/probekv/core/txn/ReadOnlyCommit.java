@@ -22,7 +22,11 @@ final class ReadOnlyCommit extends Operation {
         (shardId, lockToken) ->
             sendCall(
                 new ShardMessage.ConfirmLocks(
-                    shardId, transaction.getTxnId(), transaction.allocateWaitId(), lockToken)));
+                    shardId,
+                    transaction.getTxnId(),
+                    transaction.allocateWaitId(),
+                    lockToken,
+                    coordinator.clock.nextTimestamp())));
   }
 
   @Override

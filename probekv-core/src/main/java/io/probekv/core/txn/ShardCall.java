@@ -59,6 +59,14 @@ final class ShardCall {
     }
   }
 
+  private void resendMessage() {
+    if (takesLocks) {
+      // The receiver may know nothing of what the detector told the previous one.
+      coordinator.detector.onWaitStarted(operation.transaction, waitId, shardId);
+    }
+    sendMessage();
+  }
+
   void replaceMessage(ShardMessage.Call replacement) {
     message = replacement;
     sendMessage();
@@ -85,7 +93,7 @@ final class ShardCall {
     }
     if (leaderId != 0 && leaderId != senderId && redirectCount++ < MAX_IMMEDIATE_REDIRECTS) {
       coordinator.router.recordLeader(shardId, leaderId);
-      sendMessage();
+      resendMessage();
     } else {
       resendAtMs = links.getRunningMs() + REDIRECT_DELAY_MS;
       links.findLeader(shardId);
@@ -99,7 +107,7 @@ final class ShardCall {
         ? isDue
         : (coordinator.router.getLeader(shardId) != serverId
             || (isDue && !links.isSuspected(shardId)))) {
-      sendMessage();
+      resendMessage();
     }
     return hasTimedOut() || (fixedServerId == 0 && links.isUnavailable(shardId));
   }

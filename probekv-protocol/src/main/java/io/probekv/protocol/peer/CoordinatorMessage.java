@@ -30,10 +30,16 @@ public sealed interface CoordinatorMessage extends PeerMessage {
    * The locks are held.
    *
    * @param lockToken changes whenever the transaction's earlier locks on the shard were lost
+   * @param timestamp follows the commit timestamp of every value read
    */
   @Tag(81)
   record Granted(
-      TxnId txnId, int waitId, long lockToken, boolean blocksOthers, List<byte @Nullable []> values)
+      TxnId txnId,
+      int waitId,
+      long lockToken,
+      @Fixed long timestamp,
+      boolean blocksOthers,
+      List<byte @Nullable []> values)
       implements Response {}
 
   /** Answers a prepare or its cancellation. */

@@ -92,7 +92,8 @@ public sealed interface ShardMessage extends PeerMessage {
    * Commits a transaction without writes: checks that its locks were never lost, and releases them.
    */
   @Tag(45)
-  record ConfirmLocks(int shardId, TxnId txnId, int waitId, long lockToken) implements Call {}
+  record ConfirmLocks(int shardId, TxnId txnId, int waitId, long lockToken, @Fixed long timestamp)
+      implements Call {}
 
   /** What a {@link ReadSnapshot} does with its timestamp. */
   enum SnapshotMode {
