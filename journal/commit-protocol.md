@@ -1,0 +1,68 @@
+# The commit protocol
+
+## Problem
+
+A payment touches about three shards in three zones. Locks are held until the outcome is known, so
+each replication round in the commit is paid in latency and in throughput on contended keys.
+
+| Option | Rounds before the reply | Log records, 3 shards | Verdict |
+|---|---|---|---|
+| Two-phase commit with a logged decision | 2 | 7 | Doubles lock hold time. |
+| A transaction record written in parallel with the prepares | 1 | 8 | One more participant to recover through. |
+| Committed exactly when every prepare is durable | 1 | 3, and 3 outcomes that ride along | Chosen. |
+
+These are counts, not measurements. Only the last was built.
+
+## Where the implementation departs from the starting design
+
+### Outcomes are forgotten by timestamp floors, not by coordinator watermarks
+
+The starting design kept a replicated watermark per coordinator incarnation. Working it through showed
+three costs:
+
+- The coordinator needs an acknowledgement that each outcome is logged: 3 more messages on about 22.
+- One transaction in doubt on a shard without quorum stops that coordinator's watermark, so every
+  healthy shard retains all of its later outcomes for as long as the outage lasts.
+- Dead incarnations need a retirement protocol across all shards.
+
+Instead each commit has a start timestamp from its coordinator's hybrid clock, and each shard has a
+replicated floor below which it accepts no new prepare. Every 20 s, or every 4 s under heavy load, a
+leader asks the shards that it shares commits with to raise their floors and to list what they still
+have in doubt below them. Everything else below is forgotten. That is 2 messages per pair of shards
+per round and none per transaction. Clocks affect only how long outcomes stay.
+
+Wrong turns on paper:
+
+- "Forget everything below T except with these shards" is unsafe: a commit that recovery decides after
+  the round was proposed would be dropped. The record lists the shards that did report, and their exceptions.
+- Reporting only the oldest unresolved timestamp lets one stuck three-party transaction block a healthy
+  pair of shards. Hence the list.
+- "Forgotten" means "aborted" only to a participant that has really not logged an outcome. A deposed
+  leader may think so wrongly, so this one abort takes effect through the log, never ahead of it.
+- A prepare may wait for a lock for longer than the floor's age. The leader that queued it may still
+  log it, and lists it as unresolved meanwhile.
+
+### The leader applies an outcome ahead of its log record
+
+The starting design kept such writes in an overlay, away from RocksDB and snapshots. An outcome is a
+fact once the votes are durable, so it may be stored early as long as applying the record later is a
+no-op and some leader is sure to log it. The transaction therefore stays listed as prepared with its
+outcome, in checkpoints too, and a new leader logs those first. No read passes through an overlay.
+
+### Locks are named by a token, not by the term
+
+Locks can be lost within one term: when the coordinator is silent, or when a leadership transfer starts
+and then fails. Each transaction's state on a leader has a token that is never reused, and the
+prepare must present it.
+
+### A lock timeout is enforced at the shard
+
+Only the shard knows that a request is queued. A coordinator that timed it would report a slow
+network as `LOCK_TIMEOUT`.
+
+## Bugs found
+
+- **A transaction without writes did not order later writers** (found in review). R reads x on shard
+  A, written at a high timestamp, and y on shard B, whose clock is behind. The next writer of y could
+  commit below x's timestamp, and a snapshot between the two saw them in the wrong order. Grants now
+  carry the shard's clock, and the lock confirmation carries the maximum back.
