@@ -31,8 +31,8 @@ public interface LogStore {
   /** Returns, once, the logs of this loop's groups by group id. */
   Map<Integer, RecoveredLog> takeRecoveredLogs();
 
-  /** Returns whether there is proof that the log holds everything that this server ever synced. */
-  boolean isProvenCurrent();
+  /** Returns a nonzero random id. It equals the previous start's id exactly if there is proof that the disk still holds everything that was synced under that id. */
+  long getContinuityId();
 
   /**
    * Replaces the group's term, vote and other small state, which outlives {@link #releaseEntries}.

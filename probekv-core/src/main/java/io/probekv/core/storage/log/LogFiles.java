@@ -1,0 +1,30 @@
+package io.probekv.core.storage.log;
+
+/**
+ * The numbered segment files of a log. An I/O error other than a full disk throws an unchecked
+ * exception.
+ */
+public interface LogFiles {
+  /** Returns the segment numbers in ascending order. */
+  int[] listSegments();
+
+  /**
+   * Durably creates a segment, filled with zeros or with a deleted segment's bytes. Returns false
+   * if the disk is full.
+   */
+  boolean createSegment(int segment);
+
+  /** Writes the first {@code length} bytes of {@code source}. Returns false if the disk is full. */
+  boolean writeBytes(int segment, int offset, byte[] source, int length);
+
+  void syncSegment(int segment);
+
+  /**
+   * Returns up to {@code maxLength} bytes, fewer at the end of the file and none if the segment is
+   * deleted. Any thread may call it.
+   */
+  byte[] readBytes(int segment, int offset, int maxLength);
+
+  /** Durably deletes a segment. */
+  void deleteSegment(int segment);
+}

@@ -1,0 +1,97 @@
+package io.probekv.core.storage.log;
+
+import io.probekv.protocol.peer.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Bounds the log by deleting its oldest segments.
+ *
+ * <p>Above the limit, a segment goes as soon as its entries are released. A group without a quorum
+ * cannot release its last entries, so above 1.5 times the limit they are copied to the end of the
+ * log.
+ */
+final class LogRetention {
+  private static final double RELOCATION_USAGE = 1.5;
+  private static final long MAX_RELOCATION_BYTES = 128 << 20;
+  private final LogFiles files;
+  private final LogIndex index;
+  private final FrameWriter writer;
+  private final LogSettings settings;
+  private int nextRelocationSegment;
+
+  LogRetention(LogFiles files, LogIndex index, FrameWriter writer, LogSettings settings) {
+    this.files = files;
+    this.index = index;
+    this.writer = writer;
+    this.settings = settings;
+  }
+
+  /**
+   * Deletes the first segment if it is in excess and no longer needed, and returns whether it did.
+   */
+  boolean deleteExcessSegment(boolean isSpaceLow) {
+    if (!hasExcessSegment(isSpaceLow)) {
+      return false;
+    }
+    int segment = index.getFirstSegment();
+    for (GroupIndex group : index.getGroups()) {
+      if (group.isPinning(segment) && !relocateEntries(group)) {
+        return false;
+      }
+    }
+    index.removeFirstSegment();
+    files.deleteSegment(segment);
+    return true;
+  }
+
+  /**
+   * Returns whether the first segment should go. The last one always stays, and needs its summary
+   * first.
+   */
+  boolean hasExcessSegment(boolean isSpaceLow) {
+    return index.getFirstSegment() < index.getLastSegment()
+        && index.getEndOffset() > 0
+        && (isSpaceLow || computeUsage() > 1);
+  }
+
+  private double computeUsage() {
+    return Math.max(
+        (double) index.getSizeBytes() / settings.retainedBytes(),
+        (double) index.countEntries() / settings.retainedEntryCount());
+  }
+
+  /**
+   * Rewrites all of the group's unreleased entries in one frame, so a crash keeps the old or the
+   * new copy.
+   */
+  private boolean relocateEntries(GroupIndex group) {
+    if (computeUsage() <= RELOCATION_USAGE || index.getLastSegment() < nextRelocationSegment) {
+      return false;
+    }
+    long nextIndex = group.getFirstUnreleasedIndex();
+    long[] positions = group.copyPositions(nextIndex, Long.MAX_VALUE);
+    long maxBytes = Math.min(MAX_RELOCATION_BYTES, settings.retainedBytes() / 4);
+    List<LogEntry> entries =
+        positions.length
+                > Math.min(
+                    settings.retainedEntryCount() / 4, maxBytes / LogFrame.RECORD_HEADER_BYTES)
+            ? List.of()
+            : new EntryReader(files, group.getGroupId(), nextIndex, positions)
+                .readEntries(maxBytes);
+    if (entries.size() < positions.length) {
+      // Failed attempts read no more than the log grows.
+      nextRelocationSegment =
+          index.getLastSegment() + 1 + (int) (maxBytes / settings.segmentBytes());
+      return false;
+    }
+    List<LogRecord> records = new ArrayList<>();
+    records.add(new LogRecord.Reset(group.getGroupId(), nextIndex));
+    for (LogEntry entry : entries) {
+      records.add(new LogRecord.Append(group.getGroupId(), nextIndex++, entry));
+    }
+    boolean written = writer.writeFrame(records);
+    writer.syncFrame();
+    return written;
+  }
+}

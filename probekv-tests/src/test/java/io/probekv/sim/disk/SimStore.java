@@ -1,0 +1,86 @@
+package io.probekv.sim.disk;
+
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoreView;
+import io.probekv.sim.SimLoop;
+import java.util.ArrayDeque;
+
+/**
+ * One loop's handle on a simulated store. Batches are expanded after a delay, as on the real writer
+ * thread.
+ */
+final class SimStore implements Store {
+  private static final long MAX_WRITE_MICROS = 3_000;
+  private static final long MAX_FLUSH_MICROS = 30_000;
+  private static final long MAX_BACKGROUND_FLUSH_MICROS = 4_000_000;
+  private final ArrayDeque<Runnable> operations = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> durabilityCallbacks = new ArrayDeque<>();
+  private final SimDisk disk;
+  private final SimStoreData data;
+  private final SimLoop loop;
+
+  SimStore(SimDisk disk, SimStoreData data, SimLoop loop) {
+    this.disk = disk;
+    this.data = data;
+    this.loop = loop;
+  }
+
+  @Override
+  public byte[] get(byte[] key) {
+    return data.get(key);
+  }
+
+  @Override
+  public void write(StoreBatch batch, Runnable onWritten) {
+    addOperation(
+        () -> {
+          data.writeBatch(batch);
+          loop.submitTask(onWritten);
+        });
+  }
+
+  @Override
+  public void flush(Runnable onDurable) {
+    flushWithin(MAX_FLUSH_MICROS, onDurable);
+  }
+
+  @Override
+  public void awaitDurable(Runnable onDurable) {
+    flushWithin(MAX_BACKGROUND_FLUSH_MICROS, onDurable);
+  }
+
+  @Override
+  public StoreView openView() {
+    return data.openView();
+  }
+
+  private void flushWithin(long maxMicros, Runnable onDurable) {
+    addOperation(
+        () -> {
+          durabilityCallbacks.add(onDurable);
+          disk.scheduleWrite(
+              maxMicros,
+              () -> {
+                if (durabilityCallbacks.contains(onDurable)) {
+                  data.flushBatches(data.getUnflushedBatchCount());
+                  durabilityCallbacks.forEach(loop::submitTask);
+                  durabilityCallbacks.clear();
+                }
+              });
+        });
+  }
+
+  private void addOperation(Runnable operation) {
+    operations.add(operation);
+    if (operations.size() == 1) {
+      disk.scheduleWrite(MAX_WRITE_MICROS, this::runOperations);
+    }
+  }
+
+  private void runOperations() {
+    while (!operations.isEmpty()) {
+      operations.remove().run();
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package io.probekv.sim.disk;
+
+import io.probekv.core.storage.log.SyncCounter;
+
+/** A sync counter in the memory of a simulated machine. */
+final class SimSyncCounter implements SyncCounter {
+  private long epoch;
+  private long sequence;
+
+  @Override
+  public long getEpoch() {
+    return epoch;
+  }
+
+  @Override
+  public void setEpoch(long epoch) {
+    this.epoch = epoch;
+  }
+
+  @Override
+  public long getSequence() {
+    return sequence;
+  }
+
+  @Override
+  public void setSequence(long sequence) {
+    this.sequence = sequence;
+  }
+}
