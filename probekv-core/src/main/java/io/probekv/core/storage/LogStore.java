@@ -31,7 +31,10 @@ public interface LogStore {
   /** Returns, once, the logs of this loop's groups by group id. */
   Map<Integer, RecoveredLog> takeRecoveredLogs();
 
-  /** Returns a nonzero random id. It equals the previous start's id exactly if there is proof that the disk still holds everything that was synced under that id. */
+  /**
+   * Returns a nonzero random id. It equals the previous start's id exactly if there is proof that
+   * the disk still holds everything that was synced under that id.
+   */
   long getContinuityId();
 
   /**

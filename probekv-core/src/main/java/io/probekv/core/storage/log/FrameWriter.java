@@ -51,7 +51,8 @@ final class FrameWriter {
     counter.setSequence(syncedSequence);
   }
 
-  long getEpoch() { return epoch;
+  long getEpoch() {
+    return epoch;
   }
 
   /**

@@ -62,7 +62,8 @@ final class LoopLogStore implements LogStore {
   }
 
   @Override
-  public long getContinuityId() { return epoch;
+  public long getContinuityId() {
+    return epoch;
   }
 
   @Override
@@ -171,8 +172,7 @@ final class LoopLogStore implements LogStore {
     List<Runnable> batchCallbacks = callbacks;
     callbacks = new ArrayList<>();
     if (!records.isEmpty()) {
-      LogBatch batch =
-          new LogBatch(records, () -> executor.execute(this::completeBatch));
+      LogBatch batch = new LogBatch(records, () -> executor.execute(this::completeBatch));
       records = new ArrayList<>();
       callbacksBySubmittedBatch.add(batchCallbacks);
       driver.submitTask(log -> log.addBatch(batch));

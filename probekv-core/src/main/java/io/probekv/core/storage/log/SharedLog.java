@@ -72,7 +72,6 @@ public final class SharedLog {
     return handle;
   }
 
-
   public boolean hasBatches() {
     return !batches.isEmpty();
   }
