@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -28,7 +29,7 @@ final class SimStoreData {
     final TreeMap<byte[], byte[]> entries;
     int viewCount;
 
-    Version(TreeMap<byte[], byte[]> source) {
+    Version(NavigableMap<byte[], byte[]> source) {
       entries = new TreeMap<>(source);
     }
 
