@@ -1,5 +1,6 @@
 package io.probekv.cli;
 
+import io.probekv.cli.check.CheckCommand;
 import io.probekv.cli.cluster.ClusterCommand;
 import io.probekv.protocol.Printable;
 import java.nio.file.FileSystemException;
@@ -26,6 +27,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     usageHelpWidth = 100,
     subcommands = {
       ClusterCommand.class,
+      CheckCommand.class,
       HelpCommand.class,
     })
 public final class Main {

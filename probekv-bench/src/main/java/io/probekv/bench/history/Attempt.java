@@ -125,7 +125,7 @@ public final class Attempt {
   }
 
   /** Returns the values read; null means that the key was missing. */
-  Map<Key, byte @Nullable []> getReads() {
+  public Map<Key, byte @Nullable []> getReads() {
     return reads;
   }
 

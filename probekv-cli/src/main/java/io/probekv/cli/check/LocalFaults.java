@@ -1,0 +1,165 @@
+package io.probekv.cli.check;
+
+import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.cli.cluster.LocalServer;
+import io.probekv.client.ServerConnection;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.ClusterRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Injects faults into the processes of a local cluster, one at a time, and undoes each. */
+final class LocalFaults {
+  /** The values of {@code --faults}. */
+  enum Fault {
+    KILL,
+    KILL_ZONE,
+    KILL_ALL,
+    TERMINATE,
+    PAUSE,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    EMPTY_DISK,
+    OLD_DISK,
+    SPLIT
+  }
+
+  private final LocalCluster cluster;
+  private final Random random;
+  private final Consumer<String> log;
+
+  LocalFaults(LocalCluster cluster, long seed, Consumer<String> log) {
+    this.cluster = cluster;
+    this.random = new Random(seed);
+    this.log = log;
+  }
+
+  /**
+   * Injects {@code faults} in shuffled rounds until {@code isDone}. Throws if a server exits by
+   * itself or does not recover.
+   */
+  void injectFaults(List<Fault> faults, BooleanSupplier isDone) {
+    List<Fault> round = new ArrayList<>();
+    try {
+      while (!isDone.getAsBoolean()) {
+        if (round.isEmpty()) {
+          round.addAll(faults);
+          Collections.shuffle(round, random);
+        }
+        Thread.sleep(random.nextLong(500, 2500));
+        injectFault(
+            round.remove(0), cluster.getServer(1 + random.nextInt(cluster.getServers().size())));
+        for (LocalServer server : cluster.getServers()) {
+          if (!cluster.isRunning(server.id())) {
+            throw new IOException("server " + server.id() + " exited by itself");
+          }
+        }
+      }
+      cluster.waitUntilReady();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("fault injection was interrupted", e);
+    }
+  }
+
+  private void injectFault(Fault fault, LocalServer target)
+      throws IOException, InterruptedException {
+    long durationMs = random.nextLong(200, 4000);
+    int id = target.id();
+    log.accept(fault + " at server " + id + " for " + durationMs + " ms");
+    switch (fault) {
+      case KILL -> cluster.killServer(id);
+      case KILL_ZONE -> {
+        for (LocalServer server : cluster.getServers()) {
+          if (server.zone().equals(target.zone())) {
+            cluster.killServer(server.id());
+          }
+        }
+      }
+      case KILL_ALL -> cluster.killServers();
+      case TERMINATE -> cluster.stopServer(id);
+      case PAUSE -> cluster.pauseServer(id);
+      case PARTITION -> cluster.partitionServers(List.of(id));
+      case ONE_WAY_PARTITION -> blockOneDirection(id);
+      case EMPTY_DISK -> {
+        cluster.waitUntilReady();
+        cluster.wipeServer(id);
+      }
+      case OLD_DISK -> revertDisk(target, durationMs);
+      case SPLIT -> splitShard(target);
+    }
+    List<LocalServer> stoppedServers =
+        cluster.getServers().stream().filter(server -> isStoppedBy(fault, target, server)).toList();
+    Thread.sleep(durationMs);
+    if (fault == Fault.PAUSE) {
+      cluster.resumeServer(id);
+    }
+    cluster.healPartition();
+    if (fault == Fault.KILL_ALL) {
+      cluster.startServers();
+    }
+    for (LocalServer server : stoppedServers) {
+      cluster.startServer(server.id());
+    }
+  }
+
+  private static boolean isStoppedBy(Fault fault, LocalServer target, LocalServer server) {
+    return switch (fault) {
+      case KILL, TERMINATE, EMPTY_DISK, OLD_DISK -> server.id() == target.id();
+      case KILL_ZONE -> server.zone().equals(target.zone());
+      default -> false;
+    };
+  }
+
+  private void blockOneDirection(int id) throws IOException {
+    List<Integer> otherIds =
+        cluster.getServers().stream().map(LocalServer::id).filter(other -> other != id).toList();
+    if (random.nextBoolean()) {
+      cluster.blockPeers(id, otherIds);
+    } else {
+      for (int otherId : otherIds) {
+        cluster.blockPeers(otherId, List.of(id));
+      }
+    }
+  }
+
+  /**
+   * Copies the server's directory, lets it acknowledge writes for {@code ageMs}, and leaves it
+   * stopped with the copy.
+   */
+  private void revertDisk(LocalServer target, long ageMs) throws IOException, InterruptedException {
+    Path directory = Path.of(target.dataDir());
+    Path copy = Path.of(target.dataDir() + ".old");
+    cluster.killServer(target.id());
+    try (var paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.resolve(directory.relativize(path)));
+      }
+    }
+    cluster.startServer(target.id());
+    cluster.waitUntilReady();
+    Thread.sleep(ageMs);
+    cluster.wipeServer(target.id());
+    Files.move(copy, directory);
+  }
+
+  private void splitShard(LocalServer target) {
+    try (ServerConnection connection = ServerConnection.open(target.address())) {
+      log.accept(
+          "SPLIT returned "
+              + connection
+                  .send(new ClusterRequest.Split(random.nextInt(1, Key.SLOT_COUNT)))
+                  .join());
+    }
+  }
+}
