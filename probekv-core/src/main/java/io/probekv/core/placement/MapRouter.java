@@ -65,9 +65,10 @@ final class MapRouter implements ShardRouter {
 
   @Override
   public void recordLeader(int shardId, int serverId) {
-    if (serverId != 0
-        && presumedLeaders.put(shardId, serverId) != serverId
-        && getClusterMap().findServer(serverId) == null) {
+    if (serverId != 0 && serverId != getLeader(shardId)) {
+      presumedLeaders.put(shardId, serverId);
+      // Leaders change in groups, and the map can name the others before a request times out.
+
       reportStaleMap();
     }
   }

@@ -34,6 +34,7 @@ final class PlacementLeader {
   private final ActionTable actions;
   private final SplitPlanner splitPlanner;
   private final Map<Integer, ShardInfo> unrecordedGroups = new TreeMap<>();
+  private final Map<Integer, Long> deletionMsByServer = new TreeMap<>();
   private long nextPlanMs;
 
   PlacementLeader(Loop loop, PlacementGroup group, PlacementSettings settings) {
@@ -109,6 +110,10 @@ final class PlacementLeader {
     if (server.state() == change.state()) {
       return new Reply.Ok();
     }
+    if (server.state() == ServerState.REMOVING) {
+      return Reply.Failure.of(
+          ErrorCode.ERR, "server " + server.id() + " is being removed, which cannot be cancelled");
+    }
     String refusal =
         server.state() == ServerState.ACTIVE
             ? MembershipRules.checkEvacuation(group.getMap(), server)
@@ -137,14 +142,27 @@ final class PlacementLeader {
     }
   }
 
+  /**
+   * Returns the servers being removed that have held no replica for long enough to end their
+   * transactions.
+   */
   private List<Integer> findDeletableServers(ClusterMap map) {
-    return map.servers().stream()
-        .filter(server -> server.state() == ServerState.REMOVING)
-        .map(ServerInfo::id)
-        .filter(
-            id ->
-                !actions.isReceiving(id)
-                    && map.listGroups().stream().noneMatch(info -> info.hasMember(id)))
+    List<Integer> emptyServerIds =
+        map.servers().stream()
+            .filter(server -> server.state() == ServerState.REMOVING)
+            .map(ServerInfo::id)
+            .filter(
+                id ->
+                    !actions.isReceiving(id)
+                        && map.listGroups().stream().noneMatch(info -> info.hasMember(id)))
+            .toList();
+    deletionMsByServer.keySet().retainAll(emptyServerIds);
+    long nowMs = loop.getMonotonicMs();
+    emptyServerIds.forEach(
+        id -> deletionMsByServer.putIfAbsent(id, nowMs + ReportTable.getLivenessTimeoutMs(map)));
+    return deletionMsByServer.entrySet().stream()
+        .filter(entry -> nowMs >= entry.getValue())
+        .map(Map.Entry::getKey)
         .toList();
   }
 

@@ -51,6 +51,10 @@ final class ReportTable {
     this.settings = settings;
   }
 
+  static long getLivenessTimeoutMs(ClusterMap map) {
+    return MISSED_REPORT_LIMIT * PlacementClient.getReportIntervalMs(map);
+  }
+
   void recordReport(int serverId, ServerReport report) {
     ServerEntry server = getServer(serverId);
     server.report = report;
@@ -79,7 +83,7 @@ final class ReportTable {
    */
   void updateLiveness(ClusterMap map) {
     long nowMs = loop.getMonotonicMs();
-    long timeoutMs = MISSED_REPORT_LIMIT * PlacementClient.getReportIntervalMs(map);
+    long timeoutMs = getLivenessTimeoutMs(map);
     servers.keySet().removeIf(id -> map.findServer(id) == null);
     Map<String, List<ServerEntry>> serversByZone = new TreeMap<>();
     for (ServerInfo info : map.servers()) {

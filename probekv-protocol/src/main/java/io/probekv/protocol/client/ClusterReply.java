@@ -5,7 +5,6 @@ import io.probekv.protocol.cluster.FoundingPlan;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link ClusterRequest}. Tags 32 to 63. */
 public sealed interface ClusterReply extends Reply {
@@ -17,9 +16,9 @@ public sealed interface ClusterReply extends Reply {
   @Tag(33)
   record Unassigned(String zone, String address, @Fixed long nonce) implements ClusterReply {}
 
-  /** The server belongs to a cluster. Only the servers of {@code plan} keep it. */
+  /** The server belongs to the cluster that {@code plan} founded. */
   @Tag(34)
-  record Assigned(@Fixed long clusterId, @Nullable FoundingPlan plan) implements ClusterReply {}
+  record Assigned(FoundingPlan plan) implements ClusterReply {}
 
   /** The joining server is the member {@code serverId} of {@code map}. */
   @Tag(35)

@@ -1,0 +1,206 @@
+package io.probekv.core.node;
+
+import io.probekv.core.placement.MembershipRules;
+import io.probekv.core.placement.Placement;
+import io.probekv.core.replication.ReplicaHost;
+import io.probekv.core.replication.ReplicatedLog;
+import io.probekv.core.replication.StateMachine;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.runtime.ShardRouter;
+import io.probekv.core.shard.ShardHost;
+import io.probekv.core.storage.LogStore;
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.txn.Coordinator;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.PlacementMessage;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that runs on one loop of a server. The server and the simulator both use this class.
+ */
+public final class Node {
+  private static final long HANDOVER_POLL_MS = 20;
+
+  private final Loop loop;
+  private final Store store;
+  private final ServerContext context;
+  private final Placement placement;
+  private final Coordinator coordinator;
+  private final ShardHost shardHost;
+  private final ReplicaHost replicaHost;
+
+  public Node(Loop loop, LogStore logStore, Store store, ServerContext context) {
+    this.loop = loop;
+    this.store = store;
+    this.context = context;
+    placement =
+        new Placement(
+            loop, context.startMap, index -> context.getNode(index).placement, context.mapListener);
+    coordinator = new Coordinator(loop, placement.getRouter(), context.settings.txn());
+    shardHost =
+        new ShardHost(
+            loop,
+            placement.getRouter(),
+            store,
+            logStore::isDiskFull,
+            context.settings.cacheBytes());
+    replicaHost =
+        new ReplicaHost(
+            loop, logStore, store, context.localReplicas, this::openStateMachine, placement);
+    context.registerNode(loop.getLoopIndex(), this);
+  }
+
+  private StateMachine openStateMachine(int groupId, ReplicatedLog log) {
+    return groupId == ClusterMap.PLACEMENT_GROUP_ID
+        ? placement.openGroup(store, log, context.settings.placement())
+        : shardHost.openShard(groupId, log);
+  }
+
+  /**
+   * Opens this loop's replicas, and creates them if this start founds the cluster. Runs on the
+   * loop.
+   */
+  public void start() {
+    placement.start(replicaHost, new ShardHostAdapter(shardHost), coordinator::startDraining);
+    replicaHost.start();
+    if (!context.isFounding) {
+      return;
+    }
+    for (ShardInfo group : context.startMap.listGroups()) {
+      if (group.hasMember(loop.getServerId())
+          && group.id() % loop.getLoopCount() == loop.getLoopIndex()) {
+        StoreBatch state =
+            group.id() == ClusterMap.PLACEMENT_GROUP_ID
+                ? Placement.createInitialState(context.startMap)
+                : ShardHost.createInitialState(group.id(), group.firstSlot(), group.endSlot());
+        replicaHost.bootstrapGroup(
+            group.id(), group.replicas(), group.leaderHint(), state, () -> {});
+      }
+    }
+  }
+
+  public Coordinator getCoordinator() {
+    return coordinator;
+  }
+
+  public ShardHost getShardHost() {
+    return shardHost;
+  }
+
+  public ReplicaHost getReplicaHost() {
+    return replicaHost;
+  }
+
+  public ShardRouter getRouter() {
+    return placement.getRouter();
+  }
+
+  /** Handles a message whose routing key selects this loop. */
+  public void handleMessage(int from, PeerMessage message) {
+    placement.checkSender(from);
+    if (message instanceof ShardMessage toShard) {
+      shardHost.handleMessage(from, toShard);
+    } else if (message instanceof CoordinatorMessage toCoordinator) {
+      coordinator.handleMessage(from, toCoordinator);
+    } else if (message instanceof RaftMessage toReplica) {
+      replicaHost.handleMessage(from, toReplica);
+    } else if (message instanceof DetectorMessage.ToShard toShard) {
+      shardHost.handleDetectorMessage(from, toShard);
+    } else if (message instanceof DetectorMessage.ToCoordinator toCoordinator) {
+      coordinator.getDetector().handleMessage(from, toCoordinator);
+    } else {
+      placement.handleMessage(from, (PlacementMessage) message);
+    }
+  }
+
+  /**
+   * Executes {@code request}. {@code onReply} runs once on this loop, possibly inside this call.
+   */
+  public void handleClusterRequest(ClusterRequest request, Consumer<Reply> onReply) {
+    String error = checkRequest(request);
+    if (error != null) {
+      onReply.accept(Reply.Failure.of(ErrorCode.ERR, error));
+    } else if (request instanceof ClusterRequest.GetMap) {
+      onReply.accept(new ClusterReply.CurrentMap(loop.getServerId(), getRouter().getClusterMap()));
+    } else if (request instanceof ClusterRequest.Vouch) {
+      vouchForReplicas(loop.getLoopCount(), new ArrayList<>(), onReply);
+    } else {
+      placement.forwardRequest(request, onReply);
+    }
+  }
+
+  private @Nullable String checkRequest(ClusterRequest request) {
+    if (request instanceof ClusterRequest.GetIdentity || request instanceof ClusterRequest.Found) {
+      return "server " + loop.getServerId() + " already belongs to a cluster";
+    }
+    if (request instanceof ClusterRequest.Split split
+        && (split.slot() < 1 || split.slot() >= Key.SLOT_COUNT)) {
+      return "slot " + split.slot() + " is outside 1 to " + (Key.SLOT_COUNT - 1);
+    }
+    if (request instanceof ClusterRequest.Vouch vouch && vouch.serverId() != loop.getServerId()) {
+      return "this is server " + loop.getServerId() + ", not server " + vouch.serverId();
+    }
+    return request instanceof ClusterRequest.Join join
+        ? MembershipRules.checkServer(join.zone(), join.address())
+        : null;
+  }
+
+  /** Visits the loops in turn, and replies once it is back on the first. */
+  private void vouchForReplicas(
+      int remainingLoopCount, List<Integer> groupIds, Consumer<Reply> onReply) {
+    if (remainingLoopCount == 0) {
+      onReply.accept(new ClusterReply.Vouched(groupIds.stream().sorted().toList()));
+      return;
+    }
+    for (ReplicaStatus status : replicaHost.getStatuses()) {
+      if (replicaHost.vouchForReplica(status.groupId())) {
+        groupIds.add(status.groupId());
+      }
+    }
+    int nextLoopIndex = (loop.getLoopIndex() + 1) % loop.getLoopCount();
+    loop.runOnLoop(
+        nextLoopIndex,
+        () ->
+            context
+                .getNode(nextLoopIndex)
+                .vouchForReplicas(remainingLoopCount - 1, groupIds, onReply));
+  }
+
+  /**
+   * Prepares a shutdown: refuses new transactions and transfers leaderships. {@code onDone} runs
+   * when none of either remain, which may be never, so the caller applies a timeout.
+   */
+  public void handOver(Runnable onDone) {
+    placement.markStopping();
+    coordinator.startDraining();
+    replicaHost.startHandover();
+    pollHandover(onDone);
+  }
+
+  private void pollHandover(Runnable onDone) {
+    boolean hasTransferableLeadership =
+        replicaHost.getStatuses().stream()
+            .anyMatch(
+                status ->
+                    status.role() == ReplicaStatus.Role.LEADER
+                        && status.membership().voters().size() > 1);
+    boolean isDone = !hasTransferableLeadership && coordinator.getOpenTransactionCount() == 0;
+    loop.schedule(HANDOVER_POLL_MS, isDone ? onDone : () -> pollHandover(onDone));
+  }
+}

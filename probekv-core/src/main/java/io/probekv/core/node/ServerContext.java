@@ -1,0 +1,48 @@
+package io.probekv.core.node;
+
+import io.probekv.core.replication.LocalReplicas;
+import io.probekv.protocol.cluster.ClusterMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * What the {@link Node}s of one server process share. Construct all of them before starting any.
+ */
+public final class ServerContext {
+  final NodeSettings settings;
+  final ClusterMap startMap;
+  final boolean isFounding;
+  final Consumer<ClusterMap> mapListener;
+  final LocalReplicas localReplicas = new LocalReplicas();
+  private final Map<Integer, Node> nodesByLoop = new HashMap<>();
+
+  /**
+   * Creates the context of one process.
+   *
+   * @param startMap any map of the cluster that lists this server, however old
+   * @param isFounding whether to create the groups of {@code startMap}; true at most once per
+   *     server
+   * @param mapListener is called on loop 0 with each newer map, which the next start should use
+   */
+  public ServerContext(
+      NodeSettings settings,
+      ClusterMap startMap,
+      boolean isFounding,
+      Consumer<ClusterMap> mapListener) {
+    this.settings = settings;
+    this.startMap = startMap;
+    this.isFounding = isFounding;
+    this.mapListener = mapListener;
+  }
+
+  synchronized void registerNode(int loopIndex, Node node) {
+    nodesByLoop.put(loopIndex, node);
+  }
+
+  synchronized Node getNode(int loopIndex) {
+    return Objects.requireNonNull(
+        nodesByLoop.get(loopIndex), "a node started before all were constructed");
+  }
+}

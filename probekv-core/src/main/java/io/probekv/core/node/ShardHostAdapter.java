@@ -1,0 +1,40 @@
+package io.probekv.core.node;
+
+import io.probekv.core.placement.LocalShards;
+import io.probekv.core.shard.Shard;
+import io.probekv.core.shard.ShardHost;
+import org.jspecify.annotations.Nullable;
+
+/** Presents a {@link ShardHost} to placement, which does not depend on the shard package. */
+final class ShardHostAdapter implements LocalShards {
+  private final ShardHost shardHost;
+
+  ShardHostAdapter(ShardHost shardHost) {
+    this.shardHost = shardHost;
+  }
+
+  @Override
+  public LocalShards.@Nullable SlotRange findRange(int shardId) {
+    Shard shard = shardHost.findShard(shardId);
+    return shard == null
+        ? null
+        : new LocalShards.SlotRange(shard.getFirstSlot(), shard.getEndSlot());
+  }
+
+  @Override
+  public long getCommitCount(int shardId) {
+    Shard shard = shardHost.findShard(shardId);
+    return shard == null ? 0 : shard.getStats().commitCount();
+  }
+
+  @Override
+  public void requestSplit(int shardId, int splitSlot, int childShardId) {
+    Shard shard = shardHost.findShard(shardId);
+    if (shard != null
+        && shard.isLeader()
+        && shard.getFirstSlot() < splitSlot
+        && splitSlot < shard.getEndSlot()) {
+      shard.requestSplit(splitSlot, childShardId);
+    }
+  }
+}

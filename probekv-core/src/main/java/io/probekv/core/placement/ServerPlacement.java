@@ -1,0 +1,96 @@
+package io.probekv.core.placement;
+
+import io.probekv.core.replication.ReplicatedLog;
+import io.probekv.core.replication.StateMachine;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.storage.Store;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage;
+import io.probekv.protocol.peer.PlacementMessage.GroupReport;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of placement that exists once per server. It runs on loop 0, as the placement group
+ * does.
+ */
+final class ServerPlacement {
+  private final Loop loop;
+
+  private final ServerMap serverMap;
+  private final PlacementClient client;
+  private final RequestForwarder forwarder;
+  private @Nullable PlacementGroup group;
+
+  ServerPlacement(Loop loop, MapRouter router, Consumer<ClusterMap> onMapChanged) {
+    this.loop = loop;
+
+    serverMap = new ServerMap(loop, router.getClusterMap(), onMapChanged);
+    client = new PlacementClient(loop, router, serverMap);
+    forwarder = new RequestForwarder(loop, router);
+  }
+
+  StateMachine openGroup(Store store, ReplicatedLog log, PlacementSettings settings) {
+    group = new PlacementGroup(loop, store, log, settings);
+    return group;
+  }
+
+  PlacementClient getClient() {
+    return client;
+  }
+
+  RequestForwarder getForwarder() {
+    return forwarder;
+  }
+
+  void recordLocalGroups(int loopIndex, List<ShardInfo> observations, List<GroupReport> ledGroups) {
+    serverMap.mergeGroups(observations);
+    client.setLedGroups(loopIndex, ledGroups);
+  }
+
+  void tick() {
+    client.tick();
+    forwarder.tick();
+    PlacementLeader leader = findLeader();
+    if (leader != null) {
+      leader.tick();
+    }
+  }
+
+  void handleMessage(int from, PlacementMessage message) {
+    if (message instanceof PlacementMessage.ReportAccepted accepted) {
+      client.handleAccepted(from, accepted);
+    } else if (message instanceof PlacementMessage.FetchMap request) {
+      serverMap.handleFetchMap(from, request);
+    } else if (message instanceof PlacementMessage.FullMap reply) {
+      serverMap.mergeMap(reply.map());
+    } else if (message instanceof PlacementMessage.FetchShards request) {
+      serverMap.handleFetchShards(from, request);
+    } else if (message instanceof PlacementMessage.KnownShards reply) {
+      serverMap.mergeGroups(reply.shards());
+    } else if (message instanceof PlacementMessage.NotPlacementLeader redirect) {
+      serverMap.mergeGroups(List.of(redirect.placementGroup()));
+    } else if (message instanceof PlacementMessage.ForwardedReply reply) {
+      forwarder.completeRequest(reply.requestId(), reply.reply());
+    } else {
+      handleLeaderMessage(from, message);
+    }
+  }
+
+  private void handleLeaderMessage(int from, PlacementMessage message) {
+    PlacementLeader leader = findLeader();
+    if (leader == null) {
+      loop.send(from, new PlacementMessage.NotPlacementLeader(serverMap.getMap().placementGroup()));
+    } else if (message instanceof PlacementMessage.ServerReport report) {
+      leader.handleReport(from, report);
+    } else if (message instanceof PlacementMessage.ForwardedRequest request) {
+      leader.handleRequest(from, request);
+    }
+  }
+
+  private @Nullable PlacementLeader findLeader() {
+    return group == null ? null : group.getLeader();
+  }
+}

@@ -1,0 +1,10 @@
+package io.probekv.server.bootstrap;
+
+import io.probekv.protocol.cluster.ClusterMap;
+
+/**
+ * A server's identity in its cluster.
+ *
+ * @param isFounding whether this process creates the groups of {@code map}
+ */
+public record Assignment(int serverId, ClusterMap map, boolean isFounding) {}

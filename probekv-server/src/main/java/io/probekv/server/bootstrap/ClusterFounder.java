@@ -1,0 +1,168 @@
+package io.probekv.server.bootstrap;
+
+import io.probekv.client.ClientOptions;
+import io.probekv.client.ProbeKvException;
+import io.probekv.client.ServerConnection;
+import io.probekv.core.placement.InitialMap;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.FoundingPlan;
+import io.probekv.protocol.cluster.ServerInfo;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Founds a cluster on running, unassigned servers. Repeating it completes an interrupted founding.
+ */
+public final class ClusterFounder {
+  private static final int MAX_CONCURRENT_CALLS = 32;
+  private static final long RETRY_MS = 100;
+
+  private final ExecutorService executor;
+  private final ClientOptions options;
+  private final long deadlineNanos;
+
+  private ClusterFounder(ExecutorService executor, ClientOptions options, Duration timeout) {
+    this.executor = executor;
+    this.options = options;
+    deadlineNanos = System.nanoTime() + timeout.toNanos();
+  }
+
+  /**
+   * Gives every server its identity and returns the cluster's first map.
+   *
+   * @param addresses the servers, which get the ids 1, 2, ... in this order
+   * @param shardCount the number of shards, or 0 for the default; an existing cluster keeps its own
+   * @param timeout how long to wait for servers that do not answer yet
+   */
+  public static ClusterMap foundCluster(
+      List<String> addresses, int shardCount, Duration timeout, ClientOptions options)
+      throws IOException {
+    ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_CALLS);
+    try {
+      return new ClusterFounder(executor, options, timeout).assignServers(addresses, shardCount);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private ClusterMap assignServers(List<String> addresses, int shardCount) throws IOException {
+    List<ClusterReply> identities = callServers(addresses, new ClusterRequest.GetIdentity());
+    FoundingPlan plan = findExistingPlan(identities);
+    if (plan == null) {
+      plan =
+          createPlan(
+              identities,
+              shardCount == 0 ? InitialMap.getDefaultShardCount(addresses.size()) : shardCount);
+      // Concurrent runs ask the same server first, so that only one of their plans is distributed.
+      List<String> arbiter =
+          List.of(addresses.get(plan.nonces().indexOf(Collections.min(plan.nonces()))));
+      checkIdentities(arbiter, callServers(arbiter, new ClusterRequest.Found(plan)), plan);
+    }
+    checkIdentities(addresses, identities, plan);
+    checkIdentities(addresses, callServers(addresses, new ClusterRequest.Found(plan)), plan);
+    return plan.map();
+  }
+
+  private static @Nullable FoundingPlan findExistingPlan(List<ClusterReply> identities) {
+    for (ClusterReply identity : identities) {
+      if (identity instanceof ClusterReply.Assigned assigned) {
+        return assigned.plan();
+      }
+    }
+    return null;
+  }
+
+  private static FoundingPlan createPlan(List<ClusterReply> identities, int shardCount) {
+    List<ServerInfo> servers = new ArrayList<>();
+    List<Long> nonces = new ArrayList<>();
+    Set<String> advertisedAddresses = new HashSet<>();
+    for (ClusterReply identity : identities) {
+      ClusterReply.Unassigned server = (ClusterReply.Unassigned) identity;
+      if (!advertisedAddresses.add(server.address())) {
+        throw new IllegalArgumentException(
+            "more than one listed server advertises the address " + server.address());
+      }
+      servers.add(new ServerInfo(servers.size() + 1, server.zone(), server.address()));
+      nonces.add(server.nonce());
+    }
+    return new FoundingPlan(
+        InitialMap.build(new SecureRandom().nextLong(1, Long.MAX_VALUE), servers, shardCount),
+        nonces);
+  }
+
+  private static void checkIdentities(
+      List<String> addresses, List<ClusterReply> identities, FoundingPlan plan) throws IOException {
+    String cluster = "cluster " + Long.toHexString(plan.map().clusterId());
+    for (int i = 0; i < addresses.size(); i++) {
+      if (identities.get(i) instanceof ClusterReply.Assigned assigned
+          && assigned.plan().map().clusterId() != plan.map().clusterId()) {
+        throw new IOException(
+            addresses.get(i)
+                + " belongs to cluster "
+                + Long.toHexString(assigned.plan().map().clusterId())
+                + ", not "
+                + cluster);
+      }
+      if (identities.get(i) instanceof ClusterReply.Unassigned server
+          && plan.map().findServerByAddress(server.address()) == null) {
+        throw new IOException(
+            cluster
+                + " was founded without "
+                + addresses.get(i)
+                + "; start that server with a seed to add it");
+      }
+    }
+  }
+
+  private List<ClusterReply> callServers(List<String> addresses, ClusterRequest request)
+      throws IOException {
+    List<Future<ClusterReply>> calls =
+        addresses.stream()
+            .map(address -> executor.submit(() -> callServer(address, request)))
+            .toList();
+    List<ClusterReply> replies = new ArrayList<>();
+    try {
+      for (Future<ClusterReply> call : calls) {
+        replies.add(call.get());
+      }
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      throw new IOException(
+          "cannot initialize " + addresses.get(replies.size()) + ": " + cause.getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while founding the cluster");
+    }
+    return replies;
+  }
+
+  private ClusterReply callServer(String address, ClusterRequest request)
+      throws InterruptedException {
+    while (true) {
+      try (ServerConnection connection = ServerConnection.open(address, options)) {
+        return connection.call(request, ClusterReply.class);
+      } catch (ProbeKvException e) {
+        if (e.getCode() == ErrorCode.ERR || System.nanoTime() - deadlineNanos >= 0) {
+          throw e;
+        }
+      }
+      Thread.sleep(RETRY_MS);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.probekv.server.bootstrap;
+
+import io.probekv.protocol.Printable;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.FoundingPlan;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.wire.Codec;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The file {@code membership}: the server's identity and its last saved map, so that a restart
+ * needs no other server. It holds a 4-byte format version, a CRC-32C, and this record.
+ */
+record MembershipFile(ServerInfo server, ClusterMap map, FoundingPlan plan) {
+  private static final String FILE_NAME = "membership";
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final Codec<MembershipFile> CODEC = Codec.of(MembershipFile.class);
+  private static final Logger LOG = LoggerFactory.getLogger(MembershipFile.class);
+
+  /** Returns null if the file is missing or damaged; the server then asks its seeds. */
+  static @Nullable MembershipFile readFrom(Path dataDirectory) throws IOException {
+    Path path = dataDirectory.resolve(FILE_NAME);
+    if (Files.notExists(path)) {
+      return null;
+    }
+    byte[] bytes = Files.readAllBytes(path);
+    ByteBuffer header = ByteBuffer.wrap(bytes);
+    if (bytes.length < HEADER_BYTES || header.getInt(Integer.BYTES) != computeChecksum(bytes)) {
+      LOG.warn("Ignoring {}: its checksum does not match", Printable.escapeText(path.toString()));
+      return null;
+    }
+    if (header.getInt(0) != FORMAT_VERSION) {
+      throw new IOException(
+          path
+              + " has format version "
+              + header.getInt(0)
+              + ", and this release reads version "
+              + FORMAT_VERSION);
+    }
+    return CODEC.decode(Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));
+  }
+
+  /** Replaces the file atomically and durably. */
+  void writeTo(Path dataDirectory) throws IOException {
+    byte[] body = CODEC.encode(this);
+    ByteBuffer buffer =
+        ByteBuffer.allocate(HEADER_BYTES + body.length).putInt(FORMAT_VERSION).putInt(0).put(body);
+    buffer.putInt(Integer.BYTES, computeChecksum(buffer.array()));
+    Path temporaryPath = Files.write(dataDirectory.resolve(FILE_NAME + ".tmp"), buffer.array());
+    syncPath(temporaryPath);
+    Files.move(temporaryPath, dataDirectory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+    syncPath(dataDirectory);
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, Integer.BYTES);
+    checksum.update(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+    return (int) checksum.getValue();
+  }
+}
