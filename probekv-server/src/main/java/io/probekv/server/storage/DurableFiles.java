@@ -1,0 +1,39 @@
+package io.probekv.server.storage;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+
+/** File operations that survive a power loss once they return. */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Syncs {@code source} and atomically renames it to {@code target}, in the same directory. */
+  public static void moveAtomically(Path source, Path target) throws IOException {
+    syncPath(source);
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(getParentDirectory(target));
+  }
+
+  static void createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      createDirectories(getParentDirectory(directory));
+      Files.createDirectories(directory);
+      syncPath(getParentDirectory(directory));
+    }
+  }
+
+  static void syncPath(Path fileOrDirectory) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrDirectory, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static Path getParentDirectory(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
+  }
+}

@@ -1,0 +1,106 @@
+package io.probekv.server.storage;
+
+import io.probekv.core.storage.log.SyncCounter;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * A {@link SyncCounter} in a shared memory file, so that an update is one store instruction. The
+ * file is named after the server, not the directory: every copy of the directory meets the same
+ * counter.
+ */
+final class MappedSyncCounter implements SyncCounter {
+  private static final VarHandle LONG =
+      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int EPOCH_OFFSET = 0;
+  private static final int SEQUENCE_OFFSET = 8;
+  private static final int STORE_SEQUENCE_OFFSET = 16;
+  private static final int SIZE_BYTES = 24;
+  private final ByteBuffer memory;
+
+  private MappedSyncCounter(ByteBuffer memory) {
+    this.memory = memory;
+  }
+
+  static MappedSyncCounter open(Path directory, ServerIdentity identity) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return new MappedSyncCounter(ByteBuffer.allocateDirect(SIZE_BYTES));
+    }
+    Path file =
+        directory.resolve(
+            String.format(
+                Locale.ROOT, "probekv-%016x-%d.v1", identity.clusterId(), identity.serverId()));
+    try (FileChannel channel =
+        FileChannel.open(
+            file,
+            Set.of(
+                StandardOpenOption.CREATE,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                LinkOption.NOFOLLOW_LINKS),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+      requireOwnership(directory, file);
+      return new MappedSyncCounter(channel.map(FileChannel.MapMode.READ_WRITE, 0, SIZE_BYTES));
+    }
+  }
+
+  /**
+   * Every user can create files in the directory, so the owner is compared with that of a new file.
+   */
+  private static void requireOwnership(Path directory, Path file) throws IOException {
+    Path reference = Files.createTempFile(directory, "probekv", ".tmp");
+    try {
+      if (!Files.getOwner(file, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(reference))) {
+        throw new IOException("sync counter " + file + " belongs to another user; delete it");
+      }
+    } finally {
+      Files.delete(reference);
+    }
+  }
+
+  /**
+   * Withdraws the proof if the store, now at {@code storeSequence}, is older than it was reported
+   * durable.
+   */
+  void checkStoreSequence(long storeSequence) {
+    if (storeSequence < (long) LONG.getVolatile(memory, STORE_SEQUENCE_OFFSET)) {
+      setEpoch(0);
+    }
+    setStoreSequence(storeSequence);
+  }
+
+  void setStoreSequence(long storeSequence) {
+    LONG.setVolatile(memory, STORE_SEQUENCE_OFFSET, storeSequence);
+  }
+
+  @Override
+  public long getEpoch() {
+    return (long) LONG.getVolatile(memory, EPOCH_OFFSET);
+  }
+
+  @Override
+  public void setEpoch(long epoch) {
+    LONG.setVolatile(memory, EPOCH_OFFSET, epoch);
+  }
+
+  @Override
+  public long getSequence() {
+    return (long) LONG.getVolatile(memory, SEQUENCE_OFFSET);
+  }
+
+  @Override
+  public void setSequence(long sequence) {
+    LONG.setVolatile(memory, SEQUENCE_OFFSET, sequence);
+  }
+}

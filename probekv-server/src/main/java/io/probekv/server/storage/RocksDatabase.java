@@ -1,0 +1,233 @@
+package io.probekv.server.storage;
+
+import io.probekv.core.storage.DamagedStorageException;
+import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreView;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+
+/**
+ * Blocking access to RocksDB, with groups' metadata and users' data in separate column families.
+ */
+final class RocksDatabase implements AutoCloseable {
+  private final RocksOptions options;
+  private final Consumer<Throwable> onReadFailure;
+  private final RocksDB database;
+  private final ColumnFamilyHandle metadataFamily;
+  private final ColumnFamilyHandle dataFamily;
+  private final ReadOptions latestReadOptions = new ReadOptions();
+
+  RocksDatabase(Path directory, RocksOptions options, Consumer<Throwable> onReadFailure) {
+    this.options = options;
+    this.onReadFailure = onReadFailure;
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    try {
+      database =
+          RocksDB.open(
+              options.database,
+              directory.toString(),
+              List.of(
+                  new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.metadata),
+                  new ColumnFamilyDescriptor(
+                      "data".getBytes(StandardCharsets.UTF_8), options.data)),
+              handles);
+    } catch (RocksDBException e) {
+      latestReadOptions.close();
+      throw convertError(e);
+    }
+    metadataFamily = handles.get(0);
+    dataFamily = handles.get(1);
+  }
+
+  /**
+   * Loads the native library. Its extracted copy is deleted at once, since a killed process would
+   * leave it behind.
+   */
+  static void loadLibrary() throws IOException {
+    Path directory = Files.createTempDirectory("probekv-rocksdb");
+    NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+    RocksDB.loadLibrary();
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.toList()) {
+        Files.delete(file);
+      }
+    }
+    Files.delete(directory);
+  }
+
+  static boolean existsIn(Path directory) {
+    return Files.exists(directory.resolve("CURRENT"));
+  }
+
+  WriteBatchEncoder createEncoder() {
+    return new WriteBatchEncoder(dataFamily.getID());
+  }
+
+  byte @Nullable [] get(byte[] key) {
+    return readValue(latestReadOptions, key);
+  }
+
+  StoreView openView() {
+    return new SnapshotView();
+  }
+
+  /**
+   * Applies a batch from {@link WriteBatchEncoder}. Returns false, having applied nothing, if the
+   * disk is full.
+   */
+  boolean writeBatch(byte[] encodedBatch) {
+    try (WriteBatch batch = new WriteBatch(encodedBatch)) {
+      database.write(options.write, batch);
+      return true;
+    } catch (RocksDBException e) {
+      rethrowUnlessFull(e);
+      return false;
+    }
+  }
+
+  /** Makes all applied batches durable. Returns false if the disk is full. */
+  boolean flushBatches() {
+    try (FlushOptions flushOptions =
+        new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+      database.flush(flushOptions, List.of(metadataFamily, dataFamily));
+      return true;
+    } catch (RocksDBException e) {
+      rethrowUnlessFull(e);
+      return false;
+    }
+  }
+
+  long getLatestSequence() {
+    return database.getLatestSequenceNumber();
+  }
+
+  /**
+   * Returns a sequence number up to which all changes are durable. It may be lower than an earlier
+   * result.
+   */
+  long findDurableSequence() {
+    return database.getLiveFilesMetaData().stream()
+        .mapToLong(LiveFileMetaData::largestSeqno)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the sum of a RocksDB property over the column families. */
+  long readProperty(String name) {
+    try {
+      return database.getAggregatedLongProperty(name);
+    } catch (RocksDBException e) {
+      throw convertError(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+    latestReadOptions.close();
+  }
+
+  private ColumnFamilyHandle getFamily(byte[] key) {
+    return key[0] == StoreKeys.METADATA_PREFIX ? metadataFamily : dataFamily;
+  }
+
+  private byte @Nullable [] readValue(ReadOptions readOptions, byte[] key) {
+    try {
+      return database.get(getFamily(key), readOptions, key);
+    } catch (RocksDBException e) {
+      throw reportReadFailure(e);
+    }
+  }
+
+  private RuntimeException reportReadFailure(RocksDBException cause) {
+    RuntimeException error = convertError(cause);
+    onReadFailure.accept(error);
+    return error;
+  }
+
+  private static void rethrowUnlessFull(RocksDBException error) {
+    if (error.getStatus() == null || error.getStatus().getSubCode() != Status.SubCode.NoSpace) {
+      throw convertError(error);
+    }
+  }
+
+  private static RuntimeException convertError(RocksDBException error) {
+    String message = "RocksDB: " + error.getMessage();
+    // RocksDB reports a missing manifest as an I/O error, with no subcode in Java.
+    if ((error.getStatus() != null && error.getStatus().getCode() == Status.Code.Corruption)
+        || message.contains("No such file or directory")) {
+      return new DamagedStorageException(message, error);
+    }
+    return new UncheckedIOException(new IOException(message, error));
+  }
+
+  private final class SnapshotView implements StoreView {
+    private final Snapshot snapshot = database.getSnapshot();
+    private final ReadOptions readOptions = new ReadOptions().setSnapshot(snapshot);
+    private boolean closed;
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      requireOpen();
+      return readValue(readOptions, key);
+    }
+
+    @Override
+    public void scan(KeyRange range, BiPredicate<byte[], byte[]> visitor) {
+      requireOpen();
+      try (Slice end = new Slice(range.end());
+          ReadOptions scanOptions =
+              new ReadOptions()
+                  .setSnapshot(snapshot)
+                  .setFillCache(false)
+                  .setIterateUpperBound(end);
+          RocksIterator iterator = database.newIterator(getFamily(range.start()), scanOptions)) {
+        iterator.seek(range.start());
+        while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
+          iterator.next();
+        }
+        iterator.status();
+      } catch (RocksDBException e) {
+        throw reportReadFailure(e);
+      }
+    }
+
+    @Override
+    public void close() {
+      if (!closed) {
+        closed = true;
+        readOptions.close();
+        database.releaseSnapshot(snapshot);
+      }
+    }
+
+    private void requireOpen() {
+      if (closed) {
+        throw new IllegalStateException("the store view is closed");
+      }
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.probekv.server.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.LRUCache;
+import org.rocksdb.WriteOptions;
+
+/** RocksDB's tuning. journal/rocksdb-tuning.md has the measurements behind it. */
+final class RocksOptions implements AutoCloseable {
+  private static final long MAX_WRITE_BUFFER_BYTES = 256 << 20;
+  private final List<AbstractNativeReference> resources = new ArrayList<>();
+  final DBOptions database = addResource(new DBOptions());
+  final ColumnFamilyOptions metadata = addResource(new ColumnFamilyOptions());
+  final ColumnFamilyOptions data = addResource(new ColumnFamilyOptions());
+  final WriteOptions write = addResource(new WriteOptions());
+  final BlockBasedTableConfig table = new BlockBasedTableConfig();
+
+  RocksOptions(long memoryBytes) {
+    // The shared log replaces RocksDB's. Atomic flushes keep both column families at the same
+    // batch.
+    write.setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+    database
+        .setAtomicFlush(true)
+        .setCreateIfMissing(true)
+        .setCreateMissingColumnFamilies(true)
+        .setMaxBackgroundJobs(3)
+        .setBytesPerSync(1 << 20)
+        .setAvoidUnnecessaryBlockingIO(true)
+        .setMaxLogFileSize(8 << 20)
+        .setKeepLogFileNum(3);
+    table
+        .setBlockCache(addResource(new LRUCache(memoryBytes / 4)))
+        .setFilterPolicy(addResource(new BloomFilter(10)));
+    long writeBufferBytes = Math.min(MAX_WRITE_BUFFER_BYTES, memoryBytes / 4);
+    metadata
+        .setWriteBufferSize(writeBufferBytes / 2)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setTableFormatConfig(table);
+    data.setWriteBufferSize(writeBufferBytes)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(0.02)
+        .setMaxBytesForLevelBase(4 * writeBufferBytes)
+        .setTableFormatConfig(table);
+  }
+
+  private <T extends AbstractNativeReference> T addResource(T resource) {
+    resources.add(resource);
+    return resource;
+  }
+
+  @Override
+  public void close() {
+    resources.forEach(AbstractNativeReference::close);
+  }
+}

@@ -1,0 +1,109 @@
+package io.probekv.server.storage;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoreView;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The server's {@link Store}: loops read RocksDB directly, and one thread applies their batches in
+ * order.
+ */
+final class RocksStore implements AutoCloseable {
+  /** Bounds the log that a lightly loaded server replays after a crash. */
+  private static final Duration MAX_FLUSH_DELAY = Duration.ofMinutes(1);
+
+  /**
+   * Each returns false if the disk is full and it must run again. Only the writer thread uses the
+   * queue.
+   */
+  private final ArrayDeque<BooleanSupplier> operations = new ArrayDeque<>();
+
+  private final RocksDatabase database;
+  private final WriteBatchEncoder encoder;
+  private final StoreFlusher flusher;
+  private final StoreMetrics metrics;
+  private final StorageThread thread;
+
+  RocksStore(
+      RocksDatabase database,
+      LongConsumer onSequenceDurable,
+      MeterRegistry meters,
+      Consumer<Throwable> onFailure) {
+    this.database = database;
+    encoder = database.createEncoder();
+    flusher = new StoreFlusher(database, onSequenceDurable, onFailure);
+    metrics = new StoreMetrics(database, meters);
+    thread = new StorageThread("store-write", onFailure);
+    thread.start(this::runCycle);
+  }
+
+  Store openHandle(Executor loopExecutor) {
+    return new Store() {
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        return database.get(key);
+      }
+
+      @Override
+      public void write(StoreBatch batch, Runnable onWritten) {
+        addOperation(
+            () -> {
+              boolean written = database.writeBatch(encoder.encodeBatch(batch));
+              if (written) {
+                loopExecutor.execute(onWritten);
+              }
+              return written;
+            });
+      }
+
+      @Override
+      public void flush(Runnable onDurable) {
+        addWaiter(Duration.ZERO, () -> loopExecutor.execute(onDurable));
+      }
+
+      @Override
+      public void awaitDurable(Runnable onDurable) {
+        addWaiter(MAX_FLUSH_DELAY, () -> loopExecutor.execute(onDurable));
+      }
+
+      @Override
+      public StoreView openView() {
+        return database.openView();
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+    flusher.close();
+  }
+
+  private void addWaiter(Duration maxDelay, Runnable onDurable) {
+    addOperation(
+        () -> {
+          flusher.addWaiter(maxDelay, onDurable);
+          return true;
+        });
+  }
+
+  private void addOperation(BooleanSupplier operation) {
+    thread.execute(() -> operations.add(operation));
+  }
+
+  private boolean runCycle() {
+    while (!operations.isEmpty() && operations.getFirst().getAsBoolean()) {
+      operations.remove();
+    }
+    metrics.refreshGauges();
+    return false;
+  }
+}

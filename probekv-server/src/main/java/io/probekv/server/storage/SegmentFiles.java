@@ -1,0 +1,145 @@
+package io.probekv.server.storage;
+
+import io.probekv.core.storage.log.LogFiles;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The log's segments as files in one directory. */
+final class SegmentFiles implements LogFiles, AutoCloseable {
+  private static final int WRITE_BUFFER_BYTES = 1 << 20;
+  private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
+  private final Path directory;
+  private final DiskSpace diskSpace;
+  private final SpareSegments spares;
+  private @Nullable FileChannel channel;
+  private int channelSegment;
+
+  SegmentFiles(Path directory, int segmentBytes, DiskSpace diskSpace) {
+    this.directory = directory;
+    this.diskSpace = diskSpace;
+    this.spares = new SpareSegments(directory, segmentBytes, diskSpace);
+  }
+
+  @Override
+  public int[] listSegments() {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.matches("[0-9]{10}\\.log"))
+          .mapToInt(name -> Integer.parseInt(name.substring(0, name.indexOf('.'))))
+          .sorted()
+          .toArray();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public boolean createSegment(int segment) {
+    try {
+      if (!spares.moveSpare(getSegmentPath(segment))) {
+        return false;
+      }
+    } catch (IOException e) {
+      diskSpace.rethrowUnlessFull(e);
+      return false;
+    }
+    syncDirectory();
+    return true;
+  }
+
+  @Override
+  public boolean writeBytes(int segment, int offset, byte[] source, int length) {
+    try {
+      FileChannel output = openChannel(segment);
+      for (int writtenBytes = 0; writtenBytes < length; ) {
+        writeBuffer
+            .clear()
+            .put(source, writtenBytes, Math.min(WRITE_BUFFER_BYTES, length - writtenBytes))
+            .flip();
+        writtenBytes += output.write(writeBuffer, (long) offset + writtenBytes);
+      }
+      return true;
+    } catch (IOException e) {
+      diskSpace.rethrowUnlessFull(e);
+      return false;
+    }
+  }
+
+  @Override
+  public void syncSegment(int segment) {
+    try {
+      openChannel(segment).force(false);
+    } catch (IOException e) {
+      throw new UncheckedIOException("fdatasync of " + getSegmentPath(segment) + " failed", e);
+    }
+  }
+
+  @Override
+  public byte[] readBytes(int segment, int offset, int maxLength) {
+    Path path = getSegmentPath(segment);
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      byte[] bytes = new byte[(int) Math.max(0, Math.min(maxLength, file.length() - offset))];
+      file.seek(offset);
+      file.readFully(bytes);
+      return bytes;
+    } catch (IOException e) {
+      if (Files.notExists(path)) {
+        return new byte[0];
+      }
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void deleteSegment(int segment) {
+    try {
+      spares.recycleFile(getSegmentPath(segment));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    syncDirectory();
+  }
+
+  @Override
+  public void close() throws IOException {
+    spares.close();
+    closeChannel();
+  }
+
+  private FileChannel openChannel(int segment) throws IOException {
+    if (channel == null || channelSegment != segment) {
+      closeChannel();
+      channel = FileChannel.open(getSegmentPath(segment), StandardOpenOption.WRITE);
+      channelSegment = segment;
+    }
+    return channel;
+  }
+
+  private void closeChannel() throws IOException {
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private void syncDirectory() {
+    try {
+      DurableFiles.syncPath(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("fsync of " + directory + " failed", e);
+    }
+  }
+
+  private Path getSegmentPath(int segment) {
+    return directory.resolve(String.format(Locale.ROOT, "%010d.log", segment));
+  }
+}

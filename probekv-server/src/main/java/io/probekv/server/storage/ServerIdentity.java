@@ -1,0 +1,4 @@
+package io.probekv.server.storage;
+
+/** The cluster and server that a data directory belongs to. */
+public record ServerIdentity(long clusterId, int serverId) {}

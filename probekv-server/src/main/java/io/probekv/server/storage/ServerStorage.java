@@ -1,0 +1,175 @@
+package io.probekv.server.storage;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.storage.DamagedStorageException;
+import io.probekv.core.storage.LogStore;
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.log.SharedLog;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens, wires and closes one server's log and store. */
+public final class ServerStorage implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerStorage.class);
+  private final ArrayDeque<Closeable> resources = new ArrayDeque<>();
+  private final StateDirectory state;
+  private final MappedSyncCounter counter;
+  private final Consumer<Throwable> onFatalError;
+  private final SharedLog log;
+  private final ThreadedLogDriver driver;
+  private final RocksStore store;
+  private boolean damaged;
+
+  private ServerStorage(
+      DataDirectory directory,
+      int loopCount,
+      StorageSettings settings,
+      MeterRegistry meters,
+      Consumer<Throwable> onFatalError)
+      throws IOException {
+    this.onFatalError = onFatalError;
+    state = new StateDirectory(directory);
+    counter =
+        MappedSyncCounter.open(
+            settings.syncCounterDirectory(),
+            Objects.requireNonNull(directory.readIdentity(), "the data directory has no identity"));
+    DiskSpace diskSpace = new DiskSpace(directory.getPath());
+    state.prepareDirectories();
+    RocksDatabase database;
+    try {
+      SegmentFiles files =
+          new SegmentFiles(state.getLogPath(), settings.log().segmentBytes(), diskSpace);
+      resources.push(files::close);
+      database = openDatabase(settings, files.listSegments().length > 0);
+      log =
+          new SharedLog(
+              files,
+              counter,
+              settings.fitLogToDisk(diskSpace.getTotalBytes()),
+              loopCount,
+              new SecureRandom());
+      if (files.listSegments().length == 0) {
+        throw new IOException("no space for a log segment in " + state.getLogPath());
+      }
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+    driver =
+        new ThreadedLogDriver(
+            log, diskSpace, settings.minSyncIntervalMicros(), meters, this::reportFailure);
+    resources.push(driver::close);
+    store = new RocksStore(database, counter::setStoreSequence, meters, this::reportFailure);
+    resources.push(store::close);
+    Gauge.builder("probekv.disk.free", diskSpace::getFreeBytes).baseUnit("bytes").register(meters);
+    Gauge.builder("probekv.disk.capacity", diskSpace::getTotalBytes)
+        .baseUnit("bytes")
+        .register(meters);
+    Gauge.builder("probekv.disk.full", () -> isDiskFull() ? 1 : 0).register(meters);
+  }
+
+  /**
+   * Recovers the storage in {@code directory}, which must have an identity. If it is damaged, it is
+   * quarantined and the server starts empty.
+   *
+   * @param onFatalError called on any thread after an I/O error or when damage is found later; it
+   *     must stop the server
+   */
+  public static ServerStorage open(
+      DataDirectory directory,
+      int loopCount,
+      StorageSettings settings,
+      MeterRegistry meters,
+      Consumer<Throwable> onFatalError)
+      throws IOException {
+    RocksDatabase.loadLibrary();
+    try {
+      return new ServerStorage(directory, loopCount, settings, meters, onFatalError);
+    } catch (DamagedStorageException e) {
+      Path quarantinePath = new StateDirectory(directory).quarantineDirectory();
+      LOGGER.error(
+          "Storage is damaged: {}. It was moved to {}; the replicas will recover from their peers.",
+          e.getMessage(),
+          quarantinePath);
+      ServerStorage storage =
+          new ServerStorage(directory, loopCount, settings, meters, onFatalError);
+      storage.damaged = true;
+      return storage;
+    } catch (UncheckedIOException e) {
+      throw new IOException(
+          "cannot open storage in " + directory.getPath() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Returns the log handle of {@code loop}. Call it once a loop; {@code loopExecutor} runs tasks on
+   * that loop in order.
+   */
+  public LogStore openLogStore(Loop loop, Executor loopExecutor) {
+    return log.openHandle(loop, loopExecutor, driver);
+  }
+
+  public Store openStore(Executor loopExecutor) {
+    return store.openHandle(loopExecutor);
+  }
+
+  public boolean isDiskFull() {
+    return driver.isDiskFull();
+  }
+
+  /** Returns whether this start quarantined damaged storage. */
+  public boolean wasDamaged() {
+    return damaged;
+  }
+
+  /** Completes queued writes and flushes the store. No loop may use a handle from now on. */
+  @Override
+  public void close() throws IOException {
+    while (!resources.isEmpty()) {
+      resources.pop().close();
+    }
+  }
+
+  /**
+   * The store is created before the log and written after it, so any other combination means that
+   * files are lost.
+   */
+  private RocksDatabase openDatabase(StorageSettings settings, boolean logExists) {
+    if (logExists && !RocksDatabase.existsIn(state.getStorePath())) {
+      throw new DamagedStorageException("the log exists but the store is missing");
+    }
+    RocksOptions options = new RocksOptions(settings.memoryBytes());
+    resources.push(options::close);
+    RocksDatabase database = new RocksDatabase(state.getStorePath(), options, this::reportFailure);
+    resources.push(database::close);
+    if (!logExists && database.getLatestSequence() > 0) {
+      throw new DamagedStorageException("the store has data but the log is missing");
+    }
+    counter.checkStoreSequence(database.getLatestSequence());
+    return database;
+  }
+
+  private void reportFailure(Throwable error) {
+    // After a failed fsync, the page cache may show data that the disk does not hold.
+    counter.setEpoch(0);
+    if (error instanceof DamagedStorageException) {
+      try {
+        state.markDamaged();
+      } catch (IOException e) {
+        error.addSuppressed(e);
+      }
+    }
+    onFatalError.accept(error);
+  }
+}

@@ -1,0 +1,98 @@
+package io.probekv.server.storage;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Files that are ready to become segments. Their blocks are already written, so a log sync changes
+ * no file system metadata. Only the log's thread calls it.
+ */
+final class SpareSegments implements AutoCloseable {
+  private static final int MAX_SPARE_COUNT = 2;
+
+  /** Zeros are synced in pieces of this size, so that they do not delay the log's own syncs. */
+  private static final int FILL_CHUNK_BYTES = 1 << 20;
+
+  private final ExecutorService executor =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("probekv-log-allocator", true));
+  private final ArrayDeque<Path> unusedPaths = new ArrayDeque<>();
+  private final ArrayDeque<Spare> spares = new ArrayDeque<>();
+  private final ByteBuffer zeros = ByteBuffer.allocateDirect(FILL_CHUNK_BYTES);
+  private final int segmentBytes;
+  private final DiskSpace diskSpace;
+
+  private record Spare(Path path, CompletableFuture<Boolean> allocated) {}
+
+  SpareSegments(Path directory, int segmentBytes, DiskSpace diskSpace) {
+    this.segmentBytes = segmentBytes;
+    this.diskSpace = diskSpace;
+    for (int i = 0; i < MAX_SPARE_COUNT; i++) {
+      unusedPaths.add(directory.resolve(i + ".spare"));
+    }
+    addSpare();
+  }
+
+  /**
+   * Renames a spare file to {@code target}. Returns false if the disk is too full to allocate one.
+   */
+  boolean moveSpare(Path target) throws IOException {
+    Spare spare = spares.remove();
+    boolean allocated = spare.allocated.join();
+    if (allocated) {
+      Files.move(spare.path, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+    unusedPaths.addFirst(spare.path);
+    if (spares.isEmpty()) {
+      addSpare();
+    }
+    return allocated;
+  }
+
+  /** Keeps {@code file} as a spare, or deletes it if there are enough. */
+  void recycleFile(Path file) throws IOException {
+    if (unusedPaths.isEmpty()) {
+      Files.delete(file);
+    } else {
+      Files.move(file, unusedPaths.getFirst(), StandardCopyOption.ATOMIC_MOVE);
+      addSpare();
+    }
+  }
+
+  private void addSpare() {
+    Path path = unusedPaths.remove();
+    spares.add(new Spare(path, CompletableFuture.supplyAsync(() -> resizeFile(path), executor)));
+  }
+
+  private boolean resizeFile(Path path) {
+    try (FileChannel channel =
+        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      channel.truncate(segmentBytes);
+      for (long size = channel.size(); size < segmentBytes; ) {
+        size +=
+            channel.write(
+                zeros.slice(0, (int) Math.min(FILL_CHUNK_BYTES, segmentBytes - size)), size);
+        channel.force(false);
+      }
+      return true;
+    } catch (IOException e) {
+      diskSpace.rethrowUnlessFull(e);
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+    spares.forEach(spare -> spare.allocated.join());
+  }
+}

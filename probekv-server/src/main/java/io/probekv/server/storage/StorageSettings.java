@@ -1,0 +1,38 @@
+package io.probekv.server.storage;
+
+import io.probekv.core.storage.log.LogSettings;
+import java.nio.file.Path;
+
+/**
+ * Resource limits of a server's storage.
+ *
+ * @param memoryBytes native memory for RocksDB's write buffers and cache; at least 16 MiB
+ * @param log the log's limits; a small disk lowers them to an eighth of its size
+ * @param minSyncIntervalMicros the least time between the starts of two log syncs, which bounds
+ *     their CPU cost
+ * @param syncCounterDirectory a memory-backed directory; if it does not exist, no start has proof
+ *     that its disk is current
+ */
+public record StorageSettings(
+    long memoryBytes, LogSettings log, long minSyncIntervalMicros, Path syncCounterDirectory) {
+  private static final long MIN_MEMORY_BYTES = 16 << 20;
+
+  public StorageSettings {
+    if (memoryBytes < MIN_MEMORY_BYTES) {
+      throw new IllegalArgumentException(
+          "storage memoryBytes " + memoryBytes + " is below the minimum of " + MIN_MEMORY_BYTES);
+    }
+  }
+
+  public static StorageSettings forMemory(long memoryBytes) {
+    return new StorageSettings(
+        memoryBytes, new LogSettings(16 << 20, 1L << 30, 4_000_000), 1000, Path.of("/dev/shm"));
+  }
+
+  LogSettings fitLogToDisk(long diskBytes) {
+    return new LogSettings(
+        log.segmentBytes(),
+        Math.max(2L * log.segmentBytes(), Math.min(log.retainedBytes(), diskBytes / 8)),
+        log.retainedEntryCount());
+  }
+}

@@ -1,0 +1,65 @@
+package io.probekv.server.storage;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Tells callers when their batches are durable, and forces a flush for those that cannot wait for
+ * RocksDB's own.
+ */
+final class StoreFlusher implements AutoCloseable {
+  private record Waiter(long sequence, long deadlineNanos, Runnable onDurable) {}
+
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final RocksDatabase database;
+  private final LongConsumer onSequenceDurable;
+  private final StorageThread thread;
+  private long durableSequence;
+
+  StoreFlusher(
+      RocksDatabase database, LongConsumer onSequenceDurable, Consumer<Throwable> onFailure) {
+    this.database = database;
+    this.onSequenceDurable = onSequenceDurable;
+    durableSequence = database.getLatestSequence();
+    thread = new StorageThread("store-flush", onFailure);
+    thread.start(this::runCycle);
+  }
+
+  /**
+   * Runs {@code onDurable} once the batches applied so far are durable, forcing a flush after
+   * {@code maxDelay}.
+   */
+  void addWaiter(Duration maxDelay, Runnable onDurable) {
+    Waiter waiter =
+        new Waiter(database.getLatestSequence(), System.nanoTime() + maxDelay.toNanos(), onDurable);
+    thread.execute(() -> waiters.add(waiter));
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private boolean runCycle() {
+    if (waiters.isEmpty()) {
+      return false;
+    }
+    durableSequence = Math.max(durableSequence, database.findDurableSequence());
+    long nowNanos = System.nanoTime();
+    if (waiters.stream()
+        .anyMatch(
+            waiter -> waiter.sequence > durableSequence && nowNanos - waiter.deadlineNanos >= 0)) {
+      long latestSequence = database.getLatestSequence();
+      if (database.flushBatches()) {
+        durableSequence = latestSequence;
+      }
+    }
+    onSequenceDurable.accept(durableSequence);
+    while (!waiters.isEmpty() && waiters.getFirst().sequence <= durableSequence) {
+      waiters.remove().onDurable.run();
+    }
+    return false;
+  }
+}
