@@ -2,6 +2,7 @@ package io.probekv.cli;
 
 import io.probekv.cli.check.CheckCommand;
 import io.probekv.cli.cluster.ClusterCommand;
+import io.probekv.cli.status.StatusCommand;
 import io.probekv.protocol.Printable;
 import java.nio.file.FileSystemException;
 import java.util.Objects;
@@ -28,6 +29,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     subcommands = {
       ClusterCommand.class,
       CheckCommand.class,
+      StatusCommand.class,
+      CertificatesCommand.class,
       HelpCommand.class,
     })
 public final class Main {

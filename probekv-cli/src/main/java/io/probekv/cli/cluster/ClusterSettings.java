@@ -3,7 +3,9 @@ package io.probekv.cli.cluster;
 import static io.probekv.cli.OptionChecks.requireRange;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.probekv.client.ClientOptions;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 
@@ -82,6 +84,18 @@ public record ClusterSettings(
         loops,
         heapMb != 0 ? heapMb : (int) Math.max(256, Math.min(2048, memoryMb / 4 / serverCount)),
         serverArguments);
+  }
+
+  /** Returns options that authenticate with the credentials of the servers, if they use TLS. */
+  public ClientOptions createClientOptions() {
+    String prefix = "--tls-dir=";
+    return serverArguments.stream()
+        .filter(argument -> argument.startsWith(prefix))
+        .map(
+            argument ->
+                ClientOptions.DEFAULT.withCredentials(Path.of(argument.substring(prefix.length()))))
+        .findFirst()
+        .orElse(ClientOptions.DEFAULT);
   }
 
   int getCpusPerServer() {

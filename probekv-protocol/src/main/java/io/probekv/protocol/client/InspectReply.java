@@ -1,10 +1,40 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.DeadlockReport;
+import io.probekv.protocol.LockReport;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.wire.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The result of an {@link InspectRequest}. Tags 64 to 95. */
 public sealed interface InspectReply extends Reply {
-  /** The health of one server's replicas. */
+  /** The health and load of one server. CPU time and message counts start at 0 with the process. */
   @Tag(64)
-  record Status(int serverId) implements InspectReply {}
+  record Status(
+      int serverId,
+      long uptimeMs,
+      long processCpuNanos,
+      List<MessageCount> messageCounts,
+      int openTransactionCount,
+      boolean isDiskFull,
+      List<Replica> replicas)
+      implements InspectReply {}
+
+  /** Locks on the shards that the server leads, most waiters first. */
+  @Tag(65)
+  record Locks(List<LockReport> locks) implements InspectReply {}
+
+  /** Recent deadlocks whose victims the server coordinated, newest first. */
+  @Tag(66)
+  record Deadlocks(List<DeadlockReport> deadlocks) implements InspectReply {}
+
+  /**
+   * Messages sent to other servers. The family is raft, shard, coordinator, detector or placement.
+   */
+  record MessageCount(String family, long count) {}
+
+  /** One replica. {@code stats} is null for the placement group. */
+  record Replica(ReplicaStatus status, @Nullable ShardStats stats, int lockWaiterCount) {}
 }

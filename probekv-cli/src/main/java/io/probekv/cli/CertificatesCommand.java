@@ -1,0 +1,98 @@
+package io.probekv.cli;
+
+import io.probekv.server.security.CredentialDirectory;
+import io.probekv.server.security.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code probekv certs create} and {@code probekv certs add-user}. */
+@Command(name = "certs", description = "Create a cluster's certificates and users.")
+final class CertificatesCommand {
+  @Command(
+      name = "create",
+      description =
+          "Create a certificate authority, the servers' credential, and the users admin, writer and reader.")
+  void createCertificates(
+      @Option(names = "--dir", required = true, paramLabel = "D", description = "Output directory.")
+          Path directory,
+      @Option(
+              names = "--hosts",
+              required = true,
+              split = ",",
+              paramLabel = "HOST",
+              description =
+                  "The servers' advertised names or IP addresses. A name may start with '*.'.")
+          List<String> hosts)
+      throws IOException {
+    CredentialDirectory credentials = CredentialDirectory.create(directory, hosts);
+    System.out.println("servers: --tls-dir " + credentials.getServerDirectory());
+    issueUser(credentials, "admin", Role.ADMIN);
+    issueUser(credentials, "writer", Role.READ_WRITE);
+    issueUser(credentials, "reader", Role.READ_ONLY);
+  }
+
+  @Command(
+      name = "add-user",
+      description =
+          "Issue a certificate and a password. Servers read the new users.txt when they start.")
+  void addUser(
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "D",
+              description = "The directory of 'certs create'.")
+          Path directory,
+      @Option(
+              names = "--name",
+              required = true,
+              paramLabel = "NAME",
+              description = "A name that was never used.")
+          String name,
+      @Option(
+              names = "--role",
+              required = true,
+              paramLabel = "ROLE",
+              description = "read-only, read-write or admin.")
+          String role)
+      throws IOException {
+    issueUser(CredentialDirectory.open(directory), name, Role.parseUserRole(role));
+  }
+
+  @Command(
+      name = "renew-server",
+      description = "Replace the servers' certificate and key, to add hosts or before they expire.")
+  void renewServer(
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "D",
+              description = "The directory of 'certs create'.")
+          Path directory,
+      @Option(
+              names = "--hosts",
+              required = true,
+              split = ",",
+              paramLabel = "HOST",
+              description = "Every advertised name or IP address.")
+          List<String> hosts)
+      throws IOException {
+    CredentialDirectory credentials = CredentialDirectory.open(directory);
+    credentials.issueServerCredential(hosts);
+    System.out.println(
+        "Copy " + credentials.getServerDirectory() + " to the servers and restart them in turn.");
+  }
+
+  private static void issueUser(CredentialDirectory credentials, String name, Role role)
+      throws IOException {
+    System.out.println(
+        "user "
+            + name
+            + " ("
+            + role.getLabel()
+            + "): --tls-dir "
+            + credentials.addUser(name, role));
+  }
+}

@@ -1,0 +1,90 @@
+package io.probekv.cli;
+
+import io.probekv.client.ClientOptions;
+import io.probekv.client.ServerConnection;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Printable;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.Request;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerInfo;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The replies of every server of a cluster to one request.
+ *
+ * @param replies by server id
+ * @param errors by server id, for each server without a reply
+ */
+public record ClusterSurvey<R extends Reply>(
+    ClusterMap map, Map<Integer, R> replies, Map<Integer, String> errors) {
+  private static final int TIMEOUT_SECONDS = 5;
+
+  public static <R extends Reply> ClusterSurvey<R> queryServers(
+      ConnectOptions connect, Request request, Class<R> replyType) throws IOException {
+    return queryServers(connect.getAddresses(), connect.createClientOptions(), request, replyType);
+  }
+
+  /**
+   * Learns the members from the first of {@code addresses} that answers, and asks them in parallel.
+   */
+  public static <R extends Reply> ClusterSurvey<R> queryServers(
+      List<String> addresses, ClientOptions options, Request request, Class<R> replyType)
+      throws IOException {
+    ClusterMap map = fetchMap(addresses, options);
+    Map<Integer, CompletableFuture<Reply>> pending = new TreeMap<>();
+    for (ServerInfo server : map.servers()) {
+      pending.put(server.id(), sendRequest(server.address(), options, request));
+    }
+    ClusterSurvey<R> survey = new ClusterSurvey<>(map, new TreeMap<>(), new TreeMap<>());
+    pending.forEach(
+        (serverId, future) -> {
+          Reply reply = future.join();
+          if (replyType.isInstance(reply)) {
+            survey.replies.put(serverId, replyType.cast(reply));
+          } else {
+            survey.errors.put(serverId, describeError(reply));
+          }
+        });
+    return survey;
+  }
+
+  private static ClusterMap fetchMap(List<String> addresses, ClientOptions options)
+      throws IOException {
+    List<String> errors = new ArrayList<>();
+    for (String address : addresses) {
+      Reply reply = sendRequest(address, options, new ClusterRequest.GetMap()).join();
+      if (reply instanceof ClusterReply.CurrentMap current) {
+        return current.map();
+      }
+      errors.add(address + ": " + describeError(reply));
+    }
+    throw new IOException(String.join("; ", errors));
+  }
+
+  private static CompletableFuture<Reply> sendRequest(
+      String address, ClientOptions options, Request request) {
+    ServerConnection connection = ServerConnection.open(address, options);
+    return connection
+        .send(request)
+        .completeOnTimeout(
+            Reply.Failure.of(ErrorCode.UNAVAILABLE, "no reply within " + TIMEOUT_SECONDS + " s"),
+            TIMEOUT_SECONDS,
+            TimeUnit.SECONDS)
+        .whenComplete((reply, error) -> connection.close());
+  }
+
+  private static String describeError(Reply reply) {
+    return reply instanceof Reply.Failure failure
+        ? Printable.escapeText(failure.message())
+        : "unexpected reply " + reply.getClass().getSimpleName();
+  }
+}

@@ -1,0 +1,127 @@
+package io.probekv.cli.status;
+
+import io.probekv.cli.ClusterSurvey;
+import io.probekv.client.ClientOptions;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.cluster.ServerState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The health of a cluster, derived from its servers' statuses. Shard 0 is the placement group. */
+public record ClusterReport(
+    String clusterId,
+    boolean healthy,
+    List<ServerRow> servers,
+    List<ShardHealth> shards,
+    List<HotKeyRow> hotKeys) {
+  private static final int HOT_KEY_COUNT = 10;
+
+  /** One server. {@code problem} is empty if it is healthy. */
+  public record ServerRow(
+      int id,
+      String zone,
+      String address,
+      ServerState state,
+      boolean up,
+      long uptimeS,
+      int replicaCount,
+      long leaderCount,
+      int openTransactionCount,
+      String problem) {}
+
+  /** One of the keys with the most lock requests. */
+  public record HotKeyRow(Key key, int shardId, long requestsPerS) {}
+
+  public static ClusterReport fetchReport(List<String> addresses, ClientOptions options)
+      throws IOException {
+    return fromSurvey(
+        ClusterSurvey.queryServers(
+            addresses, options, new InspectRequest.GetStatus(), InspectReply.Status.class));
+  }
+
+  static ClusterReport fromSurvey(ClusterSurvey<InspectReply.Status> survey) {
+    List<InspectReply.Replica> replicas =
+        survey.replies().values().stream().flatMap(status -> status.replicas().stream()).toList();
+    Map<Integer, List<InspectReply.Replica>> replicasByGroup =
+        replicas.stream().collect(Collectors.groupingBy(replica -> replica.status().groupId()));
+    List<ServerRow> servers =
+        survey.map().servers().stream().map(server -> describeServer(server, survey)).toList();
+    List<ShardHealth> shards =
+        survey.map().listGroups().stream()
+            .map(
+                group ->
+                    ShardHealth.diagnoseGroup(
+                        group,
+                        replicasByGroup.getOrDefault(group.id(), List.of()),
+                        survey.errors().keySet()))
+            .toList();
+    boolean healthy =
+        servers.stream().allMatch(server -> server.problem().isEmpty())
+            && shards.stream().allMatch(shard -> shard.state() == ShardHealth.State.HEALTHY);
+    return new ClusterReport(
+        Long.toHexString(survey.map().clusterId()),
+        healthy,
+        servers,
+        shards,
+        findHotKeys(replicas));
+  }
+
+  private static ServerRow describeServer(
+      ServerInfo server, ClusterSurvey<InspectReply.Status> survey) {
+    InspectReply.Status status = survey.replies().get(server.id());
+    if (status == null) {
+      return new ServerRow(
+          server.id(),
+          server.zone(),
+          server.address(),
+          server.state(),
+          false,
+          0,
+          0,
+          0,
+          0,
+          survey.errors().getOrDefault(server.id(), "no reply"));
+    }
+    return new ServerRow(
+        server.id(),
+        server.zone(),
+        server.address(),
+        server.state(),
+        true,
+        status.uptimeMs() / 1000,
+        status.replicas().size(),
+        status.replicas().stream()
+            .filter(replica -> replica.status().role() == Role.LEADER)
+            .count(),
+        status.openTransactionCount(),
+        status.isDiskFull() ? "the disk is full" : "");
+  }
+
+  private static List<HotKeyRow> findHotKeys(List<InspectReply.Replica> replicas) {
+    List<HotKeyRow> rows = new ArrayList<>();
+    for (InspectReply.Replica replica : replicas) {
+      if (replica.stats() != null && replica.status().role() == Role.LEADER) {
+        replica
+            .stats()
+            .hotKeys()
+            .forEach(
+                hot ->
+                    rows.add(
+                        new HotKeyRow(
+                            hot.key(), replica.status().groupId(), hot.requestsPerSecond())));
+      }
+    }
+    return rows.stream()
+        .sorted(Comparator.comparingLong(HotKeyRow::requestsPerS).reversed())
+        .limit(HOT_KEY_COUNT)
+        .toList();
+  }
+}

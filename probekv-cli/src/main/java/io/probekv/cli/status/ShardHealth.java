@@ -1,0 +1,97 @@
+package io.probekv.cli.status;
+
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import io.probekv.protocol.cluster.ShardInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The health of one replication group, with the causes of any problem.
+ *
+ * @param leaderId 0 if no server reports that it leads
+ */
+public record ShardHealth(
+    int id,
+    int firstSlot,
+    int endSlot,
+    State state,
+    int leaderId,
+    List<Integer> replicas,
+    List<String> causes) {
+  /** A degraded group has a leader, and an unavailable one has none. */
+  public enum State {
+    HEALTHY,
+    DEGRADED,
+    UNAVAILABLE
+  }
+
+  static ShardHealth diagnoseGroup(
+      ShardInfo group, List<InspectReply.Replica> replicas, Set<Integer> unreachableIds) {
+    InspectReply.Replica leader =
+        replicas.stream()
+            .filter(replica -> replica.status().role() == Role.LEADER)
+            .max(Comparator.comparingLong(replica -> replica.status().term()))
+            .orElse(null);
+    List<Integer> voters =
+        leader == null ? group.replicas() : leader.status().membership().voters();
+    List<String> causes = new ArrayList<>();
+    if (leader == null) {
+      causes.add("no leader");
+    }
+    for (int serverId : voters) {
+      String cause =
+          unreachableIds.contains(serverId)
+              ? "is unreachable"
+              : diagnoseReplica(
+                  serverId, replicas, leader == null ? List.of() : leader.status().followers());
+      if (!cause.isEmpty()) {
+        causes.add("server " + serverId + " " + cause);
+      }
+    }
+    if (leader != null && leader.stats() != null && leader.stats().inDoubtCount() > 0) {
+      causes.add(leader.stats().inDoubtCount() + " transactions are in doubt");
+    }
+    State state =
+        leader == null ? State.UNAVAILABLE : causes.isEmpty() ? State.HEALTHY : State.DEGRADED;
+    return new ShardHealth(
+        group.id(),
+        group.firstSlot(),
+        group.endSlot(),
+        state,
+        leader == null ? 0 : leader.status().serverId(),
+        voters,
+        causes);
+  }
+
+  private static String diagnoseReplica(
+      int serverId, List<InspectReply.Replica> replicas, List<ReplicaStatus.Follower> followers) {
+    ReplicaStatus status =
+        replicas.stream()
+            .map(InspectReply.Replica::status)
+            .filter(candidate -> candidate.serverId() == serverId)
+            .findFirst()
+            .orElse(null);
+    if (status == null) {
+      return "has no replica yet";
+    }
+    if (status.role() == Role.RECOVERING) {
+      return "is recovering: " + status.waitReason();
+    }
+    for (ReplicaStatus.Follower follower : followers) {
+      if (follower.serverId() == serverId && !follower.isCaughtUp()) {
+        return follower.isReceivingSnapshot()
+            ? "is receiving a snapshot"
+            : "lags by "
+                + follower.lagEntries()
+                + " entries and last answered the leader "
+                + follower.silenceMs()
+                + " ms ago";
+      }
+    }
+    return status.waitReason().isEmpty() ? "" : "reports: " + status.waitReason();
+  }
+}

@@ -1,0 +1,123 @@
+package io.probekv.cli.status;
+
+import io.probekv.cli.ConnectOptions;
+import io.probekv.cli.JsonOutput;
+import io.probekv.protocol.Printable;
+import io.probekv.protocol.cluster.ClusterMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code probekv status}. */
+@Command(
+    name = "status",
+    description = "Show servers, unhealthy shards with their causes, and the hottest keys.")
+public final class StatusCommand implements Callable<Integer> {
+  private static final String SERVER_ROW = "%-6s  %-8s  %-22s  %-8s  %8s  %7s  %12s  %s";
+  @Mixin ConnectOptions connect = new ConnectOptions();
+
+  @Option(names = "--json", description = "Print one JSON object, which lists every shard.")
+  boolean isJson;
+
+  @Option(names = "--all", description = "List healthy shards too.")
+  boolean listsAllShards;
+
+  @Option(names = "--check", description = "Exit with code 1 unless the cluster is healthy.")
+  boolean checksHealth;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterReport report =
+        ClusterReport.fetchReport(connect.getAddresses(), connect.createClientOptions());
+    if (isJson) {
+      JsonOutput.printValue(report);
+    } else {
+      printServers(report);
+      printShards(report);
+      printHotKeys(report);
+    }
+    return checksHealth && !report.healthy() ? 1 : 0;
+  }
+
+  private static void printServers(ClusterReport report) {
+    printLine(
+        "Cluster %s is %s: %d of %d servers up, %d of %d shards available",
+        report.clusterId(),
+        report.healthy() ? "healthy" : "NOT healthy",
+        report.servers().stream().filter(ClusterReport.ServerRow::up).count(),
+        report.servers().size(),
+        report.shards().stream()
+            .filter(shard -> shard.id() != ClusterMap.PLACEMENT_GROUP_ID && shard.leaderId() != 0)
+            .count(),
+        report.shards().size() - 1);
+    System.out.println();
+    printLine(
+        SERVER_ROW,
+        "SERVER",
+        "ZONE",
+        "ADDRESS",
+        "STATE",
+        "REPLICAS",
+        "LEADERS",
+        "TRANSACTIONS",
+        "");
+    for (ClusterReport.ServerRow server : report.servers()) {
+      printLine(
+          SERVER_ROW,
+          server.id(),
+          server.zone(),
+          server.address(),
+          server.up() ? server.state() : "DOWN",
+          server.replicaCount(),
+          server.leaderCount(),
+          server.openTransactionCount(),
+          server.problem());
+    }
+  }
+
+  private void printShards(ClusterReport report) {
+    List<ShardHealth> shards =
+        report.shards().stream()
+            .filter(shard -> listsAllShards || shard.state() != ShardHealth.State.HEALTHY)
+            .toList();
+    if (!shards.isEmpty()) {
+      System.out.println();
+    }
+    for (ShardHealth shard : shards) {
+      String name =
+          shard.id() == ClusterMap.PLACEMENT_GROUP_ID
+              ? "placement group"
+              : "shard "
+                  + shard.id()
+                  + " (slots "
+                  + shard.firstSlot()
+                  + "-"
+                  + (shard.endSlot() - 1)
+                  + ")";
+      printLine(
+          "%-30s  %-11s  leader %s of %s  %s",
+          name,
+          shard.state(),
+          shard.leaderId() == 0 ? "-" : shard.leaderId(),
+          shard.replicas(),
+          String.join("; ", shard.causes()));
+    }
+  }
+
+  private static void printHotKeys(ClusterReport report) {
+    if (!report.hotKeys().isEmpty()) {
+      System.out.printf("%nREQUESTS/S  SHARD  HOTTEST KEYS%n");
+    }
+    report
+        .hotKeys()
+        .forEach(hot -> printLine("%10d  %5d  %s", hot.requestsPerS(), hot.shardId(), hot.key()));
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private static void printLine(String format, Object... arguments) {
+    System.out.println(Printable.escapeText(String.format(format, arguments)).stripTrailing());
+  }
+}

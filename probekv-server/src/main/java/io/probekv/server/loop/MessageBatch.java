@@ -1,0 +1,45 @@
+package io.probekv.server.loop;
+
+import io.probekv.protocol.peer.PeerMessage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Messages and tasks for one loop, in the order in which they were added. */
+final class MessageBatch {
+  private final List<Object> items = new ArrayList<>();
+  private final IntArrayList senderIds = new IntArrayList();
+
+  void addMessage(int senderId, PeerMessage message) {
+    items.add(message);
+    senderIds.add(senderId);
+  }
+
+  void addTask(Runnable task) {
+    items.add(task);
+    senderIds.add(0);
+  }
+
+  int size() {
+    return items.size();
+  }
+
+  boolean isEmpty() {
+    return items.isEmpty();
+  }
+
+  /** Delivers the current items and removes them. Items added meanwhile stay for the next call. */
+  void deliverTo(ServerLoop.MessageHandler handler) {
+    int itemCount = items.size();
+    for (int i = 0; i < itemCount; i++) {
+      int senderId = senderIds.getInt(i);
+      if (senderId == 0) {
+        ((Runnable) items.get(i)).run();
+      } else {
+        handler.handleMessage(senderId, (PeerMessage) items.get(i));
+      }
+    }
+    items.subList(0, itemCount).clear();
+    senderIds.removeElements(0, itemCount);
+  }
+}

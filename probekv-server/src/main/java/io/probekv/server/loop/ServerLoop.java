@@ -1,0 +1,317 @@
+package io.probekv.server.loop;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.peer.PeerMessage;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+
+/**
+ * The production {@link Loop}: one thread that drives a Netty event loop in turns.
+ *
+ * <p>A turn reads all ready sockets, runs due timers and tasks, delivers local messages, runs the
+ * turn-end tasks, and then flushes once per socket and once per other loop. Only {@link #execute}
+ * may be called from other threads.
+ */
+public final class ServerLoop implements Loop, Executor {
+  /** Receives a message from, or sends a message to, the server {@code serverId}. */
+  public interface MessageHandler {
+    void handleMessage(int serverId, PeerMessage message);
+  }
+
+  /** Bounds the local message exchanges of one turn, so that they cannot starve the sockets. */
+  private static final int MAX_ROUNDS_PER_TURN = 16;
+
+  private static final int MAX_QUEUED_MESSAGES = 1 << 18;
+  private static final long START_NANOS = System.nanoTime();
+
+  private final int loopIndex;
+  private final List<ServerLoop> allLoops;
+  private final MeterRegistry meters;
+  private final Thread thread;
+  private final ManualIoEventLoop eventLoop;
+  private final TurnPacer pacer;
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+  /** Indexed by the target loop; this loop's own element is its local queue. */
+  private final MessageBatch[] batches;
+
+  private final AtomicInteger queuedMessageCount = new AtomicInteger();
+  private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
+  private final Counter droppedMessages;
+  private MessageHandler receiver = (senderId, message) -> {};
+  private MessageHandler network = (targetId, message) -> {};
+  private int serverId;
+  private boolean isTurnOpen;
+  private long turnStartNanos;
+  private long wallClockMicros;
+  private long turnCount;
+  private long busyNanos;
+
+  private ServerLoop(
+      int loopIndex,
+      int loopCount,
+      List<ServerLoop> allLoops,
+      long maxTurnIntervalMicros,
+      MeterRegistry meters) {
+    this.loopIndex = loopIndex;
+    this.allLoops = allLoops;
+    this.meters = meters;
+    pacer = new TurnPacer(maxTurnIntervalMicros * 1000, System.nanoTime());
+    batches = new MessageBatch[loopCount];
+    Arrays.setAll(batches, index -> new MessageBatch());
+    thread =
+        new FastThreadLocalThread(() -> FatalErrors.runOrHalt(this::runTurns), "loop-" + loopIndex);
+    thread.setDaemon(true);
+    eventLoop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
+    droppedMessages = meters.counter("probekv.messages.dropped");
+    Tags tags = Tags.of("loop", Integer.toString(loopIndex));
+    FunctionCounter.builder("probekv.loop.turns", this, loop -> (double) loop.turnCount)
+        .tags(tags)
+        .register(meters);
+    FunctionCounter.builder("probekv.loop.busy.seconds", this, loop -> loop.busyNanos / 1e9)
+        .tags(tags)
+        .register(meters);
+    Gauge.builder("probekv.loop.turn.interval.seconds", () -> pacer.getIntervalNanos() / 1e9)
+        .tags(tags)
+        .register(meters);
+  }
+
+  /** Starts the loops of one server. */
+  public static List<ServerLoop> startLoops(
+      int loopCount, long maxTurnIntervalMicros, MeterRegistry meters) {
+    List<ServerLoop> loops = new ArrayList<>();
+    for (int index = 0; index < loopCount; index++) {
+      loops.add(new ServerLoop(index, loopCount, loops, maxTurnIntervalMicros, meters));
+    }
+    loops.forEach(loop -> loop.thread.start());
+    return List.copyOf(loops);
+  }
+
+  /** Sets the server's id and the destination of messages to other servers. */
+  public void attachNetwork(int serverId, MessageHandler network) {
+    this.serverId = serverId;
+    this.network = network;
+  }
+
+  /** Sets the destination of messages to this loop. Earlier messages are dropped. */
+  public void attachReceiver(MessageHandler receiver) {
+    this.receiver = receiver;
+  }
+
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  /** Closes the loop's sockets and ends its thread. Returns false after {@code timeoutMs}. */
+  public boolean stopLoop(long timeoutMs) {
+    return eventLoop
+        .shutdownGracefully(0, 0, TimeUnit.MILLISECONDS)
+        .awaitUninterruptibly(timeoutMs);
+  }
+
+  @Override
+  public int getServerId() {
+    return serverId;
+  }
+
+  @Override
+  public int getLoopIndex() {
+    return loopIndex;
+  }
+
+  @Override
+  public int getLoopCount() {
+    return batches.length;
+  }
+
+  @Override
+  public long getMonotonicMicros() {
+    beginTurn();
+    return (turnStartNanos - START_NANOS) / 1000 + TimeUnit.DAYS.toMicros(1);
+  }
+
+  @Override
+  public long getWallClockMicros() {
+    beginTurn();
+    return wallClockMicros;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public MeterRegistry getMeters() {
+    return meters;
+  }
+
+  @Override
+  public void send(int targetId, PeerMessage message) {
+    if (targetId == serverId) {
+      enqueueMessage(getTargetLoopIndex(message), serverId, message);
+    } else {
+      network.handleMessage(targetId, message);
+    }
+  }
+
+  @Override
+  public void schedule(long delayMs, Runnable task) {
+    scheduleNanos(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
+  }
+
+  public void scheduleNanos(long delayNanos, Runnable task) {
+    var unused = eventLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void runAtTurnEnd(Runnable task) {
+    turnEndTasks.add(task);
+  }
+
+  @Override
+  public void runOnLoop(int targetIndex, Runnable task) {
+    batches[targetIndex].addTask(task);
+  }
+
+  /** Runs {@code task} on this loop, unless the loop has stopped. Any thread may call it. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      eventLoop.execute(() -> runTask(task));
+    } catch (RejectedExecutionException e) {
+      if (!eventLoop.isShuttingDown()) {
+        throw e;
+      }
+    }
+  }
+
+  /** Runs {@code task} once, after the turn-end tasks. Sockets are written here. */
+  public void runAtFlush(Runnable task) {
+    flushTasks.add(task);
+  }
+
+  /** Reads the clocks, unless this turn already has. Socket handlers call it first. */
+  public void beginTurn() {
+    if (!isTurnOpen) {
+      isTurnOpen = true;
+      turnStartNanos = System.nanoTime();
+      Instant now = Instant.now();
+      wallClockMicros = now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+    }
+  }
+
+  /** Passes a message from the network to the loop that it belongs to. */
+  public void deliverMessage(int senderId, PeerMessage message) {
+    int targetIndex = getTargetLoopIndex(message);
+    if (targetIndex != loopIndex) {
+      enqueueMessage(targetIndex, senderId, message);
+      return;
+    }
+    try {
+      receiver.handleMessage(senderId, message);
+    } catch (RuntimeException | Error e) {
+      FatalErrors.haltProcess(e);
+    }
+  }
+
+  private int getTargetLoopIndex(PeerMessage message) {
+    return Math.floorMod(message.getRoutingKey(), batches.length);
+  }
+
+  private void enqueueMessage(int targetIndex, int senderId, PeerMessage message) {
+    if (allLoops.get(targetIndex).queuedMessageCount.get() + batches[targetIndex].size()
+        < MAX_QUEUED_MESSAGES) {
+      batches[targetIndex].addMessage(senderId, message);
+    } else {
+      droppedMessages.increment();
+    }
+  }
+
+  private void runTask(Runnable task) {
+    beginTurn();
+    FatalErrors.runOrHalt(task);
+  }
+
+  private void runTurns() {
+    while (!eventLoop.isShuttingDown()) {
+      if (batches[loopIndex].isEmpty() && turnEndTasks.isEmpty() && flushTasks.isEmpty()) {
+        eventLoop.run(TimeUnit.SECONDS.toNanos(1));
+      } else {
+        eventLoop.runNow();
+      }
+      finishTurn();
+    }
+    while (!eventLoop.isTerminated()) {
+      eventLoop.runNow();
+    }
+  }
+
+  private void finishTurn() {
+    beginTurn();
+    MessageBatch localMessages = batches[loopIndex];
+    for (int round = 1; round <= MAX_ROUNDS_PER_TURN; round++) {
+      // Local messages go first, so that their effects share the turn's one log entry.
+      if (!localMessages.isEmpty() && round < MAX_ROUNDS_PER_TURN) {
+        localMessages.deliverTo(receiver);
+      } else if (!turnEndTasks.isEmpty()) {
+        runQueuedTasks(turnEndTasks);
+      } else {
+        break;
+      }
+    }
+    runQueuedTasks(flushTasks);
+    flushBatches();
+    long endNanos = System.nanoTime();
+    isTurnOpen = false;
+    turnCount++;
+    busyNanos += endNanos - turnStartNanos;
+    // Unlike a wait in epoll, this sleep is not interrupted by input, so senders pay for no
+    // wake-up.
+    LockSupport.parkNanos(pacer.recordTurn(turnStartNanos, endNanos));
+  }
+
+  private static void runQueuedTasks(ArrayDeque<Runnable> tasks) {
+    for (int remaining = tasks.size(); remaining > 0; remaining--) {
+      tasks.remove().run();
+    }
+  }
+
+  private void flushBatches() {
+    for (int index = 0; index < batches.length; index++) {
+      if (index != loopIndex && !batches[index].isEmpty()) {
+        allLoops.get(index).acceptBatch(batches[index]);
+        batches[index] = new MessageBatch();
+      }
+    }
+  }
+
+  private void acceptBatch(MessageBatch batch) {
+    queuedMessageCount.addAndGet(batch.size());
+    execute(
+        () -> {
+          queuedMessageCount.addAndGet(-batch.size());
+          batch.deliverTo(receiver);
+        });
+  }
+}

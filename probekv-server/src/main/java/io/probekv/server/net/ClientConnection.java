@@ -1,0 +1,215 @@
+package io.probekv.server.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import io.probekv.client.transport.FrameWriter;
+import io.probekv.core.txn.ClientSession;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.Request;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.wire.Handshake;
+import io.probekv.protocol.wire.MalformedMessageException;
+import io.probekv.protocol.wire.WireReader;
+import io.probekv.protocol.wire.WireWriter;
+import io.probekv.server.loop.FatalErrors;
+import io.probekv.server.security.Role;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one authenticated client of the binary protocol.
+ *
+ * <p>It stops reading while the client does not read its replies, and closing it rolls back its
+ * open transactions.
+ */
+final class ClientConnection extends ChannelInboundHandlerAdapter {
+  private static final int MAX_REQUESTS_PER_TURN = 2048;
+
+  /** Exceeds what the coordinator's admission control lets a correct client have pending. */
+  private static final int MAX_PENDING_REQUESTS = 1 << 17;
+
+  private static final WriteBufferWaterMark UNSENT_BYTES =
+      new WriteBufferWaterMark(1 << 20, 4 << 20);
+
+  private final LoopContext context;
+  private final Channel channel;
+  private final Role role;
+  private final long expectedClusterId;
+  private final FrameWriter writer;
+  private final ArrayDeque<WireReader> frames = new ArrayDeque<>();
+  private final Runnable flushTask = this::flushTurn;
+  private @Nullable ClientSession session;
+  private boolean isFlushScheduled;
+  private int turnRequestCount;
+  private int pendingRequestCount;
+  private long incompleteFrameBytes;
+
+  ClientConnection(LoopContext context, Channel channel, Role role, long expectedClusterId) {
+    this.context = context;
+    this.channel = channel;
+    this.role = role;
+    this.expectedClusterId = expectedClusterId;
+    writer = new FrameWriter(channel);
+  }
+
+  static void writeReply(FrameWriter writer, long requestId, Reply reply) {
+    WireWriter output = writer.beginMessage();
+    output.writeVarLong(requestId);
+    Reply.CODEC.write(output, reply);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext unused) {
+    channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
+    channel
+        .pipeline()
+        .get(InputCounter.class)
+        .setListener(
+            byteCount -> {
+              incompleteFrameBytes += byteCount;
+              scheduleFlush();
+            });
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext unused, Object frame) {
+    incompleteFrameBytes = 0;
+    frames.add((WireReader) frame);
+    processFrames();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext unused) {
+    scheduleFlush();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext unused) {
+    frames.clear();
+    recordBufferUsage();
+    if (session != null) {
+      FatalErrors.runOrHalt(session::close);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext unused, Throwable cause) {
+    if (cause.getCause() instanceof MalformedMessageException malformed) {
+      refuseInput(malformed);
+    } else {
+      ChannelErrors.closeAfterError(channel, cause);
+    }
+  }
+
+  private void processFrames() {
+    context.beginTurn();
+    scheduleFlush();
+    while (!frames.isEmpty()
+        && channel.isActive()
+        && channel.isWritable()
+        && turnRequestCount < MAX_REQUESTS_PER_TURN) {
+      if (frames.getFirst().hasRemaining()) {
+        processRequest(frames.getFirst());
+      } else {
+        frames.removeFirst();
+      }
+    }
+    channel.config().setAutoRead(frames.isEmpty());
+  }
+
+  private void processRequest(WireReader input) {
+    long requestId;
+    Request request;
+    try {
+      requestId = input.readVarLong();
+      request = Request.CODEC.read(input);
+    } catch (MalformedMessageException e) {
+      refuseInput(e);
+      return;
+    }
+    turnRequestCount++;
+    if (++pendingRequestCount > MAX_PENDING_REQUESTS) {
+      ChannelErrors.closeWithWarning(
+          channel, "it has more than " + MAX_PENDING_REQUESTS + " pending requests");
+      return;
+    }
+    try {
+      dispatchRequest(requestId, request);
+    } catch (RuntimeException | Error e) {
+      FatalErrors.haltProcess(e);
+    }
+  }
+
+  private void dispatchRequest(long requestId, Request request) {
+    String denial = role.checkRequest(request);
+    if (denial != null) {
+      sendReply(requestId, Reply.Failure.of(ErrorCode.ERR, denial));
+    } else if (request instanceof TxnRequest txnRequest) {
+      if (session == null) {
+        session = openSession();
+      }
+      if (session == null) {
+        sendReply(requestId, LoopContext.NOT_STARTED);
+      } else {
+        session.handleRequest(requestId, txnRequest);
+      }
+    } else {
+      context.handleAdminRequest(request, reply -> sendReply(requestId, reply));
+    }
+  }
+
+  private @Nullable ClientSession openSession() {
+    LoopContext.Member member = context.findMember();
+    // The handshake could not check the cluster id if it arrived before the server had one.
+    return member == null || (expectedClusterId != 0 && expectedClusterId != member.clusterId())
+        ? null
+        : member.coordinator().openSession(this::sendReply);
+  }
+
+  private void refuseInput(MalformedMessageException error) {
+    String reason = "malformed request: " + error.getMessage();
+    frames.clear();
+    writeReply(writer, Handshake.REFUSAL_REQUEST_ID, Reply.Failure.of(ErrorCode.ERR, reason));
+    writer.flush();
+    ChannelErrors.closeWithWarning(channel, reason);
+  }
+
+  private void sendReply(long requestId, Reply reply) {
+    pendingRequestCount--;
+    if (channel.isActive()) {
+      writeReply(writer, requestId, reply);
+      scheduleFlush();
+      if (!channel.isWritable()) {
+        recordBufferUsage();
+      }
+    }
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      context.runAtFlush(flushTask);
+    }
+  }
+
+  private void flushTurn() {
+    isFlushScheduled = false;
+    turnRequestCount = 0;
+    writer.flush();
+    recordBufferUsage();
+    if (!frames.isEmpty() && channel.isWritable()) {
+      context.getLoop().runAtTurnEnd(this::processFrames);
+    }
+  }
+
+  private void recordBufferUsage() {
+    long byteCount = incompleteFrameBytes + channel.bytesBeforeWritable();
+    for (WireReader frame : frames) {
+      byteCount += frame.getRemainingBytes();
+    }
+    context.getBufferBudget().recordUsage(channel, channel.isActive() ? byteCount : 0);
+  }
+}

@@ -1,0 +1,149 @@
+package io.probekv.server.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.probekv.client.transport.FrameDecoder;
+import io.probekv.client.transport.FrameWriter;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.wire.Handshake;
+import io.probekv.protocol.wire.MalformedMessageException;
+import io.probekv.protocol.wire.WireReader;
+import io.probekv.server.security.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Authenticates an accepted connection on the main port, and moves it to the loop that serves it.
+ */
+public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
+  private static final long TIMEOUT_SECONDS = 10;
+  private final Channel channel;
+  private final List<LoopContext> loops;
+
+  /** Frames that were read together with the handshake. */
+  private final List<Object> earlyFrames = new ArrayList<>();
+
+  private final Future<?> timeout;
+  private boolean hasHandshake;
+
+  private HandshakeHandler(Channel channel, List<LoopContext> loops) {
+    this.channel = channel;
+    this.loops = loops;
+    timeout =
+        channel
+            .eventLoop()
+            .schedule(() -> ChannelErrors.closeChannel(channel), TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  public static void acceptChannel(Channel channel, List<LoopContext> loops) {
+    loops.get(0).getAuthenticator().secureChannel(channel);
+    channel
+        .pipeline()
+        .addLast(
+            new InputCounter(),
+            new FrameDecoder(Handshake.MAX_FRAME_BYTES),
+            new HandshakeHandler(channel, loops));
+    channel.config().setAutoRead(true);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object frame) {
+    if (hasHandshake) {
+      earlyFrames.add(frame);
+      return;
+    }
+    hasHandshake = true;
+    Handshake handshake = Handshake.read((WireReader) frame);
+    if (handshake instanceof Handshake.Peer peer) {
+      acceptPeer(peer);
+    } else {
+      acceptClient((Handshake.Client) handshake);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    timeout.cancel(false);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    Throwable error = cause instanceof DecoderException ? cause.getCause() : cause;
+    if (error instanceof MalformedMessageException) {
+      refuseClient(String.valueOf(error.getMessage()));
+    } else {
+      ChannelErrors.closeAfterError(channel, cause);
+    }
+  }
+
+  private void acceptPeer(Handshake.Peer peer) {
+    LoopContext target = loops.get(Math.floorMod(peer.loopIndex(), loops.size()));
+    LoopContext.Member member = target.findMember();
+    if (target.getAuthenticator().findRole(channel) != Role.SERVER) {
+      ChannelErrors.closeWithWarning(channel, "a peer needs a server certificate");
+    } else if (member == null) {
+      ChannelErrors.closeChannel(channel);
+    } else if (peer.clusterId() != member.clusterId()
+        || peer.targetServerId() != member.serverId()
+        || peer.serverId() <= 0
+        || peer.serverId() == member.serverId()) {
+      ChannelErrors.closeWithWarning(
+          channel,
+          peer
+              + " does not match server "
+              + member.serverId()
+              + " of cluster "
+              + member.clusterId());
+    } else {
+      moveToLoop(target, () -> member.transport().acceptConnection(channel, peer));
+    }
+  }
+
+  private void acceptClient(Handshake.Client client) {
+    LoopContext target = loops.get(Math.floorMod(client.routingKey(), loops.size()));
+    LoopContext.Member member = target.findMember();
+    Role role = target.getAuthenticator().findRole(channel);
+    if (role == null) {
+      refuseClient(
+          "authentication failed: the client needs the certificate of a user in users.txt");
+    } else if (member != null
+        && client.clusterId() != 0
+        && client.clusterId() != member.clusterId()) {
+      refuseClient(
+          "the server belongs to cluster " + member.clusterId() + ", not " + client.clusterId());
+    } else {
+      moveToLoop(
+          target,
+          () ->
+              channel
+                  .pipeline()
+                  .addLast(new ClientConnection(target, channel, role, client.clusterId())));
+    }
+  }
+
+  private void refuseClient(String reason) {
+    FrameWriter writer = new FrameWriter(channel);
+    ClientConnection.writeReply(
+        writer, Handshake.REFUSAL_REQUEST_ID, Reply.Failure.of(ErrorCode.ERR, reason));
+    writer.flush();
+    ChannelErrors.closeWithWarning(channel, reason);
+  }
+
+  private void moveToLoop(LoopContext target, Runnable installHandler) {
+    timeout.cancel(false);
+    Listener.moveChannel(
+        channel,
+        target.getLoop(),
+        () -> {
+          ChannelHandlerContext context = channel.pipeline().context(this);
+          installHandler.run();
+          earlyFrames.forEach(context::fireChannelRead);
+          channel.pipeline().remove(this);
+        });
+  }
+}

@@ -1,0 +1,83 @@
+package io.probekv.server.net;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.probekv.server.loop.ServerLoop;
+import io.probekv.server.loop.Sockets;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Accepts a bounded number of connections on one port. */
+public final class Listener {
+  private static final int MAX_CONNECTIONS = 20_000;
+
+  private Listener() {}
+
+  /**
+   * Listens on {@code address} until {@code acceptor} shuts down. {@code onAccepted} runs on the
+   * acceptor's thread, and the channel reads nothing until auto-read is turned on.
+   */
+  public static void bindPort(
+      EventLoopGroup acceptor, InetSocketAddress address, Consumer<Channel> onAccepted)
+      throws IOException {
+    AtomicInteger connectionCount = new AtomicInteger();
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(acceptor)
+            .channel(Sockets.getListenerType())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
+                    if (connectionCount.incrementAndGet() > MAX_CONNECTIONS) {
+                      ChannelErrors.closeWithWarning(
+                          channel, "the port has " + MAX_CONNECTIONS + " connections");
+                    } else {
+                      channel.eventLoop().execute(() -> onAccepted.accept(channel));
+                    }
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on "
+              + address.getHostString()
+              + ":"
+              + address.getPort()
+              + ": "
+              + binding.cause().getMessage(),
+          binding.cause());
+    }
+  }
+
+  /**
+   * Moves {@code channel} to {@code loop}, runs {@code onMoved} there, and then resumes reading.
+   */
+  public static void moveChannel(Channel channel, ServerLoop loop, Runnable onMoved) {
+    channel.config().setAutoRead(false);
+    channel
+        .deregister()
+        .addListener(
+            deregistration ->
+                loop.getEventLoop()
+                    .register(channel)
+                    .addListener(
+                        registration -> {
+                          if (registration.isSuccess() && channel.isActive()) {
+                            onMoved.run();
+                            channel.config().setAutoRead(true);
+                          }
+                        }));
+  }
+}

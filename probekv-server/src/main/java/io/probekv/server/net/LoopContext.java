@@ -1,0 +1,90 @@
+package io.probekv.server.net;
+
+import io.probekv.core.txn.Coordinator;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.Request;
+import io.probekv.server.loop.ServerLoop;
+import io.probekv.server.security.Authenticator;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the connections of one loop use of the server. */
+public final class LoopContext {
+  /** The reply to any request that needs the state machines before they run. */
+  public static final Reply NOT_STARTED =
+      Reply.Failure.of(
+          ErrorCode.UNAVAILABLE,
+          "the server is starting, or is not yet a member of a cluster (see 'probekv init')");
+
+  /** The parts that exist once the server is a member of a cluster. */
+  public record Member(
+      long clusterId, int serverId, Coordinator coordinator, PeerTransport transport) {}
+
+  /**
+   * Answers requests that belong to no transaction. It is called, and replies, on the context's
+   * loop.
+   */
+  public interface AdminHandler {
+    void handleRequest(LoopContext context, Request request, Consumer<Reply> onReply);
+  }
+
+  private final ServerLoop loop;
+  private final Authenticator authenticator;
+  private final AdminHandler adminHandler;
+  private final BufferBudget bufferBudget;
+  private volatile @Nullable Member member;
+
+  public LoopContext(ServerLoop loop, Authenticator authenticator, AdminHandler adminHandler) {
+    this.loop = loop;
+    this.authenticator = authenticator;
+    this.adminHandler = adminHandler;
+    // The JVM's limit on direct memory defaults to the heap size.
+    bufferBudget =
+        new BufferBudget(
+            Math.max(
+                Limits.MAX_FRAME_BYTES + Limits.MAX_REPLY_BYTES,
+                Runtime.getRuntime().maxMemory() / 4 / loop.getLoopCount()));
+  }
+
+  public ServerLoop getLoop() {
+    return loop;
+  }
+
+  public Authenticator getAuthenticator() {
+    return authenticator;
+  }
+
+  public BufferBudget getBufferBudget() {
+    return bufferBudget;
+  }
+
+  public void setMember(Member member) {
+    this.member = member;
+  }
+
+  /** Returns null until the loop's state machines run. Any thread may call it. */
+  public @Nullable Member findMember() {
+    return member;
+  }
+
+  public @Nullable Coordinator findCoordinator() {
+    Member current = member;
+    return current == null ? null : current.coordinator();
+  }
+
+  /** See {@link ServerLoop#beginTurn}. */
+  public void beginTurn() {
+    loop.beginTurn();
+  }
+
+  /** See {@link ServerLoop#runAtFlush}. */
+  public void runAtFlush(Runnable task) {
+    loop.runAtFlush(task);
+  }
+
+  void handleAdminRequest(Request request, Consumer<Reply> onReply) {
+    adminHandler.handleRequest(this, request, onReply);
+  }
+}

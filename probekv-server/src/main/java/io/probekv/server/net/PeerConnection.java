@@ -1,0 +1,104 @@
+package io.probekv.server.net;
+
+import io.micrometer.core.instrument.Counter;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.probekv.client.transport.FrameWriter;
+import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.WireReader;
+import io.probekv.server.loop.ServerLoop;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An established connection between two servers, which carries peer messages in both directions.
+ */
+final class PeerConnection extends ChannelInboundHandlerAdapter {
+  private static final Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
+
+  /** Above the high mark of unsent bytes, messages are dropped until the low mark is reached. */
+  private static final WriteBufferWaterMark UNSENT_BYTES =
+      new WriteBufferWaterMark(40 << 20, 48 << 20);
+
+  /**
+   * Data unacknowledged for this long ends the connection. Otherwise TCP's exponential backoff
+   * would keep it silent long after a partition has healed.
+   */
+  private static final int UNACKNOWLEDGED_TIMEOUT_MS = 3000;
+
+  private static final int KEEPALIVE_IDLE_SECONDS = 120;
+
+  private final ServerLoop loop;
+  private final Channel channel;
+  private final int peerId;
+  private final long delayNanos;
+  private final FrameWriter writer;
+  private final Counter droppedMessages;
+  private final Runnable flushTask = this::flushTurn;
+  private List<PeerMessage> turnMessages = new ArrayList<>();
+
+  PeerConnection(ServerLoop loop, Channel channel, int peerId, long delayNanos) {
+    this.loop = loop;
+    this.channel = channel;
+    this.peerId = peerId;
+    this.delayNanos = delayNanos;
+    writer = new FrameWriter(channel);
+    droppedMessages = loop.getMeters().counter("probekv.messages.dropped");
+    channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
+  }
+
+  boolean isOpen() {
+    return channel.isActive();
+  }
+
+  void sendMessage(PeerMessage message) {
+    if (turnMessages.isEmpty()) {
+      loop.runAtFlush(flushTask);
+    }
+    turnMessages.add(message);
+  }
+
+  private void flushTurn() {
+    if (delayNanos == 0) {
+      writeMessages(turnMessages);
+      turnMessages.clear();
+    } else {
+      List<PeerMessage> delayed = turnMessages;
+      turnMessages = new ArrayList<>();
+      loop.scheduleNanos(delayNanos, () -> writeMessages(delayed));
+    }
+  }
+
+  private void writeMessages(List<PeerMessage> messages) {
+    for (PeerMessage message : messages) {
+      if (channel.isWritable()) {
+        CODEC.write(writer.beginMessage(), message);
+      } else {
+        droppedMessages.increment();
+      }
+    }
+    writer.flush();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object frame) {
+    loop.beginTurn();
+    WireReader input = (WireReader) frame;
+    while (input.hasRemaining()) {
+      loop.deliverMessage(peerId, CODEC.read(input));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    ChannelErrors.closeAfterError(channel, cause);
+  }
+}

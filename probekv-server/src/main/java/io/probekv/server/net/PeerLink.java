@@ -1,0 +1,96 @@
+package io.probekv.server.net;
+
+import io.netty.channel.Channel;
+import io.probekv.client.transport.FrameWriter;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.wire.Handshake;
+import io.probekv.server.loop.ServerLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's path to one peer. It sends on the newest connection, whichever side opened it: TCP
+ * acknowledgements then travel with replies, and a restarted peer replaces its dead connection at
+ * once.
+ */
+final class PeerLink {
+  private static final long REDIAL_DELAY_MS = 100;
+  private static final int MAX_MESSAGES_WHILE_DIALING = 4096;
+  private final ServerLoop loop;
+  private final NetworkSettings settings;
+  private final int peerId;
+  private final Supplier<ClusterMap> clusterMap;
+  private final List<PeerMessage> waitingMessages = new ArrayList<>();
+  private @Nullable PeerConnection connection;
+  private boolean isDialing;
+  private long nextDialMs;
+
+  PeerLink(ServerLoop loop, NetworkSettings settings, int peerId, Supplier<ClusterMap> clusterMap) {
+    this.loop = loop;
+    this.settings = settings;
+    this.peerId = peerId;
+    this.clusterMap = clusterMap;
+  }
+
+  void sendMessage(PeerMessage message) {
+    if (connection != null && connection.isOpen()) {
+      connection.sendMessage(message);
+      return;
+    }
+    if (waitingMessages.size() < MAX_MESSAGES_WHILE_DIALING) {
+      waitingMessages.add(message);
+    }
+    if (!isDialing) {
+      isDialing = true;
+      loop.schedule(Math.max(0, nextDialMs - loop.getMonotonicMs()), this::dialPeer);
+    }
+  }
+
+  void attachChannel(Channel channel, String peerZone) {
+    connection =
+        new PeerConnection(
+            loop,
+            channel,
+            peerId,
+            peerZone.equals(settings.zone()) ? 0 : settings.zoneDelayNanos());
+    channel.pipeline().addLast(connection);
+    waitingMessages.forEach(connection::sendMessage);
+    waitingMessages.clear();
+  }
+
+  private void dialPeer() {
+    nextDialMs = loop.getMonotonicMs() + REDIAL_DELAY_MS;
+    ServerInfo peer = clusterMap.get().findServer(peerId);
+    if (peer == null || waitingMessages.isEmpty()) {
+      endDialing();
+      return;
+    }
+    new PeerDialer(loop, settings, channel -> startConnection(channel, peer), this::endDialing)
+        .dialAddress(peer.address());
+  }
+
+  private void startConnection(Channel channel, ServerInfo peer) {
+    FrameWriter writer = new FrameWriter(channel);
+    Handshake.write(
+        writer.beginMessage(),
+        new Handshake.Peer(
+            clusterMap.get().clusterId(),
+            loop.getServerId(),
+            loop.getLoopIndex(),
+            settings.zone(),
+            peerId,
+            settings.address()));
+    writer.flush();
+    attachChannel(channel, peer.zone());
+    endDialing();
+  }
+
+  private void endDialing() {
+    isDialing = false;
+    waitingMessages.clear();
+  }
+}

@@ -1,0 +1,53 @@
+package io.probekv.server.net;
+
+import io.netty.channel.Channel;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.wire.Handshake;
+import io.probekv.server.loop.ServerLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** One loop's links to the other servers, created on demand. */
+public final class PeerTransport {
+  private final ServerLoop loop;
+  private final NetworkSettings settings;
+  private final Supplier<ClusterMap> clusterMap;
+  private final MessageCounters counters;
+  private final Int2ObjectOpenHashMap<PeerLink> linksByServerId = new Int2ObjectOpenHashMap<>();
+
+  public PeerTransport(ServerLoop loop, NetworkSettings settings, Supplier<ClusterMap> clusterMap) {
+    this.loop = loop;
+    this.settings = settings;
+    this.clusterMap = clusterMap;
+    this.counters = new MessageCounters(loop);
+  }
+
+  /** Sends {@code message} at the end of the turn, or drops it if the peer is unreachable. */
+  public void sendMessage(int serverId, PeerMessage message) {
+    if (serverId > 0 && !settings.blockedPeers().isBlocked(serverId)) {
+      counters.countMessage(message);
+      getLink(serverId).sendMessage(message);
+    }
+  }
+
+  public List<InspectReply.MessageCount> getMessageCounts() {
+    return counters.getCounts();
+  }
+
+  /** Starts to use an accepted connection in both directions. */
+  void acceptConnection(Channel channel, Handshake.Peer handshake) {
+    getLink(handshake.serverId()).attachChannel(channel, handshake.zone());
+  }
+
+  private PeerLink getLink(int serverId) {
+    PeerLink link = linksByServerId.get(serverId);
+    if (link == null) {
+      link = new PeerLink(loop, settings, serverId, clusterMap);
+      linksByServerId.put(serverId, link);
+    }
+    return link;
+  }
+}
