@@ -25,8 +25,7 @@ final class MappedSyncCounter implements SyncCounter {
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int EPOCH_OFFSET = 0;
   private static final int SEQUENCE_OFFSET = 8;
-  private static final int STORE_SEQUENCE_OFFSET = 16;
-  private static final int SIZE_BYTES = 24;
+  private static final int SIZE_BYTES = 16;
   private final ByteBuffer memory;
 
   private MappedSyncCounter(ByteBuffer memory) {
@@ -67,21 +66,6 @@ final class MappedSyncCounter implements SyncCounter {
     } finally {
       Files.delete(reference);
     }
-  }
-
-  /**
-   * Withdraws the proof if the store, now at {@code storeSequence}, is older than it was reported
-   * durable.
-   */
-  void checkStoreSequence(long storeSequence) {
-    if (storeSequence < (long) LONG.getVolatile(memory, STORE_SEQUENCE_OFFSET)) {
-      setEpoch(0);
-    }
-    setStoreSequence(storeSequence);
-  }
-
-  void setStoreSequence(long storeSequence) {
-    LONG.setVolatile(memory, STORE_SEQUENCE_OFFSET, storeSequence);
   }
 
   @Override

@@ -70,7 +70,7 @@ public final class ServerStorage implements Closeable {
         new ThreadedLogDriver(
             log, diskSpace, settings.minSyncIntervalMicros(), meters, this::reportFailure);
     resources.push(driver::close);
-    store = new RocksStore(database, counter::setStoreSequence, meters, this::reportFailure);
+    store = new RocksStore(database, state::saveStoreSequence, meters, this::reportFailure);
     resources.push(store::close);
     Gauge.builder("probekv.disk.free", diskSpace::getFreeBytes).baseUnit("bytes").register(meters);
     Gauge.builder("probekv.disk.capacity", diskSpace::getTotalBytes)
@@ -145,7 +145,8 @@ public final class ServerStorage implements Closeable {
    * The store is created before the log and written after it, so any other combination means that
    * files are lost.
    */
-  private RocksDatabase openDatabase(StorageSettings settings, boolean logExists) {
+  private RocksDatabase openDatabase(StorageSettings settings, boolean logExists)
+      throws IOException {
     if (logExists && !RocksDatabase.existsIn(state.getStorePath())) {
       throw new DamagedStorageException("the log exists but the store is missing");
     }
@@ -156,7 +157,7 @@ public final class ServerStorage implements Closeable {
     if (!logExists && database.getLatestSequence() > 0) {
       throw new DamagedStorageException("the store has data but the log is missing");
     }
-    counter.checkStoreSequence(database.getLatestSequence());
+    state.checkStoreSequence(database.getLatestSequence());
     return database;
   }
 

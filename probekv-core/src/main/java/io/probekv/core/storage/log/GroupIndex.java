@@ -18,12 +18,9 @@ final class GroupIndex {
 
   void applyRecord(LogRecord record, long position) {
     if (record instanceof LogRecord.Append append) {
-      if (append.index() <= firstIndex || positions.isEmpty()) {
-        resetEntries(append.index());
-      } else {
-        positions.removeElements((int) (append.index() - firstIndex), positions.size());
-        releasedIndex = Math.min(releasedIndex, append.index() - 1);
-      }
+      firstIndex = Math.min(firstIndex, append.index());
+      positions.removeElements((int) (append.index() - firstIndex), positions.size());
+      releasedIndex = Math.min(releasedIndex, append.index() - 1);
       positions.add(position);
     } else if (record instanceof LogRecord.SaveHardState save) {
       hardState = save.hardState();
@@ -34,7 +31,8 @@ final class GroupIndex {
     } else if (record instanceof LogRecord.Summary summary) {
       hardState = summary.hardState();
       if (positions.isEmpty()) {
-        resetEntries(summary.nextIndex());
+        firstIndex = summary.nextIndex();
+        releasedIndex = summary.releasedIndex();
       }
     }
   }
@@ -67,7 +65,7 @@ final class GroupIndex {
   }
 
   LogRecord.Summary createSummary() {
-    return new LogRecord.Summary(groupId, getNextIndex(), hardState);
+    return new LogRecord.Summary(groupId, getNextIndex(), releasedIndex, hardState);
   }
 
   /**

@@ -54,15 +54,9 @@ record LogFrame(long logId, long epoch, long sequence, int sizeBytes) {
 
   /** Returns the header of the frame at {@code offset}, or null if no whole frame is there. */
   static @Nullable LogFrame decodeFrame(byte[] bytes, int offset) {
-    if (!isChecksumValid(bytes, offset, HEADER_BYTES)) {
+    if (!isChecksumValid(bytes, offset, HEADER_BYTES)
+        || bytes[offset + VERSION_OFFSET] != FORMAT_VERSION) {
       return null;
-    }
-    if (bytes[offset + VERSION_OFFSET] != FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "log format version "
-              + bytes[offset + VERSION_OFFSET]
-              + " is not supported; expected "
-              + FORMAT_VERSION);
     }
     ByteBuffer input = ByteBuffer.wrap(bytes);
     return new LogFrame(

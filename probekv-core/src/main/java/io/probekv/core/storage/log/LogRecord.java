@@ -26,5 +26,6 @@ public sealed interface LogRecord {
 
   /** Repeats, at the start of a segment, what must outlive the deletion of earlier segments. */
   @Tag(4)
-  record Summary(int groupId, long nextIndex, byte @Nullable [] hardState) implements LogRecord {}
+  record Summary(int groupId, long nextIndex, long releasedIndex, byte @Nullable [] hardState)
+      implements LogRecord {}
 }

@@ -42,6 +42,16 @@ final class LogRecovery {
       }
       replaySegment(segments[i], files.readBytes(segments[i], 0, Integer.MAX_VALUE));
     }
+    for (GroupIndex group : index.getGroups()) {
+      if (group.getFirstUnreleasedIndex() < group.getFirstIndex()) {
+        throw new DamagedStorageException(
+            "the log segment with entry "
+                + group.getFirstUnreleasedIndex()
+                + " of group "
+                + group.getGroupId()
+                + " is missing");
+      }
+    }
   }
 
   /** Returns the last valid frame, or null if the log has no segments. */

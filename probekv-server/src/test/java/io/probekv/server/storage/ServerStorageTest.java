@@ -1,0 +1,202 @@
+package io.probekv.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.probekv.core.storage.DamagedStorageException;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreView;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.peer.LogEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ServerStorageTest {
+  private static final byte[] DATA_KEY = StoreKeys.encodeDataKey(5, new byte[] {-1});
+  private static final byte[] METADATA_KEY = StoreKeys.encodeMetadataKey(1, "shard/state");
+  @TempDir Path root;
+
+  @Test
+  void logRecyclesSegmentsAndRecoversEntriesLargerThanASegment() throws Exception {
+    long continuityId;
+    byte[] largePayload = new byte[3 << 20];
+    new Random(1).nextBytes(largePayload);
+    try (StorageFixture fixture = openFixture()) {
+      continuityId = fixture.log.getContinuityId();
+      fixture.log.saveHardState(1, new byte[] {9});
+      for (int index = 1; index <= 200; index++) {
+        fixture.log.appendEntry(
+            1, index, new LogEntry(index, 0, index == 199 ? largePayload : new byte[10_000]));
+        fixture.log.releaseEntries(1, index - 3);
+        fixture.awaitCallback(fixture.log::sync);
+      }
+    }
+    assertThat(findFiles("log/.*\\.log")).hasSizeLessThanOrEqualTo(5);
+    try (StorageFixture fixture = openFixture()) {
+      assertThat(fixture.log.getContinuityId()).isEqualTo(continuityId);
+      assertThat(fixture.log.takeRecoveredLogs().get(1).hardState()).containsExactly(9);
+      List<LogEntry> entries = fixture.readEntries(1, 198);
+      assertThat(entries).extracting(LogEntry::term).containsExactly(198L, 199L, 200L);
+      assertThat(entries.get(1).payload()).isEqualTo(largePayload);
+      assertThat(fixture.readEntries(1, 1)).isEmpty();
+    }
+  }
+
+  @Test
+  void viewIgnoresLaterDeletesInBothColumnFamilies() throws Exception {
+    writeSampleData();
+    try (StorageFixture fixture = openFixture();
+        StoreView view = fixture.store.openView()) {
+      byte[] nextSlotKey = StoreKeys.encodeDataKey(6, new byte[0]);
+      fixture.awaitCallback(
+          onWritten ->
+              fixture.store.write(
+                  writer -> {
+                    writer.put(nextSlotKey, new byte[0]);
+                    writer.deleteRange(StoreKeys.getDataRange(5, 6));
+                    writer.delete(METADATA_KEY);
+                  },
+                  onWritten));
+      assertThat(fixture.store.get(DATA_KEY)).isNull();
+      assertThat(fixture.store.get(METADATA_KEY)).isNull();
+      assertThat(fixture.store.get(nextSlotKey)).isEmpty();
+      List<byte[]> keys = new ArrayList<>();
+      view.scan(StoreKeys.getMetadataRange(1, "shard"), (key, value) -> keys.add(key));
+      view.scan(StoreKeys.getDataRange(0, 5), (key, value) -> keys.add(key));
+      view.scan(StoreKeys.getDataRange(0, Key.SLOT_COUNT), (key, value) -> keys.add(key));
+      assertThat(keys).containsExactly(METADATA_KEY, DATA_KEY);
+    }
+  }
+
+  @Test
+  void awaitDurableCompletesWhenRocksDbFlushesByItself() throws Exception {
+    try (StorageFixture fixture = openFixture()) {
+      fixture.awaitCallback(
+          onDurable -> {
+            fixture.store.write(writer -> writer.put(METADATA_KEY, new byte[1]), () -> {});
+            fixture.store.awaitDurable(onDurable);
+            for (int i = 0; i < 6; i++) {
+              fixture.store.write(writer -> writer.put(DATA_KEY, new byte[1 << 20]), () -> {});
+            }
+          });
+      assertThat(findFiles("store/.*\\.sst"))
+          .as("a file for each column family")
+          .hasSizeGreaterThanOrEqualTo(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"log/.*", "store/.*", "store/.*\\.sst", "store/MANIFEST.*", "store/CURRENT"})
+  void missingFilesQuarantineLogAndStore(String pattern) throws Exception {
+    long continuityId = writeSampleData();
+    for (Path file : findFiles(pattern)) {
+      Files.delete(file);
+    }
+    assertStartsEmpty(continuityId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log/.*\\.log", "store/MANIFEST.*"})
+  void bitFlipQuarantinesLogAndStore(String pattern) throws Exception {
+    long continuityId = writeSampleData();
+    flipBits(pattern);
+    assertStartsEmpty(continuityId);
+  }
+
+  @Test
+  void damagedDataBlockIsFatalAndTheNextStartIsEmpty() throws Exception {
+    long continuityId = writeSampleData();
+    flipBits("store/.*\\.sst");
+    try (StorageFixture fixture = openFixture()) {
+      assertThatThrownBy(() -> fixture.store.get(DATA_KEY))
+          .isInstanceOf(DamagedStorageException.class);
+      assertThat(fixture.fatalErrors).hasSize(1);
+    }
+    assertStartsEmpty(continuityId);
+  }
+
+  @Test
+  void oldStoreBesideACurrentLogIsQuarantined() throws Exception {
+    writeSampleData();
+    Map<Path, byte[]> oldStore = new HashMap<>();
+    for (Path file : findFiles("store/.*")) {
+      oldStore.put(file, Files.readAllBytes(file));
+    }
+    long continuityId = writeSampleData();
+    for (Path file : findFiles("store/.*")) {
+      Files.delete(file);
+    }
+    for (Map.Entry<Path, byte[]> file : oldStore.entrySet()) {
+      Files.write(file.getKey(), file.getValue());
+    }
+    assertStartsEmpty(continuityId);
+  }
+
+  @Test
+  void directoryRefusesAnotherIdentityAndAnotherFormatVersion() throws Exception {
+    try (DataDirectory directory = DataDirectory.open(root)) {
+      directory.writeIdentity(new ServerIdentity(-1, 3));
+      assertThat(directory.readIdentity()).isEqualTo(new ServerIdentity(-1, 3));
+      assertThatThrownBy(() -> directory.writeIdentity(new ServerIdentity(2, 3)))
+          .hasMessageContaining("belongs to");
+      Files.writeString(root.resolve("identity.properties"), "format_version=2");
+      assertThatThrownBy(directory::readIdentity).hasMessageContaining("format_version 2");
+    }
+  }
+
+  private StorageFixture openFixture() throws IOException {
+    return new StorageFixture(root.resolve("data"), root);
+  }
+
+  private long writeSampleData() throws Exception {
+    try (StorageFixture fixture = openFixture()) {
+      fixture.log.appendEntry(1, 1, new LogEntry(1, 0, new byte[100]));
+      fixture.awaitCallback(fixture.log::sync);
+      fixture.store.write(
+          writer -> {
+            writer.put(METADATA_KEY, new byte[100]);
+            writer.put(DATA_KEY, new byte[100]);
+          },
+          () -> {});
+      fixture.awaitCallback(fixture.store::flush);
+      return fixture.log.getContinuityId();
+    }
+  }
+
+  private void assertStartsEmpty(long previousContinuityId) throws IOException {
+    try (StorageFixture fixture = openFixture()) {
+      assertThat(fixture.storage.wasDamaged()).isTrue();
+      assertThat(fixture.log.getContinuityId()).isNotEqualTo(previousContinuityId);
+      assertThat(fixture.log.takeRecoveredLogs()).isEmpty();
+      assertThat(fixture.store.get(METADATA_KEY)).isNull();
+      assertThat(root.resolve("data/damaged-1/log")).isDirectory();
+    }
+  }
+
+  private void flipBits(String pattern) throws IOException {
+    for (Path file : findFiles(pattern)) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[20] ^= 1;
+      Files.write(file, bytes);
+    }
+  }
+
+  private List<Path> findFiles(String pattern) throws IOException {
+    Path state = root.resolve("data/state");
+    try (Stream<Path> files = Files.walk(state)) {
+      return files.filter(file -> state.relativize(file).toString().matches(pattern)).toList();
+    }
+  }
+}

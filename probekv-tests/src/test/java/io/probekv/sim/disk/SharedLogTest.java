@@ -1,0 +1,152 @@
+package io.probekv.sim.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.peer.LogEntry;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class SharedLogTest {
+  private static final int SEED_COUNT = Integer.getInteger("probekv.logSeeds", 200);
+
+  @Test
+  void crashKeepsEverySyncedChangeAndOnlyPowerLossEndsContinuity() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      LogFixture fixture = new LogFixture(seed);
+      for (int crashCount = 0; crashCount < 15; crashCount++) {
+        long continuityId = fixture.getLog(0).getContinuityId();
+        fixture.disk.setFull(fixture.simulator.drawBoolean(0.1));
+        fixture.makeRandomChanges(fixture.simulator.getRandom().nextInt(80));
+        boolean powerLoss = fixture.simulator.drawBoolean(0.6);
+        fixture.disk.crash(powerLoss);
+        fixture.disk.setFull(false);
+        assertThat(fixture.startServer() != continuityId).as("seed %d", seed).isEqualTo(powerLoss);
+        assertThat(fixture.disk.getDamageCount()).as("seed %d", seed).isZero();
+        fixture.checkRecovery(false);
+      }
+    }
+  }
+
+  @Test
+  void fuzzedSegmentsYieldTheWholeLogOrAnEarlierStateWithoutContinuity() {
+    int damagedCount = 0;
+    for (int seed = 0; seed < 5 * SEED_COUNT; seed++) {
+      LogFixture fixture = new LogFixture(seed);
+      long continuityId = fixture.getLog(0).getContinuityId();
+      fixture.makeRandomChanges(fixture.simulator.getRandom().nextInt(200));
+      fixture.disk.crash(false);
+      mutateSegment(fixture.disk.getLogFiles().segments, fixture.simulator.getRandom());
+      fixture.checkRecovery(fixture.startServer() != continuityId);
+      damagedCount += fixture.disk.getDamageCount();
+    }
+    assertThat(damagedCount).isBetween(SEED_COUNT, 5 * SEED_COUNT - 1);
+  }
+
+  @Test
+  void bitFlipBeforeTheLastFrameIsDamageAndNotATornTail() {
+    LogFixture fixture = new LogFixture(1);
+    appendEntries(fixture, 0, 1, 3);
+    fixture.disk.crash(true);
+    fixture.disk.getLogFiles().segments.lastEntry().getValue()[100] ^= 1;
+    fixture.startServer();
+    assertThat(fixture.disk.getDamageCount()).isOne();
+  }
+
+  @Test
+  void diskThatIsOneSyncOldLosesContinuityAtEveryRestore() {
+    LogFixture fixture = new LogFixture(2);
+    long continuityId = fixture.getLog(0).getContinuityId();
+    appendEntries(fixture, 0, 1, 3);
+    SimDisk.Image image = fixture.disk.copyImage();
+    appendEntries(fixture, 0, 4, 4);
+    for (int restoreCount = 0; restoreCount < 3; restoreCount++) {
+      fixture.disk.crash(false);
+      fixture.disk.restoreImage(image);
+      assertThat(fixture.startServer()).isNotEqualTo(continuityId);
+    }
+  }
+
+  @Test
+  void originalDiskLosesContinuityAfterARunOnAnEmptyDisk() {
+    LogFixture fixture = new LogFixture(3);
+    long continuityId = fixture.getLog(0).getContinuityId();
+    appendEntries(fixture, 0, 1, 3);
+    fixture.disk.crash(false);
+    SimDisk.Image image = fixture.disk.copyImage();
+    fixture.disk.wipe();
+    long emptyDiskId = fixture.startServer();
+    fixture.disk.crash(false);
+    fixture.disk.restoreImage(image);
+    assertThat(List.of(continuityId, emptyDiskId, fixture.startServer())).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void groupThatNeverReleasesKeepsItsEntriesWithoutGrowingTheLog() {
+    LogFixture fixture = new LogFixture(4);
+    fixture.getLog(1).saveHardState(1, new byte[] {7});
+    appendEntries(fixture, 1, 1, 3);
+    boolean releaseRequested = false;
+    for (int index = 1; index <= 1000; index++) {
+      appendEntries(fixture, 0, index, index);
+      fixture.getLog(0).releaseEntries(0, index);
+      releaseRequested |= fixture.getLog(1).isReleaseNeeded(1);
+      assertThat(fixture.disk.getLogFiles().segments.size()).isLessThanOrEqualTo(8);
+    }
+    assertThat(releaseRequested).isTrue();
+    assertThat(fixture.readEntries(0, fixture.getLog(0).getFirstIndex(0) - 1, 1)).isEmpty();
+    assertThat(fixture.readEntries(0, 990, 1)).hasSize(1);
+    fixture.disk.crash(true);
+    fixture.startServer();
+    assertThat(fixture.getRecoveredLog(1).hardState()).containsExactly(7);
+    assertThat(fixture.readEntries(1, 1, 1000))
+        .extracting(LogEntry::term)
+        .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void fullDiskDelaysSyncUntilThereIsSpace() {
+    LogFixture fixture = new LogFixture(5);
+    fixture.disk.setFull(true);
+    appendEntries(fixture, 0, 1, 50);
+    CompletableFuture<Boolean> synced = new CompletableFuture<>();
+    fixture.getLog(0).sync(() -> synced.complete(true));
+    assertThat(fixture.simulator.tryRunUntil(5000, synced::isDone)).isFalse();
+    fixture.disk.setFull(false);
+    fixture.simulator.runUntil("the sync", 1000, synced::isDone);
+    fixture.disk.crash(true);
+    fixture.startServer();
+    assertThat(fixture.getRecoveredLog(0).terms()).hasSize(50);
+  }
+
+  private static void appendEntries(
+      LogFixture fixture, int groupId, int firstIndex, int lastIndex) {
+    for (int index = firstIndex; index <= lastIndex; index++) {
+      fixture.getLog(groupId).appendEntry(groupId, index, new LogEntry(index, 0, new byte[100]));
+      fixture.simulator.runForMs(3);
+    }
+  }
+
+  private static void mutateSegment(
+      NavigableMap<Integer, byte[]> segments, RandomGenerator random) {
+    int segment = random.nextInt(segments.firstKey(), segments.lastKey() + 1);
+    byte[] bytes = segments.get(segment);
+    int start = random.nextInt(bytes.length);
+    int length = random.nextInt(bytes.length - start) + 1;
+    switch (random.nextInt(6)) {
+      case 0 -> bytes[start] ^= (byte) (1 << random.nextInt(8));
+      case 1 -> Arrays.fill(bytes, start, start + length, (byte) random.nextInt(-1, 2));
+      case 2 ->
+          System.arraycopy(bytes, random.nextInt(bytes.length - length + 1), bytes, start, length);
+      case 3 -> segments.put(segment, Arrays.copyOf(bytes, start));
+      case 4 ->
+          segments.put(
+              segment,
+              segments.get(random.nextInt(segments.firstKey(), segments.lastKey() + 1)).clone());
+      default -> segments.remove(segment);
+    }
+  }
+}
