@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * which the attempt must not commit.
  */
 public final class WriteBuffer {
+  private static final int WRITE_OVERHEAD_BYTES = 128;
+
   private final Map<Key, Write> writesByKey = new LinkedHashMap<>();
   private final List<Write.Add> overwrittenAdds = new ArrayList<>();
   private long sizeBytes;
@@ -35,6 +37,10 @@ public final class WriteBuffer {
     writesByKey.put(write.key(), merged);
     sizeBytes += merged.getSizeBytes() - (previous == null ? 0 : previous.getSizeBytes());
     requireWithinLimit(Limits.checkTotals(writesByKey.size(), sizeBytes));
+  }
+
+  public long estimateHeapBytes() {
+    return sizeBytes + (long) WRITE_OVERHEAD_BYTES * writesByKey.size();
   }
 
   /** Returns the writes in the order in which their keys were first written. */

@@ -1,0 +1,24 @@
+package io.probekv.server.resp;
+
+import io.probekv.client.WriteBuffer;
+import io.probekv.protocol.Key;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A command on keys, as the keys that it reads and a function of their values. The same form runs
+ * alone, in a batch, in {@code MULTI} and in an interactive transaction, and may be run again after
+ * an abort.
+ */
+record DataCommand(Access access, List<Key> readKeys, Body body) {
+  enum Access {
+    READ,
+    BLIND_WRITE,
+    READ_FOR_UPDATE
+  }
+
+  interface Body {
+    /** Buffers the writes and returns the reply, given one value per read key. */
+    RespValue evaluate(List<byte @Nullable []> values, WriteBuffer buffer);
+  }
+}
