@@ -100,9 +100,11 @@ final class ArgumentReader {
     return readLong(keyword, min, max);
   }
 
-  void skipRemaining() { index = command.arguments().size(); }
+  void skipRemaining() {
+    index = command.arguments().size();
+  }
 
-void requireEnd() {
+  void requireEnd() {
     if (hasNext()) {
       throw createError(
           "wrong number of arguments: got " + command.arguments().size() + ", expected " + index);

@@ -179,7 +179,10 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
             () -> {
               writeTimerScheduled = false;
               if (unsentBytes > 0 && sentBytes == sentBytesAtStart) {
-                ChannelErrors.closeAfterError(channel, new TimeoutException("the client read no reply for " + WRITE_TIMEOUT_MS + " ms"));
+                ChannelErrors.closeAfterError(
+                    channel,
+                    new TimeoutException(
+                        "the client read no reply for " + WRITE_TIMEOUT_MS + " ms"));
               } else if (unsentBytes > 0) {
                 startWriteTimer();
               }
