@@ -46,6 +46,10 @@ public final class SimNetwork {
     return process;
   }
 
+  Simulator getSimulator() {
+    return simulator;
+  }
+
   public NetworkConditions getConditions() {
     return conditions;
   }

@@ -1,0 +1,196 @@
+package io.probekv.sim;
+
+import io.probekv.core.node.NodeSettings;
+import io.probekv.core.placement.InitialMap;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ServerInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of production nodes on one {@link Simulator}. Server ids start at 1, in zones a, b and
+ * c round-robin.
+ */
+public final class SimCluster {
+  /** The initial size of a cluster, and the settings of its nodes. */
+  public record Settings(int serverCount, int shardCount, int loopCount, NodeSettings node) {
+    public Settings(int serverCount, int shardCount) {
+      this(serverCount, shardCount, 1, NodeSettings.DEFAULT);
+    }
+  }
+
+  private static final long TIMEOUT_MS = 60_000;
+  private static final long POLL_INTERVAL_MS = 50;
+  private final Simulator simulator;
+  private final SimNetwork network;
+  private final Settings settings;
+  private final Map<Integer, SimServer> servers = new TreeMap<>();
+
+  /** Founds a cluster. Its groups elect leaders once the simulator runs. */
+  public SimCluster(Simulator simulator, Settings settings) {
+    this.simulator = simulator;
+    this.settings = settings;
+    this.network = new SimNetwork(simulator);
+    List<ServerInfo> members =
+        IntStream.rangeClosed(1, settings.serverCount())
+            .mapToObj(
+                id ->
+                    new ServerInfo(
+                        id, List.of("a", "b", "c").get((id - 1) % 3), "server" + id + ":7400"))
+            .toList();
+    ClusterMap map =
+        InitialMap.build(simulator.getRandom().nextLong(), members, settings.shardCount());
+    for (ServerInfo member : members) {
+      createServer(member, map).startProcess(true);
+    }
+  }
+
+  /** Founds a cluster and runs it until it is healthy. */
+  public static SimCluster startCluster(long seed, Settings settings) {
+    SimCluster cluster = new SimCluster(new Simulator(seed), settings);
+    cluster.waitUntilHealthy();
+    return cluster;
+  }
+
+  public Simulator getSimulator() {
+    return simulator;
+  }
+
+  public SimNetwork getNetwork() {
+    return network;
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  public SimServer getServer(int serverId) {
+    return servers.get(serverId);
+  }
+
+  public List<SimServer> getServers() {
+    return List.copyOf(servers.values());
+  }
+
+  public SimConnection openConnection(int serverId) {
+    return getServer(serverId).openConnection(0);
+  }
+
+  /** Returns the merge of all servers' maps. */
+  public ClusterMap getMap() {
+    return servers.values().stream()
+        .map(SimServer::getMap)
+        .reduce(ClusterMap::mergeWith)
+        .orElseThrow();
+  }
+
+  /** Returns the status of the running leader with the highest term, or null. */
+  public @Nullable ReplicaStatus findLeaderStatus(int groupId) {
+    return servers.values().stream()
+        .map(server -> server.findStatus(groupId))
+        .filter(status -> status != null && status.role() == ReplicaStatus.Role.LEADER)
+        .max(Comparator.comparingLong(ReplicaStatus::term))
+        .orElse(null);
+  }
+
+  /** Returns the server of {@link #findLeaderStatus}, or 0. */
+  public int getLeaderId(int groupId) {
+    ReplicaStatus leader = findLeaderStatus(groupId);
+    return leader == null ? 0 : leader.serverId();
+  }
+
+  /** Returns a key that starts with {@code name} and is on {@code shardId}. */
+  public Key findKey(int shardId, String name) {
+    ClusterMap map = getMap();
+    return IntStream.range(0, 10_000_000)
+        .mapToObj(index -> Key.of(name + ":" + index))
+        .filter(key -> map.findShard(key.getSlot()).id() == shardId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Starts an empty server with the identity that a {@link ClusterRequest.Join} returned. */
+  public SimServer addServer(ClusterReply.Joined joined) {
+    SimServer server = createServer(joined.map().findServer(joined.serverId()), joined.map());
+    server.start();
+    return server;
+  }
+
+  /** Runs the simulator until {@code reply} completes, for at most 60 s of virtual time. */
+  public Reply awaitReply(CompletableFuture<Reply> reply) {
+    simulator.runUntil("a reply", TIMEOUT_MS, reply::isDone);
+    return reply.join();
+  }
+
+  /** Runs the simulator until {@link #findHealthProblem} returns null. */
+  public void waitUntilHealthy() {
+    waitUntilResolved("unhealthy cluster", TIMEOUT_MS, this::findHealthProblem);
+  }
+
+  /**
+   * Polls {@code findProblem} until it returns null, and throws with its last result at the
+   * timeout.
+   */
+  public void waitUntilResolved(String category, long timeoutMs, Supplier<String> findProblem) {
+    long deadlineMs = simulator.getNowMs() + timeoutMs;
+    for (String problem = findProblem.get(); problem != null; problem = findProblem.get()) {
+      if (simulator.getNowMs() >= deadlineMs) {
+        throw new AssertionError(category + ": after " + timeoutMs + " ms, " + problem);
+      }
+      simulator.runForMs(POLL_INTERVAL_MS);
+    }
+  }
+
+  /**
+   * Returns null if every group has a leader and all of its voters run, have recovered and follow
+   * it.
+   */
+  public @Nullable String findHealthProblem() {
+    Map<Integer, List<ReplicaStatus>> replicasByGroup = new TreeMap<>();
+    getMap().listGroups().forEach(group -> replicasByGroup.put(group.id(), new ArrayList<>()));
+    for (SimServer server : servers.values()) {
+      server
+          .getStatuses()
+          .forEach(
+              status ->
+                  replicasByGroup
+                      .computeIfAbsent(status.groupId(), unused -> new ArrayList<>())
+                      .add(status));
+    }
+    for (Map.Entry<Integer, List<ReplicaStatus>> group : replicasByGroup.entrySet()) {
+      ReplicaStatus leader = findLeaderStatus(group.getKey());
+      if (leader == null
+          || group.getValue().stream().filter(status -> isFollowingVoter(status, leader)).count()
+              < leader.membership().voters().size()) {
+        return "group " + group.getKey() + " has " + group.getValue();
+      }
+    }
+    return null;
+  }
+
+  private static boolean isFollowingVoter(ReplicaStatus status, ReplicaStatus leader) {
+    return leader.membership().isVoter(status.serverId())
+        && status.role() != ReplicaStatus.Role.RECOVERING
+        && status.term() == leader.term()
+        && status.leaderId() == leader.serverId();
+  }
+
+  private SimServer createServer(ServerInfo info, ClusterMap map) {
+    SimServer server = new SimServer(this, info, map);
+    if (servers.putIfAbsent(info.id(), server) != null) {
+      throw new AssertionError("server id reused: " + info);
+    }
+    return server;
+  }
+}

@@ -1,0 +1,103 @@
+package io.probekv.sim;
+
+import io.probekv.core.node.Node;
+import io.probekv.core.txn.ClientSession;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.Request;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnRequest;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * A client's ordered connection to one coordinator. Partitions between servers do not affect it.
+ */
+public final class SimConnection {
+  private static final long DELAY_MICROS = 150;
+  private static final Reply CLOSED =
+      Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the connection is closed");
+  private final Simulator simulator;
+  private final Consumer<SimConnection> onClosed;
+  private final Map<Long, Consumer<Reply>> pendingRequests = new LinkedHashMap<>();
+  private SimLoop loop;
+  private Node node;
+  private ClientSession session;
+  private long nextId = 1;
+
+  SimConnection(Simulator simulator, Consumer<SimConnection> onClosed) {
+    this.simulator = simulator;
+    this.onClosed = onClosed;
+  }
+
+  public boolean isOpen() {
+    return node != null;
+  }
+
+  public SimTransaction beginTransaction() {
+    return beginTransaction(TxnOptions.DEFAULT);
+  }
+
+  public SimTransaction beginTransaction(TxnOptions options) {
+    return new SimTransaction(this, nextId++, options);
+  }
+
+  /** Sends a transaction or cluster request. The result completes while the simulator runs. */
+  public CompletableFuture<Reply> sendRequest(Request request) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    sendRequest(request, reply::complete);
+    return reply;
+  }
+
+  public void sendRequest(Request request, Consumer<Reply> onReply) {
+    long requestId = nextId++;
+    pendingRequests.put(requestId, onReply);
+    Node receiver = node;
+    if (receiver == null) {
+      deliverReply(requestId, CLOSED);
+    } else if (request instanceof TxnRequest txnRequest) {
+      loop.scheduleMicros(DELAY_MICROS, () -> session.handleRequest(requestId, txnRequest));
+    } else {
+      loop.scheduleMicros(
+          DELAY_MICROS,
+          () ->
+              receiver.handleClusterRequest(
+                  (ClusterRequest) request, reply -> deliverReply(requestId, reply)));
+    }
+  }
+
+  /**
+   * Closes the connection. Requests whose replies are not yet in flight get {@code
+   * OUTCOME_UNKNOWN}.
+   */
+  public void close() {
+    if (isOpen()) {
+      node = null;
+      onClosed.accept(this);
+      loop.scheduleMicros(DELAY_MICROS, session::close);
+      pendingRequests.keySet().forEach(requestId -> deliverReply(requestId, CLOSED));
+    }
+  }
+
+  void attachNode(SimLoop nodeLoop, Node receiver) {
+    loop = nodeLoop;
+    node = receiver;
+    session = receiver.getCoordinator().openSession(this::deliverReply);
+  }
+
+  private void deliverReply(long requestId, Reply reply) {
+    simulator.scheduleMicros(
+        DELAY_MICROS,
+        () -> {
+          Consumer<Reply> onReply = pendingRequests.remove(requestId);
+          if (onReply != null) {
+            onReply.accept(reply);
+          } else if (isOpen()) {
+            throw new AssertionError("request " + requestId + " got a second reply: " + reply);
+          }
+        });
+  }
+}

@@ -1,0 +1,159 @@
+package io.probekv.sim;
+
+import io.probekv.core.node.Node;
+import io.probekv.core.node.NodeSettings;
+import io.probekv.core.node.ServerContext;
+import io.probekv.core.shard.Shard;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.sim.disk.SimDisk;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A machine of a {@link SimCluster}: a disk, a wall clock and, while it runs, one production {@link
+ * Node} per loop.
+ */
+public final class SimServer {
+  private final SimNetwork network;
+  private final ServerInfo info;
+  private final NodeSettings settings;
+  private final SimDisk disk;
+  private final Set<SimConnection> connections = new LinkedHashSet<>();
+  private ClusterMap map;
+  private int loopCount;
+  private long clockSkewMs;
+  private SimProcess process;
+  private List<Node> nodes = List.of();
+
+  SimServer(SimCluster cluster, ServerInfo info, ClusterMap map) {
+    this.network = cluster.getNetwork();
+    this.info = info;
+    this.map = map;
+    this.settings = cluster.getSettings().node();
+    this.loopCount = cluster.getSettings().loopCount();
+    this.disk = new SimDisk(cluster.getSimulator());
+  }
+
+  public int getId() {
+    return info.id();
+  }
+
+  public String getZone() {
+    return info.zone();
+  }
+
+  public SimDisk getDisk() {
+    return disk;
+  }
+
+  /** Returns the current or, after a crash, the last process. */
+  public SimProcess getProcess() {
+    return process;
+  }
+
+  public boolean isRunning() {
+    return process != null && process.isRunning();
+  }
+
+  /** Returns the nodes by loop index; empty while the server is down. */
+  public List<Node> getNodes() {
+    return nodes;
+  }
+
+  /** Returns the node on whose loop {@code groupId} runs. */
+  public Node getNode(int groupId) {
+    return nodes.get(groupId % nodes.size());
+  }
+
+  /** Returns the newest map that this server has known. */
+  public ClusterMap getMap() {
+    return isRunning() ? nodes.get(0).getRouter().getClusterMap() : map;
+  }
+
+  public @Nullable Shard findShard(int shardId) {
+    return isRunning() ? getNode(shardId).getShardHost().findShard(shardId) : null;
+  }
+
+  public @Nullable ReplicaStatus findStatus(int groupId) {
+    return isRunning() ? getNode(groupId).getReplicaHost().findStatus(groupId) : null;
+  }
+
+  public List<ReplicaStatus> getStatuses() {
+    return nodes.stream().flatMap(node -> node.getReplicaHost().getStatuses().stream()).toList();
+  }
+
+  /** Sets the number of loops for the next start. */
+  public void setLoopCount(int loopCount) {
+    this.loopCount = loopCount;
+  }
+
+  /** Makes the wall clock jump. The skew outlives a restart. */
+  public void setClockSkewMs(long skewMs) {
+    clockSkewMs = skewMs;
+    process.setClockSkewMs(skewMs);
+  }
+
+  /** Starts the server from its disk, unless it is running. */
+  public void start() {
+    if (!isRunning()) {
+      startProcess(false);
+    }
+  }
+
+  /** Ends the process as SIGKILL does: the page cache survives. */
+  public void kill() {
+    crash(false);
+  }
+
+  /** Ends the process and drops or tears the unsynced writes. */
+  public void cutPower() {
+    crash(true);
+  }
+
+  /**
+   * Opens a client connection to the coordinator of loop {@code loopIndex} modulo the loop count.
+   */
+  public SimConnection openConnection(int loopIndex) {
+    SimConnection connection = new SimConnection(network.getSimulator(), connections::remove);
+    if (isRunning()) {
+      connections.add(connection);
+      connection.attachNode(process.getLoop(loopIndex % nodes.size()), getNode(loopIndex));
+    }
+    return connection;
+  }
+
+  void startProcess(boolean isFounding) {
+    process = network.startProcess(getId(), loopCount);
+    process.setClockSkewMs(clockSkewMs);
+    disk.open(process);
+    ServerContext context = new ServerContext(settings, map, isFounding, newMap -> map = newMap);
+    nodes =
+        process.getLoops().stream()
+            .map(
+                loop ->
+                    new Node(
+                        loop,
+                        disk.getLogStore(loop.getLoopIndex()),
+                        disk.getStore(loop.getLoopIndex()),
+                        context))
+            .toList();
+    for (SimLoop loop : process.getLoops()) {
+      Node node = nodes.get(loop.getLoopIndex());
+      loop.submitTask(node::start);
+      loop.setMessageHandler(node::handleMessage);
+    }
+  }
+
+  private void crash(boolean isPowerLoss) {
+    if (isRunning()) {
+      process.crash();
+      disk.crash(isPowerLoss);
+      nodes = List.of();
+      List.copyOf(connections).forEach(SimConnection::close);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.probekv.sim.commit;
+
+import static io.probekv.sim.SimTransaction.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.SimServer;
+import io.probekv.sim.SimTransaction;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Scripted faults against reads that log nothing. */
+final class SnapshotReadFaultTest extends TwoShardFixture {
+  @Test
+  void getSeesAcknowledgedCommitWhoseDecisionWasLost() {
+    holdMessages(ShardMessage.Decide.class::isInstance);
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    assertThat(
+            awaitValues(
+                observer.openConnection(0).sendRequest(new TxnRequest.Get(List.of(firstKey)))))
+        .containsExactly("1");
+  }
+
+  @Test
+  void deposedLeaderServesNoStaleReadAfterPause() {
+    SimServer deposed = getLeader(1);
+    commitWrite(deposed, createPut(firstKey, "old"));
+    SimTransaction reader = beginTransaction(deposed);
+    assertThat(awaitValues(reader.readKeys(firstKey))).containsExactly("old");
+    deposed.getProcess().pause();
+    network.isolateServer(deposed.getId());
+    simulator.runForMs(3000);
+    commitWrite(observer, createPut(firstKey, "new"));
+    CompletableFuture<Reply> get =
+        deposed.openConnection(0).sendRequest(new TxnRequest.Get(List.of(firstKey)));
+    CompletableFuture<Reply> commit = reader.commit();
+    simulator.runForMs(1);
+    deposed.getProcess().resume();
+    assertThat(awaitErrorCode(get)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void successorWithSlowClockCommitsAfterServedSnapshot() {
+    coordinator.setClockSkewMs(60_000);
+    SimTransaction snapshot = coordinator.openConnection(0).beginTransaction(TxnOptions.READ_ONLY);
+    assertThat(awaitValues(snapshot.readKeys(firstKey))).containsOnlyNulls();
+    replaceLeader(1);
+    commitWrite(getLeader(1), createPut(firstKey, "later"));
+    assertThat(awaitValues(snapshot.readKeys(firstKey))).containsOnlyNulls();
+  }
+
+  @Test
+  void snapshotRespectsOrderThatTransactionWithoutWritesObservedUnderClockSkew() {
+    coordinator.setClockSkewMs(10_000);
+    SimTransaction snapshot = coordinator.openConnection(0).beginTransaction(TxnOptions.READ_ONLY);
+    assertThat(awaitValues(snapshot.readKeys(firstKey))).containsOnlyNulls();
+    commitWrite(getLeader(1), createPut(firstKey, "earlier"));
+    assertThat(readBothKeys()).containsExactly("earlier", null);
+    commitWrite(getLeader(2), createPut(secondKey, "later"));
+    assertThat(awaitValues(snapshot.readKeys(secondKey))).containsOnlyNulls();
+  }
+}

@@ -1,0 +1,117 @@
+package io.probekv.sim.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.core.node.NodeSettings;
+import io.probekv.core.placement.PlacementSettings;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ShardStats;
+import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.sim.Envelope;
+import io.probekv.sim.SimCluster;
+import io.probekv.sim.SimNetwork;
+import io.probekv.sim.SimServer;
+import io.probekv.sim.SimTransaction;
+import io.probekv.sim.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Two shards on disjoint servers with one key each. The coordinator is a follower of shard 2, so it
+ * fails independently of both leaders.
+ */
+abstract class TwoShardFixture {
+  /** Longer than shards retain outcomes and fences that nobody needs. */
+  static final long FORGET_MS = 90_000;
+
+  static final Reply OK = new Reply.Ok();
+  final SimCluster cluster =
+      SimCluster.startCluster(
+          1,
+          new SimCluster.Settings(
+              6,
+              2,
+              1,
+              NodeSettings.DEFAULT.withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
+  final Simulator simulator = cluster.getSimulator();
+  final SimNetwork network = cluster.getNetwork();
+  final Key firstKey = cluster.findKey(1, "first");
+  final Key secondKey = cluster.findKey(2, "second");
+  final SimServer coordinator = listFollowers(2).get(0);
+
+  /** Coordinates the transactions that observe or conflict with the one under test. */
+  final SimServer observer = listFollowers(2).get(1);
+
+  /** What {@link #holdMessages} has dropped. */
+  final List<Envelope> heldMessages = new ArrayList<>();
+
+  final SimServer getLeader(int shardId) {
+    return cluster.getServer(cluster.getLeaderId(shardId));
+  }
+
+  final List<SimServer> listFollowers(int shardId) {
+    return cluster.findLeaderStatus(shardId).followers().stream()
+        .map(follower -> cluster.getServer(follower.serverId()))
+        .toList();
+  }
+
+  static SimTransaction beginTransaction(SimServer server) {
+    return server.openConnection(0).beginTransaction();
+  }
+
+  static Write createAdd(Key key, long delta) {
+    return new Write.Add(key, delta, Write.NO_FLOOR);
+  }
+
+  /** Commits a transaction that adds 1 to both keys. */
+  final CompletableFuture<Reply> startCommit() {
+    return beginTransaction(coordinator).commit(createAdd(firstKey, 1), createAdd(secondKey, 1));
+  }
+
+  final void commitWrite(SimServer server, Write write) {
+    assertThat(cluster.awaitReply(beginTransaction(server).commit(write))).isEqualTo(OK);
+  }
+
+  /** Moves matching messages to {@link #heldMessages} until the returned task runs. */
+  final Runnable holdMessages(Predicate<PeerMessage> isHeld) {
+    return network.addFilter(
+        envelope -> !(isHeld.test(envelope.message()) && heldMessages.add(envelope)));
+  }
+
+  final void waitUntilPrepared(int... shardIds) {
+    for (int shardId : shardIds) {
+      simulator.runUntil(
+          "a prepare on shard " + shardId, 2000, () -> getStats(shardId).preparedCount() == 1);
+    }
+  }
+
+  final ShardStats getStats(int shardId) {
+    return getLeader(shardId).findShard(shardId).getStats();
+  }
+
+  final void replaceLeader(int shardId) {
+    getLeader(shardId).cutPower();
+    simulator.runUntil("a new leader", 5000, () -> cluster.getLeaderId(shardId) != 0);
+  }
+
+  final ErrorCode awaitErrorCode(CompletableFuture<Reply> reply) {
+    return SimTransaction.getErrorCode(cluster.awaitReply(reply));
+  }
+
+  final List<String> awaitValues(CompletableFuture<Reply> reply) {
+    return SimTransaction.decodeValues(cluster.awaitReply(reply));
+  }
+
+  /** Locks and reads both keys, so it also fails if a lock has leaked. */
+  final List<String> readBothKeys() {
+    SimTransaction reader = beginTransaction(observer);
+    List<String> values = awaitValues(reader.readForUpdate(firstKey, secondKey));
+    assertThat(cluster.awaitReply(reader.commit())).isEqualTo(OK);
+    return values;
+  }
+}

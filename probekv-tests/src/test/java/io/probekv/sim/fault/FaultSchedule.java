@@ -1,0 +1,152 @@
+package io.probekv.sim.fault;
+
+import io.probekv.sim.SimCluster;
+import io.probekv.sim.SimProcess;
+import io.probekv.sim.SimServer;
+import io.probekv.sim.Simulator;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.random.RandomGenerator;
+
+/**
+ * Injects overlapping faults from a random subset of all kinds. Load comes in bursts at the start
+ * and end of each fault, so that a few hundred transactions are enough to have some in flight
+ * whenever something changes.
+ */
+final class FaultSchedule {
+  /** Covers the delayed parts of faults: staggered restarts, hand-overs and replays. */
+  private static final long SETTLE_MS = 4500;
+
+  private static final int MAX_CLIENTS = 24;
+  private final SimCluster cluster;
+  private final Simulator simulator;
+  private final RandomGenerator random;
+  private final SimLoad load;
+  private final Coverage coverage;
+  private final MessageTriggers triggers;
+  private final AdminOperations operations;
+  private final List<Fault> faults = new ArrayList<>();
+  private final Map<Integer, Runnable> undoTasks = new LinkedHashMap<>();
+  private int injectionCount;
+  private boolean healed;
+
+  FaultSchedule(SimCluster cluster, SimLoad load, Coverage coverage) {
+    this.cluster = cluster;
+    this.load = load;
+    this.coverage = coverage;
+    simulator = cluster.getSimulator();
+    random = simulator.getRandom();
+    triggers = new MessageTriggers(cluster);
+    operations = new AdminOperations(cluster);
+    faults.addAll(new NetworkFaults(cluster, triggers).listFaults());
+    faults.addAll(new MachineFaults(cluster).listFaults());
+    Collections.shuffle(faults, new Random(random.nextLong()));
+    faults.subList(random.nextInt(2, 10), faults.size()).clear();
+    for (Fault operation : operations.listFaults()) {
+      if (simulator.drawBoolean(0.3)) {
+        faults.add(operation);
+      }
+    }
+  }
+
+  /** Runs the faults and the load, and then undoes every fault except permanent clock skew. */
+  void runFaults() {
+    long maxGapMs = 500L << random.nextInt(4);
+    load.startClient(Integer.MAX_VALUE, 400);
+    for (int remaining = random.nextInt(4, 16); remaining > 0; remaining--) {
+      startBurst();
+      simulator.runForMs(random.nextLong(40));
+      scheduleFault(simulator.drawElement(faults));
+      simulator.runForMs(random.nextLong(maxGapMs));
+    }
+    // Outcomes are forgotten and replicas rebuilt only during long faults.
+    if (simulator.drawBoolean(0.1)) {
+      simulator.tryRunUntil(45_000, undoTasks::isEmpty);
+    }
+    healed = true;
+    List.copyOf(undoTasks.keySet()).forEach(this::undoFault);
+    simulator.runForMs(SETTLE_MS);
+    cluster.waitUntilResolved(
+        "join failed",
+        60_000,
+        () -> operations.getPendingJoinCount() == 0 ? null : "no server has accepted a join");
+    simulator.traceEvent(() -> "all faults have ended");
+  }
+
+  /** Returns the names of the message types that the run has sent. */
+  List<String> listSentMessageTypes() {
+    return triggers.getSamples().stream()
+        .map(sample -> sample.message().getClass().getSimpleName())
+        .distinct()
+        .toList();
+  }
+
+  private void scheduleFault(Fault fault) {
+    if (simulator.drawBoolean(0.4)) {
+      injectFault(fault, simulator.drawElement(cluster.getServers()));
+      return;
+    }
+    triggers.armTrigger(
+        triggers.drawType(),
+        envelope -> {
+          SimServer sender = cluster.getServer(envelope.from());
+          SimServer target =
+              random.nextBoolean()
+                  ? sender
+                  : Objects.requireNonNullElse(cluster.getServer(envelope.to()), sender);
+          SimProcess sendingProcess = sender.getProcess();
+          simulator.traceEvent(() -> "trigger on " + envelope);
+          if (random.nextBoolean()) {
+            injectFault(fault, target);
+          } else {
+            simulator.scheduleMicros(
+                random.nextLong(4 * cluster.getNetwork().getConditions().delayMicros()),
+                () -> injectFault(fault, target));
+          }
+          return sendingProcess.isRunning() || random.nextBoolean();
+        });
+  }
+
+  private void injectFault(Fault fault, SimServer target) {
+    if (healed) {
+      return;
+    }
+    long durationMs =
+        simulator.drawBoolean(0.07) ? 40_000 : random.nextLong(125L << random.nextInt(7));
+    simulator.traceEvent(
+        () ->
+            "fault "
+                + fault.name()
+                + " at server "
+                + target.getId()
+                + " for "
+                + durationMs
+                + " ms");
+    coverage.addCount("fault " + fault.name(), 1);
+    int injectionId = injectionCount++;
+    undoTasks.put(injectionId, fault.injector().injectFault(target));
+    simulator.scheduleMs(Math.min(durationMs, random.nextLong(1500)), this::startBurst);
+    simulator.scheduleMs(durationMs, () -> undoFault(injectionId));
+  }
+
+  private void undoFault(int injectionId) {
+    Runnable undo = undoTasks.remove(injectionId);
+    if (undo != null) {
+      undo.run();
+      startBurst();
+    }
+  }
+
+  private void startBurst() {
+    for (int remaining = random.nextInt(1, 8);
+        remaining > 0 && load.getActiveClientCount() < MAX_CLIENTS;
+        remaining--) {
+      load.startClient(random.nextInt(2, 12), 1);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.probekv.sim.fault;
+
+import io.probekv.bench.history.Attempt;
+import io.probekv.core.node.NodeSettings;
+import io.probekv.core.placement.PlacementSettings;
+import io.probekv.sim.NetworkConditions;
+import io.probekv.sim.SimCluster;
+import io.probekv.sim.Simulator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** One seed: draws a cluster, runs load under faults, heals the cluster and runs every check. */
+final class FaultSimulation {
+  /**
+   * Outcome records are collected in rounds, and two rounds end about 60 s after the last commit.
+   */
+  private static final long LEAK_TIMEOUT_MS = 120_000;
+
+  private FaultSimulation() {}
+
+  /** Throws if a check fails or production code throws. */
+  static void runSeed(Simulator simulator, Coverage coverage) {
+    SimCluster cluster = new SimCluster(simulator, drawSettings(simulator));
+    cluster
+        .getNetwork()
+        .setConditions(
+            NetworkConditions.createReliable(
+                simulator.drawElement(List.of(100, 1000, 1000, 1000, 10_000))));
+    simulator.traceEvent(() -> cluster.getSettings() + " " + cluster.getNetwork().getConditions());
+    long maxSkewMs = simulator.drawElement(List.of(0, 5, 200, 5000));
+    cluster
+        .getServers()
+        .forEach(server -> server.setClockSkewMs(simulator.getRandom().nextLong(maxSkewMs + 1)));
+    cluster.waitUntilHealthy();
+
+    SimLoad load = new SimLoad(cluster);
+    FaultSchedule schedule = new FaultSchedule(cluster, load, coverage);
+    schedule.runFaults();
+    cluster.waitUntilHealthy();
+    Attempt finalRead = load.checkHistory();
+    EndChecks checks = new EndChecks(cluster);
+    cluster.waitUntilResolved("leak", LEAK_TIMEOUT_MS, checks::findLeak);
+    cluster.waitUntilResolved(
+        "replicas differ", 30_000, () -> checks.findDivergence(finalRead.getReads().keySet()));
+
+    load.getHistory()
+        .getAttempts()
+        .forEach(attempt -> coverage.addCount("attempts " + attempt.getResultName(), 1));
+    schedule
+        .listSentMessageTypes()
+        .forEach(name -> coverage.addCount("seeds with message " + name, 1));
+    coverage.addCount("virtual seconds", simulator.getNowMs() / 1000);
+  }
+
+  private static SimCluster.Settings drawSettings(Simulator simulator) {
+    RandomGenerator random = simulator.getRandom();
+    PlacementSettings placement =
+        random.nextBoolean()
+            ? PlacementSettings.DEFAULT
+            : new PlacementSettings(3000, 1000, 500, random.nextBoolean());
+    // A cache of a few entries makes reads go to the store.
+    long cacheBytes = simulator.drawElement(List.of(4L << 10, 64L << 10, 16L << 20));
+    return new SimCluster.Settings(
+        simulator.drawElement(List.of(3, 3, 3, 4, 5, 6)),
+        random.nextInt(1, 6),
+        simulator.drawElement(List.of(1, 1, 2)),
+        NodeSettings.DEFAULT.withPlacement(placement).withCacheBytes(cacheBytes));
+  }
+}

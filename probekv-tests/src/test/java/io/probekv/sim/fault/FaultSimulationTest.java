@@ -1,0 +1,39 @@
+package io.probekv.sim.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.probekv.sim.Simulator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs a fixed batch of seeds, and the seeds that once failed. */
+final class FaultSimulationTest {
+  static LongStream listBatchSeeds() {
+    return LongStream.rangeClosed(1, 100);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listBatchSeeds")
+  @CsvFileSource(resources = "/failed-seeds.csv")
+  void keepsGuaranteesUnderFaults(long seed) {
+    assertThatCode(() -> FaultSimulation.runSeed(new Simulator(seed), new Coverage()))
+        .as("bin/simulate --seed %d --trace", seed)
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void seedReplaysIdenticallyWithAndWithoutTrace() {
+    for (long seed = 1; seed <= 4; seed++) {
+      Simulator first = new Simulator(seed);
+      Simulator second = new Simulator(seed);
+      second.enableTrace(line -> {});
+      FaultSimulation.runSeed(first, new Coverage());
+      FaultSimulation.runSeed(second, new Coverage());
+      assertThat(second.getEventDigest()).as("seed %d", seed).isEqualTo(first.getEventDigest());
+    }
+  }
+}
