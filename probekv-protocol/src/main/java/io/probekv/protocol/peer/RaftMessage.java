@@ -1,6 +1,9 @@
 package io.probekv.protocol.peer;
 
+import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
+import java.util.List;
 
 /** A message between replicas of one group. Tags 0 to 39. */
 public sealed interface RaftMessage extends PeerMessage {
@@ -11,7 +14,166 @@ public sealed interface RaftMessage extends PeerMessage {
     return groupId();
   }
 
+  /** A message that says that its receiver is a member, so it creates a missing replica. */
+  interface ToMember {
+    /**
+     * Returns the index of a membership that includes the receiver, or 0 if the sender has only a
+     * hint.
+     */
+    long membershipIndex();
+  }
+
+  /** A message of the stream that copies one replica's log or snapshot to another. */
+  interface StreamMessage {
+    Header header();
+  }
+
+  /** A reply within a stream. It repeats the header of the newest request that it answers. */
+  interface StreamReply extends StreamMessage {}
+
+  /**
+   * Identifies a request of a stream.
+   *
+   * @param catchUpId 0 if the sender leads in {@code term}; otherwise the id from a {@link
+   *     CatchUpRequest}
+   * @param sequence increases with every request of the sending replica
+   */
+  record Header(long term, long catchUpId, long sequence) {}
+
+  /** How far a leader may rely on a follower. */
+  enum Condition {
+    HEALTHY,
+    /** It counts toward a quorum, but should not lead. */
+    IMPAIRED,
+    /** It counts toward no quorum. */
+    RECOVERING
+  }
+
+  /** Store keys from {@code start} (inclusive) to {@code end} (exclusive). */
+  record SnapshotRange(byte[] start, byte[] end) {}
+
   /** Tells the target of a leadership transfer to campaign at once. */
   @Tag(0)
   record TimeoutNow(int groupId, long term) implements RaftMessage {}
+
+  /**
+   * Carries the entries after {@code previous}. Without entries it is a heartbeat, answered without
+   * an fsync.
+   */
+  @Tag(1)
+  record Append(
+      int groupId,
+      Header header,
+      long membershipIndex,
+      LogPosition previous,
+      List<LogEntry> entries,
+      long commitIndex,
+      int roundTripMs)
+      implements RaftMessage, ToMember, StreamMessage {}
+
+  /** The receiver's log durably matches the sender's up to {@code matchIndex}. */
+  @Tag(2)
+  record AppendAccepted(int groupId, Header header, long matchIndex, Condition condition)
+      implements RaftMessage, StreamReply {}
+
+  /** No entry after {@code hint} can match. An empty hint asks for a snapshot. */
+  @Tag(3)
+  record AppendRejected(int groupId, Header header, LogPosition hint, Condition condition)
+      implements RaftMessage, StreamReply {}
+
+  /**
+   * Asks for a vote in {@code term}. A pre-vote names the next term and changes nothing on the
+   * receiver.
+   */
+  @Tag(4)
+  record VoteRequest(
+      int groupId,
+      long term,
+      @Fixed long electionId,
+      boolean isPreVote,
+      LogPosition lastPosition,
+      long membershipIndex)
+      implements RaftMessage, ToMember {}
+
+  /** Answers a {@link VoteRequest}; {@code term} is the voter's own. */
+  @Tag(5)
+  record VoteReply(int groupId, long term, @Fixed long electionId, boolean isGranted)
+      implements RaftMessage {}
+
+  /**
+   * Asks for the receiver's position, and voids the sender's earlier acknowledgements and votes.
+   */
+  @Tag(6)
+  record RecoveryRequest(int groupId, @Fixed long nonce, long membershipIndex)
+      implements RaftMessage, ToMember {}
+
+  /**
+   * Answers a {@link RecoveryRequest}.
+   *
+   * @param lastPosition includes entries that are not yet durable
+   * @param isConfirmedLearner whether a leader, confirmed by a quorum after the request, states
+   *     that the asker is only a learner
+   */
+  @Tag(7)
+  record RecoveryReply(
+      int groupId,
+      @Fixed long nonce,
+      long term,
+      LogPosition lastPosition,
+      boolean hasState,
+      Membership committedMembership,
+      Membership membership,
+      boolean isConfirmedLearner)
+      implements RaftMessage {}
+
+  /**
+   * Asks a member whose log has reached {@code target} to stream it to a recovering replica that
+   * hears no leader.
+   */
+  @Tag(8)
+  record CatchUpRequest(int groupId, long catchUpId, LogPosition target) implements RaftMessage {}
+
+  /** Starts the transfer of the state as of {@code position}. */
+  @Tag(9)
+  record SnapshotOffer(
+      int groupId,
+      Header header,
+      LogPosition position,
+      Membership membership,
+      List<SnapshotRange> ranges)
+      implements RaftMessage, StreamMessage {}
+
+  /** Carries length-prefixed keys and values. Its header equals the offer's. */
+  @Tag(10)
+  record SnapshotChunk(
+      int groupId,
+      Header header,
+      long chunkIndex,
+      @Fixed long installationId,
+      byte[] data,
+      boolean isLast)
+      implements RaftMessage, StreamMessage {}
+
+  /**
+   * Acknowledges an offer or chunks. A replayed offer gets a new {@code installationId}, which the
+   * earlier chunks lack. {@code hasEnded} means that the snapshot is installed, refused or unknown.
+   */
+  @Tag(11)
+  record SnapshotReply(
+      int groupId,
+      Header header,
+      @Fixed long installationId,
+      long writtenChunkCount,
+      boolean hasEnded)
+      implements RaftMessage, StreamReply {}
+
+  /**
+   * Sent by a replica that hears no leader and cannot campaign, to learn whether it was removed.
+   */
+  @Tag(12)
+  record MembershipCheck(int groupId) implements RaftMessage {}
+
+  /** As of {@code commitIndex} the group has {@code membership}, which excludes the receiver. */
+  @Tag(13)
+  record Removed(int groupId, long commitIndex, Membership membership) implements RaftMessage {}
 }

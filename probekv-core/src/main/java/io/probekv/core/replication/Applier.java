@@ -1,0 +1,196 @@
+package io.probekv.core.replication;
+
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.peer.LogEntry;
+import java.util.List;
+
+/** Runs one {@link StateMachine} instance: feeds it committed commands and serves its requests. */
+final class Applier implements ReplicatedLog {
+  /** Bounds one step of a backlog, so that a replica that catches up does not starve its loop. */
+  private static final int STEP_BYTES = 256 << 10;
+
+  private final Replica replica;
+  private final HostContext context;
+  private final RaftLog log;
+  private final Checkpointer checkpointer;
+  private final StateMachine stateMachine;
+  private long appliedIndex;
+  private Membership appliedMembership;
+  private long unappliedBytes;
+  private boolean isStepPending;
+  private boolean isServing;
+  private boolean isClosed;
+
+  Applier(Replica replica, ReplicaRecord record) {
+    this.replica = replica;
+    context = replica.context;
+    log = replica.log;
+    appliedIndex = record.applied().index();
+    appliedMembership = record.membership();
+    checkpointer = new Checkpointer(replica, this);
+    stateMachine = context.factory.openStateMachine(replica.groupId, this);
+  }
+
+  StateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  Membership getAppliedMembership() {
+    return appliedMembership;
+  }
+
+  /** Returns whether the state machine has been told that it leads. */
+  boolean isServing() {
+    return isServing;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void tick() {
+    checkpointer.tick();
+    applyCommittedEntries();
+  }
+
+  void applyCommittedEntries() {
+    long stepBytes = 0;
+    while (!isStepPending && appliedIndex < log.getCommitIndex() && canApply()) {
+      LogEntry entry = log.findCachedEntry(appliedIndex + 1);
+      if (entry == null) {
+        isStepPending = true;
+        log.readEntries(
+            appliedIndex + 1, log.getCommitIndex(), STEP_BYTES, this::applyStoredEntries);
+      } else if (stepBytes >= STEP_BYTES) {
+        isStepPending = true;
+        context.loop.schedule(1, this::startNextStep);
+      } else {
+        stepBytes += RaftLog.getSizeBytes(entry);
+        applyEntry(entry);
+      }
+    }
+    if (!isClosed) {
+      replica.onEntriesApplied();
+    }
+  }
+
+  private boolean canApply() {
+    if (isClosed) {
+      return false;
+    }
+    if (stateMachine.isBacklogged()) {
+      checkpointer.requestCheckpoint();
+      return false;
+    }
+    return true;
+  }
+
+  private void applyStoredEntries(List<LogEntry> entries) {
+    if (entries.isEmpty() && !isClosed) {
+      throw new IllegalStateException(
+          "the log lacks unapplied entry " + (appliedIndex + 1) + " of group " + replica.groupId);
+    }
+    for (int i = 0; i < entries.size() && canApply(); i++) {
+      applyEntry(entries.get(i));
+    }
+    startNextStep();
+  }
+
+  private void startNextStep() {
+    isStepPending = false;
+    applyCommittedEntries();
+  }
+
+  private void applyEntry(LogEntry entry) {
+    appliedIndex++;
+    if (entry.type() == EntryTypes.COMMAND) {
+      if (isServing) {
+        unappliedBytes -= entry.payload().length;
+      }
+      stateMachine.applyCommand(appliedIndex, entry.payload());
+    } else if (entry.type() == EntryTypes.MEMBERSHIP) {
+      Membership membership = EntryTypes.MEMBERSHIP_CODEC.decode(entry.payload());
+      appliedMembership = membership;
+      // Only the store proves that the change committed. Without it, recovery waits for removed
+      // members too.
+      checkpointer.requestDurableCheckpoint();
+      context.notifyListener(
+          listener -> listener.onMembershipCommitted(replica.groupId, membership));
+    }
+  }
+
+  void startServing() {
+    isServing = true;
+    stateMachine.onLeadershipGained();
+  }
+
+  void stopServing() {
+    if (isServing) {
+      isServing = false;
+      unappliedBytes = 0;
+      stateMachine.onLeadershipLost();
+    }
+  }
+
+  void close() {
+    stopServing();
+    isClosed = true;
+    stateMachine.close();
+  }
+
+  @Override
+  public int getLeaderId() {
+    return replica.getLeaderId();
+  }
+
+  @Override
+  public long propose(byte[] command) {
+    Leadership leadership = replica.getLeadership();
+    if (leadership == null || !isServing) {
+      throw new IllegalStateException(
+          "server " + context.serverId + " does not lead group " + replica.groupId);
+    }
+    unappliedBytes += command.length;
+    return leadership.appendEntry(EntryTypes.COMMAND, command);
+  }
+
+  @Override
+  public void confirmLeadership(Runnable onConfirmed) {
+    Leadership leadership = replica.getLeadership();
+    if (leadership != null) {
+      leadership.confirmLeadership(onConfirmed);
+    }
+  }
+
+  @Override
+  public long getUnappliedBytes() {
+    return unappliedBytes;
+  }
+
+  @Override
+  public void requestCheckpoint(Runnable onWritten) {
+    checkpointer.requestCheckpoint(onWritten);
+  }
+
+  @Override
+  public void forkGroup(int childGroupId, StoreBatch childState) {
+    // If a lost disk may have applied this entry, the child may have voted already and must
+    // recover.
+    long continuityId =
+        replica.mayHaveAppliedOnLostDisk(appliedIndex) ? 0 : context.logStore.getContinuityId();
+    checkpointer.addFork(
+        ReplicaRecord.createInitial(
+            childGroupId, appliedMembership.voters(), appliedMembership.learners(), continuityId),
+        childState);
+    Leadership leadership = replica.getLeadership();
+    if (leadership != null) {
+      // The child has no quorum until the followers learn that this entry has committed.
+      leadership.sendHeartbeats();
+    }
+  }
+}

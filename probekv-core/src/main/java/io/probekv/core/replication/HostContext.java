@@ -1,0 +1,57 @@
+package io.probekv.core.replication;
+
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.storage.LogStore;
+import io.probekv.core.storage.Store;
+import java.util.function.Consumer;
+
+/** What the replicas of one loop share. */
+final class HostContext {
+  final Loop loop;
+  final int serverId;
+  final LogStore logStore;
+  final Store store;
+  final LocalReplicas localReplicas;
+  final StateMachineFactory factory;
+  final ReplicationMetrics metrics;
+  private final ReplicaListener listener;
+
+  /**
+   * Counts ticks instead of reading the clock, so that a local pause does not look like a peer's
+   * silence.
+   */
+  long nowMs;
+
+  boolean isHandingOver;
+  int outgoingSnapshotCount;
+
+  HostContext(
+      Loop loop,
+      LogStore logStore,
+      Store store,
+      LocalReplicas localReplicas,
+      StateMachineFactory factory,
+      ReplicaListener listener) {
+    this.loop = loop;
+    this.serverId = loop.getServerId();
+    this.logStore = logStore;
+    this.store = store;
+    this.localReplicas = localReplicas;
+    this.factory = factory;
+    this.listener = listener;
+    this.metrics = new ReplicationMetrics(loop);
+  }
+
+  boolean isHeartbeatTick() {
+    return nowMs % Timeouts.HEARTBEAT_MS == 0;
+  }
+
+  /** Returns a positive random identifier. */
+  long drawNonce() {
+    return loop.getRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  void notifyListener(Consumer<ReplicaListener> event) {
+    loop.runAtTurnEnd(() -> event.accept(listener));
+  }
+}

@@ -1,0 +1,338 @@
+package io.probekv.core.replication;
+
+import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.peer.LogEntry;
+import io.probekv.protocol.peer.RaftMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's role for one term: replication, commit, confirmation of leadership, membership
+ * change and transfer.
+ *
+ * <p>The state machine serves once every entry in the log is applied, and stops while a transfer is
+ * in progress.
+ */
+final class Leadership {
+  /**
+   * Two followers can commit without the leader's disk. The leader steps down before it buffers
+   * more than this.
+   */
+  private static final long MAX_UNSYNCED_BYTES = 128 << 20;
+
+  /**
+   * It completes when a quorum has answered a request after {@code sequence} and {@code readIndex}
+   * is applied.
+   */
+  private record Confirmation(long sequence, long readIndex, Runnable onConfirmed) {}
+
+  private final Replica replica;
+  private final HostContext context;
+  private final RaftLog log;
+  private final Applier applier;
+  private final long firstIndex;
+  private final List<LogSender> senders = new ArrayList<>();
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+  private boolean isConfirmationScheduled;
+  private int removedServerId;
+  private @Nullable LogSender transferTarget;
+  private long transferDeadlineMs;
+  private long transferAllowedAtMs;
+
+  Leadership(Replica replica, Applier applier) {
+    this.replica = replica;
+    this.applier = applier;
+    context = replica.context;
+    log = replica.log;
+    firstIndex = log.getLastIndex() + 1;
+    for (int memberId : log.getMembership().getMembers()) {
+      if (memberId != context.serverId) {
+        senders.add(new LogSender(replica, memberId, 0));
+      }
+    }
+  }
+
+  /** Returns where requests should go: to the target during a transfer. */
+  int getEffectiveLeaderId() {
+    return transferTarget == null ? context.serverId : transferTarget.peerId;
+  }
+
+  List<ReplicaStatus.Follower> getFollowerStatuses() {
+    return senders.stream().map(LogSender::getStatus).toList();
+  }
+
+  String describeWait() {
+    if (transferTarget != null) {
+      return "transferring leadership to server " + transferTarget.peerId;
+    }
+    return applier.isServing()
+        ? ""
+        : "elected; waiting to commit and apply entry " + log.getLastIndex();
+  }
+
+  /** Returns the index that every streaming follower has acknowledged. */
+  long getReplicatedIndex() {
+    long index = Long.MAX_VALUE;
+    for (LogSender sender : senders) {
+      if (!sender.isProbing()) {
+        index = Math.min(index, sender.getMatchIndex());
+      }
+    }
+    return index;
+  }
+
+  @Nullable LogSender findSender(int serverId) {
+    for (LogSender sender : senders) {
+      if (sender.peerId == serverId) {
+        return sender;
+      }
+    }
+    return null;
+  }
+
+  void tick() {
+    long quorumSilenceMs =
+        context.nowMs - getQuorumValue(context.nowMs, LogSender::getLastReplyAtMs, true);
+    if (quorumSilenceMs > Timeouts.UNRESPONSIVE_MS || log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES) {
+      replica.becomeFollower();
+      return;
+    }
+    senders.forEach(LogSender::tick);
+    if (transferTarget != null && context.nowMs >= transferDeadlineMs) {
+      transferTarget = null;
+      transferAllowedAtMs = context.nowMs + Timeouts.TRANSFER_RETRY_MS;
+    }
+    if (replica.shouldAvoidLeading()) {
+      startTransfer(0);
+    }
+  }
+
+  long appendEntry(int type, byte[] payload) {
+    log.appendEntries(
+        log.getLastIndex() + 1, List.of(new LogEntry(replica.getTerm(), type, payload)));
+    senders.forEach(LogSender::sendEntries);
+    return log.getLastIndex();
+  }
+
+  void sendHeartbeats() {
+    senders.forEach(LogSender::sendHeartbeat);
+  }
+
+  void handleReply(int from, RaftMessage.StreamReply reply) {
+    LogSender sender = findSender(from);
+    if (sender != null) {
+      sender.handleReply(reply);
+      continueTransfer();
+      advanceCommitIndex();
+    }
+  }
+
+  void advanceCommitIndex() {
+    long index = getQuorumValue(log.getDurableIndex(), LogSender::getMatchIndex, false);
+    // Counting replicas commits only entries of the leader's own term.
+    if (index >= firstIndex) {
+      log.advanceCommitIndex(index);
+    }
+    if (removedServerId != 0 && !isMembershipChanging()) {
+      replica.notifyIfRemoved(removedServerId);
+      removedServerId = 0;
+    }
+    applier.applyCommittedEntries();
+  }
+
+  void onEntriesApplied() {
+    if (!applier.isServing()
+        && transferTarget == null
+        && applier.getAppliedIndex() == log.getLastIndex()) {
+      applier.startServing();
+    }
+    completeConfirmations();
+  }
+
+  /**
+   * Returns the largest value that a quorum of voters has reached. The leader is always a voter.
+   */
+  private long getQuorumValue(
+      long ownValue, ToLongFunction<LogSender> getValue, boolean includesRecovering) {
+    Membership membership = log.getMembership();
+    long[] values = new long[membership.voters().size()];
+    values[0] = ownValue;
+    int count = 1;
+    for (LogSender sender : senders) {
+      if ((includesRecovering || !sender.isRecovering())
+          && (membership.learners().isEmpty() || membership.isVoter(sender.peerId))) {
+        values[count++] = getValue.applyAsLong(sender);
+      }
+    }
+    Arrays.sort(values);
+    return values[values.length - membership.getQuorumSize()];
+  }
+
+  void confirmLeadership(Runnable onConfirmed) {
+    if (!applier.isServing()) {
+      return;
+    }
+    confirmations.addLast(
+        new Confirmation(replica.drawSequence(), log.getCommitIndex(), onConfirmed));
+    if (!isConfirmationScheduled) {
+      isConfirmationScheduled = true;
+      context.loop.runAtTurnEnd(this::requestConfirmations);
+    }
+  }
+
+  private void requestConfirmations() {
+    isConfirmationScheduled = false;
+    if (confirmations.isEmpty()) {
+      return;
+    }
+    for (LogSender sender : senders) {
+      if (!sender.isProbing()
+          && sender.getLastSentSequence() < confirmations.getLast().sequence()) {
+        sender.sendHeartbeat();
+      }
+    }
+    completeConfirmations();
+  }
+
+  private void completeConfirmations() {
+    if (confirmations.isEmpty()) {
+      return;
+    }
+    long confirmedSequence =
+        getQuorumValue(Long.MAX_VALUE, LogSender::getAcknowledgedSequence, false);
+    while (!confirmations.isEmpty()
+        && confirmations.getFirst().sequence() < confirmedSequence
+        && confirmations.getFirst().readIndex() <= applier.getAppliedIndex()) {
+      confirmations.removeFirst().onConfirmed().run();
+    }
+  }
+
+  boolean isMembershipChanging() {
+    return log.getMembership().index() > log.getCommitIndex();
+  }
+
+  /**
+   * A serving leader has committed an entry of its term, without which single-server changes are
+   * unsafe.
+   */
+  private boolean canChangeMembership() {
+    return applier.isServing() && !isMembershipChanging();
+  }
+
+  boolean addLearner(int serverId) {
+    Membership membership = log.getMembership();
+    if (!canChangeMembership() || membership.isMember(serverId)) {
+      return false;
+    }
+    senders.add(new LogSender(replica, serverId, 0));
+    proposeMembership(membership.voters(), addServer(membership.learners(), serverId));
+    return true;
+  }
+
+  boolean promoteLearner(int serverId) {
+    Membership membership = log.getMembership();
+    LogSender sender = findSender(serverId);
+    if (!canChangeMembership()
+        || membership.isVoter(serverId)
+        || sender == null
+        || !sender.isCaughtUp()) {
+      return false;
+    }
+    proposeMembership(
+        addServer(membership.voters(), serverId), removeServer(membership.learners(), serverId));
+    return true;
+  }
+
+  /** Refuses to remove a voter if the remaining ones that keep up would be no quorum. */
+  boolean removeMember(int serverId) {
+    Membership membership = log.getMembership();
+    LogSender sender = findSender(serverId);
+    List<Integer> voters = removeServer(membership.voters(), serverId);
+    long healthyCount =
+        1
+            + senders.stream()
+                .filter(other -> voters.contains(other.peerId) && other.isCaughtUp())
+                .count();
+    if (!canChangeMembership()
+        || sender == null
+        || (membership.isVoter(serverId) && healthyCount <= voters.size() / 2)) {
+      return false;
+    }
+    // If the removed server got the entry, its longer log could block an election that it may not
+    // win.
+    sender.close();
+    senders.remove(sender);
+    removedServerId = serverId;
+    proposeMembership(voters, removeServer(membership.learners(), serverId));
+    return true;
+  }
+
+  private void proposeMembership(List<Integer> voters, List<Integer> learners) {
+    appendEntry(
+        EntryTypes.MEMBERSHIP,
+        EntryTypes.MEMBERSHIP_CODEC.encode(
+            new Membership(log.getLastIndex() + 1, voters, learners)));
+  }
+
+  private static List<Integer> addServer(List<Integer> serverIds, int serverId) {
+    List<Integer> result = new ArrayList<>(serverIds);
+    result.add(serverId);
+    return result;
+  }
+
+  private static List<Integer> removeServer(List<Integer> serverIds, int serverId) {
+    return serverIds.stream().filter(id -> id != serverId).toList();
+  }
+
+  /**
+   * Starts a transfer to {@code targetId}, or to the best voter if it is 0. Returns whether such a
+   * transfer is in progress.
+   */
+  boolean startTransfer(int targetId) {
+    if (transferTarget != null) {
+      return targetId == 0 || targetId == transferTarget.peerId;
+    }
+    if (context.nowMs < transferAllowedAtMs) {
+      return false;
+    }
+    transferTarget =
+        senders.stream()
+            .filter(
+                sender ->
+                    (targetId == 0 || sender.peerId == targetId)
+                        && log.getMembership().isVoter(sender.peerId)
+                        && sender.isCaughtUp())
+            .max(Comparator.comparingLong(LogSender::getMatchIndex))
+            .orElse(null);
+    if (transferTarget == null) {
+      return false;
+    }
+    transferDeadlineMs = context.nowMs + Timeouts.TRANSFER_MS;
+    stopServing();
+    continueTransfer();
+    return true;
+  }
+
+  private void continueTransfer() {
+    if (transferTarget != null && transferTarget.getMatchIndex() == log.getLastIndex()) {
+      context.loop.send(
+          transferTarget.peerId, new RaftMessage.TimeoutNow(replica.groupId, replica.getTerm()));
+    }
+  }
+
+  private void stopServing() {
+    confirmations.clear();
+    applier.stopServing();
+  }
+
+  void close() {
+    senders.forEach(LogSender::close);
+    stopServing();
+  }
+}

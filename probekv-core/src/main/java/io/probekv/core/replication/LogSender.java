@@ -1,0 +1,346 @@
+package io.probekv.core.replication;
+
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.peer.LogEntry;
+import io.probekv.protocol.peer.LogPosition;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.peer.RaftMessage.Condition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams the local log to one peer, for a leader or a {@link RecoveryDonor}.
+ *
+ * <p>It pipelines appends within a window. After a rejection or a long silence it probes with empty
+ * appends until one is accepted. If the peer needs deleted entries, it sends a snapshot and then
+ * probes again.
+ */
+final class LogSender {
+  private static final int BATCH_BYTES = 256 << 10;
+  private static final long WINDOW_BYTES = 8 << 20;
+  private static final int WINDOW_APPENDS = 4096;
+
+  /**
+   * A smaller window for entries read from disk, so that they do not delay other groups on the same
+   * connection.
+   */
+  private static final long CATCH_UP_WINDOW_BYTES = 1 << 20;
+
+  private static final int SNAPSHOT_RETRY_MS = 250;
+  private static final int SNAPSHOT_SILENCE_MS = 10_000;
+
+  private record SentAppend(long lastIndex, long bytes, long sentAtMs) {}
+
+  final int peerId;
+  final long catchUpId;
+  private final Replica replica;
+  private final HostContext context;
+  private final RaftLog log;
+  private final RoundTripEstimator roundTrip = new RoundTripEstimator();
+  private final ArrayDeque<SentAppend> inFlight = new ArrayDeque<>();
+  private long inFlightBytes;
+  private long nextIndex;
+  private long matchIndex;
+
+  /** Replies to earlier requests may come from a disk that the peer has since lost. */
+  private long firstValidSequence;
+
+  /** Replies to earlier requests say nothing about {@code nextIndex}. */
+  private long rewindSequence;
+
+  private long lastSentSequence;
+  private long acknowledgedSequence;
+  private long lastReplyAtMs;
+  private long snapshotAllowedAtMs;
+  private long recoveryNonce;
+  private Condition condition = Condition.IMPAIRED;
+  private boolean isProbing;
+  private boolean isReading;
+  private boolean isClosed;
+  private @Nullable SnapshotSender snapshot;
+
+  LogSender(Replica replica, int peerId, long catchUpId) {
+    this.replica = replica;
+    this.peerId = peerId;
+    this.catchUpId = catchUpId;
+    context = replica.context;
+    log = replica.log;
+    nextIndex = log.getLastIndex() + 1;
+    firstValidSequence = replica.drawSequence();
+    lastReplyAtMs = context.nowMs;
+  }
+
+  boolean isRecovering() {
+    return condition == Condition.RECOVERING;
+  }
+
+  long getMatchIndex() {
+    return matchIndex;
+  }
+
+  long getAcknowledgedSequence() {
+    return acknowledgedSequence;
+  }
+
+  long getLastSentSequence() {
+    return lastSentSequence;
+  }
+
+  long getLastReplyAtMs() {
+    return lastReplyAtMs;
+  }
+
+  long getSilenceMs() {
+    return context.nowMs - lastReplyAtMs;
+  }
+
+  boolean isProbing() {
+    return isProbing;
+  }
+
+  /** Returns whether the peer could vote or lead without delaying the group. */
+  boolean isCaughtUp() {
+    long limitMs =
+        2L * Timeouts.HEARTBEAT_MS + Math.min(roundTrip.getEstimateMs(), Timeouts.HEARTBEAT_MS);
+    return condition == Condition.HEALTHY
+        && !isProbing
+        && nextIndex > log.getLastIndex()
+        && matchIndex >= log.getMembership().index()
+        && getSilenceMs() <= limitMs
+        && (inFlight.isEmpty() || context.nowMs - inFlight.getFirst().sentAtMs() <= limitMs);
+  }
+
+  ReplicaStatus.Follower getStatus() {
+    return new ReplicaStatus.Follower(
+        peerId,
+        Math.max(0, log.getCommitIndex() - matchIndex),
+        getSilenceMs(),
+        isRecovering(),
+        snapshot != null,
+        isCaughtUp());
+  }
+
+  void tick() {
+    if (snapshot != null && getSilenceMs() > SNAPSHOT_SILENCE_MS) {
+      closeSnapshot();
+    }
+    if (snapshot != null) {
+      snapshot.tick();
+    }
+    if (!isProbing && getSilenceMs() > Timeouts.UNRESPONSIVE_MS) {
+      rewindTo(nextIndex);
+    }
+    // Recent entries and replies do the work of a heartbeat. Stalled ones need it to reveal a loss.
+    boolean isStreaming =
+        getSilenceMs() <= Timeouts.TICK_MS
+            && !inFlight.isEmpty()
+            && context.nowMs - inFlight.getLast().sentAtMs() <= Timeouts.TICK_MS;
+    if (context.isHeartbeatTick() && !isStreaming) {
+      sendHeartbeat();
+    }
+  }
+
+  void sendHeartbeat() {
+    sendAppend(List.of());
+  }
+
+  void sendEntries() {
+    while (!isProbing
+        && !isReading
+        && nextIndex <= log.getLastIndex()
+        && inFlightBytes < WINDOW_BYTES
+        && inFlight.size() < WINDOW_APPENDS) {
+      List<LogEntry> entries = collectCachedEntries();
+      if (entries.isEmpty()) {
+        readStoredEntries();
+        return;
+      }
+      sendAppend(entries);
+    }
+  }
+
+  private List<LogEntry> collectCachedEntries() {
+    List<LogEntry> entries = new ArrayList<>(1);
+    long bytes = 0;
+    while (bytes < BATCH_BYTES) {
+      LogEntry entry = log.findCachedEntry(nextIndex + entries.size());
+      if (entry == null) {
+        break;
+      }
+      entries.add(entry);
+      bytes += RaftLog.getSizeBytes(entry);
+    }
+    return entries;
+  }
+
+  private void readStoredEntries() {
+    if (inFlightBytes >= CATCH_UP_WINDOW_BYTES) {
+      return;
+    }
+    isReading = true;
+    long firstIndex = nextIndex;
+    log.readEntries(
+        firstIndex,
+        log.getLastIndex(),
+        BATCH_BYTES,
+        entries -> {
+          isReading = false;
+          if (isClosed || isProbing) {
+            return;
+          }
+          if (nextIndex == firstIndex && entries.isEmpty()) {
+            startSnapshot();
+          } else if (nextIndex == firstIndex) {
+            sendAppend(entries);
+          }
+          sendEntries();
+        });
+  }
+
+  private void sendAppend(List<LogEntry> entries) {
+    if (log.isCompacted(nextIndex - 1)) {
+      probeFrom(log.getLastIndex() + 1);
+      return;
+    }
+    RaftMessage.Header header = createHeader();
+    lastSentSequence = header.sequence();
+    roundTrip.onRequestSent(lastSentSequence, context.nowMs);
+    context.loop.send(
+        peerId,
+        new RaftMessage.Append(
+            replica.groupId,
+            header,
+            catchUpId == 0 ? log.getMembership().index() : 0,
+            log.getPosition(nextIndex - 1),
+            entries,
+            log.getCommitIndex(),
+            roundTrip.getEstimateMs()));
+    if (!entries.isEmpty()) {
+      long bytes = 0;
+      for (LogEntry entry : entries) {
+        bytes += RaftLog.getSizeBytes(entry);
+      }
+      nextIndex += entries.size();
+      inFlight.addLast(new SentAppend(nextIndex - 1, bytes, context.nowMs));
+      inFlightBytes += bytes;
+    }
+  }
+
+  private RaftMessage.Header createHeader() {
+    return new RaftMessage.Header(replica.getTerm(), catchUpId, replica.drawSequence());
+  }
+
+  void handleReply(RaftMessage.StreamReply reply) {
+    long sequence = reply.header().sequence();
+    if (sequence < firstValidSequence) {
+      return;
+    }
+    if (reply instanceof RaftMessage.AppendAccepted accepted) {
+      recordContact(sequence, accepted.condition());
+      handleAcceptance(sequence, accepted.matchIndex());
+    } else if (reply instanceof RaftMessage.AppendRejected rejected) {
+      recordContact(sequence, rejected.condition());
+      if (sequence > rewindSequence && snapshot == null) {
+        handleRejection(rejected.hint());
+      }
+    } else if (reply instanceof RaftMessage.SnapshotReply progress
+        && snapshot != null
+        && snapshot.header.equals(progress.header())) {
+      if (progress.hasEnded()) {
+        closeSnapshot();
+        probeFrom(log.getLastIndex() + 1);
+      } else {
+        snapshot.handleProgress(progress);
+      }
+    }
+  }
+
+  private void recordContact(long sequence, Condition reported) {
+    lastReplyAtMs = context.nowMs;
+    roundTrip.onReplyReceived(sequence, context.nowMs);
+    if (sequence >= acknowledgedSequence) {
+      acknowledgedSequence = sequence;
+      condition = reported;
+    }
+  }
+
+  private void handleAcceptance(long sequence, long reportedMatchIndex) {
+    matchIndex = Math.max(matchIndex, reportedMatchIndex);
+    nextIndex = Math.max(nextIndex, reportedMatchIndex + 1);
+    while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= reportedMatchIndex) {
+      inFlightBytes -= inFlight.removeFirst().bytes();
+    }
+    if (sequence > rewindSequence && snapshot == null) {
+      isProbing = false;
+    }
+    sendEntries();
+  }
+
+  private void handleRejection(LogPosition hint) {
+    matchIndex = Math.min(matchIndex, hint.index());
+    LogPosition candidate = log.findLastPossibleMatch(hint);
+    if (candidate.equals(LogPosition.EMPTY)) {
+      startSnapshot();
+    } else if (candidate.equals(hint)) {
+      rewindTo(hint.index() + 1);
+      isProbing = false;
+      sendEntries();
+    } else {
+      probeFrom(candidate.index() + 1);
+    }
+  }
+
+  /**
+   * Forgets everything that the peer acknowledged before it started the recovery named {@code
+   * nonce}.
+   */
+  void discardAcknowledgements(long nonce) {
+    if (nonce == recoveryNonce) {
+      return;
+    }
+    recoveryNonce = nonce;
+    firstValidSequence = replica.drawSequence();
+    matchIndex = 0;
+    acknowledgedSequence = 0;
+    condition = Condition.RECOVERING;
+    closeSnapshot();
+    probeFrom(log.getLastIndex() + 1);
+  }
+
+  private void probeFrom(long index) {
+    rewindTo(index);
+    sendHeartbeat();
+  }
+
+  private void rewindTo(long index) {
+    nextIndex = index;
+    isProbing = true;
+    rewindSequence = replica.drawSequence();
+    inFlight.clear();
+    inFlightBytes = 0;
+  }
+
+  private void startSnapshot() {
+    rewindTo(log.getLastIndex() + 1);
+    if (context.nowMs >= snapshotAllowedAtMs
+        && context.outgoingSnapshotCount < SnapshotSender.MAX_PER_LOOP) {
+      snapshot = new SnapshotSender(replica, peerId, createHeader());
+      snapshot.start();
+    }
+  }
+
+  private void closeSnapshot() {
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+      snapshotAllowedAtMs = context.nowMs + SNAPSHOT_RETRY_MS;
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    closeSnapshot();
+  }
+}

@@ -1,0 +1,398 @@
+package io.probekv.core.replication;
+
+import io.probekv.core.storage.LogStore;
+import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import io.probekv.protocol.peer.LogPosition;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.peer.RaftMessage.Condition;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One server's member of one group. It owns the term and the vote, and passes messages to its
+ * roles.
+ *
+ * <pre>
+ * start, disk not proven current      -> RECOVERING ({@link Recovery})
+ * start, disk proven current          -> FOLLOWER
+ * RECOVERING, caught up               -> FOLLOWER
+ * FOLLOWER, timeout or transfer       -> CANDIDATE ({@link Elector})
+ * CANDIDATE, quorum of votes          -> LEADER ({@link Leadership})
+ * CANDIDATE, leader or higher term    -> FOLLOWER
+ * LEADER, higher term or no quorum    -> FOLLOWER
+ * </pre>
+ *
+ * <p>A LEARNER is a follower that is not a voter, and never campaigns.
+ */
+final class Replica {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+  /** A replica with more committed entries left to apply would delay its group if it led. */
+  private static final int MAX_HEALTHY_BACKLOG_ENTRIES = 256;
+
+  final HostContext context;
+  final int groupId;
+  final RaftLog log;
+  final StoredState state;
+  final Elector elector;
+  final RecoveryDonor donor;
+  private final LogReceiver receiver;
+  private HardState hardState;
+  private @Nullable Recovery recovery;
+  private @Nullable Leadership leadership;
+  private int leaderId;
+  private long sequence;
+
+  /** The newest membership that, according to a peer, includes this server. */
+  private long reportedMembershipIndex;
+
+  private boolean isClosed;
+
+  Replica(HostContext context, ReplicaRecord record, HardState hardState) {
+    this.context = context;
+    this.groupId = record.groupId();
+    this.hardState = hardState;
+    log = new RaftLog(context, record, this::onEntriesDurable);
+    state = new StoredState(this, record);
+    elector = new Elector(this);
+    donor = new RecoveryDonor(this);
+    receiver = new LogReceiver(this);
+  }
+
+  /** Starts from {@code storedLog}, which is null for a replica that is new to the log. */
+  void start(LogStore.@Nullable RecoveredLog storedLog) {
+    ReplicaRecord record = state.getRecord();
+    boolean isStoreBehindLog =
+        storedLog != null && storedLog.firstIndex() > record.applied().index() + 1;
+    if (isStoreBehindLog || record.isEmpty()) {
+      hardState = hardState.withLostData();
+    }
+    if (isStoreBehindLog || storedLog == null) {
+      saveHardState(hardState);
+    }
+    log.loadEntries(storedLog);
+    long continuityId = context.logStore.getContinuityId();
+    boolean isCurrent =
+        !hardState.hasLostData()
+            && (hardState.continuityId() == continuityId
+                || record.creationContinuityId() == continuityId);
+    recovery = isCurrent ? null : new Recovery(this);
+    observeTerm(log.getLastPosition().term());
+    elector.stopCampaign();
+    state.openStateMachine();
+    if (recovery != null) {
+      recovery.sendRequests(true);
+    }
+  }
+
+  long getTerm() {
+    return hardState.term();
+  }
+
+  int getVotedFor() {
+    return hardState.votedFor();
+  }
+
+  HardState getHardState() {
+    return hardState;
+  }
+
+  int getLeaderId() {
+    return leadership != null ? leadership.getEffectiveLeaderId() : leaderId;
+  }
+
+  @Nullable Leadership getLeadership() {
+    return leadership;
+  }
+
+  @Nullable Recovery getRecovery() {
+    return recovery;
+  }
+
+  boolean isRecovering() {
+    return recovery != null;
+  }
+
+  long drawSequence() {
+    return ++sequence;
+  }
+
+  boolean mayHaveAppliedOnLostDisk(long index) {
+    return recovery != null || index <= hardState.recoveredIndex();
+  }
+
+  boolean shouldAvoidLeading() {
+    return context.isHandingOver || log.isSyncStalled() || context.logStore.isDiskFull();
+  }
+
+  Condition getCondition() {
+    if (recovery != null) {
+      return Condition.RECOVERING;
+    }
+    boolean isBehind =
+        !state.isComplete()
+            || log.getCommitIndex() - state.getAppliedIndex() > MAX_HEALTHY_BACKLOG_ENTRIES;
+    return isBehind || shouldAvoidLeading() ? Condition.IMPAIRED : Condition.HEALTHY;
+  }
+
+  /**
+   * Returns whether this server is known to have been a member after {@code index}, which outdates
+   * a removal as of it.
+   */
+  boolean isMemberAfter(long index) {
+    Membership membership =
+        log.getMembership().isMember(context.serverId)
+            ? log.getMembership()
+            : log.getCommittedMembership();
+    return reportedMembershipIndex > index
+        || (membership.isMember(context.serverId) && membership.index() > index);
+  }
+
+  void tick() {
+    if (leadership != null) {
+      leadership.tick();
+    } else {
+      elector.tick();
+    }
+    if (recovery != null) {
+      recovery.tick();
+    }
+    donor.tick();
+    Applier applier = state.getApplier();
+    if (applier != null) {
+      applier.tick();
+    }
+  }
+
+  void handleMessage(int from, RaftMessage message) {
+    if (message instanceof RaftMessage.ToMember request) {
+      reportedMembershipIndex = Math.max(reportedMembershipIndex, request.membershipIndex());
+      if (recovery != null) {
+        recovery.addHint(from);
+      }
+    }
+    if (message instanceof RaftMessage.StreamReply reply) {
+      handleStreamReply(from, reply);
+    } else if (message instanceof RaftMessage.StreamMessage request) {
+      handleStreamRequest(from, request);
+    } else {
+      handleControlMessage(from, message);
+    }
+  }
+
+  private void handleControlMessage(int from, RaftMessage message) {
+    notifyIfRemoved(from);
+    if (message instanceof RaftMessage.VoteRequest request) {
+      elector.handleVoteRequest(from, request);
+    } else if (message instanceof RaftMessage.VoteReply reply) {
+      elector.handleVoteReply(from, reply);
+    } else if (message instanceof RaftMessage.RecoveryRequest request) {
+      donor.handleRecoveryRequest(from, request);
+    } else if (message instanceof RaftMessage.RecoveryReply reply && recovery != null) {
+      recovery.handleReply(from, reply);
+    } else if (message instanceof RaftMessage.CatchUpRequest request) {
+      donor.handleCatchUpRequest(from, request);
+    } else if (message instanceof RaftMessage.TimeoutNow request && request.term() == getTerm()) {
+      elector.startElection();
+    }
+  }
+
+  private void handleStreamRequest(int from, RaftMessage.StreamMessage request) {
+    RaftMessage.Header header = request.header();
+    observeTerm(header.term());
+    if (!isCurrentStream(header)) {
+      if (header.catchUpId() == 0) {
+        context.loop.send(
+            from,
+            new RaftMessage.AppendRejected(
+                groupId,
+                new RaftMessage.Header(getTerm(), 0, 0),
+                LogPosition.EMPTY,
+                getCondition()));
+      }
+      return;
+    }
+    if (header.catchUpId() == 0) {
+      setLeaderId(from);
+      if (request instanceof RaftMessage.Append append) {
+        elector.setRoundTripMs(append.roundTripMs());
+      }
+      elector.recordLeaderContact();
+      if (recovery != null) {
+        recovery.cancelCatchUp();
+      }
+    } else if (recovery != null) {
+      recovery.recordDonorContact();
+    }
+    receiver.handleRequest(from, request);
+  }
+
+  /**
+   * Returns whether {@code header} comes from the current term's leader or from the chosen donor.
+   */
+  boolean isCurrentStream(RaftMessage.Header header) {
+    if (isClosed) {
+      return false;
+    }
+    return header.catchUpId() == 0
+        ? header.term() == getTerm() && leadership == null
+        : recovery != null && recovery.isCurrentCatchUp(header.catchUpId());
+  }
+
+  private void handleStreamReply(int from, RaftMessage.StreamReply reply) {
+    observeTerm(reply.header().term());
+    if (reply.header().catchUpId() != 0) {
+      donor.handleReply(from, reply);
+    } else if (leadership != null && reply.header().term() == getTerm()) {
+      leadership.handleReply(from, reply);
+    }
+  }
+
+  void notifyIfRemoved(int serverId) {
+    Membership committed = log.getCommittedMembership();
+    if (committed.index() > 0
+        && !committed.isMember(serverId)
+        && !log.getMembership().isMember(serverId)) {
+      context.loop.send(
+          serverId, new RaftMessage.Removed(groupId, log.getCommitIndex(), committed));
+    }
+  }
+
+  private void onEntriesDurable() {
+    if (leadership != null) {
+      leadership.advanceCommitIndex();
+      return;
+    }
+    if (recovery != null && !isClosed) {
+      recovery.finishIfCaughtUp();
+    }
+    receiver.scheduleAcknowledgement();
+  }
+
+  void onEntriesApplied() {
+    log.evictEntries(
+        state.getAppliedIndex(),
+        leadership == null ? Long.MAX_VALUE : leadership.getReplicatedIndex());
+    if (leadership != null) {
+      leadership.onEntriesApplied();
+    }
+  }
+
+  void observeTerm(long term) {
+    if (term > getTerm()) {
+      saveVote(term, 0);
+      becomeFollower();
+    }
+  }
+
+  /** Queues the write. The caller syncs the log before it tells anyone of a vote. */
+  void saveVote(long term, int candidateId) {
+    saveHardState(hardState.withVote(term, candidateId));
+  }
+
+  private void saveHardState(HardState next) {
+    hardState = next;
+    context.logStore.saveHardState(groupId, next.encode());
+  }
+
+  /** Ends any campaign or leadership, and forgets the leader. */
+  void becomeFollower() {
+    Leadership ended = leadership;
+    leadership = null;
+    setLeaderId(0);
+    elector.stopCampaign();
+    if (ended != null) {
+      ended.close();
+    }
+  }
+
+  void becomeLeader() {
+    LOGGER.info("Server {} leads group {} in term {}", context.serverId, groupId, getTerm());
+    donor.closeStreams();
+    setLeaderId(context.serverId);
+    leadership = new Leadership(this, Objects.requireNonNull(state.getApplier()));
+    leadership.appendEntry(EntryTypes.NO_OP, new byte[0]);
+  }
+
+  void finishRecovery() {
+    LOGGER.info(
+        "Server {} has recovered group {} up to entry {}",
+        context.serverId,
+        groupId,
+        log.getLastIndex());
+    recovery = null;
+    context.metrics.recoveries.increment();
+    saveHardState(
+        hardState.withRecoveryFinished(context.logStore.getContinuityId(), log.getLastIndex()));
+    context.logStore.sync(receiver::scheduleAcknowledgement);
+  }
+
+  private void setLeaderId(int newLeaderId) {
+    if (newLeaderId != leaderId) {
+      leaderId = newLeaderId;
+      long term = getTerm();
+      context.notifyListener(listener -> listener.onLeaderChanged(groupId, newLeaderId, term));
+    }
+  }
+
+  /** Stops all activity. The replica's claim on its key ranges remains. */
+  void close() {
+    isClosed = true;
+    becomeFollower();
+    donor.closeStreams();
+    receiver.close();
+    state.closeStateMachine();
+  }
+
+  ReplicaStatus getStatus() {
+    return new ReplicaStatus(
+        groupId,
+        context.serverId,
+        getRole(),
+        getTerm(),
+        leaderId,
+        log.getMembership(),
+        log.getCommittedMembership(),
+        log.getLastIndex(),
+        log.getCommitIndex(),
+        state.getAppliedIndex(),
+        leadership == null ? List.of() : leadership.getFollowerStatuses(),
+        describeWait());
+  }
+
+  private Role getRole() {
+    if (recovery != null) {
+      return Role.RECOVERING;
+    }
+    if (leadership != null) {
+      return Role.LEADER;
+    }
+    if (elector.isCampaigning()) {
+      return Role.CANDIDATE;
+    }
+    return log.getMembership().isVoter(context.serverId) ? Role.FOLLOWER : Role.LEARNER;
+  }
+
+  private String describeWait() {
+    if (recovery != null) {
+      return recovery.describeWait();
+    }
+    if (leadership != null) {
+      return leadership.describeWait();
+    }
+    if (!state.isComplete()) {
+      return "waiting for a complete snapshot";
+    }
+    return leaderId == 0
+        ? "no leader: an election needs "
+            + log.getMembership().getQuorumSize()
+            + " of servers "
+            + log.getMembership().voters()
+        : "";
+  }
+}

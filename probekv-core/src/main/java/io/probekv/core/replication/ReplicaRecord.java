@@ -1,0 +1,89 @@
+package io.probekv.core.replication;
+
+import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreView;
+import io.probekv.core.storage.StoreWriter;
+import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.peer.LogPosition;
+import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.Fixed;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the store holds of a replica. It is written atomically with the state that it describes.
+ *
+ * @param applied the last entry that the stored state includes
+ * @param creationContinuityId the disk's continuity id if the replica was created with its group,
+ *     or 0
+ * @param partialRanges null if the state is complete; otherwise the ranges that a snapshot has
+ *     partly filled
+ */
+record ReplicaRecord(
+    int version,
+    int groupId,
+    LogPosition applied,
+    Membership membership,
+    @Fixed long creationContinuityId,
+    @Nullable List<KeyRange> partialRanges) {
+  private static final int VERSION = 1;
+  private static final Codec<ReplicaRecord> CODEC = Codec.of(ReplicaRecord.class);
+
+  /** No group has this id, so records are outside every snapshot and one scan lists them. */
+  private static final int DIRECTORY_GROUP_ID = -1;
+
+  private static final String DIRECTORY = "replica";
+
+  /**
+   * A group's initial state counts as entry 1, so that it is more up to date than an empty replica.
+   */
+  static ReplicaRecord createInitial(
+      int groupId, List<Integer> voters, List<Integer> learners, long continuityId) {
+    return new ReplicaRecord(
+        VERSION,
+        groupId,
+        new LogPosition(1, 1),
+        new Membership(1, List.copyOf(voters), List.copyOf(learners)),
+        continuityId,
+        null);
+  }
+
+  static ReplicaRecord createEmpty(int groupId) {
+    return new ReplicaRecord(VERSION, groupId, LogPosition.EMPTY, Membership.UNKNOWN, 0, List.of());
+  }
+
+  static List<ReplicaRecord> readAll(Store store) {
+    List<ReplicaRecord> records = new ArrayList<>();
+    try (StoreView view = store.openView()) {
+      view.scan(
+          StoreKeys.getMetadataRange(DIRECTORY_GROUP_ID, DIRECTORY),
+          (key, value) ->
+              records.add(StoredFormats.decodeVersioned(CODEC, VERSION, "replica record", value)));
+    }
+    return records;
+  }
+
+  static byte[] encodeKey(int groupId) {
+    return StoreKeys.encodeMetadataKey(DIRECTORY_GROUP_ID, DIRECTORY + "/" + groupId);
+  }
+
+  void writeTo(StoreWriter writer) {
+    writer.put(encodeKey(groupId), CODEC.encode(this));
+  }
+
+  boolean isEmpty() {
+    return applied.index() == 0;
+  }
+
+  ReplicaRecord withCompleteState(LogPosition position, Membership appliedMembership) {
+    return new ReplicaRecord(
+        version, groupId, position, appliedMembership, creationContinuityId, null);
+  }
+
+  ReplicaRecord withPartialState(List<KeyRange> ranges) {
+    return new ReplicaRecord(version, groupId, applied, membership, creationContinuityId, ranges);
+  }
+}

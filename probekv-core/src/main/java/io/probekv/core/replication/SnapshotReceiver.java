@@ -1,0 +1,132 @@
+package io.probekv.core.replication;
+
+import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.StoreWriter;
+import io.probekv.protocol.peer.LogPosition;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.wire.WireReader;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+
+/**
+ * Writes one snapshot straight into the replica's key ranges.
+ *
+ * <p>The first batch deletes the old state and marks the record as partial, and the last one marks
+ * it as complete, so a crash never exposes a mixture. The log is untouched until the end: meanwhile
+ * the replica still votes by its old position.
+ */
+final class SnapshotReceiver {
+  final RaftMessage.SnapshotOffer offer;
+  final long installationId;
+  private final Replica replica;
+  private final HostContext context;
+  private final int senderId;
+
+  /** Chunks that overtook an earlier one. The sender's window bounds them. */
+  private final Long2ObjectOpenHashMap<RaftMessage.SnapshotChunk> earlyChunks =
+      new Long2ObjectOpenHashMap<>();
+
+  private long nextChunkIndex;
+  private long writtenChunkCount;
+  private boolean hasEnded;
+
+  SnapshotReceiver(Replica replica, int senderId, RaftMessage.SnapshotOffer offer) {
+    this.replica = replica;
+    this.context = replica.context;
+    this.senderId = senderId;
+    this.offer = offer;
+    installationId = context.drawNonce();
+  }
+
+  /**
+   * Discards the replica's state for the snapshot, or refuses a snapshot that is stale or overlaps
+   * another replica.
+   */
+  boolean tryStart() {
+    List<KeyRange> ranges =
+        offer.ranges().stream().map(range -> new KeyRange(range.start(), range.end())).toList();
+    // Once the old ranges are deleted, a split's child may claim the part that the snapshot lacks.
+    hasEnded =
+        !isNeeded()
+            || !replica.state.tryClearForSnapshot(
+                ranges,
+                () -> {
+                  if (!hasEnded) {
+                    replica.state.claimRanges(ranges);
+                  }
+                });
+    sendReply();
+    return !hasEnded;
+  }
+
+  private boolean isNeeded() {
+    LogPosition position = offer.position();
+    if (!replica.state.isComplete()) {
+      return position.index() >= replica.state.getRecord().applied().index();
+    }
+    return position.index() > replica.log.getCommitIndex()
+        && !replica.log.hasEntry(position.index(), position.term());
+  }
+
+  void handleChunk(RaftMessage.SnapshotChunk chunk) {
+    if (hasEnded || chunk.chunkIndex() < nextChunkIndex) {
+      sendReply();
+      return;
+    }
+    earlyChunks.put(chunk.chunkIndex(), chunk);
+    while (earlyChunks.containsKey(nextChunkIndex)) {
+      writeChunk(earlyChunks.remove(nextChunkIndex++));
+    }
+  }
+
+  private void writeChunk(RaftMessage.SnapshotChunk chunk) {
+    if (!chunk.isLast()) {
+      context.store.write(
+          writer -> writePairs(chunk.data(), writer),
+          () -> {
+            writtenChunkCount++;
+            sendReply();
+          });
+      return;
+    }
+    ReplicaRecord installed =
+        replica.state.getRecord().withCompleteState(offer.position(), offer.membership());
+    context.store.write(
+        writer -> {
+          writePairs(chunk.data(), writer);
+          installed.writeTo(writer);
+        },
+        () -> {});
+    context.store.flush(() -> finishInstallation(installed));
+  }
+
+  private static void writePairs(byte[] data, StoreWriter writer) {
+    WireReader input = new WireReader(data);
+    while (input.hasRemaining()) {
+      writer.put(input.readBytes(), input.readBytes());
+    }
+  }
+
+  private void finishInstallation(ReplicaRecord installed) {
+    if (hasEnded) {
+      return;
+    }
+    hasEnded = true;
+    replica.log.adoptSnapshot(offer.position(), offer.membership());
+    replica.state.adoptSnapshot(installed);
+    context.metrics.installedSnapshots.increment();
+    sendReply();
+  }
+
+  void sendReply() {
+    context.loop.send(
+        senderId,
+        new RaftMessage.SnapshotReply(
+            replica.groupId, offer.header(), installationId, writtenChunkCount, hasEnded));
+  }
+
+  void close() {
+    hasEnded = true;
+    earlyChunks.clear();
+  }
+}

@@ -1,0 +1,23 @@
+package io.probekv.core.replication;
+
+import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.WireReader;
+
+/** Decodes stored records whose first component is their format version. */
+final class StoredFormats {
+  private StoredFormats() {}
+
+  static <T> T decodeVersioned(Codec<T> codec, int supportedVersion, String name, byte[] bytes) {
+    int version = new WireReader(bytes).readVarInt();
+    if (version != supportedVersion) {
+      throw new IllegalStateException(
+          "the stored "
+              + name
+              + " has format version "
+              + version
+              + ", but this build reads version "
+              + supportedVersion);
+    }
+    return codec.decode(bytes);
+  }
+}
