@@ -1,0 +1,189 @@
+package io.probekv.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.core.shard.data.ExpirySweeper;
+import io.probekv.core.shard.data.PinnedSnapshot;
+import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.data.SnapshotTooOldException;
+import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.shard.data.VersionCache;
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.sim.SimNetwork;
+import io.probekv.sim.Simulator;
+import io.probekv.sim.disk.SimDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Compares a shard's cache, checkpoints and pins with a list of all commits, in a cache that evicts
+ * constantly.
+ */
+class ShardDataTest {
+  private static final int KEY_COUNT = 40;
+
+  /** An add of {@code value}, or a put of it; a put of null deletes. */
+  private record Commit(boolean isAdd, Long value) {}
+
+  private final Simulator simulator = new Simulator(1);
+  private final Store store = openStore();
+  private final VersionCache cache = new VersionCache(16 << 10);
+  private final Map<Key, TreeMap<Long, Commit>> history = new TreeMap<>();
+  private ShardData data = new ShardData(cache, store, 0);
+  private long now = 100;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void readsMatchTheCommitsUpToTheirTimestampWhenAddsApplyOutOfOrder(long seed) throws Exception {
+    SplittableRandom random = new SplittableRandom(seed);
+    int refusedCount = 0;
+    for (int step = 0; step < 3000; step++) {
+      applyRandomCommits(random);
+      Key key = drawKey(random);
+      assertThat(decodeCounter(data.readLatest(key))).isEqualTo(computeExpected(key, now));
+      long recent = now - random.nextInt(20);
+      assertThat(decodeCounter(data.readAt(key, recent))).isEqualTo(computeExpected(key, recent));
+      long old = Math.max(0, now - random.nextInt(600));
+      try {
+        assertThat(decodeCounter(data.readAt(key, old))).isEqualTo(computeExpected(key, old));
+      } catch (SnapshotTooOldException e) {
+        refusedCount++;
+      }
+    }
+    assertThat(refusedCount).isBetween(1, 2999);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "key1", "absent"})
+  void pinnedPagesIgnoreLaterCommitsAndEviction(String prefix) throws Exception {
+    SplittableRandom random = new SplittableRandom(4);
+    for (int round = 0; round < 30; round++) {
+      long timestamp = now;
+      for (int step = 0; step < 15; step++) {
+        applyRandomCommits(random);
+      }
+      writeCheckpoint();
+      PinnedSnapshot snapshot = data.pinSnapshot(timestamp, 0, Key.SLOT_COUNT);
+      for (int step = 0; step < 200; step++) {
+        applyRandomCommits(random);
+      }
+      List<String> actual = new ArrayList<>();
+      for (byte[] cursor = StoreKeys.encodeDataKey(0, new byte[0]); cursor != null; ) {
+        PinnedSnapshot.Page page = snapshot.readPage(Key.of(prefix), cursor, Key.SLOT_COUNT, 3);
+        page.entries()
+            .forEach(
+                entry ->
+                    actual.add(
+                        entry.key() + "=" + Decimals.parseLong(entry.value()).orElseThrow()));
+        cursor = page.nextCursor();
+      }
+      snapshot.close();
+      assertThat(actual)
+          .isEqualTo(
+              history.keySet().stream()
+                  .filter(
+                      key ->
+                          key.startsWith(Key.of(prefix)) && computeExpected(key, timestamp) != null)
+                  .map(key -> key + "=" + computeExpected(key, timestamp))
+                  .toList());
+    }
+  }
+
+  @Test
+  void reopenedReplicaIgnoresVersionsThatWereNeverCheckpointed() {
+    Key key = Key.of("counter");
+    data.addDelta(key, 1, 1);
+    writeCheckpoint();
+    data.addDelta(key, 10, 2);
+    data.close();
+    data = new ShardData(cache, store, 1);
+    data.addDelta(key, 10, 2);
+    assertThat(decodeCounter(data.readLatest(key))).isEqualTo(11);
+  }
+
+  @Test
+  void sweeperDeletesExpiredKeysButNotOneThatWasRewritten() {
+    ExpirySweeper sweeper = new ExpirySweeper(store, data, 50);
+    for (String name : List.of("expired", "rewritten", "later")) {
+      data.putValue(
+          Key.of(name),
+          StoredValues.encodeValue(Decimals.formatLong(1), name.equals("later") ? 500 : 50),
+          1,
+          false);
+    }
+    writeCheckpoint();
+    data.addDelta(Key.of("rewritten"), 7, 60);
+    sweeper.sweepKeys(StoreKeys.getDataRange(0, Key.SLOT_COUNT), 100);
+    writeCheckpoint();
+    assertThat(store.get(StoreKeys.encodeDataKey(Key.of("expired")))).isNull();
+    assertThat(decodeCounter(data.readLatest(Key.of("rewritten")))).isEqualTo(7);
+    assertThat(decodeCounter(data.readLatest(Key.of("later")))).isEqualTo(1);
+    assertThat(sweeper.getEarliestExpiry()).isEqualTo(500);
+  }
+
+  private Store openStore() {
+    SimDisk disk = new SimDisk(simulator);
+    disk.open(new SimNetwork(simulator).startProcess(1, 1));
+    return disk.getStore(0);
+  }
+
+  private void applyRandomCommits(SplittableRandom random) {
+    Key key = drawKey(random);
+    TreeMap<Long, Commit> commits = history.computeIfAbsent(key, unused -> new TreeMap<>());
+    if (random.nextBoolean()) {
+      for (long offset : new long[] {2, 3, 1}) {
+        long delta = random.nextLong(-50, 50);
+        data.addDelta(key, delta, now + offset);
+        commits.put(now + offset, new Commit(true, delta));
+      }
+      now += 3;
+    } else {
+      Long value = random.nextInt(3) == 0 ? null : random.nextLong(1000);
+      data.putValue(
+          key,
+          value == null
+              ? null
+              : StoredValues.encodeValue(Decimals.formatLong(value), StoredValues.NO_EXPIRY),
+          ++now,
+          true);
+      commits.put(now, new Commit(false, value));
+    }
+    if (random.nextInt(20) == 0) {
+      writeCheckpoint();
+    }
+  }
+
+  private void writeCheckpoint() {
+    store.write(data.takeCheckpoint(), data::onCheckpointWritten);
+    simulator.runForMs(10);
+  }
+
+  private Long computeExpected(Key key, long timestamp) {
+    Long value = null;
+    for (Commit commit :
+        history.getOrDefault(key, new TreeMap<>()).headMap(timestamp, true).values()) {
+      value =
+          commit.isAdd() && value != null ? Long.valueOf(value + commit.value()) : commit.value();
+    }
+    return value;
+  }
+
+  private static Key drawKey(SplittableRandom random) {
+    return Key.of("key" + random.nextInt(KEY_COUNT));
+  }
+
+  private static Long decodeCounter(byte[] stored) {
+    return stored == null
+        ? null
+        : Decimals.parseLong(StoredValues.decodeValue(stored, 0)).orElseThrow();
+  }
+}
