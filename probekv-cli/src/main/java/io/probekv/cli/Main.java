@@ -1,5 +1,10 @@
 package io.probekv.cli;
 
+import io.probekv.cli.admin.DrainCommand;
+import io.probekv.cli.admin.InitCommand;
+import io.probekv.cli.admin.RemoveCommand;
+import io.probekv.cli.admin.SplitCommand;
+import io.probekv.cli.admin.VouchCommand;
 import io.probekv.cli.check.CheckCommand;
 import io.probekv.cli.cluster.ClusterCommand;
 import io.probekv.cli.status.StatusCommand;
@@ -31,6 +36,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CheckCommand.class,
       StatusCommand.class,
       CertificatesCommand.class,
+      InitCommand.class,
+      DrainCommand.class,
+      RemoveCommand.class,
+      SplitCommand.class,
+      VouchCommand.class,
       HelpCommand.class,
     })
 public final class Main {

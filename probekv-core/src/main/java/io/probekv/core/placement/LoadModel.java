@@ -26,7 +26,7 @@ final class LoadModel {
   private static final double DATA_SHARE = 0.5;
 
   /** Rates far below this many commits per second on each server are not worth a move. */
-  private static final double MIN_DATA_WEIGHT_PER_SERVER = 500;
+  private static final double MIN_DATA_WEIGHT_PER_SERVER = 50;
 
   private static final double COMMON_PEER_FACTOR = 0.9;
 

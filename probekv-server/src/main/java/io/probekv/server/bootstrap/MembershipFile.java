@@ -5,13 +5,11 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.FoundingPlan;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.wire.Codec;
+import io.probekv.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -59,15 +57,7 @@ record MembershipFile(ServerInfo server, ClusterMap map, FoundingPlan plan) {
         ByteBuffer.allocate(HEADER_BYTES + body.length).putInt(FORMAT_VERSION).putInt(0).put(body);
     buffer.putInt(Integer.BYTES, computeChecksum(buffer.array()));
     Path temporaryPath = Files.write(dataDirectory.resolve(FILE_NAME + ".tmp"), buffer.array());
-    syncPath(temporaryPath);
-    Files.move(temporaryPath, dataDirectory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
-    syncPath(dataDirectory);
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
+    DurableFiles.moveAtomically(temporaryPath, dataDirectory.resolve(FILE_NAME));
   }
 
   private static int computeChecksum(byte[] bytes) {

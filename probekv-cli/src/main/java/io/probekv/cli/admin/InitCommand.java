@@ -1,0 +1,60 @@
+package io.probekv.cli.admin;
+
+import io.probekv.cli.ConnectOptions;
+import io.probekv.cli.OptionChecks;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.server.bootstrap.ClusterFounder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code probekv init}. */
+@Command(
+    name = "init",
+    description =
+        "Found a cluster on running, empty servers. List all of them in --connect. Safe to repeat.")
+public final class InitCommand implements Callable<Integer> {
+  @Mixin ConnectOptions connect = new ConnectOptions();
+
+  @Option(
+      names = "--shards",
+      paramLabel = "M",
+      description = "Number of shards. Default: 2 per server, and at least 12.")
+  @Nullable Integer shardCount;
+
+  @Option(
+      names = "--timeout-seconds",
+      paramLabel = "S",
+      description = "How long to wait for servers to listen. Default: ${DEFAULT-VALUE}.")
+  int timeoutSeconds = 60;
+
+  @Override
+  public Integer call() throws IOException {
+    if (shardCount != null) {
+      OptionChecks.requireRange("--shards", shardCount, 1, ClusterMap.MAX_SHARDS);
+    }
+    OptionChecks.requireRange("--timeout-seconds", timeoutSeconds, 1, 3600);
+    OptionChecks.requireRange(
+        "--connect address count", connect.getAddresses().size(), 1, ClusterMap.MAX_SERVERS);
+    ClusterMap map =
+        ClusterFounder.foundCluster(
+            connect.getAddresses(),
+            shardCount == null ? 0 : shardCount,
+            Duration.ofSeconds(timeoutSeconds),
+            connect.createClientOptions());
+    long zoneCount = map.servers().stream().map(ServerInfo::zone).distinct().count();
+    System.out.printf(
+        "Cluster %016x was founded with %d servers, %d zones and %d shards.%n",
+        map.clusterId(), map.servers().size(), zoneCount, map.shards().size());
+    if (zoneCount < ClusterMap.REPLICATION_FACTOR) {
+      System.out.println(
+          "With fewer than 3 zones, the loss of one zone can make shards unavailable.");
+    }
+    return 0;
+  }
+}

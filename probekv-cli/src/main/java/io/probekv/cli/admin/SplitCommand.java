@@ -1,0 +1,61 @@
+package io.probekv.cli.admin;
+
+import io.probekv.cli.ConnectOptions;
+import io.probekv.cli.OptionChecks;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ShardInfo;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code probekv split}. */
+@Command(name = "split", description = "Split a shard while it serves.")
+public final class SplitCommand implements Callable<Integer> {
+  @Mixin ConnectOptions connect = new ConnectOptions();
+
+  @ArgGroup(multiplicity = "1")
+  Position position = new Position();
+
+  static final class Position {
+    @Option(names = "--shard", paramLabel = "ID", description = "Split this shard into halves.")
+    @Nullable Integer shardId;
+
+    @Option(
+        names = "--slot",
+        paramLabel = "SLOT",
+        description = "Start a new shard at this slot. Safe to repeat.")
+    int slot;
+  }
+
+  @Override
+  public Integer call() {
+    AdminClient client = new AdminClient(connect);
+    int slot =
+        position.shardId == null
+            ? position.slot
+            : findMiddleSlot(client.fetchMap(), position.shardId);
+    OptionChecks.requireRange("--slot", slot, 1, Key.SLOT_COUNT - 1);
+    client.callServer(new ClusterRequest.Split(slot), Reply.Ok.class);
+    System.out.println("A shard starts at slot " + slot + ".");
+    return 0;
+  }
+
+  private static int findMiddleSlot(ClusterMap map, int shardId) {
+    ShardInfo shard =
+        map.shards().stream()
+            .filter(candidate -> candidate.id() == shardId)
+            .findFirst()
+            .orElseThrow(
+                () -> new IllegalArgumentException("--shard " + shardId + " does not exist"));
+    if (shard.getSlotCount() < 2) {
+      throw new IllegalArgumentException("--shard " + shardId + " has a single slot");
+    }
+    return shard.getMiddleSlot();
+  }
+}
