@@ -33,6 +33,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     usageHelpWidth = 100,
     subcommands = {
       ClusterCommand.class,
+      ServerCommand.class,
       CheckCommand.class,
       StatusCommand.class,
       CertificatesCommand.class,

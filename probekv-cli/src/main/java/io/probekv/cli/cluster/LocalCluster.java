@@ -1,6 +1,7 @@
 package io.probekv.cli.cluster;
 
 import io.probekv.cli.OptionChecks;
+import io.probekv.server.bootstrap.ClusterFounder;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -138,7 +139,11 @@ public final class LocalCluster implements AutoCloseable {
   public void startServers() throws IOException {
     startProcesses(getServerIds().filter(id -> !isRunning(id)).toArray());
     if (!initialized) {
-      // INIT
+      ClusterFounder.foundCluster(
+          servers.stream().map(LocalServer::address).toList(),
+          settings.shardCount(),
+          START_TIMEOUT,
+          settings.createClientOptions());
       initialized = true;
       saveFile();
     }

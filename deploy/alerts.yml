@@ -1,0 +1,83 @@
+# Prometheus alert rules. They expect the scrape job to be named probekv.
+# Test with: promtool test rules deploy/alerts-test.yml
+groups:
+  - name: probekv
+    rules:
+      - alert: ProbeKvServerDown
+        expr: up{job="probekv"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: ProbeKvServerNotReady
+        expr: probekv_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready; its /ready endpoint gives the cause."
+      - alert: ProbeKvShardWithoutLeader
+        expr: probekv_replicas_leaderless > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} knows no leader for some of its replicas; run probekv status."
+      - alert: ProbeKvReplicaRecovering
+        expr: probekv_replicas_recovering > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has replicas that do not count toward a quorum; run probekv status."
+      - alert: ProbeKvReplicationLag
+        expr: probekv_followers_lagging > 0 and probekv_replication_lag_entries > 1000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} leads shards whose followers are behind."
+      - alert: ProbeKvTransactionsInDoubt
+        expr: probekv_transactions_in_doubt > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} holds locks of transactions whose other shards do not answer."
+      - alert: ProbeKvLongLockQueues
+        expr: probekv_lock_waiters > 1000
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has over 1,000 lock waiters; run probekv locks."
+      - alert: ProbeKvHighLatency
+        expr: histogram_quantile(0.99, rate(probekv_transaction_duration_seconds_bucket[2m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} commits with a p99 above 50 ms."
+      - alert: ProbeKvHighAbortRate
+        expr: sum without (code) (rate(probekv_transactions_aborted_total{code!~"CONDITION_FAILED|DUPLICATE|ERR"}[2m])) > 1 + 0.05 * rate(probekv_transaction_duration_seconds_count[2m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} aborts more than one attempt per 20 commits."
+      - alert: ProbeKvLoopSaturated
+        expr: max without (loop) (rate(probekv_loop_busy_seconds_total[2m])) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has an event loop that is over 90% busy."
+      - alert: ProbeKvDiskAlmostFull
+        expr: probekv_disk_free_bytes / probekv_disk_capacity_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its disk free."
+      - alert: ProbeKvDiskFull
+        expr: probekv_disk_full == 1
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes until disk space is freed."
+      - alert: ProbeKvCertificateExpiring
+        expr: probekv_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a certificate that expires within 30 days."

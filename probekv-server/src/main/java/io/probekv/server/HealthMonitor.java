@@ -1,0 +1,150 @@
+package io.probekv.server;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.client.InspectReply.Replica;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Derives a server's readiness and gauges from its status. Only the HTTP thread reads them. */
+final class HealthMonitor {
+  /** Bounds the work that unauthenticated requests can cause on the loops. */
+  private static final long MAX_STATUS_AGE_NANOS = 50_000_000;
+
+  private static final long LOOP_TIMEOUT_MS = 1000;
+  private final PrometheusMeterRegistry meters =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private volatile @Nullable Inspector inspector;
+  private volatile String lifecycleReason =
+      "waiting for 'probekv init' or for a seed that is a member";
+  private InspectReply.@Nullable Status status;
+  private long statusNanos;
+
+  HealthMonitor() {
+    List.of(
+            new JvmMemoryMetrics(),
+            new JvmGcMetrics(),
+            new ProcessorMetrics(),
+            new UptimeMetrics(),
+            new FileDescriptorMetrics())
+        .forEach(binder -> binder.bindTo(meters));
+
+    Gauge.builder("probekv.ready", () -> findUnreadyReason().isEmpty() ? 1 : 0).register(meters);
+    registerGauge("probekv.transactions.open", InspectReply.Status::openTransactionCount);
+    registerGauge(
+        "probekv.replication.lag.entries",
+        current ->
+            current.replicas().stream()
+                .flatMap(replica -> replica.status().followers().stream())
+                .mapToLong(ReplicaStatus.Follower::lagEntries)
+                .max()
+                .orElse(0));
+    registerSum("probekv.replicas", replica -> 1);
+    registerSum(
+        "probekv.replicas.leading", replica -> replica.status().role() == Role.LEADER ? 1 : 0);
+    registerSum(
+        "probekv.replicas.recovering",
+        replica -> replica.status().role() == Role.RECOVERING ? 1 : 0);
+    registerSum("probekv.replicas.leaderless", replica -> replica.status().leaderId() == 0 ? 1 : 0);
+    registerSum(
+        "probekv.followers.lagging",
+        replica ->
+            replica.status().followers().stream()
+                .filter(follower -> !follower.isCaughtUp())
+                .count());
+    registerSum("probekv.lock.waiters", Replica::lockWaiterCount);
+    registerSum(
+        "probekv.lock.owners",
+        replica -> replica.stats() == null ? 0 : replica.stats().lockOwnerCount());
+    registerSum(
+        "probekv.transactions.in.doubt",
+        replica -> replica.stats() == null ? 0 : replica.stats().inDoubtCount());
+  }
+
+  MeterRegistry getMeters() {
+    return meters;
+  }
+
+  /** Makes the server unready with {@code reason}, whatever the state of its replicas. */
+  void markUnready(String reason) {
+    lifecycleReason = reason;
+  }
+
+  void markRunning(Inspector runningInspector) {
+    inspector = runningInspector;
+    lifecycleReason = "";
+  }
+
+  String scrapeMetrics() {
+    refreshStatus();
+    return meters.scrape();
+  }
+
+  /** Returns why the server is not ready, or the empty string. */
+  String checkReadiness() {
+    refreshStatus();
+    return findUnreadyReason();
+  }
+
+  private String findUnreadyReason() {
+    String reason = lifecycleReason;
+    if (!reason.isEmpty()) {
+      return reason;
+    }
+    if (status == null) {
+      return "an event loop did not respond within " + LOOP_TIMEOUT_MS + " ms";
+    }
+    if (status.isDiskFull()) {
+      return "the disk is full";
+    }
+    for (Replica replica : status.replicas()) {
+      int groupId = replica.status().groupId();
+      // Transactions do not depend on the placement group.
+      if (groupId == ClusterMap.PLACEMENT_GROUP_ID) {
+        continue;
+      }
+      if (replica.status().role() == Role.RECOVERING) {
+        return "shard " + groupId + " is recovering: " + replica.status().waitReason();
+      }
+      if (replica.status().leaderId() == 0) {
+        return "shard " + groupId + " has no known leader";
+      }
+    }
+    return "";
+  }
+
+  private void refreshStatus() {
+    Inspector current = inspector;
+    if (current != null
+        && (status == null || System.nanoTime() - statusNanos > MAX_STATUS_AGE_NANOS)) {
+      status =
+          current
+              .collectStatus()
+              .completeOnTimeout(null, LOOP_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+              .join();
+      statusNanos = System.nanoTime();
+    }
+  }
+
+  private void registerSum(String name, ToLongFunction<Replica> function) {
+    registerGauge(name, current -> current.replicas().stream().mapToLong(function).sum());
+  }
+
+  private void registerGauge(String name, ToLongFunction<InspectReply.Status> function) {
+    Gauge.builder(name, () -> status == null ? Double.NaN : (double) function.applyAsLong(status))
+        .register(meters);
+  }
+}

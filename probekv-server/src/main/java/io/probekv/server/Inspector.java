@@ -1,0 +1,172 @@
+package io.probekv.server;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.probekv.core.lock.LockInspector;
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.node.Node;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.shard.Shard;
+import io.probekv.protocol.DeadlockReport;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.LockReport;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.wire.Codec;
+import io.probekv.server.net.LoopContext;
+import io.probekv.server.net.LoopContext.Member;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Collects reports from all loops of a running server. Thread-safe. */
+final class Inspector {
+  private static final int MAX_DEADLOCK_COUNT = 256;
+  private static final Codec<LockReport> LOCK_CODEC = Codec.of(LockReport.class);
+  private static final Codec<DeadlockReport> DEADLOCK_CODEC = Codec.of(DeadlockReport.class);
+
+  private record LoopStatus(
+      List<InspectReply.MessageCount> messageCounts,
+      int openTransactionCount,
+      List<InspectReply.Replica> replicas) {}
+
+  private final List<LoopContext> loops;
+  private final List<Node> nodes;
+  private final BooleanSupplier isDiskFull;
+
+  Inspector(List<LoopContext> loops, List<Node> nodes, BooleanSupplier isDiskFull) {
+    this.nodes = nodes;
+    this.loops = loops;
+    this.isDiskFull = isDiskFull;
+  }
+
+  CompletableFuture<? extends Reply> handleRequest(InspectRequest request) {
+    if (request instanceof InspectRequest.GetLocks getLocks) {
+      return collectLocks(getLocks.limit());
+    }
+    return request instanceof InspectRequest.GetDeadlocks ? collectDeadlocks() : collectStatus();
+  }
+
+  CompletableFuture<InspectReply.Status> collectStatus() {
+    return queryLoops(
+            (loop, member) ->
+                List.of(
+                    new LoopStatus(
+                        member.transport().getMessageCounts(),
+                        member.coordinator().getOpenTransactionCount(),
+                        nodes.get(loop.getLoopIndex()).getReplicaHost().getStatuses().stream()
+                            .map(status -> describeReplica(nodes.get(loop.getLoopIndex()), status))
+                            .toList())))
+        .thenApply(this::mergeStatuses);
+  }
+
+  private InspectReply.Status mergeStatuses(List<LoopStatus> statuses) {
+    Map<String, Long> countsByFamily = new LinkedHashMap<>();
+    statuses.forEach(
+        status ->
+            status
+                .messageCounts()
+                .forEach(count -> countsByFamily.merge(count.family(), count.count(), Long::sum)));
+    return new InspectReply.Status(
+        loops.get(0).getLoop().getServerId(),
+        ManagementFactory.getRuntimeMXBean().getUptime(),
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime(),
+        countsByFamily.entrySet().stream()
+            .map(entry -> new InspectReply.MessageCount(entry.getKey(), entry.getValue()))
+            .toList(),
+        statuses.stream().mapToInt(LoopStatus::openTransactionCount).sum(),
+        isDiskFull.getAsBoolean(),
+        statuses.stream().flatMap(status -> status.replicas().stream()).toList());
+  }
+
+  private static InspectReply.Replica describeReplica(Node node, ReplicaStatus status) {
+    Shard shard = node.getShardHost().findShard(status.groupId());
+    LockTable<?> locks = shard == null ? null : shard.getLockTable();
+    return new InspectReply.Replica(
+        status,
+        shard == null ? null : shard.getStats(),
+        locks == null ? 0 : locks.getWaitingOwnerCount());
+  }
+
+  private CompletableFuture<Reply> collectLocks(int limit) {
+    if (limit < 1 || limit > InspectRequest.GetLocks.MAX_LIMIT) {
+      return CompletableFuture.completedFuture(
+          Reply.Failure.of(
+              ErrorCode.ERR,
+              "limit " + limit + " is outside 1 to " + InspectRequest.GetLocks.MAX_LIMIT));
+    }
+    return queryLoops((loop, member) -> listLocks(loop, nodes.get(loop.getLoopIndex()), limit))
+        .thenApply(
+            reports ->
+                new InspectReply.Locks(
+                    selectLargest(
+                        reports,
+                        Comparator.comparingInt(LockReport::waiterCount),
+                        limit,
+                        LOCK_CODEC)));
+  }
+
+  private static List<LockReport> listLocks(Loop loop, Node node, int limit) {
+    List<LockReport> reports = new ArrayList<>();
+    for (Shard shard : node.getShardHost().getShards()) {
+      LockTable<?> locks = shard.getLockTable();
+      if (locks != null) {
+        reports.addAll(LockInspector.listLocks(locks, shard.getId(), loop.getMonotonicMs(), limit));
+      }
+    }
+    return reports;
+  }
+
+  private CompletableFuture<Reply> collectDeadlocks() {
+    return queryLoops((loop, member) -> member.coordinator().getDetector().getRecentDeadlocks())
+        .thenApply(
+            reports ->
+                new InspectReply.Deadlocks(
+                    selectLargest(
+                        reports,
+                        Comparator.comparingLong(DeadlockReport::resolvedAtMs),
+                        MAX_DEADLOCK_COUNT,
+                        DEADLOCK_CODEC)));
+  }
+
+  /** Returns up to {@code limit} reports in descending order, as many as fit one reply. */
+  private static <T> List<T> selectLargest(
+      List<T> reports, Comparator<T> order, int limit, Codec<T> codec) {
+    List<T> selected = new ArrayList<>();
+    long byteCount = 0;
+    for (T report : reports.stream().sorted(order.reversed()).limit(limit).toList()) {
+      byteCount += codec.encode(report).length;
+      if (byteCount > Limits.MAX_REPLY_BYTES) {
+        break;
+      }
+      selected.add(report);
+    }
+    return selected;
+  }
+
+  private <T> CompletableFuture<List<T>> queryLoops(BiFunction<Loop, Member, List<T>> query) {
+    CompletableFuture<List<T>> result = CompletableFuture.completedFuture(List.of());
+    for (LoopContext context : loops) {
+      result =
+          result.thenCombine(
+              CompletableFuture.supplyAsync(
+                  () ->
+                      List.copyOf(
+                          query.apply(
+                              context.getLoop(), Objects.requireNonNull(context.findMember()))),
+                  context.getLoop()),
+              (earlier, later) -> Stream.concat(earlier.stream(), later.stream()).toList());
+    }
+    return result;
+  }
+}

@@ -1,0 +1,264 @@
+package io.probekv.server;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.probekv.client.ClientOptions;
+import io.probekv.core.node.Node;
+import io.probekv.core.node.ServerContext;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.Request;
+import io.probekv.server.bootstrap.Assignment;
+import io.probekv.server.bootstrap.Bootstrapper;
+import io.probekv.server.http.HttpEndpoints;
+import io.probekv.server.loop.FatalErrors;
+import io.probekv.server.loop.ServerLoop;
+import io.probekv.server.loop.Sockets;
+import io.probekv.server.net.BlockedPeers;
+import io.probekv.server.net.HandshakeHandler;
+import io.probekv.server.net.Listener;
+import io.probekv.server.net.LoopContext;
+import io.probekv.server.net.NetworkSettings;
+import io.probekv.server.net.PeerTransport;
+import io.probekv.server.resp.RespPipeline;
+import io.probekv.server.security.Authenticator;
+import io.probekv.server.storage.DataDirectory;
+import io.probekv.server.storage.ServerIdentity;
+import io.probekv.server.storage.ServerStorage;
+import io.probekv.server.storage.StorageSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One server process: wires storage, loops, state machines and ports together, and stops them in
+ * order.
+ */
+public final class Server {
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+  private static final long HANDOVER_TIMEOUT_MS = 5000;
+
+  /** After the hand-over, the server keeps redirecting requests that were already on their way. */
+  private static final long REDIRECT_PERIOD_MS = 300;
+
+  private static final long LOOP_STOP_TIMEOUT_MS = 5000;
+
+  private final ServerSettings settings;
+  private final NetworkSettings network;
+  private final DataDirectory directory;
+  private final Bootstrapper bootstrapper;
+  private final HealthMonitor monitor;
+  private final List<LoopContext> loops;
+  private final Node[] nodes;
+  private final EventLoopGroup acceptorGroup = Sockets.createAuxiliaryGroup("acceptor");
+  private final EventLoopGroup httpGroup = Sockets.createAuxiliaryGroup("http");
+  private volatile @Nullable ServerStorage storage;
+  private volatile @Nullable Inspector inspector;
+  private int respConnectionCount;
+
+  /** Reads the credentials, locks the data directory and starts the idle loops. */
+  public Server(ServerSettings settings) throws IOException {
+    this.settings = settings;
+    nodes = new Node[settings.loopCount()];
+    Path tlsDirectory = settings.tlsDirectory();
+    ClientOptions dialOptions =
+        tlsDirectory == null
+            ? ClientOptions.DEFAULT
+            : ClientOptions.DEFAULT.withCredentials(tlsDirectory);
+    monitor = new HealthMonitor();
+    Authenticator authenticator =
+        tlsDirectory == null
+            ? Authenticator.INSECURE
+            : Authenticator.loadFrom(tlsDirectory, monitor.getMeters());
+    network =
+        new NetworkSettings(
+            settings.zone(),
+            settings.advertisedAddress(),
+            Math.round(settings.zoneRttMs() * 1e6 / 2),
+            new BlockedPeers(),
+            authenticator,
+            dialOptions.sslContext());
+    directory = DataDirectory.open(settings.dataDirectory());
+    bootstrapper =
+        new Bootstrapper(
+            directory.getPath(),
+            settings.zone(),
+            settings.advertisedAddress(),
+            settings.seeds(),
+            dialOptions);
+    loops =
+        ServerLoop.startLoops(
+                settings.loopCount(), settings.maxTurnIntervalMicros(), monitor.getMeters())
+            .stream()
+            .map(loop -> new LoopContext(loop, authenticator, this::handleAdminRequest))
+            .toList();
+  }
+
+  /** Listens, waits until the server is a member of a cluster, and starts its replicas. */
+  public void start() throws IOException {
+    if (settings.blockedPeersFile() != null) {
+      network.blockedPeers().watchFile(settings.blockedPeersFile(), acceptorGroup);
+    }
+    Listener.bindPort(
+        acceptorGroup,
+        settings.listenAddress(),
+        channel -> HandshakeHandler.acceptChannel(channel, loops));
+    Listener.bindPort(acceptorGroup, settings.getRespAddress(), this::acceptRespChannel);
+    Listener.bindPort(
+        httpGroup,
+        settings.getHttpAddress(),
+        channel ->
+            HttpEndpoints.acceptChannel(channel, monitor::scrapeMetrics, monitor::checkReadiness));
+    LOG.info(
+        "Listening as {} in zone {} with {} loops, {} TLS",
+        settings.advertisedAddress(),
+        settings.zone(),
+        loops.size(),
+        settings.tlsDirectory() == null ? "without" : "with");
+
+    Assignment assignment = bootstrapper.awaitMembership();
+    directory.writeIdentity(
+        new ServerIdentity(assignment.map().clusterId(), assignment.serverId()));
+    monitor.markUnready("reading the data directory");
+    ServerStorage openedStorage =
+        ServerStorage.open(
+            directory,
+            loops.size(),
+            StorageSettings.forMemory(settings.storageMemoryBytes()),
+            monitor.getMeters(),
+            FatalErrors::haltProcess);
+    startNodes(assignment, openedStorage);
+    storage = openedStorage;
+    inspector = new Inspector(loops, List.of(nodes), openedStorage::isDiskFull);
+    monitor.markRunning(inspector);
+    LOG.info(
+        "Running as server {} of cluster {}",
+        assignment.serverId(),
+        Long.toHexString(assignment.map().clusterId()));
+  }
+
+  /**
+   * Hands over leaderships, lets open transactions finish, and closes the storage. The process must
+   * exit afterwards.
+   */
+  public void stop() {
+    ServerStorage openedStorage = storage;
+    if (openedStorage == null) {
+      return;
+    }
+    monitor.markUnready("shutting down");
+    handOverWork();
+    var unused = acceptorGroup.shutdownGracefully(0, 0, TimeUnit.MILLISECONDS);
+    bootstrapper.close();
+    // Closing RocksDB under a running loop would crash; exiting without closing it is safe.
+    if (loops.stream().allMatch(context -> context.getLoop().stopLoop(LOOP_STOP_TIMEOUT_MS))) {
+      try {
+        openedStorage.close();
+      } catch (IOException e) {
+        LOG.warn("Could not close the storage; the next start replays the log", e);
+      }
+    }
+    LOG.info("Stopped");
+  }
+
+  private void startNodes(Assignment assignment, ServerStorage openedStorage) {
+    ServerContext shared =
+        new ServerContext(
+            settings.node(), assignment.map(), assignment.isFounding(), bootstrapper::saveMap);
+    // All nodes exist before any starts, and all have started before any loop ends its turn.
+    Phaser barrier = new Phaser(loops.size() + 1);
+    for (LoopContext context : loops) {
+      ServerLoop loop = context.getLoop();
+      loop.execute(
+          () -> {
+            PeerTransport transport =
+                new PeerTransport(
+                    loop, network, () -> getNode(context).getRouter().getClusterMap());
+            loop.attachNetwork(assignment.serverId(), transport::sendMessage);
+            Node node =
+                new Node(
+                    loop,
+                    openedStorage.openLogStore(loop, loop),
+                    openedStorage.openStore(loop),
+                    shared);
+            nodes[loop.getLoopIndex()] = node;
+            barrier.arriveAndAwaitAdvance();
+            loop.attachReceiver(node::handleMessage);
+            node.start();
+            context.setMember(
+                new LoopContext.Member(
+                    assignment.map().clusterId(),
+                    assignment.serverId(),
+                    node.getCoordinator(),
+                    transport));
+            barrier.arriveAndAwaitAdvance();
+          });
+    }
+    barrier.arriveAndAwaitAdvance();
+    barrier.arriveAndAwaitAdvance();
+  }
+
+  private void handOverWork() {
+    LOG.info("Handing over leaderships and draining transactions");
+    CountDownLatch remainingLoops = new CountDownLatch(loops.size());
+    loops.forEach(
+        context ->
+            context.getLoop().execute(() -> getNode(context).handOver(remainingLoops::countDown)));
+    try {
+      if (remainingLoops.await(HANDOVER_TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
+        Thread.sleep(REDIRECT_PERIOD_MS);
+      } else {
+        LOG.info("Leaderships or transactions remain after {} ms", HANDOVER_TIMEOUT_MS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void acceptRespChannel(Channel channel) {
+    LoopContext context = loops.get(Math.floorMod(respConnectionCount++, loops.size()));
+    Listener.moveChannel(
+        channel,
+        context.getLoop(),
+        () -> {
+          network.authenticator().secureChannel(channel);
+          RespPipeline.install(channel.pipeline(), context);
+        });
+  }
+
+  private void handleAdminRequest(LoopContext context, Request request, Consumer<Reply> onReply) {
+    Reply identityReply = bootstrapper.handleRequest(request);
+    Inspector runningInspector = inspector;
+    if (identityReply != null) {
+      onReply.accept(identityReply);
+    } else if (runningInspector == null) {
+      onReply.accept(LoopContext.NOT_STARTED);
+    } else if (request instanceof ClusterRequest clusterRequest) {
+      getNode(context).handleClusterRequest(clusterRequest, onReply);
+    } else {
+      var unused =
+          runningInspector
+              .handleRequest((InspectRequest) request)
+              .whenCompleteAsync(
+                  (reply, error) ->
+                      onReply.accept(
+                          error == null
+                              ? reply
+                              : Reply.Failure.of(ErrorCode.ERR, "the report failed: " + error)),
+                  context.getLoop());
+    }
+  }
+
+  private Node getNode(LoopContext context) {
+    return nodes[context.getLoop().getLoopIndex()];
+  }
+}

@@ -1,0 +1,41 @@
+package io.probekv.server;
+
+import io.probekv.core.node.NodeSettings;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of one server.
+ *
+ * @param listenAddress for peers and Java clients; RESP and HTTP use the next two ports
+ * @param advertisedAddress the {@code host:port} at which others reach {@code listenAddress}
+ * @param tlsDirectory the server's credential, or null for no TLS and no authentication
+ * @param maxTurnIntervalMicros the longest that a busy loop collects input before a turn; 0 turns
+ *     pacing off
+ * @param storageMemoryBytes the memory outside the Java heap for RocksDB
+ * @param zoneRttMs an artificial round-trip time between zones, for tests and benchmarks
+ * @param blockedPeersFile lists servers to which messages are dropped, for tests; or null
+ */
+public record ServerSettings(
+    Path dataDirectory,
+    String zone,
+    InetSocketAddress listenAddress,
+    String advertisedAddress,
+    List<String> seeds,
+    @Nullable Path tlsDirectory,
+    int loopCount,
+    int maxTurnIntervalMicros,
+    long storageMemoryBytes,
+    NodeSettings node,
+    double zoneRttMs,
+    @Nullable Path blockedPeersFile) {
+  InetSocketAddress getRespAddress() {
+    return new InetSocketAddress(listenAddress.getAddress(), listenAddress.getPort() + 1);
+  }
+
+  InetSocketAddress getHttpAddress() {
+    return new InetSocketAddress(listenAddress.getAddress(), listenAddress.getPort() + 2);
+  }
+}

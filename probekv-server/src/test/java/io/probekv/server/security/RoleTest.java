@@ -1,0 +1,46 @@
+package io.probekv.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.client.Request;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class RoleTest {
+  private static final List<Key> KEYS = List.of(Key.of("k"));
+
+  @Test
+  void readOnlyRoleCannotWriteOrLock() {
+    assertThat(
+            Role.READ_ONLY.checkRequest(new TxnRequest.Read(1, TxnOptions.READ_ONLY, false, KEYS)))
+        .isNull();
+    assertThat(Role.READ_ONLY.checkRequest(new TxnRequest.Commit(1, null, List.of()))).isNull();
+    assertThat(Role.READ_ONLY.checkRequest(new TxnRequest.Read(1, TxnOptions.DEFAULT, false, KEYS)))
+        .contains("needs role read-write");
+    assertThat(Role.READ_ONLY.checkRequest(new TxnRequest.Read(1, null, true, KEYS)))
+        .contains("needs role read-write");
+    assertThat(
+            Role.READ_ONLY.checkRequest(
+                new TxnRequest.Commit(1, null, List.of(new Write.Delete(KEYS.get(0))))))
+        .contains("needs role read-write");
+  }
+
+  @Test
+  void onlyAdminInspectsOrChangesCluster() {
+    for (Request request :
+        List.of(
+            new InspectRequest.GetStatus(),
+            new InspectRequest.GetLocks(1),
+            new ClusterRequest.Split(5),
+            new ClusterRequest.Join("a", "127.0.0.1:1"))) {
+      assertThat(Role.READ_WRITE.checkRequest(request)).contains("needs role admin");
+      assertThat(Role.ADMIN.checkRequest(request)).isNull();
+    }
+  }
+}

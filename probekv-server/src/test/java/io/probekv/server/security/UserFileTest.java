@@ -1,0 +1,41 @@
+package io.probekv.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class UserFileTest {
+  private static final String LINE = UserFile.formatLine("ann", Role.READ_WRITE, "secret");
+  @TempDir Path directory;
+
+  private UserFile parseText(String text) throws IOException {
+    return UserFile.readFrom(Files.writeString(directory.resolve(UserFile.NAME), text));
+  }
+
+  @Test
+  void acceptsByteOrderMarkCommentsTabsAndCrlf() throws IOException {
+    UserFile users =
+        parseText(
+            "\uFEFF# users\r\n\r\n" + LINE.replace(' ', '\t').replace("\n", " # billing\r\n"));
+    assertThat(users.authenticate("ann", "secret".getBytes(StandardCharsets.UTF_8)))
+        .isEqualTo(Role.READ_WRITE);
+    assertThat(users.authenticate("ann", new byte[0])).isNull();
+    assertThat(users.findRole("bob")).isNull();
+  }
+
+  @Test
+  void invalidLineIsNamedWithoutItsPassword() {
+    assertThatThrownBy(() -> parseText(LINE + "bob admin plaintext"))
+        .hasMessageContaining("line 2")
+        .hasMessageNotContaining("plaintext");
+    assertThatThrownBy(() -> parseText(LINE + LINE)).hasMessageContaining("appears twice");
+    assertThatThrownBy(() -> parseText(LINE.replace("read-write", "server")))
+        .hasMessageContaining("role 'server'");
+  }
+}

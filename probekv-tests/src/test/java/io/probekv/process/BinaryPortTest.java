@@ -1,0 +1,188 @@
+package io.probekv.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.probekv.cli.cluster.ClusterSettings;
+import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.transport.Addresses;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.Request;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.wire.Handshake;
+import io.probekv.protocol.wire.WireReader;
+import io.probekv.protocol.wire.WireWriter;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Bad input and misbehaving clients on the binary port of one server process. */
+@Timeout(120)
+final class BinaryPortTest {
+  private static LocalCluster cluster;
+  private static ProbeKvClient client;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(1, 2, 0));
+    client = ProbeKvClient.connect(cluster.getConnectString());
+  }
+
+  @AfterAll
+  static void stopServer() {
+    client.close();
+    cluster.close();
+  }
+
+  @AfterEach
+  void checkOtherClientIsServed() {
+    long expected = client.getLong("counter") + 1;
+    client.runTransaction(
+        txn -> {
+          txn.add("counter", 1);
+          return null;
+        });
+    assertThat(client.getLong("counter")).isEqualTo(expected);
+  }
+
+  @Test
+  void otherProtocolIsRefusedWithFrameLimit() throws IOException {
+    try (Socket socket = openSocket()) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      assertThat(readUntilClosed(socket))
+          .contains("exceeds the limit of " + Handshake.MAX_FRAME_BYTES);
+    }
+  }
+
+  @Test
+  void clientOfAnotherClusterIsRefused() throws IOException {
+    try (Socket socket = openSession(client.getClusterMap().clusterId() + 1)) {
+      assertThat(readUntilClosed(socket)).contains("belongs to cluster");
+    }
+  }
+
+  @Test
+  void unknownRequestTagIsRefused() throws IOException {
+    try (Socket socket = openSession(0)) {
+      sendFrame(
+          socket,
+          frame -> {
+            frame.writeVarLong(1);
+            frame.writeByte(255);
+          });
+      assertThat(readUntilClosed(socket)).contains("malformed request");
+    }
+  }
+
+  @Test
+  void frameWithMoreRequestsThanOneTurnGetsEveryReply() throws IOException {
+    int requestCount = 10_000;
+    try (Socket socket = openSession(0)) {
+      sendRequests(socket, new TxnRequest.Rollback(0), requestCount);
+      var input = new DataInputStream(socket.getInputStream());
+      Set<Long> requestIds = new HashSet<>();
+      while (requestIds.size() < requestCount) {
+        WireReader frame = new WireReader(input.readNBytes(input.readInt()));
+        while (frame.hasRemaining()) {
+          assertThat(requestIds.add(frame.readVarLong())).isTrue();
+          assertThat(Reply.CODEC.read(frame)).isInstanceOf(Reply.Ok.class);
+        }
+      }
+    }
+  }
+
+  @Test
+  void clientThatRequestsGigabytesWithoutReadingIsDisconnected() throws IOException {
+    client.runTransaction(
+        txn -> {
+          txn.put("large", new byte[Limits.MAX_VALUE_BYTES]);
+          return null;
+        });
+    try (Socket socket = openSession(0)) {
+      sendRequests(socket, new TxnRequest.Get(List.of(Key.of("large"))), 2000);
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> sendRequests(socket, new TxnRequest.Rollback(0), 1))
+                      .isInstanceOf(IOException.class));
+    }
+  }
+
+  @Test
+  void incompleteFramesBeyondBufferBudgetAreDisconnected() throws IOException {
+    byte[] incompleteFrame =
+        ByteBuffer.allocate(Limits.MAX_FRAME_BYTES).putInt(Limits.MAX_FRAME_BYTES).array();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < 20; index++) {
+        sockets.add(openSession(0));
+        sockets
+            .get(index)
+            .getOutputStream()
+            .write(incompleteFrame, 0, incompleteFrame.length - (index << 18));
+      }
+      assertThat(readUntilClosed(sockets.get(0))).isEmpty();
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private static Socket openSocket() throws IOException {
+    InetSocketAddress address = Addresses.parseAddress(cluster.getServer(1).address());
+    Socket socket = new Socket(address.getHostString(), address.getPort());
+    socket.setSoTimeout(30_000);
+    return socket;
+  }
+
+  private static Socket openSession(long clusterId) throws IOException {
+    Socket socket = openSocket();
+    sendFrame(socket, frame -> Handshake.write(frame, new Handshake.Client(clusterId, 0)));
+    return socket;
+  }
+
+  private static void sendRequests(Socket socket, Request request, int requestCount)
+      throws IOException {
+    sendFrame(
+        socket,
+        frame -> {
+          for (int requestId = 1; requestId <= requestCount; requestId++) {
+            frame.writeVarLong(requestId);
+            Request.CODEC.write(frame, request);
+          }
+        });
+  }
+
+  private static void sendFrame(Socket socket, Consumer<WireWriter> writeContent)
+      throws IOException {
+    WireWriter frame = new WireWriter(64);
+    frame.writeFixedInt(0);
+    writeContent.accept(frame);
+    frame.setFixedInt(0, frame.size() - Integer.BYTES);
+    socket.getOutputStream().write(frame.toByteArray());
+  }
+
+  private static String readUntilClosed(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,239 @@
+package io.probekv.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.probekv.cli.cluster.ClusterSettings;
+import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.cli.cluster.LocalServer;
+import io.probekv.cli.status.ClusterReport;
+import io.probekv.client.ClientOptions;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.transport.Addresses;
+import io.probekv.protocol.wire.Handshake;
+import io.probekv.protocol.wire.WireWriter;
+import io.probekv.server.security.CredentialDirectory;
+import io.probekv.server.security.Role;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Authentication, monitoring and maintenance of three server processes that use TLS. */
+@Timeout(240)
+final class SecureClusterTest {
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    CredentialDirectory credentials = CredentialDirectory.create(directory, List.of("127.0.0.1"));
+    for (Role role : List.of(Role.ADMIN, Role.READ_WRITE, Role.READ_ONLY)) {
+      credentials.addUser(role.getLabel(), role);
+    }
+    Path userFile = credentials.getServerDirectory().resolve("users.txt");
+    String users = Files.readString(userFile);
+    credentials.addUser("revoked", Role.ADMIN);
+    Files.writeString(userFile, users);
+    cluster =
+        LocalCluster.startTemporary(
+            ClusterSettings.createSmall(3, 6, 0)
+                .withServerArguments("--tls-dir=" + credentials.getServerDirectory()));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void rolesLimitJavaClients() {
+    try (ProbeKvClient writer = connectClient("read-write");
+        ProbeKvClient reader = connectClient("read-only")) {
+      incrementKey(writer, "roles");
+      assertThatThrownBy(() -> incrementKey(reader, "roles"))
+          .hasMessageContaining("needs role read-write");
+      assertThat(reader.getLong("roles")).isEqualTo(1);
+    }
+    assertThatThrownBy(() -> fetchReport(createOptions("read-write")))
+        .hasMessageContaining("needs role admin");
+  }
+
+  @Test
+  void plaintextRevokedAndForeignClientsAreRefused() throws IOException {
+    assertThatThrownBy(() -> fetchReport(ClientOptions.DEFAULT)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> fetchReport(createOptions("revoked")))
+        .hasMessageContaining("authentication failed");
+    Path foreign =
+        CredentialDirectory.create(directory.resolve("foreign"), List.of("127.0.0.1"))
+            .addUser("admin", Role.ADMIN);
+    Files.writeString(
+        foreign.resolve("ca.crt"), Files.readString(directory.resolve("server/ca.crt")));
+    assertThatThrownBy(() -> fetchReport(ClientOptions.DEFAULT.withCredentials(foreign)))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void onlyServerCertificateOfSameClusterOpensPeerConnection() throws IOException {
+    ClientOptions serverOptions = cluster.getSettings().createClientOptions();
+    long clusterId = Long.parseUnsignedLong(fetchReport(serverOptions).clusterId(), 16);
+    assertThat(isPeerAccepted(serverOptions, clusterId, 1000)).isTrue();
+    assertThat(isPeerAccepted(serverOptions, clusterId + 1, 8000)).isFalse();
+    assertThat(isPeerAccepted(createOptions("admin"), clusterId, 8000)).isFalse();
+  }
+
+  @Test
+  void metricsCoverAlertRulesAndContainNoKeys() throws IOException {
+    try (ProbeKvClient writer = connectClient("read-write")) {
+      incrementKey(writer, "confidential");
+    }
+    try (var input =
+        URI.create("http://" + cluster.getServer(1).httpAddress() + "/metrics")
+            .toURL()
+            .openConnection(Proxy.NO_PROXY)
+            .getInputStream()) {
+      List<String> names =
+          Pattern.compile("probekv_\\w+")
+              .matcher(Files.readString(Path.of("../deploy/alerts.yml")))
+              .results()
+              .map(match -> "\n" + match.group())
+              .toList();
+      assertThat(new String(input.readAllBytes(), StandardCharsets.UTF_8))
+          .contains(names)
+          .doesNotContain("confidential");
+    }
+  }
+
+  @Test
+  void statusNamesPartitionedServer() throws IOException {
+    cluster.partitionServers(List.of(3));
+    try {
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(
+              () ->
+                  assertThat(fetchReport(createOptions("admin")).shards())
+                      .allSatisfy(
+                          shard -> {
+                            assertThat(shard.leaderId()).isIn(1, 2);
+                            assertThat(shard.causes())
+                                .anyMatch(cause -> cause.startsWith("server 3 "));
+                          }));
+    } finally {
+      cluster.healPartition();
+    }
+    waitUntilHealthy();
+  }
+
+  @Test
+  void rollingRestartUnderLoadFailsNoTransaction() throws Exception {
+    waitUntilHealthy();
+    AtomicBoolean isRunning = new AtomicBoolean(true);
+    ExecutorService executor = Executors.newCachedThreadPool();
+    try (ProbeKvClient client = connectClient("read-write")) {
+      List<Future<Long>> commitCounts =
+          IntStream.range(0, 12)
+              .mapToObj(
+                  index -> executor.submit(() -> runPayments(client, "payer:" + index, isRunning)))
+              .toList();
+      for (LocalServer server : cluster.getServers()) {
+        cluster.stopServer(server.id());
+        cluster.startServer(server.id());
+        waitUntilHealthy();
+      }
+      isRunning.set(false);
+      long totalCount = 0;
+      for (int index = 0; index < commitCounts.size(); index++) {
+        long commitCount = commitCounts.get(index).get();
+        assertThat(client.getLong("payer:" + index)).isNegative().isEqualTo(-commitCount);
+        totalCount += commitCount;
+      }
+      assertThat(client.getLong("payee")).isEqualTo(totalCount);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private static long runPayments(ProbeKvClient client, String payerKey, AtomicBoolean isRunning)
+      throws InterruptedException {
+    long commitCount = 0;
+    for (; isRunning.get(); commitCount++) {
+      client.runTransaction(
+          txn -> {
+            txn.putLong(payerKey, txn.getLongForUpdate(payerKey) - 1);
+            txn.add("payee", 1);
+            return null;
+          });
+      Thread.sleep(10);
+    }
+    return commitCount;
+  }
+
+  private static boolean isPeerAccepted(ClientOptions options, long clusterId, int closeTimeoutMs)
+      throws IOException {
+    WireWriter frame = new WireWriter(64);
+    frame.writeFixedInt(0);
+    Handshake.write(
+        frame, new Handshake.Peer(clusterId, 99, 0, "a", 1, cluster.getServer(2).address()));
+    frame.setFixedInt(0, frame.size() - Integer.BYTES);
+    InetSocketAddress address = Addresses.parseAddress(cluster.getServer(1).address());
+    try (Socket socket =
+        ((JdkSslContext) options.sslContext())
+            .context()
+            .getSocketFactory()
+            .createSocket(address.getHostString(), address.getPort())) {
+      socket.getOutputStream().write(frame.toByteArray());
+      socket.setSoTimeout(closeTimeoutMs);
+      return socket.getInputStream().read() >= 0;
+    } catch (SocketTimeoutException e) {
+      return true;
+    }
+  }
+
+  private static void incrementKey(ProbeKvClient client, String key) {
+    client.runTransaction(
+        txn -> {
+          txn.add(key, 1);
+          return null;
+        });
+  }
+
+  private static void waitUntilHealthy() {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreException(IOException.class)
+        .until(() -> fetchReport(createOptions("admin")), ClusterReport::healthy);
+  }
+
+  private static ClusterReport fetchReport(ClientOptions options) throws IOException {
+    return ClusterReport.fetchReport(List.of(cluster.getServer(1).address()), options);
+  }
+
+  private static ClientOptions createOptions(String user) {
+    return ClientOptions.DEFAULT.withCredentials(directory.resolve("users").resolve(user));
+  }
+
+  private static ProbeKvClient connectClient(String user) {
+    return ProbeKvClient.connect(cluster.getConnectString(), createOptions(user));
+  }
+}
