@@ -7,6 +7,8 @@ import io.probekv.cli.admin.SplitCommand;
 import io.probekv.cli.admin.VouchCommand;
 import io.probekv.cli.check.CheckCommand;
 import io.probekv.cli.cluster.ClusterCommand;
+import io.probekv.cli.locks.DeadlocksCommand;
+import io.probekv.cli.locks.LocksCommand;
 import io.probekv.cli.status.StatusCommand;
 import io.probekv.protocol.Printable;
 import java.nio.file.FileSystemException;
@@ -36,6 +38,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ServerCommand.class,
       CheckCommand.class,
       StatusCommand.class,
+      LocksCommand.class,
+      DeadlocksCommand.class,
       CertificatesCommand.class,
       InitCommand.class,
       DrainCommand.class,

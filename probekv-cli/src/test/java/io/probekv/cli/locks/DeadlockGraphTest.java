@@ -1,0 +1,28 @@
+package io.probekv.cli.locks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.DeadlockCycle;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DeadlockGraphTest {
+  @Test
+  void graphClosesTheCycleAndEscapesKeysAndLabels() {
+    DeadlockCycle cycle =
+        new DeadlockCycle(List.of(createMember(1, "a\"];\n"), createMember(2, "b\\")));
+    assertThat(DeadlockGraph.formatCycles(List.of(cycle)).lines())
+        .hasSize(7)
+        .contains(
+            "  \"1.0-1-1\" [label=\"1.0-1-1\\na\\\"];\\\\x0a\", color=red];",
+            "  \"1.0-1-2\" -> \"1.0-1-1\" [label=\"b\\\\\\nEXCLUSIVE, held SHARED, shard 3\"];");
+  }
+
+  private static DeadlockCycle.Member createMember(int sequence, String text) {
+    return new DeadlockCycle.Member(
+        new TxnId(1, 0, 1, sequence), text, Key.of(text), LockMode.EXCLUSIVE, LockMode.SHARED, 3);
+  }
+}
