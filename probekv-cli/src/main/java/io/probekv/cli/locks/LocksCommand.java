@@ -1,5 +1,8 @@
 package io.probekv.cli.locks;
 
+import io.probekv.cli.ClusterSurvey;
+import io.probekv.cli.ConnectOptions;
+import io.probekv.cli.JsonOutput;
 import io.probekv.cli.OptionChecks;
 import io.probekv.protocol.LockReport;
 import io.probekv.protocol.Printable;

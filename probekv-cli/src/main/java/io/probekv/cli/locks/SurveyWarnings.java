@@ -1,5 +1,7 @@
 package io.probekv.cli.locks;
 
+import io.probekv.cli.ClusterSurvey;
+
 /** Reports the servers that are missing from a listing. */
 final class SurveyWarnings {
   private SurveyWarnings() {}
