@@ -5,6 +5,8 @@ import io.probekv.cli.admin.InitCommand;
 import io.probekv.cli.admin.RemoveCommand;
 import io.probekv.cli.admin.SplitCommand;
 import io.probekv.cli.admin.VouchCommand;
+import io.probekv.cli.bench.BenchCommand;
+import io.probekv.cli.bench.DemoCommand;
 import io.probekv.cli.check.CheckCommand;
 import io.probekv.cli.cluster.ClusterCommand;
 import io.probekv.cli.locks.DeadlocksCommand;
@@ -34,8 +36,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
     sortOptions = false,
     usageHelpWidth = 100,
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       ServerCommand.class,
+      BenchCommand.class,
       CheckCommand.class,
       StatusCommand.class,
       LocksCommand.class,

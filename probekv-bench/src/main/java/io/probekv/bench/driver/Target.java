@@ -1,0 +1,31 @@
+package io.probekv.bench.driver;
+
+import io.probekv.client.ProbeKvException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A system that runs the transactions of the payment workloads. Thread-safe; no method blocks. */
+public interface Target extends AutoCloseable {
+  /**
+   * The settings of one transaction.
+   *
+   * @param lockTimeoutMs the limit of one lock wait, or 0 for the target's default
+   * @param abortListener called once for each failed attempt
+   */
+  record Options(String label, int lockTimeoutMs, Consumer<ProbeKvException> abortListener) {}
+
+  /**
+   * Runs {@code body} and commits, with retries after retryable aborts and unknown outcomes. If the
+   * body's future fails, the attempt rolls back. {@link TargetErrors#findCode} classifies the
+   * returned future's failure.
+   */
+  <T> CompletableFuture<T> runTransaction(
+      Options options, Function<TargetTransaction, CompletableFuture<T>> body);
+
+  /** Reads one committed balance without locks. */
+  CompletableFuture<Long> readBalance(int accountId);
+
+  @Override
+  void close();
+}

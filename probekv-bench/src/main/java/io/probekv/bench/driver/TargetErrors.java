@@ -1,0 +1,46 @@
+package io.probekv.bench.driver;
+
+import io.probekv.client.ProbeKvException;
+import io.probekv.protocol.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Classifies the failures of futures. Every target reports errors as {@link ProbeKvException}. */
+public final class TargetErrors {
+  private TargetErrors() {}
+
+  public static Throwable unwrapError(Throwable error) {
+    Throwable cause = error.getCause();
+    return error instanceof CompletionException && cause != null ? unwrapError(cause) : error;
+  }
+
+  public static CompletionException wrapError(Throwable error) {
+    return error instanceof CompletionException wrapped ? wrapped : new CompletionException(error);
+  }
+
+  /** Returns the error code of {@code error}, or null if the target did not cause it. */
+  public static @Nullable ErrorCode findCode(Throwable error) {
+    return unwrapError(error) instanceof ProbeKvException failure ? failure.getCode() : null;
+  }
+
+  /**
+   * Passes the error code of a failed {@code future} to {@code listener}. Only an exception without
+   * a code fails the result.
+   */
+  public static CompletableFuture<?> handleFailure(
+      CompletableFuture<?> future, Consumer<ErrorCode> listener) {
+    return future.handle(
+        (result, error) -> {
+          if (error != null) {
+            ErrorCode code = findCode(error);
+            if (code == null) {
+              throw wrapError(error);
+            }
+            listener.accept(code);
+          }
+          return true;
+        });
+  }
+}

@@ -1,0 +1,130 @@
+package io.probekv.bench.generator;
+
+import io.probekv.bench.measure.RunRecorder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.DoubleUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Generates Poisson arrivals whose times depend only on the seed and the rate. A generator that
+ * falls behind catches up with the original arrival times, so its own delay counts as latency.
+ */
+public final class OpenLoopGenerator implements TrafficSource {
+  /** An arrival beyond this many unfinished transactions counts as failed and is not sent. */
+  private static final int MAX_IN_FLIGHT = 250_000;
+
+  /** Bounds wake-ups at high rates. The delay counts as latency. */
+  private static final long MIN_WAKE_INTERVAL_NANOS = 250_000;
+
+  private static final long MAX_PARK_NANOS = 50_000_000;
+  private final RunRecorder recorder;
+  private final ArrivalHandler handler;
+  private final List<Thread> threads = new ArrayList<>();
+  private final AtomicInteger inFlightCount = new AtomicInteger();
+  private volatile boolean stopped;
+  private volatile @Nullable Throwable handlerError;
+
+  public OpenLoopGenerator(RunRecorder recorder, ArrivalHandler handler) {
+    this.recorder = recorder;
+    this.handler = handler;
+  }
+
+  /**
+   * Starts arrivals, which last until the recorder's schedule ends.
+   *
+   * @param rateAtSecond maps the seconds since the start to the positive rate of all threads
+   *     together
+   */
+  public void startArrivals(
+      int threadCount, SplittableRandom random, DoubleUnaryOperator rateAtSecond) {
+    for (int i = 0; i < threadCount; i++) {
+      SplittableRandom threadRandom = random.split();
+      Thread thread =
+          new Thread(
+              () ->
+                  generateArrivals(threadRandom, rateAtSecond.andThen(rate -> rate / threadCount)),
+              "bench-generator-" + i);
+      thread.setDaemon(true);
+      thread.setUncaughtExceptionHandler((unused, error) -> handlerError = error);
+      threads.add(thread);
+      thread.start();
+    }
+  }
+
+  public int getInFlightCount() {
+    return inFlightCount.get();
+  }
+
+  @Override
+  public void stopArrivals() {
+    stopped = true;
+  }
+
+  @Override
+  public void awaitCompletion() throws InterruptedException {
+    for (Thread thread : threads) {
+      thread.join();
+    }
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(DRAIN_TIMEOUT_SECONDS);
+    while (inFlightCount.get() > 0 && handlerError == null) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IllegalStateException(
+            inFlightCount.get()
+                + " transactions did not complete within "
+                + DRAIN_TIMEOUT_SECONDS
+                + " s of the last arrival");
+      }
+      Thread.sleep(5);
+    }
+    if (handlerError != null) {
+      throw new IllegalStateException(
+          "a transaction ended with an unexpected exception: " + handlerError, handlerError);
+    }
+  }
+
+  private void generateArrivals(SplittableRandom random, DoubleUnaryOperator rateAtSecond) {
+    double elapsedSeconds = 0;
+    long wakeNanos = System.nanoTime();
+    while (true) {
+      elapsedSeconds -=
+          Math.log(1 - random.nextDouble()) / rateAtSecond.applyAsDouble(elapsedSeconds);
+      if (elapsedSeconds >= recorder.getSchedule().getTotalSeconds()) {
+        return;
+      }
+      long arrivalNanos = recorder.getStartNanos() + (long) (elapsedSeconds * 1e9);
+      while (arrivalNanos - wakeNanos > 0 && !stopped) {
+        long intervalNanos =
+            Math.min(MAX_PARK_NANOS, Math.max(arrivalNanos - wakeNanos, MIN_WAKE_INTERVAL_NANOS));
+        LockSupport.parkNanos(wakeNanos + intervalNanos - System.nanoTime());
+        wakeNanos = System.nanoTime();
+      }
+      if (stopped) {
+        return;
+      }
+      dispatchArrival(random, arrivalNanos);
+    }
+  }
+
+  private void dispatchArrival(SplittableRandom random, long arrivalNanos) {
+    if (inFlightCount.get() >= MAX_IN_FLIGHT) {
+      recorder.recordFailure("IN_FLIGHT_LIMIT", arrivalNanos);
+      return;
+    }
+    inFlightCount.incrementAndGet();
+    var unused =
+        handler
+            .handleArrival(random, arrivalNanos, recorder)
+            .whenComplete(
+                (result, error) -> {
+                  if (error != null) {
+                    handlerError = error;
+                  }
+                  inFlightCount.decrementAndGet();
+                });
+  }
+}

@@ -1,0 +1,40 @@
+package io.probekv.bench.measure;
+
+/**
+ * The names of the counters and histograms that the report reads. Scenarios define further ones.
+ */
+public final class Metrics {
+  /** Counts scheduled arrivals of the main workload, reads included. */
+  public static final String OFFERED = "offered";
+
+  public static final String COMMITTED = "committed";
+  public static final String DECLINED = "declined";
+  public static final String ROLLED_BACK = "rolled_back";
+  public static final String READS = "reads";
+
+  /** Counts, and records the latency of, transactions that failed after retries. */
+  public static final String FAILED = "failed";
+
+  /** The latency of every transaction that is not a read and did not fail. */
+  public static final String PAYMENT_LATENCY = "payment";
+
+  /** Followed by an error code; counts failed attempts. */
+  public static final String ABORTS_PREFIX = "aborts.";
+
+  /** Followed by an error code; counts transactions that failed after retries. */
+  public static final String FAILURES_PREFIX = "failures.";
+
+  /** Followed by a message family; counts messages that servers sent. */
+  public static final String MESSAGES_PREFIX = "messages.";
+
+  public static final String SERVER_CPU_MICROS = "server_cpu_us";
+  public static final String CLIENT_CPU_MICROS = "client_cpu_us";
+
+  /** Counts the machines that stopped a search trial because of its backlog. */
+  public static final String STOPPED_EARLY = "stopped_early";
+
+  /** Counts, for each step, the server processes that answered at both of its ends. */
+  public static final String SAMPLED_SERVERS = "sampled_servers";
+
+  private Metrics() {}
+}

@@ -1,0 +1,100 @@
+package io.probekv.bench.measure;
+
+import io.probekv.protocol.ErrorCode;
+import java.util.Map;
+
+/**
+ * The result of consecutive steps of a schedule, with the field names of the JSON report.
+ *
+ * @param rate the offered payments a second
+ * @param committedPerS payments acknowledged during the step, a second
+ * @param committed payments scheduled during the step that were acknowledged at any time
+ * @param aborts failed attempts by error code
+ * @param failures transactions that failed after retries, by their last error code
+ * @param serverCpuUsPerTxn CPU time of all servers per payment acknowledged during the step
+ */
+public record StepResult(
+    Map<String, LatencySummary> latency,
+    Map<String, Long> counters,
+    double rate,
+    int seconds,
+    long committed,
+    long declined,
+    long failed,
+    long deadlocks,
+    Map<String, Long> aborts,
+    Map<String, Long> failures,
+    double committedPerS,
+    double p50Ms,
+    double p99Ms,
+    double p999Ms,
+    double maxMs,
+    double serverCpuUsPerTxn,
+    double clientCpuUsPerTxn,
+    double messagesPerTxn,
+    boolean sloMet) {
+  private static final double SLO_P99_MS = 50;
+  private static final double SLO_P999_MS = 250;
+  private static final double SLO_FAILED_FRACTION = 1e-4;
+
+  /**
+   * Returns the combined result of the steps from {@code firstStep} to {@code endStep} (exclusive).
+   */
+  public static StepResult of(RunRecorder recorder, int firstStep, int endStep) {
+    Schedule schedule = recorder.getSchedule();
+    int seconds = schedule.getStartSecond(endStep) - schedule.getStartSecond(firstStep);
+    Measurements measured = new Measurements(3);
+    double offered = 0;
+    for (int i = firstStep; i < endStep; i++) {
+      measured.mergeSnapshot(recorder.getStep(i).createSnapshot());
+      offered += schedule.getStep(i).rate() * schedule.getStep(i).seconds();
+    }
+    long acknowledged =
+        recorder.getTimeline().stream()
+            .skip(schedule.getStartSecond(firstStep))
+            .limit(seconds)
+            .mapToLong(second -> second.getCount(Metrics.COMMITTED))
+            .sum();
+    LatencySummary latency = measured.getLatency(Metrics.PAYMENT_LATENCY);
+    Map<String, Long> aborts = measured.getCounts(Metrics.ABORTS_PREFIX);
+    long messageCount =
+        measured.getCounts(Metrics.MESSAGES_PREFIX).values().stream()
+            .mapToLong(Long::longValue)
+            .sum();
+    return new StepResult(
+        measured.getLatencies(),
+        measured.getCounts(""),
+        offered / seconds,
+        seconds,
+        measured.getCount(Metrics.COMMITTED),
+        measured.getCount(Metrics.DECLINED),
+        measured.getCount(Metrics.FAILED),
+        aborts.getOrDefault(ErrorCode.DEADLOCK.name(), 0L),
+        aborts,
+        measured.getCounts(Metrics.FAILURES_PREFIX),
+        divideRounded(acknowledged, seconds),
+        latency.p50Ms(),
+        latency.p99Ms(),
+        latency.p999Ms(),
+        latency.maxMs(),
+        divideRounded(measured.getCount(Metrics.SERVER_CPU_MICROS), acknowledged),
+        divideRounded(measured.getCount(Metrics.CLIENT_CPU_MICROS), acknowledged),
+        divideRounded(messageCount, acknowledged),
+        meetsSlo(measured));
+  }
+
+  /** Returns whether {@code measured} has payments and meets the latency and failure limits. */
+  static boolean meetsSlo(Measurements measured) {
+    LatencySummary latency = measured.getLatency(Metrics.PAYMENT_LATENCY);
+    long failed = measured.getCount(Metrics.FAILED);
+    return latency.count() > 0
+        && measured.getCount(Metrics.STOPPED_EARLY) == 0
+        && latency.p99Ms() <= SLO_P99_MS
+        && latency.p999Ms() <= SLO_P999_MS
+        && failed <= SLO_FAILED_FRACTION * (latency.count() + failed);
+  }
+
+  private static double divideRounded(long dividend, long divisor) {
+    return divisor == 0 ? 0 : Math.round(100.0 * dividend / divisor) / 100.0;
+  }
+}

@@ -1,0 +1,72 @@
+package io.probekv.bench.payments;
+
+import io.probekv.bench.driver.RecordId;
+import io.probekv.bench.driver.TargetTransaction;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The plan of one transaction that moves money.
+ *
+ * <p>Entry {@code i} changes an account by {@code factor * amount + offset}. The first {@code
+ * lockedCount} entries are locked and read one at a time and written by the client; the others are
+ * adds. Entry 0 is the debit, which must not take its account below 0.
+ */
+public final class Payment {
+  private static final int MAX_ENTRIES = 5;
+  final String label;
+  final RecordId recordId;
+  final long amount;
+  int lockedCount;
+  int entryCount;
+
+  /** If positive, the amount is the balance of entry 0 divided by this. */
+  int balanceDivisor;
+
+  /** The client's delay between its last lock and its commit. */
+  int stallMs;
+
+  /** If positive, the client rolls back after locking this many accounts. */
+  int rollbackAfterLocks;
+
+  int lockTimeoutMs;
+
+  /** Set during execution, once an attempt has ended in {@code OUTCOME_UNKNOWN}. */
+  boolean hadUnknownOutcome;
+
+  /** Three values per entry: account id, factor and offset. */
+  private final int[] entries = new int[3 * MAX_ENTRIES];
+
+  Payment(String label, RecordId recordId, long amount) {
+    this.label = label;
+    this.recordId = recordId;
+    this.amount = amount;
+  }
+
+  /** Appends an entry, unless {@code accountId} already has one. */
+  void addEntry(int accountId, int factor, int offset) {
+    for (int i = 0; i < entryCount; i++) {
+      if (getAccountId(i) == accountId) {
+        return;
+      }
+    }
+    entries[3 * entryCount] = accountId;
+    entries[3 * entryCount + 1] = factor;
+    entries[3 * entryCount + 2] = offset;
+    entryCount++;
+  }
+
+  int getAccountId(int entryIndex) {
+    return entries[3 * entryIndex];
+  }
+
+  long getDelta(int entryIndex, long actualAmount) {
+    return entries[3 * entryIndex + 1] * actualAmount + entries[3 * entryIndex + 2];
+  }
+
+  /** Takes the first locks. They include the record's, so that at most one attempt can commit. */
+  CompletableFuture<TargetTransaction.FirstRead> lockFirstKeys(TargetTransaction transaction) {
+    return lockedCount == 0
+        ? transaction.lockRecord(recordId)
+        : transaction.lockBalanceAndRecord(getAccountId(0), recordId);
+  }
+}

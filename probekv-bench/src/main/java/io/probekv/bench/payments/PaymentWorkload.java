@@ -1,0 +1,157 @@
+package io.probekv.bench.payments;
+
+import io.probekv.bench.driver.AccountKind;
+import io.probekv.bench.driver.Target;
+import io.probekv.bench.driver.TargetErrors;
+import io.probekv.bench.generator.ArrivalHandler;
+import io.probekv.bench.measure.Metrics;
+import io.probekv.bench.measure.RunRecorder;
+import io.probekv.protocol.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs payments on a target, and records each outcome in the run's measurements and in the ledger.
+ */
+public final class PaymentWorkload implements ArrivalHandler {
+  private final Target target;
+  private final PaymentFactory factory;
+  private final Ledger ledger;
+  private final boolean forbidsDeadlocks;
+
+  /** With {@code forbidsDeadlocks}, any {@code DEADLOCK} fails the audit. */
+  public PaymentWorkload(
+      Target target, PaymentFactory factory, Ledger ledger, boolean forbidsDeadlocks) {
+    this.target = target;
+    this.factory = factory;
+    this.ledger = ledger;
+    this.forbidsDeadlocks = forbidsDeadlocks;
+  }
+
+  public PaymentFactory getFactory() {
+    return factory;
+  }
+
+  @Override
+  public CompletableFuture<?> handleArrival(
+      RandomGenerator random, long arrivalNanos, RunRecorder recorder) {
+    recorder.countEvent(Metrics.OFFERED, arrivalNanos);
+    PaymentType type = factory.chooseType(random);
+    CompletableFuture<?> completion;
+    if (type == PaymentType.BALANCE_READ) {
+      completion =
+          readBalance(factory.chooseAccount(AccountKind.CUSTOMER, random))
+              .thenRun(
+                  () -> {
+                    recorder.countEvent(Metrics.READS, arrivalNanos);
+                    recorder.recordLatency(type.getLabel(), arrivalNanos);
+                  });
+    } else {
+      completion =
+          executePayment(
+                  factory.createPayment(type, random),
+                  code -> recorder.countEvent(Metrics.ABORTS_PREFIX + code, arrivalNanos))
+              .thenAccept(
+                  outcome -> recorder.recordPayment(type.getLabel(), outcome, arrivalNanos));
+    }
+    return TargetErrors.handleFailure(
+        completion, code -> recorder.recordFailure(code.name(), arrivalNanos));
+  }
+
+  /**
+   * Runs a scenario's payment. It is audited, but recorded only under its label and not toward the
+   * SLO.
+   */
+  public CompletableFuture<?> runScenarioPayment(
+      Payment payment, long arrivalNanos, RunRecorder recorder) {
+    String prefix = payment.label + ".";
+    return TargetErrors.handleFailure(
+        executePayment(
+                payment,
+                code -> recorder.countEvent(prefix + Metrics.ABORTS_PREFIX + code, arrivalNanos))
+            .thenAccept(
+                outcome -> {
+                  recorder.countEvent(prefix + outcome, arrivalNanos);
+                  recorder.recordLatency(payment.label, arrivalNanos);
+                }),
+        code -> recorder.countEvent(prefix + Metrics.FAILED, arrivalNanos));
+  }
+
+  /** Reads a balance without locks and checks it against the floor. */
+  public CompletableFuture<Long> readBalance(int accountId) {
+    return target
+        .readBalance(accountId)
+        .thenApply(
+            balance -> {
+              if (balance < 0) {
+                ledger.recordViolation(
+                    "a read of account id "
+                        + accountId
+                        + " returned "
+                        + balance
+                        + ", below the floor of 0");
+              }
+              return balance;
+            });
+  }
+
+  /** Returns the counter name of the payment's outcome, or fails with its last error. */
+  private CompletableFuture<String> executePayment(
+      Payment payment, Consumer<ErrorCode> abortListener) {
+    Target.Options options =
+        new Target.Options(
+            payment.label,
+            payment.lockTimeoutMs,
+            failure -> {
+              abortListener.accept(failure.getCode());
+              payment.hadUnknownOutcome |= failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+              if (failure.getCode() == ErrorCode.DEADLOCK && forbidsDeadlocks) {
+                ledger.recordViolation(
+                    "DEADLOCK among transactions that lock in one order: " + failure.getMessage());
+              }
+            });
+    return target
+        .runTransaction(
+            options, transaction -> new PaymentAttempt(payment, transaction).runAttempt())
+        .handle(
+            (result, error) ->
+                error == null ? recordResult(payment, result) : recordError(payment, error));
+  }
+
+  private String recordResult(Payment payment, PaymentAttempt.Result result) {
+    if (result.minBalance() < 0) {
+      ledger.recordViolation(
+          payment.recordId
+              + " read a balance of "
+              + result.minBalance()
+              + ", below the floor of 0");
+    }
+    if (result.duplicate() && !payment.hadUnknownOutcome) {
+      ledger.recordViolation(
+          payment.recordId + " was written by an attempt that was reported as aborted");
+    }
+    if (result.amount() == PaymentAttempt.DECLINED) {
+      return Metrics.DECLINED;
+    }
+    ledger.recordCommit(payment, result.amount());
+    return Metrics.COMMITTED;
+  }
+
+  private String recordError(Payment payment, Throwable error) {
+    ErrorCode code = TargetErrors.findCode(error);
+    if (code == ErrorCode.DUPLICATE) {
+      return recordResult(payment, new PaymentAttempt.Result(payment.amount, 0, true));
+    }
+    if (code == ErrorCode.OUTCOME_UNKNOWN || payment.hadUnknownOutcome) {
+      ledger.recordUnknownOutcome(payment);
+    }
+    if (code == ErrorCode.CONDITION_FAILED) {
+      return Metrics.DECLINED;
+    }
+    if (TargetErrors.unwrapError(error) instanceof PaymentAttempt.RollbackException) {
+      return Metrics.ROLLED_BACK;
+    }
+    throw TargetErrors.wrapError(error);
+  }
+}

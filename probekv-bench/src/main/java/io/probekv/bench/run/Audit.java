@@ -1,0 +1,101 @@
+package io.probekv.bench.run;
+
+import io.probekv.bench.driver.Accounts;
+import io.probekv.bench.driver.Dataset;
+import io.probekv.bench.driver.RecordId;
+import io.probekv.bench.payments.Ledger;
+import io.probekv.protocol.wire.Codec;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Compares every balance with its initial value plus the payments that all machines saw
+ * acknowledged.
+ */
+final class Audit {
+  private static final Codec<Deltas> DELTAS_CODEC = Codec.of(Deltas.class);
+  private static final Codec<AuditResult> RESULT_CODEC = Codec.of(AuditResult.class);
+  private final Environment environment;
+  private final Accounts accounts;
+  private final int firstId;
+  private final int endId;
+  private final long[] initialBalances;
+
+  /** One machine's net changes to another machine's partition of the accounts. */
+  public record Deltas(long[] values) {}
+
+  /**
+   * Call before any machine starts payments. Unless {@code freshlyLoaded}, reads the initial
+   * balances.
+   */
+  Audit(Environment environment, Accounts accounts, boolean freshlyLoaded) {
+    this.environment = environment;
+    this.accounts = accounts;
+    firstId = getPartitionStart(environment.fleet().getMachineIndex());
+    endId = getPartitionStart(environment.fleet().getMachineIndex() + 1);
+    initialBalances =
+        freshlyLoaded
+            ? IntStream.range(firstId, endId)
+                .mapToLong(id -> accounts.getKind(id).getInitialBalance())
+                .toArray()
+            : environment.dataset().readBalances(firstId, endId);
+    for (int i = 0; i < initialBalances.length; i++) {
+      if (initialBalances[i] == Dataset.MISSING_BALANCE) {
+        throw new IllegalArgumentException(
+            "--skip-load needs loaded accounts, but "
+                + accounts.getBalanceKey(firstId + i)
+                + " is missing");
+      }
+    }
+  }
+
+  /** Call after this machine's transactions have ended. Returns the result of the whole fleet. */
+  AuditResult checkLedger(Ledger ledger) {
+    int resolvedCount = ledger.resolveUnknownOutcomes(environment.target());
+    long[] expected = initialBalances.clone();
+    environment
+        .fleet()
+        .exchangeValues(
+            DELTAS_CODEC,
+            machine ->
+                new Deltas(
+                    ledger.getDeltas(getPartitionStart(machine), getPartitionStart(machine + 1))),
+            deltas -> Arrays.setAll(expected, i -> expected[i] + deltas.values()[i]));
+    long[] actual = environment.dataset().readBalances(firstId, endId);
+    for (int i = 0; i < expected.length; i++) {
+      if (actual[i] != expected[i]) {
+        ledger.recordViolation(
+            accounts.getBalanceKey(firstId + i)
+                + " is "
+                + (actual[i] == Dataset.MISSING_BALANCE ? "missing" : Long.toString(actual[i]))
+                + ", expected "
+                + expected[i]);
+      } else if (actual[i] < 0) {
+        ledger.recordViolation(
+            accounts.getBalanceKey(firstId + i) + " is " + actual[i] + ", below the floor of 0");
+      }
+    }
+    List<RecordId> sample = ledger.getRecordSample();
+    int missingCount = sample.size() - environment.dataset().countRecords(sample);
+    if (missingCount > 0) {
+      ledger.recordViolation(
+          missingCount + " of " + sample.size() + " sampled payment records are missing");
+    }
+    AuditResult local =
+        new AuditResult(
+            expected.length,
+            ledger.getCommitCount(),
+            sample.size(),
+            resolvedCount,
+            ledger.getViolationCount(),
+            ledger.getViolationExamples());
+    return environment.fleet().gatherValues(RESULT_CODEC, local).stream()
+        .reduce(AuditResult::mergeWith)
+        .orElseThrow();
+  }
+
+  private int getPartitionStart(int machineIndex) {
+    return environment.fleet().getPartitionStart(accounts.countAccounts(), machineIndex);
+  }
+}

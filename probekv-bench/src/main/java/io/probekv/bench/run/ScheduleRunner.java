@@ -1,0 +1,124 @@
+package io.probekv.bench.run;
+
+import io.probekv.bench.fleet.Fleet;
+import io.probekv.bench.generator.ArrivalHandler;
+import io.probekv.bench.generator.OpenLoopGenerator;
+import io.probekv.bench.generator.TrafficSource;
+import io.probekv.bench.measure.Metrics;
+import io.probekv.bench.measure.RunRecorder;
+import io.probekv.bench.measure.Schedule;
+import io.probekv.bench.scenario.Scenario;
+import io.probekv.protocol.wire.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs schedules on every machine of the fleet from a common start time, and merges their
+ * measurements.
+ */
+final class ScheduleRunner {
+  private static final Codec<Ready> READY_CODEC = Codec.of(Ready.class);
+  private static final Codec<RunRecorder.Snapshot> SNAPSHOT_CODEC =
+      Codec.of(RunRecorder.Snapshot.class);
+  private static final int FLEET_START_DELAY_MS = 2_000;
+  private static final int LOCAL_START_DELAY_MS = 100;
+  private final BenchSettings settings;
+  private final Environment environment;
+  private final ArrivalHandler workload;
+  private final List<Scenario> scenarios;
+  private final SplittableRandom random;
+
+  /** The Unix time at which a machine was ready to start. */
+  public record Ready(long epochMs) {}
+
+  /** Called after each second of a run. */
+  interface Observer {
+    /**
+     * Returns false to stop arrivals early. {@code runSecond} counts from the start of the warm-up.
+     */
+    boolean observeSecond(RunRecorder recorder, int runSecond, int inFlightCount);
+  }
+
+  ScheduleRunner(
+      BenchSettings settings,
+      Environment environment,
+      ArrivalHandler workload,
+      List<Scenario> scenarios) {
+    this.settings = settings;
+    this.environment = environment;
+    this.workload = workload;
+    this.scenarios = scenarios;
+    random =
+        new SplittableRandom(
+            settings.seed() + ((long) environment.fleet().getMachineIndex() << 48));
+  }
+
+  RunRecorder runSchedule(Schedule schedule, Observer observer) {
+    Fleet fleet = environment.fleet();
+    long readyEpochMs =
+        fleet.gatherValues(READY_CODEC, new Ready(System.currentTimeMillis())).stream()
+            .mapToLong(Ready::epochMs)
+            .max()
+            .orElseThrow();
+    long startEpochMs =
+        readyEpochMs + (fleet.getMachineCount() > 1 ? FLEET_START_DELAY_MS : LOCAL_START_DELAY_MS);
+    RunRecorder local = new RunRecorder(schedule, startEpochMs);
+    try {
+      generateTraffic(local, observer);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("the benchmark was interrupted", e);
+    }
+    RunRecorder merged = new RunRecorder(schedule, startEpochMs);
+    fleet.gatherValues(SNAPSHOT_CODEC, local.createSnapshot()).forEach(merged::mergeSnapshot);
+    return merged;
+  }
+
+  private void generateTraffic(RunRecorder recorder, Observer observer)
+      throws InterruptedException {
+    double arrivalsPerFleetPayment =
+        settings.mix().computeArrivalsPerPayment() / environment.fleet().getMachineCount();
+    OpenLoopGenerator generator = new OpenLoopGenerator(recorder, workload);
+    List<TrafficSource> sources = new ArrayList<>(List.of(generator));
+    UsageMeter meter = new UsageMeter(environment);
+    try {
+      generator.startArrivals(
+          settings.generatorThreads(),
+          random,
+          second -> recorder.getSchedule().getRate(second) * arrivalsPerFleetPayment);
+      scenarios.forEach(scenario -> sources.add(scenario.startTraffic(recorder, random.split())));
+      if (!observeRun(recorder, observer, generator, meter)) {
+        sources.forEach(TrafficSource::stopArrivals);
+        recorder.getStep(1).addCount(Metrics.STOPPED_EARLY, 1);
+      }
+      for (TrafficSource source : sources) {
+        source.awaitCompletion();
+      }
+    } finally {
+      sources.forEach(TrafficSource::stopArrivals);
+    }
+    meter.addUsage(recorder);
+  }
+
+  /** Returns whether the schedule ran to its end. */
+  private static boolean observeRun(
+      RunRecorder recorder, Observer observer, OpenLoopGenerator generator, UsageMeter meter)
+      throws InterruptedException {
+    int runSecond = 0;
+    for (int stepIndex = 0; stepIndex < recorder.getSchedule().getStepCount(); stepIndex++) {
+      for (int i = 0; i < recorder.getSchedule().getStep(stepIndex).seconds(); i++, runSecond++) {
+        TimeUnit.NANOSECONDS.sleep(
+            recorder.getStartNanos()
+                + TimeUnit.SECONDS.toNanos(runSecond + 1L)
+                - System.nanoTime());
+        if (!observer.observeSecond(recorder, runSecond, generator.getInFlightCount())) {
+          return false;
+        }
+      }
+      meter.markStepEnd();
+    }
+    return true;
+  }
+}

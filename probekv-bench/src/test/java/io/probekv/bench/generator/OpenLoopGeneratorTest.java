@@ -1,0 +1,66 @@
+package io.probekv.bench.generator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.probekv.bench.measure.Metrics;
+import io.probekv.bench.measure.RunRecorder;
+import io.probekv.bench.measure.Schedule;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class OpenLoopGeneratorTest {
+  @Test
+  void keepsPoissonArrivalTimesWhenItStartsLate() throws InterruptedException {
+    Schedule schedule =
+        new Schedule(0, List.of(new Schedule.Step(1_000, 10), new Schedule.Step(4_000, 10)));
+    RunRecorder recorder = new RunRecorder(schedule, System.currentTimeMillis() - 30_000);
+    LongArrayList arrivals = new LongArrayList();
+    OpenLoopGenerator generator =
+        new OpenLoopGenerator(
+            recorder,
+            (random, arrivalNanos, run) -> {
+              run.countEvent(Metrics.OFFERED, arrivalNanos);
+              return CompletableFuture.completedFuture(arrivals.add(arrivalNanos));
+            });
+    generator.startArrivals(1, new SplittableRandom(1), schedule::getRate);
+    generator.awaitCompletion();
+
+    assertThat(recorder.getStep(1).getCount(Metrics.OFFERED)).isBetween(9_600L, 10_400L);
+    assertThat(recorder.getStep(2).getCount(Metrics.OFFERED)).isBetween(39_200L, 40_800L);
+    // An exponential gap exceeds its mean with probability 1/e.
+    assertThat(
+            IntStream.range(0, 9_000)
+                .filter(i -> arrivals.getLong(i + 1) - arrivals.getLong(i) > 1_000_000)
+                .count())
+        .isBetween(3_130L, 3_490L);
+  }
+
+  @Test
+  void reportsAnUnexpectedExceptionOfATransaction() {
+    RunRecorder recorder =
+        new RunRecorder(
+            new Schedule(0, List.of(new Schedule.Step(100, 1))),
+            System.currentTimeMillis() - 2_000);
+    OpenLoopGenerator generator =
+        new OpenLoopGenerator(
+            recorder,
+            (random, arrivalNanos, run) ->
+                CompletableFuture.failedFuture(new ArithmeticException("injected")));
+    generator.startArrivals(1, new SplittableRandom(1), second -> 100);
+    assertThatThrownBy(generator::awaitCompletion).hasMessageContaining("injected");
+  }
+
+  @Test
+  void zipfGivesTheTopOfTenThousandMerchantsATenth() {
+    WeightedSampler sampler = WeightedSampler.createZipf(10_000, 0.99);
+    Random random = new Random(1);
+    assertThat(IntStream.range(0, 100_000).filter(i -> sampler.sampleIndex(random) == 0).count())
+        .isBetween(9_400L, 10_200L);
+  }
+}

@@ -1,0 +1,173 @@
+package io.probekv.cli.bench;
+
+import io.probekv.bench.run.BenchReport;
+import io.probekv.bench.run.BenchSettings;
+import io.probekv.bench.run.Benchmark;
+import io.probekv.bench.run.InterfaceBenchmark;
+import io.probekv.bench.run.ReportFormatter;
+import io.probekv.cli.OptionChecks;
+import io.probekv.cli.TlsOptions;
+import io.probekv.cli.cluster.ClusterOptions;
+import io.probekv.cli.cluster.ClusterSettings;
+import io.probekv.cli.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/**
+ * Loads, runs and audits a workload. Progress goes to standard error and the report to standard
+ * output.
+ */
+@Command(
+    name = "bench",
+    abbreviateSynopsis = true,
+    description =
+        "Load, run and audit a workload. The load overwrites the benchmark's accounts. Exits with 1 if the audit fails.")
+public final class BenchCommand implements Callable<Integer> {
+  @SuppressWarnings("NullAway.Init")
+  @Spec
+  CommandSpec spec;
+
+  @Option(
+      names = "--workload",
+      paramLabel = "W",
+      description = "One of ${COMPLETION-CANDIDATES} (default: payments).")
+  Workload workload = Workload.PAYMENTS;
+
+  @Option(
+      names = "--connect",
+      paramLabel = "HOST:PORT",
+      description =
+          "Servers of an existing cluster, separated by commas. Default: start a local cluster.")
+  String addresses = "";
+
+  @Option(names = "--json", description = "Print the report as one line of JSON.")
+  boolean json;
+
+  @Mixin RateOptions rateOptions = new RateOptions();
+  @Mixin DataOptions dataOptions = new DataOptions();
+  @Mixin ScenarioOptions scenarioOptions = new ScenarioOptions();
+  @Mixin TargetOptions targetOptions = new TargetOptions();
+  @Mixin FleetOptions fleetOptions = new FleetOptions();
+  @Mixin TlsOptions tlsOptions = new TlsOptions();
+  @Mixin ClusterOptions clusterOptions = new ClusterOptions();
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "Directory of the local cluster, kept afterwards (default: temporary).")
+  @Nullable Path directory;
+
+  @Option(
+      names = "--fault",
+      paramLabel = "SECOND:ACTION:SERVER",
+      split = ",",
+      description =
+          "Apply kill, stop, wipe, start, pause, resume, isolate or heal to a server id, or 'all', of the local cluster, such as 10:kill:2,20:start:2.")
+  List<String> faultTexts = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    boolean targetsProbeKv = targetOptions.kind != TargetOptions.Kind.POSTGRES;
+    boolean ownsCluster = targetsProbeKv && addresses.isEmpty();
+    BenchSettings settings = rateOptions.createSettings(workload, dataOptions);
+    BiConsumer<Benchmark, TargetResources> scenarioInstaller =
+        scenarioOptions.createInstaller(workload, settings, targetsProbeKv);
+    targetOptions.validateOptions();
+    fleetOptions.validateOptions(targetsProbeKv && !ownsCluster);
+    if (!ownsCluster) {
+      rejectClusterOptions();
+    }
+    List<Fault> faults = parseFaults(settings);
+    try (LocalCluster cluster = ownsCluster ? startCluster() : null;
+        TargetResources resources =
+            new TargetResources(
+                targetOptions,
+                cluster == null ? addresses : cluster.getConnectString(),
+                tlsOptions.createClientOptions())) {
+      if (workload == Workload.INTERFACES) {
+        return runInterfaces(settings, resources);
+      }
+      Benchmark benchmark =
+          new Benchmark(
+              settings,
+              resources.createEnvironment(
+                  settings.mix().accounts(),
+                  fleetOptions.createFleet(resources),
+                  this::printProgress));
+      scenarioInstaller.accept(benchmark, resources);
+      for (Fault fault : faults) {
+        fault.scheduleOn(benchmark, Objects.requireNonNull(cluster), this::printProgress);
+      }
+      BenchReport report = benchmark.runBenchmark();
+      printReport(ReportFormatter.formatText(report), ReportFormatter.formatJson(report));
+      return report.auditDetails().hasPassed() ? 0 : 1;
+    }
+  }
+
+  private int runInterfaces(BenchSettings settings, TargetResources resources) {
+    if (targetOptions.kind != TargetOptions.Kind.PROBEKV) {
+      throw new IllegalArgumentException("--workload interfaces needs --target probekv");
+    }
+    InterfaceBenchmark.Report report =
+        new InterfaceBenchmark(
+                resources.getClient(), settings.seed(), settings.seconds(), this::printProgress)
+            .runBenchmark();
+    printReport(
+        "Audit: " + report.audit() + " (" + report.wrongValues() + " wrong values)",
+        ReportFormatter.convertToJson(report).toString());
+    return report.wrongValues() == 0 ? 0 : 1;
+  }
+
+  private List<Fault> parseFaults(BenchSettings settings) {
+    List<Fault> faults = faultTexts.stream().map(Fault::parseFault).toList();
+    for (Fault fault : faults) {
+      RateOptions.requireWithinSteps("--fault", fault.second(), settings);
+      OptionChecks.requireRange(
+          "--fault server", fault.serverId(), 0, clusterOptions.toSettings().serverCount());
+    }
+    return faults;
+  }
+
+  private void rejectClusterOptions() {
+    List<String> names = new ArrayList<>(List.of("--dir", "--fault"));
+    CommandSpec.forAnnotatedObject(new ClusterOptions())
+        .options()
+        .forEach(option -> names.add(option.longestName()));
+    for (String name : names) {
+      if (spec.commandLine().getParseResult().hasMatchedOption(name)) {
+        throw new IllegalArgumentException(
+            name + " applies to a local cluster, not to --connect or --target postgres");
+      }
+    }
+  }
+
+  private LocalCluster startCluster() throws IOException {
+    ClusterSettings settings = clusterOptions.toSettings();
+    printProgress("Starting " + settings.serverCount() + " servers");
+    return directory == null
+        ? LocalCluster.startTemporary(settings)
+        : LocalCluster.start(directory, settings);
+  }
+
+  private void printReport(String text, String jsonLine) {
+    if (json) {
+      printProgress(text);
+    }
+    spec.commandLine().getOut().println(json ? jsonLine : text);
+  }
+
+  private void printProgress(String line) {
+    spec.commandLine().getErr().println(line);
+  }
+}

@@ -1,0 +1,129 @@
+package io.probekv.cli.bench;
+
+import io.probekv.bench.measure.Schedule;
+import io.probekv.bench.payments.PaymentMix;
+import io.probekv.bench.payments.PaymentType;
+import io.probekv.bench.run.BenchSettings;
+import io.probekv.bench.run.RateStep;
+import io.probekv.cli.OptionChecks;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The offered rate over time. */
+final class RateOptions {
+  private static final Pattern STEP = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?)(%?)(?::(\\d{1,9}))?");
+  private static final int MAX_RATE = 10_000_000;
+  private static final int MAX_STEPS = 100;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N[%][:S]",
+      split = ",",
+      description =
+          "Payments a second over all machines, or a percentage of the highest rate within the SLO. A list such as 70%%:10,200%%:10 gives steps of S seconds. Default: search for the highest rate; thrash: 70%%.")
+  List<String> rates = new ArrayList<>();
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "S",
+      description = "Measured duration (default: 20; interfaces: 2 per operation).")
+  @Nullable Integer seconds;
+
+  @Option(
+      names = "--warmup-seconds",
+      paramLabel = "S",
+      description = "Unmeasured time before the first run (default: 10).")
+  int warmupSeconds = 10;
+
+  @Option(
+      names = "--search-from",
+      paramLabel = "N",
+      description = "First rate of the search (default: 4000; 250 if every account is locked).")
+  @Nullable Integer firstTrialRate;
+
+  @Option(
+      names = "--trial-seconds",
+      paramLabel = "S",
+      description = "Duration of one search trial (default: 3).")
+  int trialSeconds = 3;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "K",
+      description = "Seed of arrival times and transactions (default: random).")
+  long seed = new SecureRandom().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--generator-threads",
+      paramLabel = "N",
+      description = "Threads that generate arrivals (default: 1).")
+  int generatorThreads = 1;
+
+  BenchSettings createSettings(Workload workload, DataOptions data) {
+    PaymentMix mix = data.createMix(workload);
+    int stepSeconds =
+        DataOptions.resolveCount(
+            "--seconds",
+            seconds,
+            workload == Workload.INTERFACES ? 2 : 20,
+            1,
+            Schedule.MAX_SECONDS);
+    boolean lockBound = mix.locksAllAccounts() || mix.getShare(PaymentType.CHECKOUT) == 0;
+    int firstRate =
+        DataOptions.resolveCount(
+            "--search-from", firstTrialRate, lockBound ? 250 : 4_000, 10, MAX_RATE);
+    OptionChecks.requireRange("--warmup-seconds", warmupSeconds, 0, 600);
+    OptionChecks.requireRange("--trial-seconds", trialSeconds, 1, 600);
+    OptionChecks.requireRange("--generator-threads", generatorThreads, 1, 64);
+    List<RateStep> steps =
+        (rates.isEmpty() && workload == Workload.THRASH ? List.of("70%") : rates)
+            .stream().map(text -> parseStep(text, stepSeconds)).toList();
+    OptionChecks.requireRange("--rate step count", steps.size(), 0, MAX_STEPS);
+    OptionChecks.requireRange(
+        "--rate total seconds",
+        steps.stream().mapToInt(RateStep::seconds).sum(),
+        0,
+        Schedule.MAX_SECONDS);
+    return new BenchSettings(
+        workload.toString(),
+        mix,
+        seed,
+        generatorThreads,
+        warmupSeconds,
+        stepSeconds,
+        steps,
+        firstRate,
+        trialSeconds,
+        data.skipLoad,
+        data.oldRecordsPerCustomer);
+  }
+
+  private static RateStep parseStep(String text, int defaultSeconds) {
+    Matcher matcher = STEP.matcher(text);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException(
+          "--rate '" + text + "' is not of the form 5000, 70% or 5000:10");
+    }
+    RateStep step =
+        new RateStep(
+            Double.parseDouble(matcher.group(1)),
+            !matcher.group(2).isEmpty(),
+            matcher.group(3) == null ? defaultSeconds : Integer.parseInt(matcher.group(3)));
+    OptionChecks.requireRange("--rate", step.rate(), 1, step.percentOfPeak() ? 1_000 : MAX_RATE);
+    OptionChecks.requireRange("--rate seconds", step.seconds(), 1, Schedule.MAX_SECONDS);
+    return step;
+  }
+
+  /** Throws unless {@code second} lies within the steps that {@code --rate} gave. */
+  static void requireWithinSteps(String option, int second, BenchSettings settings) {
+    if (settings.steps().isEmpty()) {
+      throw new IllegalArgumentException(option + " needs --rate");
+    }
+    OptionChecks.requireRange(option + " second", second, 1, settings.sumStepSeconds());
+  }
+}

@@ -1,0 +1,75 @@
+package io.probekv.cli.bench;
+
+import io.probekv.cli.OptionChecks;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Selects and tunes the system under test. */
+final class TargetOptions {
+  enum Kind {
+    PROBEKV,
+    RESP,
+    POSTGRES
+  }
+
+  @Option(
+      names = "--target",
+      paramLabel = "T",
+      description = "probekv (the Java client; default), resp or postgres.")
+  Kind kind = Kind.PROBEKV;
+
+  @Option(
+      names = "--client-threads",
+      paramLabel = "N",
+      description = "Event loops of the client (default: half of the CPUs, 1 to 3).")
+  int threadCount = Math.max(1, Math.min(3, Runtime.getRuntime().availableProcessors() / 2));
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "Size of the connection pool (resp: 1024; postgres: 32).")
+  @Nullable Integer connectionCount;
+
+  @Option(
+      names = "--postgres-url",
+      paramLabel = "URL",
+      description = "JDBC URL. The load replaces the schema probekv_bench.")
+  String postgresUrl = "";
+
+  @Option(
+      names = "--postgres-pids",
+      paramLabel = "PID",
+      split = ",",
+      description = "Local postmasters, whose process trees' CPU time is reported.")
+  List<Long> postgresPids = new ArrayList<>();
+
+  @Option(
+      names = "--postgres-deadlock-timeout-ms",
+      paramLabel = "MS",
+      description = "deadlock_timeout; 0 keeps the server's setting (default: 10).")
+  int deadlockTimeoutMs = 10;
+
+  @Option(
+      names = "--postgres-merchant-first",
+      description = "Lock merchants before fee accounts at commit, instead of after.")
+  boolean locksMerchantFirst;
+
+  int resolveConnectionCount() {
+    return DataOptions.resolveCount(
+        "--connections", connectionCount, kind == Kind.POSTGRES ? 32 : 1_024, 1, 20_000);
+  }
+
+  void validateOptions() {
+    resolveConnectionCount();
+    OptionChecks.requireRange("--client-threads", threadCount, 1, 256);
+    OptionChecks.requireRange("--postgres-deadlock-timeout-ms", deadlockTimeoutMs, 0, 60_000);
+    if (kind == Kind.POSTGRES
+        ? !postgresUrl.startsWith("jdbc:postgresql:")
+        : !postgresUrl.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--target postgres and --postgres-url jdbc:postgresql://... need each other");
+    }
+  }
+}

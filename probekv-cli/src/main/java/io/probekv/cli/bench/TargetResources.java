@@ -1,0 +1,92 @@
+package io.probekv.cli.bench;
+
+import io.probekv.bench.driver.Accounts;
+import io.probekv.bench.driver.ClusterUsageSampler;
+import io.probekv.bench.driver.ProbeKvDataset;
+import io.probekv.bench.driver.ProbeKvTarget;
+import io.probekv.bench.driver.ProcessUsageSampler;
+import io.probekv.bench.driver.Target;
+import io.probekv.bench.fleet.Fleet;
+import io.probekv.bench.postgres.PostgresDataset;
+import io.probekv.bench.postgres.PostgresTarget;
+import io.probekv.bench.resp.RespPool;
+import io.probekv.bench.resp.RespTarget;
+import io.probekv.bench.run.Environment;
+import io.probekv.client.ClientOptions;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ServerConnection;
+import io.probekv.protocol.cluster.ServerInfo;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Owns the connections of one benchmark. */
+final class TargetResources implements AutoCloseable {
+  private final ArrayDeque<Runnable> closeActions = new ArrayDeque<>();
+  private final TargetOptions options;
+  private final String addresses;
+  private final ClientOptions clientOptions;
+  private @Nullable ProbeKvClient client;
+
+  TargetResources(TargetOptions options, String addresses, ClientOptions clientOptions) {
+    this.options = options;
+    this.addresses = addresses;
+    this.clientOptions = clientOptions;
+  }
+
+  /** Returns the Java client, which connects on the first call. */
+  ProbeKvClient getClient() {
+    if (client == null) {
+      client = ProbeKvClient.connect(addresses, clientOptions.withThreadCount(options.threadCount));
+      closeActions.push(client::close);
+    }
+    return client;
+  }
+
+  /** Opens a connection to a random server, which the caller closes. */
+  ServerConnection openServerConnection() {
+    List<ServerInfo> servers = getClient().getClusterMap().servers();
+    return ServerConnection.open(
+        servers.get(ThreadLocalRandom.current().nextInt(servers.size())).address(), clientOptions);
+  }
+
+  Environment createEnvironment(Accounts accounts, Fleet fleet, Consumer<String> progress) {
+    Target target =
+        switch (options.kind) {
+          case PROBEKV -> new ProbeKvTarget(getClient(), accounts);
+          case RESP ->
+              new RespTarget(
+                  new RespPool(
+                      getClient().getClusterMap(),
+                      options.threadCount,
+                      options.resolveConnectionCount()),
+                  accounts);
+          case POSTGRES ->
+              new PostgresTarget(
+                  new PostgresTarget.Settings(
+                      options.postgresUrl,
+                      options.resolveConnectionCount(),
+                      options.deadlockTimeoutMs,
+                      !options.locksMerchantFirst),
+                  accounts);
+        };
+    closeActions.push(target::close);
+    if (options.kind == TargetOptions.Kind.POSTGRES) {
+      PostgresDataset dataset = new PostgresDataset(options.postgresUrl, accounts);
+      closeActions.push(dataset::close);
+      return new Environment(
+          target, dataset, new ProcessUsageSampler(options.postgresPids), fleet, progress);
+    }
+    ClusterUsageSampler sampler = new ClusterUsageSampler(getClient(), clientOptions);
+    closeActions.push(sampler::close);
+    return new Environment(
+        target, new ProbeKvDataset(getClient(), accounts), sampler, fleet, progress);
+  }
+
+  @Override
+  public void close() {
+    closeActions.forEach(Runnable::run);
+  }
+}
