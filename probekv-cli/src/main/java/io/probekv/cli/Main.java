@@ -7,6 +7,9 @@ import io.probekv.cli.admin.SplitCommand;
 import io.probekv.cli.admin.VouchCommand;
 import io.probekv.cli.bench.BenchCommand;
 import io.probekv.cli.bench.DemoCommand;
+import io.probekv.cli.backup.BackupCommand;
+import io.probekv.cli.backup.RestoreCommand;
+import io.probekv.cli.backup.VerifyBackupCommand;
 import io.probekv.cli.check.CheckCommand;
 import io.probekv.cli.cluster.ClusterCommand;
 import io.probekv.cli.locks.DeadlocksCommand;
@@ -50,6 +53,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RemoveCommand.class,
       SplitCommand.class,
       VouchCommand.class,
+      BackupCommand.class,
+      VerifyBackupCommand.class,
+      RestoreCommand.class,
       HelpCommand.class,
     })
 public final class Main {
