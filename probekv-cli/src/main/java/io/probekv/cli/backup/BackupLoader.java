@@ -43,8 +43,7 @@ final class BackupLoader {
   void loadEntries(List<ScanEntry> entries) {
     for (int end = 0; end < entries.size(); ) {
       int start = end;
-      int endSlot =
-          client.getClusterMap().findShard(entries.get(start).key().getSlot()).endSlot();
+      int endSlot = client.getClusterMap().findShard(entries.get(start).key().getSlot()).endSlot();
       for (int sizeBytes = 0;
           end < Math.min(entries.size(), start + MAX_BATCH_KEYS)
               && sizeBytes < TARGET_BATCH_BYTES
