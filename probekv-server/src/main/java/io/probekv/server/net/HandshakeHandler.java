@@ -59,6 +59,8 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     }
     hasHandshake = true;
     Handshake handshake = Handshake.read((WireReader) frame);
+    // Messages may follow the handshake in its frame.
+    earlyFrames.add(frame);
     if (handshake instanceof Handshake.Peer peer) {
       acceptPeer(peer);
     } else {
