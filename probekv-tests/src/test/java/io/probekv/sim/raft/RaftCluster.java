@@ -1,0 +1,213 @@
+package io.probekv.sim.raft;
+
+import io.probekv.core.replication.ReplicaHost;
+import io.probekv.core.storage.log.LogSettings;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.sim.Envelope;
+import io.probekv.sim.SimNetwork;
+import io.probekv.sim.Simulator;
+import io.probekv.sim.disk.SimDisk;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * Simulated servers under {@link RaftInvariants}. Group 1 starts on servers 1 to 3, led by server
+ * 1, with every slot.
+ */
+final class RaftCluster {
+  static final int GROUP_ID = 1;
+  private static final long TIMEOUT_MS = 20_000;
+
+  final Simulator simulator;
+  final SimNetwork network;
+  final ListModel model = new ListModel();
+  final List<RaftServer> servers = new ArrayList<>();
+  private final long retainedLogBytes;
+  private long lastValue;
+
+  RaftCluster(long seed, int serverCount, long retainedLogBytes) {
+    this.retainedLogBytes = retainedLogBytes;
+    simulator = new Simulator(seed);
+    network = new SimNetwork(simulator);
+    RaftInvariants.watchNetwork(network);
+    List<Integer> voters = List.of(1, 2, 3);
+    for (int serverId = 1; serverId <= serverCount; serverId++) {
+      RaftServer server = new RaftServer(this, serverId);
+      servers.add(server);
+      server.startProcess();
+      if (voters.contains(serverId)) {
+        server
+            .getHost()
+            .bootstrapGroup(
+                GROUP_ID,
+                voters,
+                1,
+                ListStateMachine.createState(GROUP_ID, 0, ListModel.SLOT_COUNT),
+                () -> {});
+      }
+    }
+  }
+
+  /** Returns six servers whose group has converged on one committed value. */
+  static RaftCluster startScenario(long retainedLogBytes) {
+    RaftCluster cluster = new RaftCluster(1, 6, retainedLogBytes);
+    cluster.commitValue();
+    cluster.awaitConvergence();
+    return cluster;
+  }
+
+  static RaftCluster startScenario() {
+    return startScenario(64 << 10);
+  }
+
+  SimDisk createDisk() {
+    return new SimDisk(simulator, new LogSettings(4 << 10, retainedLogBytes, 100_000));
+  }
+
+  RaftServer getServer(int serverId) {
+    return servers.get(serverId - 1);
+  }
+
+  long drawValue() {
+    return ++lastValue;
+  }
+
+  void runForMs(long durationMs) {
+    simulator.runForMs(durationMs);
+  }
+
+  void waitUntil(String description, BooleanSupplier condition) {
+    if (!simulator.tryRunUntil(TIMEOUT_MS, condition)) {
+      throw new AssertionError("timeout waiting for " + description + describeReplicas());
+    }
+  }
+
+  private String describeReplicas() {
+    StringBuilder text = new StringBuilder();
+    for (RaftServer server : servers) {
+      for (int loopIndex = 0;
+          server.isActive() && loopIndex < server.process.getLoops().size();
+          loopIndex++) {
+        server.getHost(loopIndex).getStatuses().forEach(status -> text.append('\n').append(status));
+      }
+    }
+    return text.toString();
+  }
+
+  /** Returns the serving leader of {@code slot} with the highest term, or null. */
+  RaftServer findLeader(int slot) {
+    return servers.stream()
+        .filter(server -> server.leadsSlot(slot))
+        .max(
+            Comparator.comparingLong(
+                server -> server.findStatus(server.findOwner(slot).groupId).term()))
+        .orElse(null);
+  }
+
+  RaftServer awaitLeader(int slot) {
+    waitUntil("a leader of slot " + slot, () -> findLeader(slot) != null);
+    return findLeader(slot);
+  }
+
+  RaftServer awaitSuccessor(RaftServer deposed) {
+    waitUntil(
+        "a successor of server " + deposed.id,
+        () -> findLeader(0) != null && findLeader(0) != deposed);
+    return findLeader(0);
+  }
+
+  void awaitCommit(long value) {
+    waitUntil("the commit of value " + value, () -> model.isCommitted(value));
+  }
+
+  void commitValue() {
+    commitValues(0, 1, 0);
+  }
+
+  void commitValues(int slot, int count, int paddingBytes) {
+    for (int i = 0; i < count; i++) {
+      awaitCommit(awaitLeader(slot).proposeValue(slot, paddingBytes));
+    }
+  }
+
+  /** Writes until a replica that misses all of it needs a snapshot of several chunks. */
+  void overflowLog(int slot) {
+    commitValues(slot, 300, 2000);
+    runForMs(3000);
+    commitValues(slot, 50, 2000);
+  }
+
+  /** Waits until every member holds every committed value of each slot. */
+  void awaitConvergence() {
+    for (long waitedMs = 0; !hasConverged(); waitedMs += 20) {
+      if (waitedMs > TIMEOUT_MS) {
+        throw new AssertionError("the replicas did not converge" + describeReplicas());
+      }
+      runForMs(20);
+    }
+  }
+
+  private boolean hasConverged() {
+    for (int slot = 0; slot < ListModel.SLOT_COUNT; slot++) {
+      ReplicaStatus status = findLeaderStatus(slot);
+      if (status == null
+          || status.appliedIndex() < status.lastIndex()
+          || !status.followers().stream().allMatch(ReplicaStatus.Follower::isCaughtUp)) {
+        return false;
+      }
+      for (int memberId : status.membership().getMembers()) {
+        ListStateMachine owner = getServer(memberId).findOwner(slot);
+        if (owner == null
+            || owner.groupId != status.groupId()
+            || owner.getLength(slot) != model.getLength(slot)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  ReplicaStatus findLeaderStatus(int slot) {
+    RaftServer leader = findLeader(slot);
+    return leader == null ? null : leader.findStatus(leader.findOwner(slot).groupId);
+  }
+
+  /** Repeats {@code change} on group 1's leader until it is accepted, then waits for its commit. */
+  void changeMembership(Predicate<ReplicaHost> change) {
+    waitUntil(
+        "an accepted membership change",
+        () -> findLeader(0) != null && change.test(findLeader(0).getHost()));
+    commitValue();
+  }
+
+  void addVoter(int serverId) {
+    changeMembership(host -> host.addLearner(GROUP_ID, serverId));
+    changeMembership(host -> host.promoteLearner(GROUP_ID, serverId));
+  }
+
+  void removeMember(int serverId) {
+    changeMembership(host -> host.removeMember(GROUP_ID, serverId));
+  }
+
+  void transferLeadership(int targetId) {
+    RaftServer leader = awaitLeader(0);
+    waitUntil(
+        "an accepted transfer", () -> leader.getHost().transferLeadership(GROUP_ID, targetId));
+    waitUntil("the end of the transfer", () -> getServer(targetId).leadsSlot(0));
+  }
+
+  /** Returns a list that collects the future messages that match {@code selector}. */
+  List<Envelope> recordMessages(Predicate<Envelope> selector) {
+    List<Envelope> recorded = new ArrayList<>();
+    network.addFilter(envelope -> !selector.test(envelope) || recorded.add(envelope));
+    return recorded;
+  }
+
+  /** Moves matching messages into {@code withheld} until the returned task runs. */
+  Runnable withholdMessages(List<Envelope> withheld, Predicate<Envelope> selector) {
+    return network.addFilter(envelope -> !(selector.test(envelope) && withheld.add(envelope)));
+  }
+}

@@ -1,0 +1,164 @@
+package io.probekv.sim.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.core.replication.LocalReplicas;
+import io.probekv.core.replication.ReplicaHost;
+import io.probekv.core.replication.ReplicaListener;
+import io.probekv.core.replication.ReplicatedLog;
+import io.probekv.core.storage.Store;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.sim.SimLoop;
+import io.probekv.sim.SimProcess;
+import io.probekv.sim.disk.SimDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+
+/** A simulated server that runs only replica hosts and {@link ListStateMachine}s. */
+final class RaftServer {
+  final int id;
+  final SimDisk disk;
+  private final RaftCluster cluster;
+  private final List<ReplicaHost> hosts = new ArrayList<>();
+  private final Map<Integer, ListStateMachine> machines = new TreeMap<>();
+  SimProcess process;
+
+  RaftServer(RaftCluster cluster, int id) {
+    this.cluster = cluster;
+    this.id = id;
+    disk = cluster.createDisk();
+  }
+
+  void startProcess() {
+    process = cluster.network.startProcess(id, 1 + cluster.simulator.getRandom().nextInt(3));
+    disk.open(process);
+    LocalReplicas localReplicas = new LocalReplicas();
+    for (SimLoop loop : process.getLoops()) {
+      Store store = disk.getStore(loop.getLoopIndex());
+      ReplicaHost host =
+          new ReplicaHost(
+              loop,
+              disk.getLogStore(loop.getLoopIndex()),
+              store,
+              localReplicas,
+              (groupId, log) -> openMachine(groupId, log, store),
+              new ReplicaListener() {});
+      loop.setMessageHandler((from, message) -> host.handleMessage(from, (RaftMessage) message));
+      hosts.add(host);
+      host.start();
+    }
+  }
+
+  private ListStateMachine openMachine(int groupId, ReplicatedLog log, Store store) {
+    ListStateMachine machine = new ListStateMachine(groupId, log, store, cluster.model);
+    for (int slot = machine.firstSlot; machine.ownsSlot(slot); slot++) {
+      assertThat(findOwner(slot)).as("second owner of slot %d on server %d", slot, id).isNull();
+    }
+    machines.put(groupId, machine);
+    return machine;
+  }
+
+  /** Kills the process. The disk stays provably current. */
+  void killProcess() {
+    disk.crash(false);
+    hosts.clear();
+    machines.clear();
+  }
+
+  void losePower() {
+    killProcess();
+    disk.crash(true);
+  }
+
+  void restartWithEmptyDisk() {
+    killProcess();
+    disk.wipe();
+    startProcess();
+  }
+
+  void restartWithImage(SimDisk.Image image) {
+    killProcess();
+    disk.restoreImage(image);
+    startProcess();
+  }
+
+  boolean isActive() {
+    return process.isRunning() && !process.isPaused();
+  }
+
+  ReplicaHost getHost(int groupId) {
+    return hosts.get(groupId % hosts.size());
+  }
+
+  ReplicaStatus findStatus(int groupId) {
+    return hosts.isEmpty() ? null : getHost(groupId).findStatus(groupId);
+  }
+
+  ReplicaHost getHost() {
+    return getHost(RaftCluster.GROUP_ID);
+  }
+
+  ReplicaStatus findStatus() {
+    return findStatus(RaftCluster.GROUP_ID);
+  }
+
+  boolean hasRole(ReplicaStatus.Role role) {
+    ReplicaStatus status = findStatus();
+    return status != null && status.role() == role;
+  }
+
+  ListStateMachine findOwner(int slot) {
+    for (ListStateMachine machine : machines.values()) {
+      if (machine.ownsSlot(slot)) {
+        return machine;
+      }
+    }
+    return null;
+  }
+
+  boolean leadsSlot(int slot) {
+    ListStateMachine owner = findOwner(slot);
+    return isActive() && owner != null && owner.isLeader();
+  }
+
+  /** Proposes a new value for {@code slot}, which this server must lead, and returns the value. */
+  long proposeValue(int slot, int paddingBytes) {
+    long value = cluster.drawValue();
+    findOwner(slot)
+        .proposeCommand(new ListStateMachine.Command(slot, value, 0, new byte[paddingBytes]));
+    return value;
+  }
+
+  long proposeValue() {
+    return proposeValue(0, 0);
+  }
+
+  void proposeSplit(int slot, int childGroupId) {
+    findOwner(slot)
+        .proposeCommand(new ListStateMachine.Command(slot, 0, childGroupId, new byte[0]));
+  }
+
+  /** Starts a linearizable read, which fails the simulation if it misses an earlier commit. */
+  CompletableFuture<Integer> readLength(int slot) {
+    CompletableFuture<Integer> result = new CompletableFuture<>();
+    startRead(slot, result::complete);
+    return result;
+  }
+
+  void startRead(int slot, IntConsumer onRead) {
+    ListStateMachine owner = findOwner(slot);
+    int committedLength = cluster.model.getLength(slot);
+    owner.log.confirmLeadership(
+        () -> {
+          if (owner.ownsSlot(slot) && owner.getLength(slot) < committedLength) {
+            throw new AssertionError("stale read of slot " + slot + " on server " + id);
+          }
+          onRead.accept(owner.getLength(slot));
+        });
+  }
+}

@@ -1,0 +1,259 @@
+package io.probekv.sim.raft;
+
+import io.probekv.core.replication.ReplicaHost;
+import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.sim.NetworkConditions;
+import io.probekv.sim.Simulator;
+import io.probekv.sim.disk.SimDisk;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One seeded run of writes, reads, faults, membership changes and splits, followed by a check of
+ * convergence.
+ */
+final class RaftSimulation {
+  private static final int STEP_COUNT = 3000;
+  private static final long STEP_MS = 10;
+
+  private final RaftCluster cluster;
+  private final Simulator simulator;
+  private final RandomGenerator random;
+  private final Map<Integer, SimDisk.Image> images = new HashMap<>();
+  private final Map<Integer, Membership> committedMemberships = new TreeMap<>();
+  private int lastGroupId = RaftCluster.GROUP_ID;
+  private int lostDiskCount;
+
+  RaftSimulation(long seed) {
+    cluster = new RaftCluster(seed, 3 + (int) (seed % 3), (16L << 10) << (seed % 4));
+    simulator = cluster.simulator;
+    random = simulator.getRandom();
+  }
+
+  /** Arguments: the first seed, the number of seeds, and optionally {@code trace}. */
+  public static void main(String[] arguments) {
+    long firstSeed = Long.parseLong(arguments[0]);
+    long failureCount = 0;
+    long commitCount = 0;
+    long lostDiskCount = 0;
+    for (long seed = firstSeed; seed < firstSeed + Long.parseLong(arguments[1]); seed++) {
+      RaftSimulation simulation = new RaftSimulation(seed);
+      if (arguments.length > 2) {
+        simulation.simulator.enableTrace(System.out::println);
+      }
+      try {
+        commitCount += simulation.runSeed();
+        lostDiskCount += simulation.lostDiskCount;
+      } catch (AssertionError | RuntimeException failure) {
+        failureCount++;
+        System.out.println(
+            "seed " + seed + " failed at " + simulation.simulator.getNowMs() + " ms");
+        failure.printStackTrace(System.out);
+      }
+    }
+    System.out.println(
+        failureCount
+            + " of "
+            + arguments[1]
+            + " seeds failed; "
+            + commitCount
+            + " commits, "
+            + lostDiskCount
+            + " lost disks");
+    System.exit(failureCount == 0 ? 0 : 1);
+  }
+
+  /** Returns the number of committed values. */
+  int runSeed() {
+    cluster.awaitConvergence();
+    List<Consumer<RaftServer>> faults = selectFaults();
+    double faultProbability = 0.003 * (1 << random.nextInt(5));
+    double changeProbability = 0.02 * random.nextInt(4);
+    double writeProbability = simulator.drawElement(List.of(0.01, 0.3, 1.0));
+    for (int step = 0; step < STEP_COUNT; step++) {
+      int slot = random.nextInt(ListModel.SLOT_COUNT);
+      for (RaftServer server : cluster.servers) {
+        if (server.leadsSlot(slot) && simulator.drawBoolean(writeProbability)) {
+          server.proposeValue(slot, random.nextInt(100) == 0 ? 20_000 : random.nextInt(200));
+        }
+        if (server.leadsSlot(slot) && simulator.drawBoolean(0.2)) {
+          server.startRead(slot, length -> {});
+        }
+        if (server.leadsSlot(slot) && simulator.drawBoolean(changeProbability)) {
+          reconfigureGroup(server, slot);
+        }
+      }
+      if (simulator.drawBoolean(faultProbability)) {
+        simulator.drawElement(faults).accept(simulator.drawElement(cluster.servers));
+      }
+      simulator.runForMs(random.nextLong(2 * STEP_MS));
+    }
+    checkRecovery();
+    return cluster.model.getCommitCount();
+  }
+
+  /** Each run uses a random subset, so that some runs concentrate on a few kinds of fault. */
+  private List<Consumer<RaftServer>> selectFaults() {
+    List<Consumer<RaftServer>> faults =
+        new ArrayList<>(
+            List.of(
+                this::pauseServer,
+                this::partitionServer,
+                this::partitionServer,
+                this::degradeDisk,
+                server -> degradeNetwork(),
+                server -> images.put(server.id, server.disk.copyImage())));
+    faults.removeIf(fault -> random.nextInt(3) == 0);
+    faults.add(this::restartServer);
+    return faults;
+  }
+
+  private void scheduleRepair(Runnable repair) {
+    simulator.scheduleMs((long) Math.pow(4000, random.nextDouble()), repair);
+  }
+
+  private void restartServer(RaftServer server) {
+    if (!server.process.isRunning()) {
+      return;
+    }
+    boolean losesDisk = random.nextBoolean() && isFullyReplicated();
+    if (random.nextBoolean()) {
+      server.losePower();
+    } else {
+      server.killProcess();
+    }
+    if (losesDisk) {
+      lostDiskCount++;
+      simulator.traceEvent(() -> "server " + server.id + " loses its disk");
+      if (images.containsKey(server.id) && random.nextInt(4) > 0) {
+        server.disk.restoreImage(images.get(server.id));
+      } else if (random.nextBoolean()) {
+        server.disk.corruptLog();
+      } else {
+        server.disk.wipe();
+      }
+    }
+    scheduleRepair(server::startProcess);
+  }
+
+  /** A group tolerates one lost disk at a time. */
+  private boolean isFullyReplicated() {
+    for (int slot = 0; slot < ListModel.SLOT_COUNT; slot++) {
+      ReplicaStatus leaderStatus = cluster.findLeaderStatus(slot);
+      if (leaderStatus == null) {
+        return false;
+      }
+      for (RaftServer server : cluster.servers) {
+        ReplicaStatus status = server.findStatus(leaderStatus.groupId());
+        boolean isVoter =
+            leaderStatus.membership().isVoter(server.id)
+                || leaderStatus.committedMembership().isVoter(server.id);
+        if (!server.process.isRunning()
+            || (status == null ? isVoter : status.role() == ReplicaStatus.Role.RECOVERING)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private void pauseServer(RaftServer server) {
+    server.process.pause();
+    scheduleRepair(server.process::resume);
+  }
+
+  private void partitionServer(RaftServer server) {
+    long durationMs = random.nextLong(4000);
+    for (RaftServer peer : cluster.servers) {
+      blockLinkRandomly(server.id, peer.id, durationMs);
+      blockLinkRandomly(peer.id, server.id, durationMs);
+    }
+  }
+
+  private void blockLinkRandomly(int from, int to, long durationMs) {
+    if (simulator.drawBoolean(0.7)) {
+      cluster.network.blockLink(from, to);
+      simulator.scheduleMs(durationMs, () -> cluster.network.unblockLink(from, to));
+    }
+  }
+
+  private void degradeDisk(RaftServer server) {
+    if (random.nextBoolean()) {
+      server.disk.setFull(true);
+    } else {
+      server.disk.setExtraLatencyMicros(random.nextLong(1_500_000));
+    }
+    scheduleRepair(
+        () -> {
+          server.disk.setFull(false);
+          server.disk.setExtraLatencyMicros(0);
+        });
+  }
+
+  private void degradeNetwork() {
+    double probability = simulator.drawElement(List.of(0.0, 0.02, 0.2));
+    cluster.network.setConditions(
+        new NetworkConditions(
+            simulator.drawElement(List.of(100, 1000, 50_000)),
+            2000,
+            probability / 2,
+            probability,
+            probability,
+            simulator.drawElement(List.of(20, 1000, 10_000))));
+  }
+
+  private void reconfigureGroup(RaftServer leader, int slot) {
+    int groupId = leader.findOwner(slot).groupId;
+    ReplicaHost host = leader.getHost(groupId);
+    Membership membership = host.findStatus(groupId).membership();
+    int serverId = simulator.drawElement(cluster.servers).id;
+    if (random.nextInt(20) == 0) {
+      leader.proposeSplit(slot, ++lastGroupId);
+    } else if (random.nextInt(10) == 0) {
+      removeOrphans();
+    } else if (random.nextInt(4) == 0) {
+      host.transferLeadership(groupId, serverId);
+    } else if (!membership.isMember(serverId)) {
+      host.addLearner(groupId, serverId);
+    } else if (!membership.isVoter(serverId) && random.nextInt(5) > 0) {
+      host.promoteLearner(groupId, serverId);
+    } else if (!membership.isVoter(serverId) || membership.voters().size() > 3) {
+      host.removeMember(groupId, serverId);
+    }
+  }
+
+  /** Stands in for placement, with a view that is deliberately one call out of date. */
+  private void removeOrphans() {
+    for (RaftServer server : cluster.servers) {
+      if (server.isActive()) {
+        committedMemberships.forEach(
+            (groupId, membership) -> server.getHost(groupId).removeReplica(groupId, membership));
+      }
+    }
+    for (int slot = 0; slot < ListModel.SLOT_COUNT; slot++) {
+      ReplicaStatus status = cluster.findLeaderStatus(slot);
+      if (status != null) {
+        committedMemberships.put(status.groupId(), status.committedMembership());
+      }
+    }
+  }
+
+  private void checkRecovery() {
+    cluster.network.setConditions(NetworkConditions.DEFAULT);
+    simulator.runForMs(11_000);
+    cluster.awaitConvergence();
+    for (int slot = 0; slot < ListModel.SLOT_COUNT; slot++) {
+      cluster.commitValues(slot, 1, 0);
+    }
+    // Reopening checks the stored state of every replica.
+    cluster.servers.forEach(RaftServer::losePower);
+    cluster.servers.forEach(RaftServer::startProcess);
+    cluster.awaitConvergence();
+  }
+}
