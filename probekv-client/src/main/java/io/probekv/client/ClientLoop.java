@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.wire.Handshake;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -153,8 +154,11 @@ final class ClientLoop {
 
   private void adoptMap(Reply reply) {
     if (reply instanceof ClusterReply.CurrentMap current
-        && current.map().version() > routingTable.getMap().version()) {
-      routingTable = new RoutingTable(current.map());
+        && current.map().clusterId() == handshake.clusterId()) {
+      ClusterMap merged = routingTable.getMap().mergeWith(current.map());
+      if (!merged.equals(routingTable.getMap())) {
+        routingTable = new RoutingTable(merged);
+      }
       connectionsByAddress.values().removeIf(connection -> connection.getCloseCause() != null);
     }
   }

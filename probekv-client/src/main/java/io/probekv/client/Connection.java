@@ -234,6 +234,8 @@ final class Connection {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       Handshake.write(writer.beginMessage(), handshake);
+      // The handshake must be alone in the first frame.
+      writer.flush();
       sendPing();
     }
 

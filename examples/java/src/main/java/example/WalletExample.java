@@ -1,0 +1,71 @@
+package example;
+
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
+import io.probekv.client.Transaction;
+import io.probekv.client.TransactionOptions;
+import io.probekv.protocol.ScanEntry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** An idempotent payment, a refund with a floor and a scan. The argument is HOST:PORT. */
+public final class WalletExample {
+  private static final String CUSTOMER = "{example:customer:" + UUID.randomUUID() + "}";
+  private static final String MERCHANT = "{example:merchant:" + UUID.randomUUID() + "}";
+  private static final TransactionOptions CHECKOUT =
+      TransactionOptions.DEFAULT.withLabel("checkout").withRecordTtl(Duration.ofDays(30));
+
+  private WalletExample() {}
+
+  public static void main(String[] args) {
+    if (args.length != 1) {
+      throw new IllegalArgumentException("usage: WalletExample HOST:PORT[,HOST:PORT...]");
+    }
+    try (ProbeKvClient client = ProbeKvClient.connect(args[0])) {
+      client.runTransaction(WalletExample::openAccount);
+      // The second call finds the record and does not pay again.
+      client.runIdempotent(CUSTOMER + ":payment:1", CHECKOUT, WalletExample::payMerchant);
+      client.runIdempotent(CUSTOMER + ":payment:1", CHECKOUT, WalletExample::payMerchant);
+      try {
+        client.runTransaction(txn -> refundCustomer(txn, 9_000));
+      } catch (ProbeKvException e) {
+        System.out.println("refund: " + e.getCode());
+      }
+      System.out.println("customer balance: " + client.getLong(CUSTOMER + ":balance"));
+      System.out.println("merchant balance: " + client.getLong(MERCHANT + ":balance"));
+      List<ScanEntry> records =
+          client.runTransaction(TransactionOptions.READ_ONLY, WalletExample::listPayments);
+      System.out.println("payment records: " + records.size());
+    }
+  }
+
+  private static Void openAccount(Transaction txn) {
+    txn.putLong(CUSTOMER + ":balance", 1_000);
+    return null;
+  }
+
+  private static long payMerchant(Transaction txn) {
+    long balance = txn.getLongForUpdate(CUSTOMER + ":balance");
+    if (balance < 500) {
+      throw new IllegalStateException("balance " + balance + " is below 500");
+    }
+    txn.putLong(CUSTOMER + ":balance", balance - 500);
+    txn.add(MERCHANT + ":balance", 490);
+    txn.add("{example:fee}:balance", 10);
+    return balance - 500;
+  }
+
+  private static Void refundCustomer(Transaction txn, long amount) {
+    txn.add(MERCHANT + ":balance", -amount, 0);
+    txn.add(CUSTOMER + ":balance", amount);
+    return null;
+  }
+
+  private static List<ScanEntry> listPayments(Transaction txn) {
+    List<ScanEntry> records = new ArrayList<>();
+    txn.scan(CUSTOMER + ":payment:", records::add);
+    return records;
+  }
+}

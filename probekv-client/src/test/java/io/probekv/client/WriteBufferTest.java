@@ -1,0 +1,123 @@
+package io.probekv.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.Write;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class WriteBufferTest {
+  private static final Key KEY = Key.of("k");
+
+  @Test
+  void mergedWritesMatchSequentialExecution() {
+    int failureCount = 0;
+    for (int seed = 0; seed < 20_000; seed++) {
+      Random random = new Random(seed);
+      Long initial = random.nextInt(5) == 0 ? null : (Long) random.nextLong(20);
+      List<Write> writes = new ArrayList<>();
+      for (int count = 1 + random.nextInt(6); count > 0; count--) {
+        writes.add(drawWrite(random));
+      }
+      String expected = executeSequentially(initial, writes);
+      assertThat(executeBuffered(initial, writes)).as("seed %d", seed).isEqualTo(expected);
+      failureCount += expected.equals("CONDITION_FAILED") ? 1 : 0;
+    }
+    assertThat(failureCount).isBetween(1_000, 19_000);
+  }
+
+  @Test
+  void readIgnoresWritesBufferedAfterItStarted() {
+    WriteBuffer buffer = new WriteBuffer();
+    buffer.append(new Write.Add(KEY, 5, Write.NO_FLOOR));
+    WriteBuffer.View view = buffer.createView(List.of(KEY));
+    buffer.append(new Write.Delete(KEY));
+    assertThat(view.hasPendingAdd()).isTrue();
+    assertThat(view.applyWrites(List.of(Decimals.formatLong(1))).get(0)).asString().isEqualTo("6");
+  }
+
+  @Test
+  void overflowFailsTheCondition() {
+    Write maximum = new Write.Add(KEY, Long.MAX_VALUE, Write.NO_FLOOR);
+    assertThat(executeBuffered(0L, List.of(maximum, maximum))).isEqualTo("CONDITION_FAILED");
+    assertThat(executeBuffered(1L, List.of(maximum, new Write.Delete(KEY))))
+        .isEqualTo("CONDITION_FAILED");
+  }
+
+  @Test
+  void floorNearTheMinimumDoesNotWrapAround() {
+    assertThat(
+            executeBuffered(
+                0L,
+                List.of(
+                    new Write.Add(KEY, 1, Long.MIN_VALUE + 1),
+                    new Write.Add(KEY, -5, Write.NO_FLOOR))))
+        .isEqualTo("-4");
+  }
+
+  @Test
+  void sizeLimitCountsOnlyTheLatestValueOfEachKey() {
+    WriteBuffer buffer = new WriteBuffer();
+    byte[] value = new byte[Limits.MAX_VALUE_BYTES];
+    for (int i = 0; i < 40; i++) {
+      buffer.append(new Write.Put(Key.of("k" + i % 8), value, 0));
+    }
+    assertThatThrownBy(() -> buffer.append(new Write.Put(KEY, value, 0)))
+        .hasMessageStartingWith("ERR transaction size in bytes");
+  }
+
+  private static Write drawWrite(Random random) {
+    return switch (random.nextInt(6)) {
+      case 0 -> new Write.Delete(KEY);
+      case 1 -> new Write.Put(KEY, Decimals.formatLong(random.nextInt(20)), 0);
+      default ->
+          new Write.Add(
+              KEY,
+              random.nextInt(-10, 10),
+              random.nextBoolean() ? Write.NO_FLOOR : random.nextInt(-5, 5));
+    };
+  }
+
+  private static String executeSequentially(Long initial, List<Write> writes) {
+    Long value = initial;
+    for (Write write : writes) {
+      if (write instanceof Write.Add add) {
+        value = (value == null ? 0 : value) + add.delta();
+        if (value < add.floor()) {
+          return "CONDITION_FAILED";
+        }
+      } else {
+        value =
+            write instanceof Write.Put put
+                ? Long.valueOf(new String(put.value(), StandardCharsets.UTF_8))
+                : null;
+      }
+    }
+    return String.valueOf(value);
+  }
+
+  private static String executeBuffered(Long initial, List<Write> writes) {
+    byte[] stored = initial == null ? null : Decimals.formatLong(initial);
+    try {
+      WriteBuffer buffer = new WriteBuffer();
+      writes.forEach(buffer::append);
+      WriteBuffer.View required = buffer.findRequiredRead();
+      if (required != null) {
+        required.applyWrites(Collections.nCopies(required.keys().size(), stored));
+      }
+      byte[] result =
+          buffer.createView(List.of(KEY)).applyWrites(Collections.singletonList(stored)).get(0);
+      return result == null ? "null" : new String(result, StandardCharsets.UTF_8);
+    } catch (ProbeKvException e) {
+      return e.getCode().name();
+    }
+  }
+}
