@@ -177,12 +177,12 @@ public class RespFuzzTest {
 
     @Override
     public void sendRequest(TxnRequest request, Consumer<Reply> callback) {
+      List<ErrorCode> codes = List.of(ErrorCode.values());
       Reply success = executeRequest(request);
       Reply reply =
           random.nextInt(5) > 0
               ? success
-              : Reply.Failure.of(
-                  ErrorCode.values()[random.nextInt(ErrorCode.values().length)], "injected");
+              : Reply.Failure.of(codes.get(random.nextInt(codes.size())), "injected");
       schedule(0, () -> callback.accept(reply));
     }
 
