@@ -33,8 +33,8 @@ per round and none per transaction. Clocks affect only how long outcomes stay.
 
 Wrong turns on paper:
 
-- "Forget everything below T except with these shards" is unsafe: a commit that recovery decides after
-  the round was proposed would be dropped. The record lists the shards that did report, and their exceptions.
+- "Forget everything below T except with these shards" alone is unsafe: a commit that recovery decides
+  after the round would be dropped. So a shard also asks itself, and its own list becomes exceptions.
 - Reporting only the oldest unresolved timestamp lets one stuck three-party transaction block a healthy
   pair of shards. Hence the list.
 - "Forgotten" means "aborted" only to a participant that has really not logged an outcome. A deposed
@@ -66,3 +66,6 @@ network as `LOCK_TIMEOUT`.
   A, written at a high timestamp, and y on shard B, whose clock is behind. The next writer of y could
   commit below x's timestamp, and a snapshot between the two saw them in the wrong order. Grants now
   carry the shard's clock, and the lock confirmation carries the maximum back.
+- **Followers retained outcomes for ever** (simulator, 0.8% of seeds, first seed 78). The record listed
+  the shards that had reported. Each replica groups outcomes by its own checkpoints, so a follower's group
+  could include a shard that the leader had stopped asking. The record now lists the shards that did not report.

@@ -135,13 +135,21 @@ final class OutcomeCollector {
   }
 
   private void startRound(long nowMs) {
-    roundTimestamp = leadership.environment.clockHistory.getTimestamp(FORGET_AGE_SECONDS);
+    roundTimestamp =
+        Math.max(
+            leadership.state.getForgottenTimestamp(),
+            leadership.environment.clockHistory.getTimestamp(FORGET_AGE_SECONDS));
     if (roundTimestamp != 0) {
       roundStartMs = nowMs;
       attemptCount = 0;
-      pendingShardIds.addAll(leadership.state.collectParticipants(roundTimestamp));
-      pendingShardIds.add(leadership.shardId);
+      pendingShardIds.addAll(collectShardsToAsk());
     }
+  }
+
+  private IntOpenHashSet collectShardsToAsk() {
+    IntOpenHashSet shardIds = leadership.state.collectParticipants(roundTimestamp);
+    shardIds.add(leadership.shardId);
+    return shardIds;
   }
 
   private void sendQuery(int shardId) {
@@ -159,11 +167,15 @@ final class OutcomeCollector {
   }
 
   private void finishRound() {
+    // A commit that was decided during the round may have a participant that was not asked. One
+    // that is decided later is in this shard's own report.
+    IntOpenHashSet silentShardIds = collectShardsToAsk();
+    reportedShardIds.forEach((int shardId) -> silentShardIds.remove(shardId));
     // The floor must cover what is forgotten, even if this shard's own report was lost.
     leadership.log.appendLazily(new ShardCommand.RaiseFloor(roundTimestamp));
     leadership.log.appendLazily(
         new ShardCommand.Forget(
-            roundTimestamp, reportedShardIds.toIntArray(), unresolvedTimestamps.toLongArray()));
+            roundTimestamp, silentShardIds.toIntArray(), unresolvedTimestamps.toLongArray()));
     roundTimestamp = 0;
     pendingShardIds.clear();
     reportedShardIds.clear();

@@ -127,14 +127,15 @@ final class OutcomeLedger {
   }
 
   void forgetCommits(ShardCommand.Forget command) {
+    sealChunk();
     forgottenTimestamp = Math.max(forgottenTimestamp, command.timestamp());
     newestStartTimestamps.values().removeIf((long timestamp) -> timestamp < forgottenTimestamp);
-    IntOpenHashSet reported = new IntOpenHashSet(command.shardIds());
+    IntOpenHashSet silent = new IntOpenHashSet(command.silentShardIds());
     LongOpenHashSet unresolved = new LongOpenHashSet(command.unresolvedStartTimestamps());
     for (Iterator<Chunk> iterator = chunks.iterator(); iterator.hasNext(); ) {
       Chunk chunk = iterator.next();
       if (chunk.maxStartTimestamp() < command.timestamp()
-          && reported.containsAll(IntArrayList.wrap(chunk.participants()))
+          && Arrays.stream(chunk.participants()).noneMatch(silent::contains)
           && (unresolved.isEmpty()
               || streamStartTimestamps(chunk.commits()).noneMatch(unresolved::contains))) {
         iterator.remove();

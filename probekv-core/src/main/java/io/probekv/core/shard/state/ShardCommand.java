@@ -66,11 +66,11 @@ public sealed interface ShardCommand {
   record RaiseCeiling(@Fixed long timestamp) implements ShardCommand {}
 
   /**
-   * No shard in {@code shardIds} needs the outcome of a transaction that started before {@code
-   * timestamp}, except those listed.
+   * No shard needs the outcome of a transaction that started before {@code timestamp}, unless it
+   * has one of these participants or start timestamps.
    */
   @Tag(5)
-  record Forget(@Fixed long timestamp, int[] shardIds, long[] unresolvedStartTimestamps)
+  record Forget(@Fixed long timestamp, int[] silentShardIds, long[] unresolvedStartTimestamps)
       implements ShardCommand {}
 
   /** Moves the slots from {@code splitSlot} on, in which nothing is locked, to a new shard. */

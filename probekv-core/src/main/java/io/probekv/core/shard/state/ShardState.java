@@ -111,6 +111,10 @@ public final class ShardState {
     return floor;
   }
 
+  public long getForgottenTimestamp() {
+    return ledger.getForgottenTimestamp();
+  }
+
   public long getCeiling() {
     return ceiling;
   }
