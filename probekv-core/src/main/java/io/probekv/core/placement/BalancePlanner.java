@@ -44,7 +44,7 @@ final class BalancePlanner {
     List<ServerInfo> servers =
         map.servers().stream()
             .filter(server -> isAvailable(server.id()))
-            .sorted(Comparator.comparingDouble(server -> load.getMeanLoopLoad(server.id())))
+            .sorted(Comparator.comparingDouble(server -> load.getReplicaLoad(server.id())))
             .toList();
     for (ServerInfo server : servers) {
       if (!actions.isReceiving(server.id())) {
@@ -68,11 +68,7 @@ final class BalancePlanner {
       for (int voterId : reports.getCurrentVoters(shard)) {
         if (voterId != serverId && reports.isWarmedUp(voterId)) {
           candidates.add(
-              rateCandidate(
-                  shard,
-                  serverId,
-                  voterId,
-                  LoadModel.LEADER_FACTOR * load.getReplicaWeight(shard)));
+              new Candidate(shard, voterId, load.computeTransferGain(shard, serverId, voterId)));
         }
       }
     }
@@ -91,8 +87,8 @@ final class BalancePlanner {
             .limit(RECEIVER_CANDIDATE_COUNT)
             .filter(
                 id ->
-                    load.getMeanLoopLoad(id)
-                        < (1 - MIN_MOVE_GAIN) * load.getMeanLoopLoad(server.id()))
+                    load.getReplicaLoad(id)
+                        < (1 - MIN_MOVE_GAIN) * load.getReplicaLoad(server.id()))
             .toList();
     if (receivers.isEmpty()) {
       return;
@@ -102,11 +98,14 @@ final class BalancePlanner {
       if (reports.isHealthy(shard)
           && !actions.isGroupInCooldown(shard.id())
           && actions.canStartMove(shard)) {
-        double weight = load.getWeightOnServer(shard, server.id());
+
         receivers.stream()
             .filter(id -> !shard.hasMember(id))
-            .min(load.compareReceivers(shard, weight))
-            .ifPresent(id -> candidates.add(rateCandidate(shard, server.id(), id, weight)));
+            .min(load.compareReceivers(shard))
+            .ifPresent(
+                id ->
+                    candidates.add(
+                        new Candidate(shard, id, load.computeMoveGain(shard, server.id(), id))));
       }
     }
     Candidate best = findBest(candidates, MIN_MOVE_GAIN);
@@ -117,15 +116,6 @@ final class BalancePlanner {
       startAction(server.id(), best, () -> actions.startMove(best.shard(), target, "balance"));
       getReceivers(server.zone()).remove(Integer.valueOf(best.receiverId()));
     }
-  }
-
-  private Candidate rateCandidate(ShardInfo shard, int senderId, int receiverId, double weight) {
-    return new Candidate(
-        shard,
-        receiverId,
-        1
-            - load.getEffectiveLoad(receiverId, shard, weight)
-                / load.getEffectiveLoad(senderId, shard, 0));
   }
 
   private static @Nullable Candidate findBest(List<Candidate> candidates, double minGain) {

@@ -20,7 +20,7 @@ final class LoadModel {
   /**
    * What leading adds to a replica's weight, as a multiple of it: locks, reads and coordination.
    */
-  static final double LEADER_FACTOR = 2;
+  private static final double LEADER_FACTOR = 2;
 
   /** The weight of all slots, as a share of the cluster's commit rate. */
   private static final double DATA_SHARE = 0.5;
@@ -31,12 +31,17 @@ final class LoadModel {
   private static final double COMMON_PEER_FACTOR = 0.9;
 
   private static final class ServerLoad {
-    final double[] loopWeights;
+    /** By loop, without leaderships. */
+    final double[] replicaWeights;
+
+    /** By loop, with leaderships. */
+    final double[] totalWeights;
+
     final List<ShardInfo> shards = new ArrayList<>();
-    double totalWeight;
 
     ServerLoad(int loopCount) {
-      loopWeights = new double[loopCount];
+      replicaWeights = new double[loopCount];
+      totalWeights = new double[loopCount];
     }
   }
 
@@ -71,24 +76,19 @@ final class LoadModel {
   }
 
   private void addShard(ShardInfo shard, int sign) {
+    double weight = sign * getReplicaWeight(shard);
+    int leaderId = actions.getPlannedLeader(shard);
     for (int serverId : actions.getPlannedReplicas(shard)) {
       ServerLoad server = getServer(serverId);
-      double weight = sign * getWeightOnServer(shard, serverId);
-      server.totalWeight += weight;
-      server.loopWeights[shard.id() % server.loopWeights.length] += weight;
+      int loopIndex = shard.id() % server.totalWeights.length;
+      server.replicaWeights[loopIndex] += weight;
+      server.totalWeights[loopIndex] +=
+          serverId == leaderId ? (1 + LEADER_FACTOR) * weight : weight;
     }
   }
 
-  double getReplicaWeight(ShardInfo shard) {
+  private double getReplicaWeight(ShardInfo shard) {
     return reports.getCommitsPerSecond(shard.id()) + weightPerSlot * shard.getSlotCount();
-  }
-
-  /**
-   * Returns the weight of the replica on {@code serverId}, including its leadership if it has it.
-   */
-  double getWeightOnServer(ShardInfo shard, int serverId) {
-    return getReplicaWeight(shard)
-        * (actions.getPlannedLeader(shard) == serverId ? 1 + LEADER_FACTOR : 1);
   }
 
   /** Returns the shards that had a replica planned on {@code serverId} when this plan started. */
@@ -96,37 +96,69 @@ final class LoadModel {
     return getServer(serverId).shards;
   }
 
-  double getMeanLoopLoad(int serverId) {
-    ServerLoad server = getServer(serverId);
-    return server.totalWeight / server.loopWeights.length;
+  /** Returns the weight of the server's replicas per loop, without leaderships. */
+  double getReplicaLoad(int serverId) {
+    return computeMean(getServer(serverId).replicaWeights);
   }
 
   /**
-   * Returns the load that {@code shard} would meet on {@code serverId} with {@code addedWeight}:
-   * the average of its own loop's load and of the server's mean loop load.
+   * Returns the fraction by which a transfer would lower the load that the shard's leader meets.
    */
-  double getEffectiveLoad(int serverId, ShardInfo shard, double addedWeight) {
-    ServerLoad server = getServer(serverId);
-    int loopCount = server.loopWeights.length;
-    return ((server.totalWeight + addedWeight) / loopCount
-            + server.loopWeights[shard.id() % loopCount]
-            + addedWeight)
-        / 2;
+  double computeTransferGain(ShardInfo shard, int senderId, int receiverId) {
+    return 1
+        - computeEffectiveLoad(
+                getServer(receiverId).totalWeights, shard, LEADER_FACTOR * getReplicaWeight(shard))
+            / computeEffectiveLoad(getServer(senderId).totalWeights, shard, 0);
   }
 
   /**
-   * Ranks receivers of a replica: by effective load, slightly favouring those that already
-   * replicate with its peers.
+   * Returns the fraction by which a move would lower the load that the replica meets. Leaderships
+   * are left out: any replica may have to lead after a failure, and a failover should move no data.
    */
-  Comparator<Integer> compareReceivers(ShardInfo shard, double addedWeight) {
+  double computeMoveGain(ShardInfo shard, int senderId, int receiverId) {
+    return 1
+        - computeReceiverLoad(shard, receiverId)
+            / computeEffectiveLoad(getServer(senderId).replicaWeights, shard, 0);
+  }
+
+  /**
+   * Ranks receivers of a replica by load, slightly favouring those that already replicate with its
+   * peers.
+   */
+  Comparator<Integer> compareReceivers(ShardInfo shard) {
     return Comparator.comparingDouble(
         serverId -> {
           boolean hasCommonPeer =
               getShards(serverId).stream()
                   .anyMatch(other -> !Collections.disjoint(other.replicas(), shard.replicas()));
-          return getEffectiveLoad(serverId, shard, addedWeight)
-              * (hasCommonPeer ? COMMON_PEER_FACTOR : 1);
+          return computeReceiverLoad(shard, serverId) * (hasCommonPeer ? COMMON_PEER_FACTOR : 1);
         });
+  }
+
+  private double computeReceiverLoad(ShardInfo shard, int receiverId) {
+    return computeEffectiveLoad(
+        getServer(receiverId).replicaWeights, shard, getReplicaWeight(shard));
+  }
+
+  /**
+   * Returns the average of the shard's own loop and of the server's mean loop, with {@code
+   * addedWeight}.
+   */
+  private static double computeEffectiveLoad(
+      double[] loopWeights, ShardInfo shard, double addedWeight) {
+    return (computeMean(loopWeights)
+            + addedWeight / loopWeights.length
+            + loopWeights[shard.id() % loopWeights.length]
+            + addedWeight)
+        / 2;
+  }
+
+  private static double computeMean(double[] loopWeights) {
+    double sum = 0;
+    for (double weight : loopWeights) {
+      sum += weight;
+    }
+    return sum / loopWeights.length;
   }
 
   private ServerLoad getServer(int serverId) {

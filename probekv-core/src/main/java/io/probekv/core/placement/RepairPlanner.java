@@ -72,7 +72,7 @@ final class RepairPlanner {
     List<Integer> voters = new ArrayList<>(group.replicas());
     voters.sort(
         Comparator.<Integer, Boolean>comparing(id -> !reports.isUp(id))
-            .thenComparingDouble(load::getMeanLoopLoad));
+            .thenComparingDouble(load::getReplicaLoad));
     return voters;
   }
 
@@ -83,7 +83,7 @@ final class RepairPlanner {
             .filter(id -> !group.replicas().contains(id) && canAddReplica(target, id))
             .min(
                 Comparator.<Integer, Boolean>comparing(id -> !group.learners().contains(id))
-                    .thenComparing(load.compareReceivers(group, load.getReplicaWeight(group))));
+                    .thenComparing(load.compareReceivers(group)));
     receiver.ifPresent(target::add);
     receiver.ifPresent(idleReceivers::remove);
     List<Integer> unreplaced = sortByPreference(group);

@@ -1,0 +1,92 @@
+package io.probekv.server.bootstrap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.probekv.client.ClientOptions;
+import io.probekv.core.placement.InitialMap;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.FoundingPlan;
+import io.probekv.protocol.cluster.MapDelta;
+import io.probekv.protocol.cluster.ServerInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BootstrapperTest {
+  private static final ServerInfo SERVER = new ServerInfo(1, "a", "127.0.0.1:7400");
+
+  @TempDir Path directory;
+
+  private Bootstrapper createBootstrapper(String zone) throws IOException {
+    return new Bootstrapper(directory, zone, SERVER.address(), List.of(), ClientOptions.DEFAULT);
+  }
+
+  private ClusterRequest.Found foundCluster() throws IOException {
+    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
+      long nonce =
+          ((ClusterReply.Unassigned) bootstrapper.handleRequest(new ClusterRequest.GetIdentity()))
+              .nonce();
+      ClusterMap map = InitialMap.build(7, List.of(SERVER), 2);
+      ClusterRequest.Found request =
+          new ClusterRequest.Found(new FoundingPlan(map, List.of(nonce)));
+      Reply reply = bootstrapper.handleRequest(request);
+      FoundingPlan concurrentPlan =
+          new FoundingPlan(InitialMap.build(8, List.of(SERVER), 2), List.of(nonce));
+      assertThat(bootstrapper.handleRequest(new ClusterRequest.Found(concurrentPlan)))
+          .isEqualTo(reply);
+      assertThat(bootstrapper.awaitMembership()).isEqualTo(new Assignment(1, map, true));
+      bootstrapper.saveMap(
+          map.applyDeltas(List.of(new MapDelta(2, List.of(), List.of(), List.of()))));
+      return request;
+    }
+  }
+
+  @Test
+  void restartUsesTheSavedMapAndDoesNotFoundAgain() throws IOException {
+    foundCluster();
+    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
+      Assignment assignment = bootstrapper.awaitMembership();
+      assertThat(assignment.isFounding()).isFalse();
+      assertThat(assignment.map().version()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void repeatedInitDoesNotLetAWipedServerFoundAgain() throws IOException {
+    ClusterRequest.Found request = foundCluster();
+    Files.delete(directory.resolve("membership"));
+    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
+      assertThat(bootstrapper.handleRequest(request)).isInstanceOf(ClusterReply.Assigned.class);
+      assertThat(bootstrapper.awaitMembership())
+          .isEqualTo(new Assignment(1, request.plan().map(), false));
+    }
+  }
+
+  @Test
+  void damageToAnyByteOfTheFileLeavesTheServerUnassigned() throws IOException {
+    foundCluster();
+    Path file = directory.resolve("membership");
+    byte[] original = Files.readAllBytes(file);
+    for (int i = 0; i < original.length; i++) {
+      byte[] damaged = original.clone();
+      damaged[i] ^= 1;
+      Files.write(file, damaged);
+      assertThat(MembershipFile.readFrom(directory)).isNull();
+    }
+  }
+
+  @Test
+  void restartInAnotherZoneIsRefused() throws IOException {
+    foundCluster();
+    assertThatThrownBy(() -> createBootstrapper("b"))
+        .hasMessageContaining("server 1 with zone a")
+        .hasMessageContaining("not zone b");
+  }
+}

@@ -1,0 +1,145 @@
+package io.probekv.sim.placement;
+
+import io.probekv.bench.driver.Accounts;
+import io.probekv.core.node.NodeSettings;
+import io.probekv.core.placement.InitialMap;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.sim.SimCluster;
+import io.probekv.sim.SimServer;
+import java.util.Locale;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Counts the messages of a large simulated cluster. Simulated CPUs are infinitely fast. */
+@Command(
+    name = "fleet",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description = "Count the messages of a simulated cluster, idle and under the payments mix.")
+public final class FleetSimulation implements Runnable {
+  private static final Accounts FLEET_ACCOUNTS = new Accounts(40_000_000, 10_000, 64, 2_000);
+
+  @Option(names = "--servers")
+  int serverCount = 400;
+
+  @Option(names = "--loops", description = "Event loops per server.")
+  int loopCount = 2;
+
+  @Option(names = "--rate", description = "Payments per second while measuring.")
+  int rate = 150_000;
+
+  @Option(names = "--measure-ms")
+  int measureMs = 1000;
+
+  @Option(
+      names = "--balance-seconds",
+      description = "Time for balancing between the two measurements, at a tenth of the rate.")
+  int balanceSeconds = 60;
+
+  @Option(
+      names = "--kill-zone",
+      description = "Finally kill the placement leader's zone, and time the recovery.")
+  boolean killsZone;
+
+  @Option(names = "--seed")
+  long seed = 1;
+
+  private SimCluster cluster;
+  private SimPayments payments;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new FleetSimulation()).execute(arguments));
+  }
+
+  @Override
+  public void run() {
+    cluster =
+        SimCluster.startCluster(
+            seed,
+            new SimCluster.Settings(
+                serverCount,
+                InitialMap.getDefaultShardCount(serverCount),
+                loopCount,
+                NodeSettings.DEFAULT.withCacheBytes(1 << 20)));
+    cluster.getSimulator().runForMs(10_000);
+    printTraffic(
+        "idle", new TrafficSample(cluster, 10_000), "server and second", 10.0 * serverCount);
+    payments = new SimPayments(cluster, FLEET_ACCOUNTS);
+    measurePayments("initial placement");
+    if (balanceSeconds > 0) {
+      cluster.getSimulator().runForMs(balanceSeconds * 1000L);
+      measurePayments("after balancing");
+    }
+    if (killsZone) {
+      killZone();
+    }
+    payments.stopAndAudit();
+    System.out.println("audit of " + payments.getCommitCount() + " payments: PASS");
+  }
+
+  private void measurePayments(String title) {
+    payments.setRate(rate);
+    cluster.getSimulator().runForMs(100);
+    payments.getTarget().takeLatenciesMicros();
+    long startCount = payments.getCommitCount();
+    TrafficSample sample = new TrafficSample(cluster, measureMs);
+    printTraffic(title, sample, "payment", (double) (payments.getCommitCount() - startCount));
+    printLatencies();
+    payments.setRate(rate / 10.0);
+  }
+
+  private void killZone() {
+    String zone = cluster.getServer(cluster.getLeaderId(ClusterMap.PLACEMENT_GROUP_ID)).getZone();
+    cluster.getServers().stream()
+        .filter(server -> server.getZone().equals(zone))
+        .forEach(SimServer::cutPower);
+    System.out.println("zone " + zone + " lost power; each following second:");
+    for (int second = 0; second < 8; second++) {
+      cluster.getSimulator().runForMs(1000);
+      printLatencies();
+    }
+  }
+
+  private void printLatencies() {
+    long[] latencies = payments.getTarget().takeLatenciesMicros();
+    System.out.printf(
+        Locale.ROOT,
+        "  %d transactions, p50 %.1f ms, p99 %.1f ms; %d moves and %d leader transfers so far%n",
+        latencies.length,
+        latencies[latencies.length / 2] / 1000.0,
+        latencies[(int) (latencies.length * 0.99)] / 1000.0,
+        PlacementFixture.sumCounters(cluster, "probekv.placement.moves"),
+        PlacementFixture.sumCounters(cluster, "probekv.placement.leader.transfers"));
+  }
+
+  private static void printTraffic(
+      String title, TrafficSample sample, String unit, double unitCount) {
+    System.out.printf(
+        Locale.ROOT,
+        "%s: %.2f messages per %s%n",
+        title,
+        sample.getMessageCount() / unitCount,
+        unit);
+    sample
+        .getCountsByType()
+        .forEach(
+            (type, count) -> {
+              if (count / unitCount >= 0.005) {
+                System.out.printf(Locale.ROOT, "  %8.2f %s%n", count / unitCount, type);
+              }
+            });
+    printDistribution("messages sent and received per second", sample.getServerRates());
+    printDistribution("peers", sample.getPeerCounts());
+  }
+
+  private static void printDistribution(String quantity, double[] sorted) {
+    System.out.printf(
+        Locale.ROOT,
+        "  %s: median server %.0f, 99th percentile %.0f, busiest %.0f%n",
+        quantity,
+        sorted[sorted.length / 2],
+        sorted[(int) (sorted.length * 0.99)],
+        sorted[sorted.length - 1]);
+  }
+}

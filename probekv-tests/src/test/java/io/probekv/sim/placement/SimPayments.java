@@ -1,0 +1,123 @@
+package io.probekv.sim.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.bench.driver.Accounts;
+import io.probekv.bench.measure.RunRecorder;
+import io.probekv.bench.measure.Schedule;
+import io.probekv.bench.payments.Ledger;
+import io.probekv.bench.payments.PaymentFactory;
+import io.probekv.bench.payments.PaymentMix;
+import io.probekv.bench.payments.PaymentType;
+import io.probekv.bench.payments.PaymentWorkload;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.sim.SimCluster;
+import io.probekv.sim.SimServer;
+import io.probekv.sim.Simulator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The benchmark's payments mix as Poisson arrivals on the virtual clock, with a per-account audit.
+ */
+final class SimPayments {
+  private static final Map<PaymentType, Double> SHARES =
+      Map.of(
+          PaymentType.CHECKOUT,
+          80.0,
+          PaymentType.TRANSFER,
+          9.0,
+          PaymentType.REFUND,
+          3.0,
+          PaymentType.GROUP_TRANSFER,
+          1.0,
+          PaymentType.SETTLEMENT,
+          1.0,
+          PaymentType.BALANCE_READ,
+          6.0);
+
+  private final SimCluster cluster;
+  private final Simulator simulator;
+  private final PaymentMix mix;
+  private final SimTarget target;
+  private final Ledger ledger;
+  private final PaymentWorkload workload;
+
+  /** The workload needs a recorder, but its figures are in real time and are not used. */
+  private final RunRecorder recorder =
+      new RunRecorder(
+          new Schedule(0, List.of(new Schedule.Step(1, 1))), System.currentTimeMillis());
+
+  private double meanGapMicros;
+  private double nextArrivalMicros;
+  private int pendingCount;
+
+  SimPayments(SimCluster cluster, Accounts accounts) {
+    this.cluster = cluster;
+    simulator = cluster.getSimulator();
+    mix = new PaymentMix(accounts, SHARES, 0.99, false);
+    target = new SimTarget(cluster, accounts);
+    ledger = new Ledger(accounts);
+    workload = new PaymentWorkload(target, new PaymentFactory(mix, 1), ledger, false);
+  }
+
+  SimTarget getTarget() {
+    return target;
+  }
+
+  long getCommitCount() {
+    return ledger.getCommitCount();
+  }
+
+  /** Starts the arrivals, or changes their rate. */
+  void setRate(double paymentsPerSecond) {
+    boolean isRunning = meanGapMicros > 0;
+    meanGapMicros = 1e6 / (paymentsPerSecond * mix.computeArrivalsPerPayment());
+    if (!isRunning) {
+      nextArrivalMicros = (double) simulator.getNowMicros();
+      handleArrival();
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // An unexpected error leaves pendingCount above 0.
+  private void handleArrival() {
+    if (meanGapMicros > 0) {
+      pendingCount++;
+      workload
+          .handleArrival(simulator.getRandom(), System.nanoTime(), recorder)
+          .thenRun(() -> pendingCount--);
+      nextArrivalMicros += simulator.getRandom().nextExponential() * meanGapMicros;
+      simulator.scheduleMicros(
+          (long) nextArrivalMicros - simulator.getNowMicros(), this::handleArrival);
+    }
+  }
+
+  /**
+   * Stops the arrivals, and requires that no payment failed and that every running voter has the
+   * ledger's balances.
+   */
+  void stopAndAudit() {
+    meanGapMicros = 0;
+    simulator.runUntil("the last payments", 60_000, () -> pendingCount == 0);
+    simulator.runForMs(3_000);
+    assertThat(ledger.getCommitCount()).isPositive();
+    assertThat(target.getFailureCount()).as("failed payments").isZero();
+    assertThat(ledger.getViolationExamples()).isEmpty();
+    ClusterMap map = cluster.getMap();
+    for (int accountId : target.getWrittenAccountIds()) {
+      Key key = mix.accounts().getBalanceKey(accountId);
+      ShardInfo shard = map.findShard(key.getSlot());
+      for (int serverId : shard.replicas()) {
+        SimServer server = cluster.getServer(serverId);
+        if (server.isRunning()) {
+          assertThat(Decimals.parseLong(server.findShard(shard.id()).readAppliedValue(key)))
+              .as("%s on server %d", key, serverId)
+              .hasValue(ledger.getDeltas(accountId, accountId + 1)[0]);
+        }
+      }
+    }
+  }
+}

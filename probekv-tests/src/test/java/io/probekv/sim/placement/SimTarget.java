@@ -1,0 +1,228 @@
+package io.probekv.sim.placement;
+
+import io.probekv.bench.driver.Accounts;
+import io.probekv.bench.driver.RecordId;
+import io.probekv.bench.driver.Target;
+import io.probekv.bench.driver.TargetErrors;
+import io.probekv.bench.driver.TargetTransaction;
+import io.probekv.client.ProbeKvException;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.cluster.ServerState;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.sim.SimCluster;
+import io.probekv.sim.SimConnection;
+import io.probekv.sim.SimServer;
+import io.probekv.sim.SimTransaction;
+import io.probekv.sim.Simulator;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Runs the benchmark's transactions on a simulated cluster, coordinated by the leader of the first
+ * key.
+ *
+ * <p>A key stores its account's difference from the initial balance, so no data has to be loaded.
+ */
+final class SimTarget implements Target {
+  private static final long RETRY_TIMEOUT_MS = 20_000;
+
+  private static final long MAX_BACKOFF_MS = 200;
+
+  private final SimCluster cluster;
+  private final Simulator simulator;
+  private final Accounts accounts;
+  private final Map<Integer, SimConnection> connections = new HashMap<>();
+  private final IntOpenHashSet writtenAccountIds = new IntOpenHashSet();
+  private final LongArrayList latenciesMicros = new LongArrayList();
+  private int failureCount;
+  private int mapServerId = 1;
+
+  SimTarget(SimCluster cluster, Accounts accounts) {
+    this.cluster = cluster;
+    this.simulator = cluster.getSimulator();
+    this.accounts = accounts;
+  }
+
+  IntOpenHashSet getWrittenAccountIds() {
+    return writtenAccountIds;
+  }
+
+  /**
+   * Returns the number of transactions that failed after their retries. A decline is not a failure.
+   */
+  int getFailureCount() {
+    return failureCount;
+  }
+
+  /** Returns the sorted latencies of the transactions that committed since the previous call. */
+  long[] takeLatenciesMicros() {
+    long[] sorted = latenciesMicros.longStream().sorted().toArray();
+    latenciesMicros.clear();
+    return sorted;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> runTransaction(
+      Target.Options options, Function<TargetTransaction, CompletableFuture<T>> body) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    runAttempt(options, body, result, simulator.getNowMicros(), 2);
+    return result;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage completes result.
+  private <T> void runAttempt(
+      Target.Options options,
+      Function<TargetTransaction, CompletableFuture<T>> body,
+      CompletableFuture<T> result,
+      long startMicros,
+      long backoffMs) {
+    Attempt attempt = new Attempt();
+    body.apply(attempt)
+        .thenCompose(value -> attempt.commit().thenApply(reply -> value))
+        .whenComplete(
+            (value, error) -> {
+              long elapsedMicros = simulator.getNowMicros() - startMicros;
+              if (error == null) {
+                latenciesMicros.add(elapsedMicros);
+                result.complete(value);
+                return;
+              }
+              ProbeKvException failure = (ProbeKvException) TargetErrors.unwrapError(error);
+              options.abortListener().accept(failure);
+              ErrorCode code = failure.getCode();
+              if ((code.isRetryable() || code == ErrorCode.OUTCOME_UNKNOWN)
+                  && elapsedMicros < RETRY_TIMEOUT_MS * 1000) {
+                simulator.scheduleMs(
+                    simulator.getRandom().nextLong(backoffMs),
+                    () ->
+                        runAttempt(
+                            options,
+                            body,
+                            result,
+                            startMicros,
+                            Math.min(2 * backoffMs, MAX_BACKOFF_MS)));
+              } else {
+                failureCount += code == ErrorCode.CONDITION_FAILED ? 0 : 1;
+                result.completeExceptionally(failure);
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<Long> readBalance(int accountId) {
+    Key key = accounts.getBalanceKey(accountId);
+    return getConnection(key)
+        .sendRequest(new TxnRequest.Get(List.of(key)))
+        .thenApply(reply -> parseBalance(accountId, getValues(reply).get(0)));
+  }
+
+  @Override
+  public void close() {
+    connections.values().forEach(SimConnection::close);
+  }
+
+  private SimConnection getConnection(Key key) {
+    SimServer mapServer = cluster.getServer(mapServerId);
+    if (!mapServer.isRunning()
+        || mapServer.getMap().findServer(mapServerId).state() != ServerState.ACTIVE) {
+      mapServerId = simulator.drawElement(cluster.getServers()).getId();
+    }
+    ShardInfo shard = mapServer.getMap().findShard(key.getSlot());
+    SimServer leader = cluster.getServer(shard.leaderHint());
+    int loopCount = cluster.getSettings().loopCount();
+    return connections.compute(
+        leader.getId() * loopCount + shard.id() % loopCount,
+        (index, open) -> open != null && open.isOpen() ? open : leader.openConnection(shard.id()));
+  }
+
+  private long getInitialBalance(int accountId) {
+    return accounts.getKind(accountId).getInitialBalance();
+  }
+
+  private long parseBalance(int accountId, byte[] value) {
+    return getInitialBalance(accountId) + Decimals.parseLong(value).orElseThrow();
+  }
+
+  private static Reply requireSuccess(Reply reply) {
+    if (reply instanceof Reply.Failure failure) {
+      throw new ProbeKvException(failure.code(), failure.message());
+    }
+    return reply;
+  }
+
+  private static List<byte[]> getValues(Reply reply) {
+    return ((TxnReply.Values) requireSuccess(reply)).values();
+  }
+
+  private final class Attempt implements TargetTransaction {
+    private final List<Write> writes = new ArrayList<>();
+    private SimTransaction transaction;
+
+    private CompletableFuture<List<byte[]>> lockKeys(Key... keys) {
+      if (transaction == null) {
+        transaction = getConnection(keys[0]).beginTransaction();
+      }
+      return transaction.readForUpdate(keys).thenApply(SimTarget::getValues);
+    }
+
+    CompletableFuture<Reply> commit() {
+      return transaction.commit(writes.toArray(Write[]::new)).thenApply(SimTarget::requireSuccess);
+    }
+
+    @Override
+    public CompletableFuture<FirstRead> lockBalanceAndRecord(int accountId, RecordId recordId) {
+      return lockKeys(accounts.getBalanceKey(accountId), accounts.getRecordKey(recordId))
+          .thenApply(
+              values -> new FirstRead(parseBalance(accountId, values.get(0)), values.get(1)));
+    }
+
+    @Override
+    public CompletableFuture<FirstRead> lockRecord(RecordId recordId) {
+      return lockKeys(accounts.getRecordKey(recordId))
+          .thenApply(values -> new FirstRead(0, values.get(0)));
+    }
+
+    @Override
+    public CompletableFuture<Long> lockBalance(int accountId) {
+      return lockKeys(accounts.getBalanceKey(accountId))
+          .thenApply(values -> parseBalance(accountId, values.get(0)));
+    }
+
+    @Override
+    public void putBalance(int accountId, long balance) {
+      writtenAccountIds.add(accountId);
+      writes.add(
+          new Write.Put(
+              accounts.getBalanceKey(accountId),
+              Decimals.formatLong(balance - getInitialBalance(accountId)),
+              0));
+    }
+
+    @Override
+    public void addToBalance(int accountId, long delta, long floor) {
+      writtenAccountIds.add(accountId);
+      writes.add(
+          new Write.Add(
+              accounts.getBalanceKey(accountId),
+              delta,
+              floor == Write.NO_FLOOR ? floor : floor - getInitialBalance(accountId)));
+    }
+
+    @Override
+    public void insertRecord(RecordId recordId, byte[] value) {
+      writes.add(new Write.Put(accounts.getRecordKey(recordId), value, 0));
+    }
+  }
+}

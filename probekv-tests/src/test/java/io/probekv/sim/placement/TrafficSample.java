@@ -1,0 +1,66 @@
+package io.probekv.sim.placement;
+
+import io.probekv.sim.Envelope;
+import io.probekv.sim.SimCluster;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The messages between servers during one interval of a simulation. */
+final class TrafficSample {
+  private final Map<Class<?>, long[]> countsByType = new HashMap<>();
+  private final Int2LongOpenHashMap countsByServer = new Int2LongOpenHashMap();
+  private final Map<Integer, IntOpenHashSet> peersByServer = new HashMap<>();
+  private final double durationSeconds;
+
+  /** Runs {@code cluster} for {@code durationMs}, and counts its messages. */
+  TrafficSample(SimCluster cluster, long durationMs) {
+    durationSeconds = durationMs / 1000.0;
+    Runnable removeFilter =
+        cluster
+            .getNetwork()
+            .addFilter(
+                envelope -> {
+                  if (envelope.from() != envelope.to()) {
+                    countMessage(envelope);
+                  }
+                  return true;
+                });
+    cluster.getSimulator().runForMs(durationMs);
+    removeFilter.run();
+  }
+
+  private void countMessage(Envelope envelope) {
+    countsByType.computeIfAbsent(envelope.message().getClass(), type -> new long[1])[0]++;
+    countsByServer.addTo(envelope.from(), 1);
+    countsByServer.addTo(envelope.to(), 1);
+    peersByServer.computeIfAbsent(envelope.from(), id -> new IntOpenHashSet()).add(envelope.to());
+  }
+
+  long getMessageCount() {
+    return countsByType.values().stream().mapToLong(count -> count[0]).sum();
+  }
+
+  Map<String, Long> getCountsByType() {
+    Map<String, Long> counts = new TreeMap<>();
+    countsByType.forEach((type, count) -> counts.merge(type.getSimpleName(), count[0], Long::sum));
+    return counts;
+  }
+
+  /** Returns the messages that each server sent and received per second, in ascending order. */
+  double[] getServerRates() {
+    return countsByServer
+        .values()
+        .longStream()
+        .mapToDouble(count -> count / durationSeconds)
+        .sorted()
+        .toArray();
+  }
+
+  /** Returns the number of servers that each server sent to, in ascending order. */
+  double[] getPeerCounts() {
+    return peersByServer.values().stream().mapToDouble(IntOpenHashSet::size).sorted().toArray();
+  }
+}
