@@ -42,6 +42,7 @@ public final class SimCluster {
     this.simulator = simulator;
     this.settings = settings;
     this.network = new SimNetwork(simulator);
+    network.addFilter(new RaftMessageInvariants());
     List<ServerInfo> members =
         IntStream.rangeClosed(1, settings.serverCount())
             .mapToObj(

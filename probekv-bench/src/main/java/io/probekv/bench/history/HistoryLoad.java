@@ -63,9 +63,13 @@ public final class HistoryLoad implements AutoCloseable {
     long intervalNanos = TimeUnit.SECONDS.toNanos(clientCount) / attemptsPerSecond;
     for (int index = 0; index < clientCount; index++) {
       int clientIndex = index;
-      RespExecutor resp = new RespExecutor(client::getClusterMap, respOptions, random.nextLong());
+      RequestExecutor executor =
+          index % 2 == 0
+              ? new JavaExecutor(client)
+              : new RespExecutor(client::getClusterMap, respOptions, random.nextLong());
       clientResults.add(
-          CompletableFuture.runAsync(() -> runClient(clientIndex, intervalNanos, resp), threads));
+          CompletableFuture.runAsync(
+              () -> runClient(clientIndex, intervalNanos, executor), threads));
     }
   }
 
@@ -129,18 +133,14 @@ public final class HistoryLoad implements AutoCloseable {
     }
   }
 
-  private void runClient(int clientIndex, long intervalNanos, RespExecutor resp) {
-    try (resp;
-        JavaExecutor java = new JavaExecutor(client)) {
+  private void runClient(int clientIndex, long intervalNanos, RequestExecutor executor) {
+    try (executor) {
       while (!stopped) {
         long nextStartNanos = System.nanoTime() + random.nextLong(2 * intervalNanos + 1);
         Attempt attempt = startAttempt(clientIndex / CLIENTS_PER_HISTORY);
-        boolean usesResp =
-            clientIndex % 2 == 1
-                && attempt.getPlan().reads().stream()
-                    .noneMatch(TransactionPlan.ScanPrefix.class::isInstance);
-        runAttempt(attempt, usesResp ? resp : java);
-        recordResult((usesResp ? "resp " : "java ") + attempt.getResultName());
+        runAttempt(attempt, executor);
+        recordResult(
+            (executor instanceof RespExecutor ? "resp " : "java ") + attempt.getResultName());
         LockSupport.parkNanos(nextStartNanos - System.nanoTime());
       }
     }

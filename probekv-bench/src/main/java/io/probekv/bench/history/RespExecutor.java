@@ -6,6 +6,7 @@ import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
@@ -15,7 +16,9 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -28,14 +31,12 @@ import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.util.IOUtils;
 
-/**
- * Runs requests other than scans as pipelined RESP commands through Jedis. It reconnects to a
- * random server.
- */
+/** Runs requests as pipelined RESP commands through Jedis. It reconnects to a random server. */
 final class RespExecutor implements RequestExecutor {
   /** Shorter than some injected pauses, so that clients also vanish in the middle of a commit. */
   private static final int TIMEOUT_MS = 3000;
 
+  private static final String NO_CURSOR = "0";
   private static final int MEAN_TRANSACTIONS_PER_CONNECTION = 100;
   private final Supplier<ClusterMap> mapSupplier;
   private final JedisClientConfig config;
@@ -62,8 +63,9 @@ final class RespExecutor implements RequestExecutor {
       Connection open = openConnection();
       sendRequest(open, request);
       List<Object> replies = receiveReplies(open);
-      Reply reply = convertReply(replies.get(replies.size() - 1), replies, request);
-      if (reply instanceof Reply.Failure && request instanceof TxnRequest.Read) {
+      Reply reply = convertReply(replies.get(replies.size() - 1), request);
+      if (reply instanceof Reply.Failure
+          && (request instanceof TxnRequest.Read || request instanceof TxnRequest.Scan)) {
         sendCommand(open, "TXN.ROLLBACK");
         receiveReplies(open);
       } else if (request instanceof TxnRequest.Commit
@@ -103,28 +105,35 @@ final class RespExecutor implements RequestExecutor {
       sendCommand(open, "MGET", encodeKeys(get.keys()));
     } else if (request instanceof TxnRequest.Read read) {
       sendBegin(open, read.begin());
-      if (read.exclusive()) {
-        read.keys().forEach(key -> sendCommand(open, "TXN.GETFORUPDATE", key.getBytes()));
-      } else {
-        sendCommand(open, "TXN.MGET", encodeKeys(read.keys()));
-      }
+      sendCommand(
+          open, read.exclusive() ? "TXN.MGETFORUPDATE" : "TXN.MGET", encodeKeys(read.keys()));
     } else if (request instanceof TxnRequest.Commit commit) {
       sendBegin(open, commit.begin());
       commit.writes().forEach(write -> sendWrite(open, write));
       sendCommand(open, "TXN.COMMIT");
-    } else if (request instanceof TxnRequest.Rollback) {
-      sendCommand(open, "TXN.ROLLBACK");
+    } else if (request instanceof TxnRequest.Scan scan) {
+      sendBegin(open, scan.begin());
+      String cursor =
+          scan.cursor().length == 0 ? NO_CURSOR : HexFormat.of().formatHex(scan.cursor());
+      sendCommand(
+          open, "TXN.SCAN", encodeArguments(List.of(scan.prefix(), cursor, "COUNT", scan.limit())));
     } else {
-      throw new IllegalArgumentException("request " + request + " is not sent over RESP");
+      sendCommand(open, "TXN.ROLLBACK");
     }
   }
 
   private void sendBegin(Connection open, @Nullable TxnOptions begin) {
-    if (begin != null && begin.readOnly()) {
-      sendCommand(open, "TXN.BEGIN", "READONLY".getBytes(StandardCharsets.UTF_8));
-    } else if (begin != null) {
-      sendCommand(open, "TXN.BEGIN");
+    if (begin == null) {
+      return;
     }
+    List<Object> arguments = new ArrayList<>(List.of("LABEL", begin.label()));
+    if (begin.readOnly()) {
+      arguments.add("READONLY");
+    }
+    if (begin.lockTimeoutMs() > 0) {
+      arguments.addAll(List.of("LOCKTIMEOUT", begin.lockTimeoutMs()));
+    }
+    sendCommand(open, "TXN.BEGIN", encodeArguments(arguments));
   }
 
   private void sendWrite(Connection open, Write write) {
@@ -158,8 +167,7 @@ final class RespExecutor implements RequestExecutor {
   }
 
   /** After an error every later command repeats it, so the last reply decides. */
-  private static Reply convertReply(
-      @Nullable Object last, List<Object> replies, TxnRequest request) {
+  private static Reply convertReply(@Nullable Object last, TxnRequest request) {
     if (last instanceof JedisDataException error) {
       String message = String.valueOf(error.getMessage());
       return Reply.Failure.of(
@@ -169,13 +177,33 @@ final class RespExecutor implements RequestExecutor {
               .orElse(ErrorCode.ERR),
           message);
     }
-    Object values =
-        request instanceof TxnRequest.Read read && read.exclusive()
-            ? replies.subList(replies.size() - read.keys().size(), replies.size())
-            : last;
-    return values instanceof List<?> list
-        ? new TxnReply.Values(list.stream().map(byte[].class::cast).toList(), 0)
-        : new Reply.Ok();
+    if (!(last instanceof List<?> list)) {
+      return new Reply.Ok();
+    }
+    return request instanceof TxnRequest.Scan
+        ? decodePage(list)
+        : new TxnReply.Values(list.stream().map(byte[].class::cast).toList(), 0);
+  }
+
+  private static Reply decodePage(List<?> reply) {
+    String cursor = new String((byte[]) reply.get(0), StandardCharsets.UTF_8);
+    List<?> keysAndValues = (List<?>) reply.get(1);
+    List<ScanEntry> entries = new ArrayList<>();
+    for (int index = 0; index < keysAndValues.size(); index += 2) {
+      entries.add(
+          new ScanEntry(
+              Key.wrap((byte[]) keysAndValues.get(index)),
+              (byte[]) keysAndValues.get(index + 1),
+              0));
+    }
+    return new TxnReply.Page(
+        entries, cursor.equals(NO_CURSOR) ? null : HexFormat.of().parseHex(cursor), 0);
+  }
+
+  private static byte[][] encodeArguments(List<Object> arguments) {
+    return arguments.stream()
+        .map(argument -> argument.toString().getBytes(StandardCharsets.UTF_8))
+        .toArray(byte[][]::new);
   }
 
   private static byte[][] encodeKeys(List<Key> keys) {

@@ -2,9 +2,9 @@ package io.probekv.cli.check;
 
 import io.probekv.bench.history.HistoryLoad;
 import io.probekv.cli.OptionChecks;
+import io.probekv.cli.TlsOptions;
 import io.probekv.cli.cluster.ClusterOptions;
 import io.probekv.cli.cluster.LocalCluster;
-import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.Printable;
 import java.io.IOException;
@@ -89,6 +89,7 @@ public final class CheckCommand implements Callable<Integer> {
   @Nullable Path directory;
 
   @Mixin ClusterOptions clusterOptions = new ClusterOptions();
+  @Mixin TlsOptions tls = new TlsOptions();
   @Spec CommandSpec spec = CommandSpec.create();
 
   @Override
@@ -103,9 +104,9 @@ public final class CheckCommand implements Callable<Integer> {
         ProbeKvClient client =
             ProbeKvClient.connect(
                 cluster != null ? cluster.getConnectString() : Objects.requireNonNull(addresses),
-                ClientOptions.DEFAULT);
+                tls.createClientOptions());
         HistoryLoad load = new HistoryLoad(client, seed)) {
-      load.startClients(clientCount, attemptsPerSecond, ClientOptions.DEFAULT);
+      load.startClients(clientCount, attemptsPerSecond, tls.createClientOptions());
       List<String> violations = new ArrayList<>(runLoad(load, cluster));
       printLine("Reading the final state and checking the history...");
       violations.addAll(load.checkHistories());
