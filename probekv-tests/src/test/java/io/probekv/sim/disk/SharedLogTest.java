@@ -108,6 +108,21 @@ class SharedLogTest {
   }
 
   @Test
+  void readThatRacesWithRelocationReturnsTheUnreleasedEntry() {
+    LogFixture fixture = new LogFixture(6);
+    appendEntries(fixture, 1, 1, 1);
+    List<Integer> resultSizes = new ArrayList<>();
+    for (int index = 1; index <= 5000; index++) {
+      fixture.getLog(0).appendEntry(0, index, new LogEntry(1, 0, new byte[500]));
+      fixture.getLog(0).releaseEntries(0, index);
+      fixture.getLog(1).readEntries(1, 1, 1, 1000, entries -> resultSizes.add(entries.size()));
+      fixture.simulator.runForMs(1);
+    }
+    fixture.simulator.runForMs(10);
+    assertThat(resultSizes).hasSize(5000).containsOnly(1);
+  }
+
+  @Test
   void fullDiskDelaysSyncUntilThereIsSpace() {
     LogFixture fixture = new LogFixture(5);
     fixture.disk.setFull(true);

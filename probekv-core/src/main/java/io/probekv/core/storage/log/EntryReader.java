@@ -51,6 +51,10 @@ public final class EntryReader {
     return entries;
   }
 
+  boolean hasPositions() {
+    return positions.length > 0;
+  }
+
   private @Nullable LogRecord readRecord(long position) {
     if (position - bufferPosition > buffer.length - LogFrame.RECORD_HEADER_BYTES) {
       fillBuffer(position, READ_AHEAD_BYTES);

@@ -111,7 +111,13 @@ final class LoopLogStore implements LogStore {
           driver.submitRead(
               () -> {
                 List<LogEntry> entries = reader.readEntries(maxBytes);
-                executor.execute(() -> onRead.accept(entries));
+                if (entries.isEmpty() && reader.hasPositions()) {
+                  // The segment was deleted after the lookup, but the entries may have been
+                  // relocated.
+                  readEntries(groupId, firstIndex, lastIndex, maxBytes, onRead);
+                } else {
+                  executor.execute(() -> onRead.accept(entries));
+                }
               });
         });
   }
