@@ -13,7 +13,7 @@ import org.rocksdb.WriteOptions;
 
 /** RocksDB's tuning. journal/rocksdb-tuning.md has the measurements behind it. */
 final class RocksOptions implements AutoCloseable {
-  private static final long MAX_WRITE_BUFFER_BYTES = 256 << 20;
+  private static final long MAX_WRITE_BUFFER_BYTES = 128 << 20;
   private final List<AbstractNativeReference> resources = new ArrayList<>();
   final DBOptions database = addResource(new DBOptions());
   final ColumnFamilyOptions metadata = addResource(new ColumnFamilyOptions());
@@ -27,6 +27,7 @@ final class RocksOptions implements AutoCloseable {
     write.setDisableWAL(true).setMemtableInsertHintPerBatch(true);
     database
         .setAtomicFlush(true)
+        .setAllowConcurrentMemtableWrite(false)
         .setCreateIfMissing(true)
         .setCreateMissingColumnFamilies(true)
         .setMaxBackgroundJobs(3)
@@ -35,6 +36,7 @@ final class RocksOptions implements AutoCloseable {
         .setMaxLogFileSize(8 << 20)
         .setKeepLogFileNum(3);
     table
+        .setBlockSize(8 << 10)
         .setBlockCache(addResource(new LRUCache(memoryBytes / 4)))
         .setFilterPolicy(addResource(new BloomFilter(10)));
     long writeBufferBytes = Math.min(MAX_WRITE_BUFFER_BYTES, memoryBytes / 4);

@@ -3,6 +3,7 @@ package io.probekv.sim.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.peer.LogEntry;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
