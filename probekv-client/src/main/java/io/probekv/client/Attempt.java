@@ -29,6 +29,7 @@ final class Attempt {
   private final boolean idempotent;
   private @Nullable Connection connection;
   private long handle;
+  private int routingSlot;
   private boolean openOnServer;
   private volatile @Nullable ProbeKvException firstFailure;
 
@@ -63,6 +64,7 @@ final class Attempt {
     }
     boolean isFirst = connection == null;
     if (isFirst) {
+      routingSlot = slot;
       connection = loop.selectConnection(slot);
       handle = loop.allocateHandle();
     }
@@ -86,6 +88,13 @@ final class Attempt {
   private <T extends @Nullable Object> void handleReply(
       int slot, Reply reply, Function<Reply, T> decoder, CompletableFuture<T> result) {
     if (reply instanceof Reply.Failure failure) {
+      if (firstFailure == null
+          && connection != null
+          && (failure.code() == ErrorCode.UNAVAILABLE
+              || failure.code() == ErrorCode.OUTCOME_UNKNOWN)) {
+        // The coordinator may answer pings while it is draining or partitioned from its peers.
+        loop.suspectCoordinator(routingSlot, connection.getAddress());
+      }
       result.completeExceptionally(abort(new ProbeKvException(failure), () -> {}));
       return;
     }

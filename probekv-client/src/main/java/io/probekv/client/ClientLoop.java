@@ -4,7 +4,6 @@ import io.netty.channel.EventLoop;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.wire.Handshake;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -99,6 +98,11 @@ final class ClientLoop {
     return retryBudget;
   }
 
+  void suspectCoordinator(int slot, String address) {
+    mapSuspected = true;
+    routingTable.suspectLeader(slot, address);
+  }
+
   long allocateHandle() {
     return ++lastHandle;
   }
@@ -121,8 +125,9 @@ final class ClientLoop {
             >= (mapSuspected ? STALE_REFRESH_INTERVAL_MS : REFRESH_INTERVAL_MS)
         && connection.isResponsive()) {
       refreshedAtMs = elapsedMs;
+      boolean afterFailure = mapSuspected;
       mapSuspected = false;
-      connection.send(new ClusterRequest.GetMap(), true, this::adoptMap);
+      connection.send(new ClusterRequest.GetMap(), true, reply -> adoptMap(reply, afterFailure));
     }
     return connection;
   }
@@ -152,14 +157,17 @@ final class ClientLoop {
     return connection;
   }
 
-  private void adoptMap(Reply reply) {
+  private void adoptMap(Reply reply, boolean afterFailure) {
     if (reply instanceof ClusterReply.CurrentMap current
         && current.map().clusterId() == handshake.clusterId()) {
-      ClusterMap merged = routingTable.getMap().mergeWith(current.map());
-      if (!merged.equals(routingTable.getMap())) {
-        routingTable = new RoutingTable(merged);
-      }
-      connectionsByAddress.values().removeIf(connection -> connection.getCloseCause() != null);
+      // After a failure the map may still name the failed server, so replies take precedence.
+      routingTable = routingTable.mergeMap(current.map(), afterFailure);
+      connectionsByAddress
+          .values()
+          .removeIf(
+              connection ->
+                  connection.getCloseCause() != null
+                      && !routingTable.hasServer(connection.getAddress()));
     }
   }
 

@@ -91,6 +91,10 @@ final class Connection {
         });
   }
 
+  String getAddress() {
+    return address;
+  }
+
   boolean isResponsive() {
     return responsive;
   }
@@ -128,8 +132,7 @@ final class Connection {
       close(createUnavailable("no reply for " + silentMs + " ms"));
     } else if (silentMs >= options.failoverTimeout().toMillis()) {
       responsive = false;
-      failRequests(
-          PendingRequest::abandonable, createUnavailable("no reply for " + silentMs + " ms"));
+      failRequests(this::canAbandon, createUnavailable("no reply for " + silentMs + " ms"));
     }
   }
 
@@ -149,6 +152,12 @@ final class Connection {
 
   private Reply.Failure createUnavailable(String reason) {
     return Reply.Failure.of(ErrorCode.UNAVAILABLE, "server " + address + ": " + reason);
+  }
+
+  /** A commit that was never written is safe to retry on another server. */
+  private boolean canAbandon(PendingRequest pending) {
+    return pending.abandonable()
+        || (!established && pending.request() instanceof TxnRequest.Commit);
   }
 
   private void failRequests(Predicate<PendingRequest> filter, Reply.Failure cause) {
@@ -173,6 +182,9 @@ final class Connection {
   }
 
   private void handlePingReply() {
+    if (closeCause != null) {
+      return;
+    }
     pingPending = false;
     responsive = true;
     if (!established) {

@@ -1,6 +1,7 @@
 package io.probekv.client;
 
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ShardInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -56,6 +57,36 @@ final class RoutingTable {
     sampleRange(map.servers(), server -> addresses.add(server.address()));
     sampleRange(seeds, addresses::add);
     return addresses;
+  }
+
+  /** If {@code address} is the presumed leader of the slot's shard, presumes the next replica. */
+  void suspectLeader(int slot, String address) {
+    List<Integer> replicas = map.findShard(slot).replicas();
+    if (address.equals(findLeaderAddress(slot)) && !replicas.isEmpty()) {
+      int index = replicas.stream().map(addressesByServer::get).toList().indexOf(address);
+      recordLeader(slot, replicas.get((index + 1) % replicas.size()));
+    }
+  }
+
+  boolean hasServer(String address) {
+    return addressesByServer.containsValue(address);
+  }
+
+  /**
+   * Returns a table with {@code fetched} merged in. A newer term always replaces an observed
+   * leader.
+   */
+  RoutingTable mergeMap(ClusterMap fetched, boolean keepObservedLeaders) {
+    RoutingTable merged = new RoutingTable(map.mergeWith(fetched));
+    for (ShardInfo shard : merged.map.shards()) {
+      String observed = leaderAddressesByShard.get(shard.id());
+      if (keepObservedLeaders
+          && observed != null
+          && shard.term() == map.findShard(shard.firstSlot()).term()) {
+        merged.leaderAddressesByShard.put(shard.id(), observed);
+      }
+    }
+    return merged;
   }
 
   private static <T> void sampleRange(List<T> items, Consumer<T> consumer) {

@@ -14,6 +14,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -54,7 +55,11 @@ class ProbeKvClientTest {
             List.of(new ShardInfo(1, 0, Key.SLOT_COUNT, List.of(1, 2), 1)),
             List.of(1));
     follower.map = leader.map;
-    client = ProbeKvClient.connect(leader.getAddress(), ClientOptions.DEFAULT.withThreadCount(1));
+    // No failover may depend on the connection timeout, so it exceeds the test timeout.
+    client =
+        ProbeKvClient.connect(
+            leader.getAddress(),
+            ClientOptions.DEFAULT.withThreadCount(1).withConnectionTimeout(Duration.ofMinutes(5)));
   }
 
   @AfterEach
@@ -139,6 +144,15 @@ class ProbeKvClientTest {
       assertThat(result).isEqualTo("paid");
       assertThat(runCount).hasValue(2);
     }
+  }
+
+  @Test
+  void coordinatorPartitionedFromItsPeersIsAvoided() {
+    leader.handler = request -> Reply.Failure.of(ErrorCode.UNAVAILABLE, "shard 1");
+    client.write(WRITES);
+    client.write(WRITES);
+    assertThat(leader.requests).hasSize(1);
+    assertThat(follower.requests).hasSize(2);
   }
 
   @Test
