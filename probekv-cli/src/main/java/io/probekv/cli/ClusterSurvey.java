@@ -54,6 +54,9 @@ public record ClusterSurvey<R extends Reply>(
             survey.errors.put(serverId, describeError(reply));
           }
         });
+    if (survey.replies.isEmpty()) {
+      throw new IOException("no server answered: " + survey.errors.values().iterator().next());
+    }
     return survey;
   }
 

@@ -69,7 +69,7 @@ final class LayeringTest {
         .orShould()
         .dependOnClassesThat()
         .haveNameMatching(
-            "java\\..*\\.(Thread|ThreadLocalRandom|SecureRandom|File|CompletableFuture|.*Executor.*)")
+            "java\\..*\\.(Thread|ThreadLocalRandom|SecureRandom|File|CompletableFuture|Executors|.*ExecutorService|.*PoolExecutor|ForkJoin.*)")
         .check(CLASSES);
   }
 

@@ -42,7 +42,7 @@ final class BinaryPortTest {
 
   @BeforeAll
   static void startServer() throws IOException {
-    cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(1, 2, 0));
+    cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(1, 2, 15_600));
     client = ProbeKvClient.connect(cluster.getConnectString());
   }
 

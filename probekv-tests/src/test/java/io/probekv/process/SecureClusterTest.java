@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.cli.cluster.LocalServer;
@@ -33,11 +35,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
 
 /** Authentication, monitoring and maintenance of three server processes that use TLS. */
 @Timeout(240)
@@ -57,7 +61,7 @@ final class SecureClusterTest {
     Files.writeString(userFile, users);
     cluster =
         LocalCluster.startTemporary(
-            ClusterSettings.createSmall(3, 6, 0)
+            ClusterSettings.createSmall(3, 6, 15_500)
                 .withServerArguments("--tls-dir=" + credentials.getServerDirectory()));
   }
 
@@ -174,6 +178,43 @@ final class SecureClusterTest {
     }
   }
 
+  @Test
+  void respNeedsPasswordOrCertificateAndEnforcesRole() throws IOException {
+    SslContext anonymous =
+        SslContextBuilder.forClient()
+            .trustManager(directory.resolve("server/ca.crt").toFile())
+            .build();
+    try (Jedis jedis = connectResp(anonymous)) {
+      assertThatThrownBy(() -> jedis.get("resp")).hasMessageStartingWith("NOAUTH");
+      assertThatThrownBy(() -> jedis.auth("admin", readPassword("read-only")))
+          .hasMessageStartingWith("WRONGPASS");
+    }
+    try (Jedis writer = connectResp(createOptions("read-write").sslContext());
+        Jedis reader = connectResp(anonymous)) {
+      writer.set("resp", "1");
+      reader.auth("read-only", readPassword("read-only"));
+      assertThatThrownBy(() -> reader.set("resp", "2"))
+          .hasMessageContaining("needs role read-write");
+      assertThat(reader.get("resp")).isEqualTo("1");
+    }
+  }
+
+  private static String readPassword(String user) throws IOException {
+    return Files.readString(directory.resolve("users/" + user + "/password")).strip();
+  }
+
+  private static SSLSocketFactory getSocketFactory(SslContext context) {
+    return ((JdkSslContext) context).context().getSocketFactory();
+  }
+
+  private static Jedis connectResp(SslContext context) throws IOException {
+    InetSocketAddress address = Addresses.parseAddress(cluster.getServer(1).respAddress());
+    Socket socket =
+        getSocketFactory(context).createSocket(address.getHostString(), address.getPort());
+    socket.setSoTimeout(30_000);
+    return new Jedis(() -> socket);
+  }
+
   private static long runPayments(ProbeKvClient client, String payerKey, AtomicBoolean isRunning)
       throws InterruptedException {
     long commitCount = 0;
@@ -198,9 +239,7 @@ final class SecureClusterTest {
     frame.setFixedInt(0, frame.size() - Integer.BYTES);
     InetSocketAddress address = Addresses.parseAddress(cluster.getServer(1).address());
     try (Socket socket =
-        ((JdkSslContext) options.sslContext())
-            .context()
-            .getSocketFactory()
+        getSocketFactory(options.sslContext())
             .createSocket(address.getHostString(), address.getPort())) {
       socket.getOutputStream().write(frame.toByteArray());
       socket.setSoTimeout(closeTimeoutMs);

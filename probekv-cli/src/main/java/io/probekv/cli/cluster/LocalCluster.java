@@ -71,7 +71,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Opens an existing cluster. Servers started through the result outlive this process. */
   public static LocalCluster open(Path directory) throws IOException {
-    if (!existsIn(directory)) {
+    if (!Files.exists(directory.resolve(ClusterFile.NAME))) {
       throw new IOException(directory + " contains no " + ClusterFile.NAME);
     }
     return new LocalCluster(directory, ClusterFile.readFrom(directory), Lifetime.DETACHED);
@@ -82,8 +82,15 @@ public final class LocalCluster implements AutoCloseable {
     return openOrCreate(directory, settings, Lifetime.DETACHED);
   }
 
-  static boolean existsIn(Path directory) {
-    return Files.exists(directory.resolve(ClusterFile.NAME));
+  /**
+   * Returns false after a first start whose servers rejected their settings, so that the next start
+   * replaces them.
+   */
+  static boolean existsIn(Path directory) throws IOException {
+    return Files.exists(directory.resolve(ClusterFile.NAME))
+        && (ClusterFile.readFrom(directory).initialized()
+            || open(directory).servers.stream()
+                .anyMatch(server -> Files.exists(Path.of(server.dataDir()))));
   }
 
   private static LocalCluster openOrCreate(
