@@ -90,6 +90,7 @@ final class Attempt {
     if (reply instanceof Reply.Failure failure) {
       if (firstFailure == null
           && connection != null
+          && connection.isResponsive()
           && (failure.code() == ErrorCode.UNAVAILABLE
               || failure.code() == ErrorCode.OUTCOME_UNKNOWN)) {
         // The coordinator may answer pings while it is draining or partitioned from its peers.
