@@ -1,0 +1,153 @@
+package io.probekv.deadlock;
+
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
+import io.probekv.sim.SimTransaction;
+import io.probekv.sim.Simulator;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Transactions that lock keys step by step, write them all, and retry like the Java client. */
+final class LockingLoad {
+  private final DeadlockFixture fixture;
+  private final Simulator simulator;
+  private final Supplier<List<Key[]>> drawSteps;
+  final LongArrayList commitTimesMs = new LongArrayList();
+  final LongArrayList latenciesMicros = new LongArrayList();
+  final Map<ErrorCode, Integer> abortCounts = new EnumMap<>(ErrorCode.class);
+  private int openCount;
+
+  /** {@code drawSteps} returns the keys of each of a transaction's lock requests. */
+  LockingLoad(DeadlockFixture fixture, Supplier<List<Key[]>> drawSteps) {
+    this.fixture = fixture;
+    this.simulator = fixture.simulator;
+    this.drawSteps = drawSteps;
+  }
+
+  /**
+   * Returns a load that locks 2 to 5 of {@code walletCount} wallets, one at a time in random order.
+   */
+  static LockingLoad createGroupTransfers(DeadlockFixture fixture, int walletCount) {
+    RandomGenerator random = fixture.simulator.getRandom();
+    return new LockingLoad(
+        fixture,
+        () ->
+            Arrays.stream(drawKeys(random, random.nextInt(2, 6), walletCount))
+                .map(key -> new Key[] {key})
+                .toList());
+  }
+
+  /** Returns a load that locks 4 of {@code keyCount} keys in one request. */
+  static LockingLoad createParallelLocking(DeadlockFixture fixture, int keyCount) {
+    return new LockingLoad(
+        fixture, () -> List.<Key[]>of(drawKeys(fixture.simulator.getRandom(), 4, keyCount)));
+  }
+
+  static Key[] drawKeys(RandomGenerator random, int count, int keyCount) {
+    return random
+        .ints(0, keyCount)
+        .distinct()
+        .limit(count)
+        .mapToObj(index -> Key.of("wallet:" + index))
+        .toArray(Key[]::new);
+  }
+
+  /** Schedules Poisson arrivals for the next {@code durationMs}. */
+  void scheduleArrivals(double ratePerSecond, long durationMs) {
+    for (double micros = 0;
+        micros < durationMs * 1000;
+        micros += simulator.getRandom().nextExponential() * 1e6 / ratePerSecond) {
+      simulator.scheduleMicros((long) micros, () -> startTransaction(() -> {}));
+    }
+  }
+
+  /**
+   * Starts a client that runs one transaction after another until the simulator's time is {@code
+   * endMs}.
+   */
+  void startClient(long endMs) {
+    if (simulator.getNowMs() < endMs) {
+      startTransaction(() -> startClient(endMs));
+    }
+  }
+
+  /**
+   * Runs for 9 s, with one wallet held during the third second. Returns the time at which that
+   * stall ended.
+   */
+  long runWithStalledHolder(double ratePerSecond) {
+    scheduleArrivals(ratePerSecond, 9000);
+    simulator.runForMs(2000);
+    ScriptedTransaction stalled = fixture.beginHolder(Key.of("wallet:0"));
+    simulator.runForMs(1000);
+    stalled.rollBack();
+    long stallEndMs = simulator.getNowMs();
+    simulator.runForMs(6000);
+    return stallEndMs;
+  }
+
+  void awaitCompletion(long timeoutMs) {
+    simulator.runUntil("all transactions to commit", timeoutMs, () -> openCount == 0);
+  }
+
+  long countCommits(long startMs, long endMs) {
+    return commitTimesMs.longStream().filter(timeMs -> timeMs >= startMs && timeMs < endMs).count();
+  }
+
+  private void startTransaction(Runnable onCommit) {
+    long startMicros = simulator.getNowMicros();
+    openCount++;
+    runAttempt(
+        drawSteps.get(),
+        fixture.allocateAge(),
+        0,
+        () -> {
+          openCount--;
+          commitTimesMs.add(simulator.getNowMs());
+          latenciesMicros.add(simulator.getNowMicros() - startMicros);
+          onCommit.run();
+        });
+  }
+
+  private void runAttempt(List<Key[]> steps, long age, int failureCount, Runnable onCommit) {
+    ScriptedTransaction transaction =
+        fixture.beginTransaction(fixture.getInitialLeaderId(steps.get(0)[0]), age);
+    runStep(transaction, steps, 0);
+    transaction.runOnOutcome(
+        reply -> {
+          if (reply instanceof Reply.Failure failure) {
+            abortCounts.merge(failure.code(), 1, Integer::sum);
+            long limitMicros =
+                (failure.code() == ErrorCode.DEADLOCK ? 200L : 10_000L)
+                    << Math.min(failureCount, 5);
+            simulator.scheduleMicros(
+                simulator.getRandom().nextLong(limitMicros / 2, limitMicros),
+                () -> runAttempt(steps, age, failureCount + 1, onCommit));
+          } else {
+            onCommit.run();
+          }
+        });
+  }
+
+  private static void runStep(ScriptedTransaction transaction, List<Key[]> steps, int index) {
+    if (index < steps.size()) {
+      ScriptedTransaction.runOnGrant(
+          transaction.lockExclusive(steps.get(index)),
+          () -> runStep(transaction, steps, index + 1));
+    } else {
+      transaction.commitWrites(
+          steps.stream()
+              .flatMap(Arrays::stream)
+              .distinct()
+              .map(key -> SimTransaction.createPut(key, "1"))
+              .toArray(Write[]::new));
+    }
+  }
+}
