@@ -63,8 +63,7 @@ final class DeadlockFixture {
 
   ScriptedTransaction beginTransaction(int serverId, long age) {
     TxnOptions options = new TxnOptions(false, age, LOCK_TIMEOUT_MS, "age " + age);
-    return new ScriptedTransaction(
-        simulator, connections.get(serverId - 1).beginTransaction(options));
+    return new ScriptedTransaction(connections.get(serverId - 1).beginTransaction(options));
   }
 
   /** Begins a transaction and runs until it holds {@code keys} in exclusive mode. */

@@ -6,19 +6,18 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.sim.SimTransaction;
-import io.probekv.sim.Simulator;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** One attempt that a scenario drives step by step. */
 final class ScriptedTransaction {
-  private final Simulator simulator;
+
   private final SimTransaction transaction;
   private final CompletableFuture<Reply> outcome = new CompletableFuture<>();
 
-  ScriptedTransaction(Simulator simulator, SimTransaction transaction) {
-    this.simulator = simulator;
+  ScriptedTransaction(SimTransaction transaction) {
+
     this.transaction = transaction;
   }
 
@@ -47,11 +46,11 @@ final class ScriptedTransaction {
   }
 
   void commitWrites(Write... writes) {
-    var unused = transaction.commit(writes).thenAccept(this::completeOutcome);
+    var unused = transaction.commit(writes).thenAccept(outcome::complete);
   }
 
   void rollBack() {
-    var unused = transaction.rollback().thenAccept(this::completeOutcome);
+    var unused = transaction.rollback().thenAccept(outcome::complete);
   }
 
   static void runOnGrant(CompletableFuture<Reply> read, Runnable action) {
@@ -85,14 +84,9 @@ final class ScriptedTransaction {
     return read.thenApply(
         reply -> {
           if (reply instanceof Reply.Failure) {
-            completeOutcome(reply);
+            outcome.complete(reply);
           }
           return reply;
         });
-  }
-
-  private void completeOutcome(Reply reply) {
-
-    outcome.complete(reply);
   }
 }

@@ -31,6 +31,7 @@ public class LockOwner {
   private final long age;
   private final String label;
   private int flags;
+  private boolean isFirstRequest;
   @Nullable Hold firstHold;
   @Nullable Waiter firstWaiter;
 
@@ -69,6 +70,18 @@ public class LockOwner {
     boolean wasSet = hasFlag(flag);
     flags &= ~flag.mask;
     return wasSet;
+  }
+
+  /** Records whether the transaction held no lock on any shard when it sent its latest request. */
+  public final void setFirstRequest(boolean isFirstRequest) {
+    this.isFirstRequest = isFirstRequest;
+  }
+
+  /**
+   * Returns whether, as far as this shard knows, delaying its request delays no other transaction.
+   */
+  final boolean isDeferrable() {
+    return isFirstRequest && !hasFlag(Flag.BLOCKS_OTHERS) && !hasParallelWaits();
   }
 
   public final boolean hasWaiters() {
