@@ -85,7 +85,7 @@ public final class DetectorMeasurements {
 
   private static void measureThrashing() {
     long peakRate = 0;
-    for (int clientCount : new int[] {8, 16, 24, 32, 48, 64, 128, 512, 2048}) {
+    for (int clientCount : new int[] {16, 32, 48, 64, 128, 512}) {
       DeadlockFixture fixture = new DeadlockFixture(clientCount, 1);
       LockingLoad load = LockingLoad.createGroupTransfers(fixture, 400);
       long startMs = fixture.simulator.getNowMs();
@@ -98,25 +98,10 @@ public final class DetectorMeasurements {
           clientCount + " clients: " + rate + " commits/s, aborts " + load.abortCounts);
       peakRate = Math.max(peakRate, rate);
     }
-    for (int seed = 0; seed < 4; seed++) {
-      DeadlockFixture fixture = new DeadlockFixture(seed, 1);
-      LockingLoad load = LockingLoad.createGroupTransfers(fixture, 400);
-      long stallEndMs = load.runWithStalledHolder(0.7 * peakRate);
-      System.out.println(
-          Math.round(0.7 * peakRate)
-              + "/s offered; commits/s per 500 ms from 2 s before the stall ends: "
-              + IntStream.range(-4, 12)
-                  .mapToObj(
-                      index ->
-                          2
-                              * load.countCommits(
-                                  stallEndMs + index * 500L, stallEndMs + index * 500L + 500))
-                  .toList()
-              + load.abortCounts);
-    }
-  }
+    double offeredRate = 0.7 * peakRate;
+printRange("recovery at " + Math.round(offeredRate) + "/s, ms", 12, seed -> LockingLoad.createGroupTransfers(new DeadlockFixture(seed, 1), 400).measureRecoveryMs(offeredRate)); }
 
-  private static void printRange(String name, int seedCount, IntToDoubleFunction measureSeed) {
+private static void printRange(String name, int seedCount, IntToDoubleFunction measureSeed) {
     DoubleSummaryStatistics values =
         IntStream.range(0, seedCount).mapToDouble(measureSeed).summaryStatistics();
     System.out.printf(

@@ -18,7 +18,9 @@ public class LockOwner {
     /** It blocks another transaction, on any shard. */
     BLOCKS_OTHERS(8),
     /** It also waits on another shard. */
-    WAITS_ELSEWHERE(16);
+    WAITS_ELSEWHERE(16),
+/** Its coordinator last replied that it waits. */
+REPORTED_WAITING(32);
 
     private final int mask;
 

@@ -1,0 +1,248 @@
+package io.probekv.core.lock;
+
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import io.probekv.protocol.Key;
+import java.util.LinkedHashSet;
+import java.util.List;
+import io.probekv.protocol.LockMode;
+import io.probekv.core.runtime.Loop;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import io.probekv.protocol.TxnId;
+/** Decides, for one {@link LockTable}, which requests are granted, which wait, and who goes next. */
+final class GrantScheduler {
+  private record EndedWait(Waiter waiter, AcquireResult result) {}
+
+  final Map<Key, Lock> locks = new HashMap<>();
+  final Set<Lock> contendedLocks = new LinkedHashSet<>();
+  final Map<TxnId, LockOwner> waitingOwners = new HashMap<>();
+  final ContentionAdmission admission;
+  Consumer<LockOwner> handoverListener = owner -> {};
+  long lastSerial;
+  private final Loop loop;
+  private final LockTable.Listener<LockOwner> listener;
+  private final ArrayDeque<EndedWait> endedWaits = new ArrayDeque<>();
+
+  GrantScheduler(Loop loop, LockTable.Listener<LockOwner> listener) { this.loop = loop; this.listener = listener; this.admission = new ContentionAdmission(loop); }
+
+  void releaseAll(LockOwner owner, @Nullable LockOwner successor) {
+    List<Waiter> cancelled = owner.hasWaiters() ? owner.listWaiters() : null;
+    if (cancelled != null) { cancelled.forEach(this::removeWaiter); }
+    Hold firstHold = owner.firstHold;
+    owner.firstHold = null;
+    for (Hold hold = firstHold; hold != null; hold = hold.nextOfOwner) { releaseHold(hold, successor); }
+    if (cancelled != null) { cancelled.forEach(waiter -> grantWaiters(waiter.lock)); }
+    admission.releasePermit(owner);
+    admitDeferredWaiters();
+  }
+
+  void tick() {
+    admission.removeExpiredEntries();
+    admitDeferredWaiters();
+    for (Lock lock : contendedLocks.stream().filter(this::allowsPassing).toList()) {
+      for (Waiter waiter : lock.listWaiters(next -> lock.isCompatible(next.mode, null), Integer.MAX_VALUE)) {
+        // A grant earlier in this loop ends or upgrades the same owner's other waiters.
+        if (!waiter.isUpgrade) { tryEndWait(waiter); }
+      }
+      grantWaiters(lock);
+    }
+  }
+
+  private void releaseHold(Hold hold, @Nullable LockOwner successor) {
+    Lock lock = hold.lock;
+    lock.removeHold(hold);
+    if (lock.firstHold == null) {
+      admission.onLockFreed(lock);
+      if (lock.queue != null) {
+        lock.queue.recordHandover(loop.getMonotonicMicros());
+        lock.queue.promoteMostUrgentWaiter();
+      }
+    }
+    Waiter preferred = successor == null ? null : lock.findWaiter(successor);
+    if (preferred != null) { lock.requireQueue().moveToFront(preferred); }
+    grantWaiters(lock);
+  }
+
+  AcquireResult requestLock(
+      LockOwner owner, int waitId, Key key, LockMode requestedMode, long delta, long floor) {
+     Lock lock = locks.computeIfAbsent(key, Lock::new);
+    Hold hold = lock.findHold(owner);
+    if (hold != null && hold.coversMode(requestedMode)) {
+      return AcquireResult.GRANTED;
+    }
+    LockMode mode = hold == null ? requestedMode : LockMode.EXCLUSIVE;
+    if (hold != null
+        || maySkipQueue(owner, lock)) {
+      mode = applyEscrow(lock, mode, delta, floor);
+      if (mode == null) {
+        removeIfUnused(lock);
+        return AcquireResult.CONDITION_FAILED;
+      }
+      if (lock.isCompatible(mode, hold)) {
+        if (hold == null) {
+          lock.addHold(owner, ++lastSerial, mode, delta, floor);
+        } else {
+          lock.upgradeHold(hold);
+        }
+        reportHandover(lock, owner);
+        return AcquireResult.GRANTED;
+      }
+    }
+    Waiter waiter = new Waiter(owner, lock, waitId, ++lastSerial, loop.getMonotonicMs(), mode);
+    waiter.delta = delta;
+    waiter.floor = floor;
+    waiter.isUpgrade = hold != null;
+    enqueueWaiter(waiter);
+    return AcquireResult.QUEUED;
+  }
+
+/** Returns the mode that a request needs at this moment, or null if it is an add that fails. */
+  private @Nullable LockMode applyEscrow(Lock lock, LockMode mode, long delta, long floor) {
+    if (mode != LockMode.ADD || !lock.isCompatible(mode, null)) {
+      return mode;
+    }
+    OptionalLong committedValue = listener.readCounter(lock.key);
+    if (committedValue.isEmpty()) {
+      return LockMode.EXCLUSIVE;
+    }
+    return switch (lock.getEscrow().evaluateAdd(committedValue.getAsLong(), delta, floor)) {
+      case SAFE -> LockMode.ADD;
+      case UNDECIDED -> LockMode.EXCLUSIVE;
+      case FAILS -> null;
+    };
+  }
+
+/**
+   * The convoy rule. Holders that passed the head do not count, so the head is granted after two
+   * generations of holders even if the key is never free.
+   */
+  private boolean allowsPassing(Lock lock) {
+    WaitQueue queue = lock.requireQueue();
+    Hold oldestHold = lock.firstHold;
+    return oldestHold != null
+        && oldestHold.mode != LockMode.EXCLUSIVE
+        && oldestHold.serial <= queue.blockedSinceSerial
+        && queue.head != null
+        && !queue.head.isUpgrade
+        && loop.getMonotonicMs() - queue.blockedSinceMs >= LockTable.CONVOY_DELAY_MS;
+  }
+
+  private boolean maySkipQueue(LockOwner owner, Lock lock) {
+ if (lock.queue == null) { return lock.firstHold != null || admission.admitToFreeLock(owner, lock); }
+boolean passesDeferredWaiters = !owner.isDeferrable() && findNextWaiter(lock) == null;
+ return (passesDeferredWaiters || allowsPassing(lock)) && lock.findWaiter(owner) == null; }
+
+/** Returns the first waiter that admission does not defer. */
+private @Nullable Waiter findNextWaiter(Lock lock) {
+ Waiter waiter = lock.getHead();
+ if (admission.isDeferred(lock)) { while (waiter != null && waiter.owner.isDeferrable()) { waiter = waiter.next; } }
+ return waiter; }
+
+private void admitDeferredWaiters() {
+ for (Lock lock = admission.admitNextWaiter(); lock != null; lock = admission.admitNextWaiter()) { grantWaiters(lock); } }
+
+private void enqueueWaiter(Waiter waiter) {
+    Lock lock = waiter.lock;
+    if (lock.queue == null) {
+      lock.queue = new WaitQueue();
+      contendedLocks.add(lock);
+    }
+    WaitQueue queue = lock.queue;
+    queue.insertBehindUpgrades(waiter, waiter.isUpgrade ? queue.head : null);
+    waiter.owner.linkWaiter(waiter);
+    waitingOwners.put(waiter.owner.getTxnId(), waiter.owner);
+    queue.recordBlockedHead(loop.getMonotonicMs(), lastSerial);
+  }
+
+  private void removeWaiter(Waiter waiter) {
+    waiter.lock.requireQueue().remove(waiter);
+    LockOwner owner = waiter.owner;
+    owner.unlinkWaiter(waiter);
+    if (!owner.hasWaiters()) {
+      waitingOwners.remove(owner.getTxnId(), owner);
+      owner.clearFlag(LockOwner.Flag.WAITS_ELSEWHERE);
+    }
+  }
+
+/** Grants from the head of the queue, then reports every wait that has ended. */
+  void grantWaiters(Lock lock) {
+    WaitQueue queue = lock.queue;
+    if (queue != null) {
+      Waiter next = findNextWaiter(lock); while (next != null && tryEndWait(next)) { next = findNextWaiter(lock); }
+      queue.recordBlockedHead(loop.getMonotonicMs(), lastSerial);
+      if (queue.head == null) { admission.onQueueEmptied(lock);
+        lock.queue = null;
+        contendedLocks.remove(lock);
+      }
+    }
+    removeIfUnused(lock);
+    for (EndedWait ended = endedWaits.poll(); ended != null; ended = endedWaits.poll()) {
+      Waiter waiter = ended.waiter();
+      if (ended.result() == AcquireResult.GRANTED) {
+        reportHandover(lock, waiter.owner);
+      }
+      listener.onWaitEnded(waiter.owner, waiter.waitId, lock.key, ended.result());
+    }
+  }
+
+  boolean tryEndWait(Waiter waiter) {
+    Lock lock = waiter.lock;
+    LockMode mode = applyEscrow(lock, waiter.mode, waiter.delta, waiter.floor);
+    if (mode == null) {
+      endWait(waiter, AcquireResult.CONDITION_FAILED);
+      return true;
+    }
+    waiter.mode = mode;
+    Hold hold = waiter.isUpgrade ? lock.findHold(waiter.owner) : null;
+    if (!lock.isCompatible(mode, hold)) {
+      return false;
+    }
+    endWait(waiter, AcquireResult.GRANTED);
+    if (hold == null) {
+      lock.addHold(waiter.owner, ++lastSerial, mode, waiter.delta, waiter.floor);
+    } else {
+      lock.upgradeHold(hold);
+    }
+    if (lock.findWaiter(waiter.owner) != null) {
+      upgradeOtherWaiters(Objects.requireNonNull(lock.findHold(waiter.owner)));
+    }
+    return true;
+  }
+
+/** A new holder's other requests for the key must not stay behind waiters that it now blocks. */
+  private void upgradeOtherWaiters(Hold hold) {
+    for (Waiter other :
+        hold.lock.listWaiters(next -> next.owner == hold.owner, Integer.MAX_VALUE)) {
+      other.isUpgrade = true;
+      if (hold.coversMode(other.mode)) {
+        endWait(other, AcquireResult.GRANTED);
+      } else {
+        other.mode = LockMode.EXCLUSIVE;
+        hold.lock.requireQueue().moveToFront(other);
+      }
+    }
+  }
+
+  private void endWait(Waiter waiter, AcquireResult result) {
+    removeWaiter(waiter);
+    endedWaits.add(new EndedWait(waiter, result));
+  }
+
+  private void reportHandover(Lock lock, LockOwner newHolder) {
+    if (lock.queue != null && newHolder.setFlag(LockOwner.Flag.HANDOVER_PENDING)) {
+      handoverListener.accept(newHolder);
+    }
+  }
+
+  private void removeIfUnused(Lock lock) {
+    if (lock.firstHold == null && lock.queue == null) {
+      locks.remove(lock.key);
+    }
+  }
+
+}
