@@ -99,9 +99,15 @@ public final class DetectorMeasurements {
       peakRate = Math.max(peakRate, rate);
     }
     double offeredRate = 0.7 * peakRate;
-printRange("recovery at " + Math.round(offeredRate) + "/s, ms", 12, seed -> LockingLoad.createGroupTransfers(new DeadlockFixture(seed, 1), 400).measureRecoveryMs(offeredRate)); }
+    printRange(
+        "recovery at " + Math.round(offeredRate) + "/s, ms",
+        12,
+        seed ->
+            LockingLoad.createGroupTransfers(new DeadlockFixture(seed, 1), 400)
+                .measureRecoveryMs(offeredRate));
+  }
 
-private static void printRange(String name, int seedCount, IntToDoubleFunction measureSeed) {
+  private static void printRange(String name, int seedCount, IntToDoubleFunction measureSeed) {
     DoubleSummaryStatistics values =
         IntStream.range(0, seedCount).mapToDouble(measureSeed).summaryStatistics();
     System.out.printf(

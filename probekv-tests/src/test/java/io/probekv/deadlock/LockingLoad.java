@@ -78,27 +78,40 @@ final class LockingLoad {
     }
   }
 
-  /** Holds one wallet for 1 s under load. Returns the time from its release until the first 250 ms that have 90% of {@code ratePerSecond}, or 6000 if none has. */
-long measureRecoveryMs(double ratePerSecond) {
-scheduleArrivals(ratePerSecond, 9000);
-simulator.runForMs(1000);
-ScriptedTransaction stalled = fixture.beginHolder(Key.of("wallet:0"));
-simulator.runForMs(1000);
-stalled.rollBack();
-long stallEndMs = simulator.getNowMs();
-simulator.runForMs(250);
-long recoveryMs = 0;
-while (recoveryMs < 6000 && 4 * countCommits(stallEndMs + recoveryMs, simulator.getNowMs()) < 0.9 * ratePerSecond) { recoveryMs += 50; simulator.runForMs(50); }
-return recoveryMs; }
+  /**
+   * Holds one wallet for 1 s under load. Returns the time from its release until the first 250 ms
+   * that have 90% of {@code ratePerSecond}, or 6000 if none has.
+   */
+  long measureRecoveryMs(double ratePerSecond) {
+    scheduleArrivals(ratePerSecond, 9000);
+    simulator.runForMs(1000);
+    ScriptedTransaction stalled = fixture.beginHolder(Key.of("wallet:0"));
+    simulator.runForMs(1000);
+    stalled.rollBack();
+    long stallEndMs = simulator.getNowMs();
+    simulator.runForMs(250);
+    long recoveryMs = 0;
+    while (recoveryMs < 6000
+        && 4 * countCommits(stallEndMs + recoveryMs, simulator.getNowMs()) < 0.9 * ratePerSecond) {
+      recoveryMs += 50;
+      simulator.runForMs(50);
+    }
+    return recoveryMs;
+  }
 
-/** Runs {@code clientCount} clients for 6 s and returns the commits per second of the last 4 s. */
-long measureCommitRate(int clientCount) {
-long endMs = simulator.getNowMs() + 6000;
-for (int i = 0; i < clientCount; i++) { startClient(endMs); }
-simulator.runForMs(6000);
-return countCommits(endMs - 4000, endMs) / 4; }
+  /**
+   * Runs {@code clientCount} clients for 6 s and returns the commits per second of the last 4 s.
+   */
+  long measureCommitRate(int clientCount) {
+    long endMs = simulator.getNowMs() + 6000;
+    for (int i = 0; i < clientCount; i++) {
+      startClient(endMs);
+    }
+    simulator.runForMs(6000);
+    return countCommits(endMs - 4000, endMs) / 4;
+  }
 
-void awaitCompletion(long timeoutMs) {
+  void awaitCompletion(long timeoutMs) {
     simulator.runUntil("all transactions to commit", timeoutMs, () -> openCount == 0);
   }
 

@@ -80,7 +80,10 @@ final class StalledLockMonitor {
       return;
     }
     hold.getOwner().setFlag(Flag.NOTICE_ACKNOWLEDGED);
-    hold.getOwner().clearFlag(Flag.REPORTED_WAITING); if (reply.isWaiting()) { hold.getOwner().setFlag(Flag.REPORTED_WAITING); table.markCongested(hold);
+    hold.getOwner().clearFlag(Flag.REPORTED_WAITING);
+    if (reply.isWaiting()) {
+      hold.getOwner().setFlag(Flag.REPORTED_WAITING);
+      table.markCongested(hold);
       for (Waiter waiter : lock.listWaiters(StalledLockMonitor::mayBeOnCycle, Integer.MAX_VALUE)) {
         if (waiter.getOwner() != hold.getOwner()) {
           pathRouter.sendSegment(List.of(graph.createHolderEdge(waiter, hold)));
@@ -97,7 +100,10 @@ final class StalledLockMonitor {
     }
     List<Waiter> candidates =
         lock.listWaiters(StalledLockMonitor::mayBeOnCycle, MAX_QUEUE_ORDER_WAITERS);
-    for (Hold hold : stalledHolds) { if (hold.getOwner().hasFlag(Flag.REPORTED_WAITING)) { table.markCongested(hold); }
+    for (Hold hold : stalledHolds) {
+      if (hold.getOwner().hasFlag(Flag.REPORTED_WAITING)) {
+        table.markCongested(hold);
+      }
       if (!candidates.isEmpty() || !hold.getOwner().hasFlag(Flag.NOTICE_ACKNOWLEDGED)) {
         TxnId holder = hold.getOwner().getTxnId();
         loop.send(

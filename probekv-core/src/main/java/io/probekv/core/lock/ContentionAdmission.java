@@ -1,14 +1,15 @@
 package io.probekv.core.lock;
 
-import java.util.HashMap;
+import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.probekv.core.runtime.Loop;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Paces the first locks of new transactions on congested keys, so that a backlog does not turn into
  * thrashing. It delays requests and refuses none.
@@ -19,31 +20,45 @@ import java.util.Set;
  */
 final class ContentionAdmission {
   private static final double MIN_WEIGHT = 0.06;
-/** The weight until the stalled holder releases, which keeps new transactions out while old ones drain. */
-private static final double STALLED_WEIGHT = 0.002;
+
+  /**
+   * The weight until the stalled holder releases, which keeps new transactions out while old ones
+   * drain.
+   */
+  private static final double STALLED_WEIGHT = 0.002;
+
   private static final double WEIGHT_INCREASE = 1.05;
   private static final double WEIGHT_DECREASE = 0.5;
-  /** A permit is renewed only while its transaction waits, so a slow client delays no other key for longer. */
+
+  /**
+   * A permit is renewed only while its transaction waits, so a slow client delays no other key for
+   * longer.
+   */
   private static final long PERMIT_TIMEOUT_MS = 600;
+
   /** A key stops being congested when no request for it has been deferred for this long. */
   private static final long CONGESTION_TTL_MS = 2000;
+
   /** The longest pause between admissions that a total weight below 1 causes. */
   private static final long MAX_PAUSE_MICROS = 200_000;
 
   private record Congestion(double weight, long expiresAtMs) {}
 
   private final Loop loop;
-  
+
   private final Map<Key, Congestion> congestionByKey = new LinkedHashMap<>();
   // Locks whose deferrable waiters are skipped until one gets a permit, in FIFO order.
   private final Set<Lock> deferredLocks = new LinkedHashSet<>();
   private final Map<LockOwner, Long> permitExpiryMs = new HashMap<>();
   private double totalWeight;
-  // The time integral of the permits in excess of totalWeight, which makes a fractional limit hold on average.
+  // The time integral of the permits in excess of totalWeight, which makes a fractional limit hold
+  // on average.
   private double excessMicros;
   private long updatedAtMicros;
 
-  ContentionAdmission(Loop loop) { this.loop = loop; }
+  ContentionAdmission(Loop loop) {
+    this.loop = loop;
+  }
 
   void markCongested(Hold hold) {
     long nowMs = loop.getMonotonicMs();
@@ -51,11 +66,20 @@ private static final double STALLED_WEIGHT = 0.002;
     permitExpiryMs.replace(hold.owner, nowMs + PERMIT_TIMEOUT_MS);
   }
 
-  boolean isDeferred(Lock lock) { return !deferredLocks.isEmpty() && deferredLocks.contains(lock); }
+  boolean isDeferred(Lock lock) {
+    return !deferredLocks.isEmpty() && deferredLocks.contains(lock);
+  }
 
-  /** Returns whether {@code owner} may take {@code lock}, which is free and has no waiters; defers the lock if not. */
+  /**
+   * Returns whether {@code owner} may take {@code lock}, which is free and has no waiters; defers
+   * the lock if not.
+   */
   boolean admitToFreeLock(LockOwner owner, Lock lock) {
-    if (congestionByKey.isEmpty() || !owner.isDeferrable() || !congestionByKey.containsKey(lock.key)) { return true; }
+    if (congestionByKey.isEmpty()
+        || !owner.isDeferrable()
+        || !congestionByKey.containsKey(lock.key)) {
+      return true;
+    }
     if (deferredLocks.isEmpty() && hasFreePermit()) {
       issuePermit(owner);
       return true;
@@ -64,23 +88,38 @@ private static final double STALLED_WEIGHT = 0.002;
     return false;
   }
 
-  /** Adapts the weight of a lock that has lost its last holder, and defers its waiters if it is congested. */
+  /**
+   * Adapts the weight of a lock that has lost its last holder, and defers its waiters if it is
+   * congested.
+   */
   void onLockFreed(Lock lock) {
     Congestion congestion = congestionByKey.isEmpty() ? null : congestionByKey.get(lock.key);
-    if (congestion == null) { return; }
+    if (congestion == null) {
+      return;
+    }
     boolean blockedAHolder = !lock.listWaiters(waiter -> !waiter.owner.isDeferrable(), 1).isEmpty();
-    double weight = Math.max(MIN_WEIGHT, congestion.weight() * (blockedAHolder ? WEIGHT_DECREASE : WEIGHT_INCREASE));
+    double weight =
+        Math.max(
+            MIN_WEIGHT, congestion.weight() * (blockedAHolder ? WEIGHT_DECREASE : WEIGHT_INCREASE));
     if (weight >= 1) {
       removeCongestion(lock.key);
       return;
     }
     boolean hasBacklog = findDeferrableOwner(lock) != null;
-    putCongestion(lock.key, new Congestion(weight, hasBacklog ? loop.getMonotonicMs() + CONGESTION_TTL_MS : congestion.expiresAtMs()));
-    if (hasBacklog) { deferredLocks.add(lock); }
+    putCongestion(
+        lock.key,
+        new Congestion(
+            weight,
+            hasBacklog ? loop.getMonotonicMs() + CONGESTION_TTL_MS : congestion.expiresAtMs()));
+    if (hasBacklog) {
+      deferredLocks.add(lock);
+    }
   }
 
   void onQueueEmptied(Lock lock) {
-    if (!deferredLocks.isEmpty()) { deferredLocks.remove(lock); }
+    if (!deferredLocks.isEmpty()) {
+      deferredLocks.remove(lock);
+    }
   }
 
   void releasePermit(LockOwner owner) {
@@ -92,11 +131,15 @@ private static final double STALLED_WEIGHT = 0.002;
 
   /** Admits the first deferred waiter if a permit is free. Returns its lock, or null. */
   @Nullable Lock admitNextWaiter() {
-    if (deferredLocks.isEmpty() || !hasFreePermit()) { return null; }
+    if (deferredLocks.isEmpty() || !hasFreePermit()) {
+      return null;
+    }
     Lock lock = deferredLocks.iterator().next();
     deferredLocks.remove(lock);
     LockOwner owner = findDeferrableOwner(lock);
-    if (owner != null && lock.firstHold == null) { issuePermit(owner); }
+    if (owner != null && lock.firstHold == null) {
+      issuePermit(owner);
+    }
     return lock;
   }
 
@@ -104,7 +147,11 @@ private static final double STALLED_WEIGHT = 0.002;
     long nowMs = loop.getMonotonicMs();
     updateExcess();
     permitExpiryMs.values().removeIf(expiryMs -> expiryMs <= nowMs);
-    congestionByKey.entrySet().stream().filter(entry -> entry.getValue().expiresAtMs() <= nowMs).map(Map.Entry::getKey).toList().forEach(this::removeCongestion);
+    congestionByKey.entrySet().stream()
+        .filter(entry -> entry.getValue().expiresAtMs() <= nowMs)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::removeCongestion);
   }
 
   private static @Nullable LockOwner findDeferrableOwner(Lock lock) {
@@ -115,7 +162,8 @@ private static final double STALLED_WEIGHT = 0.002;
   private boolean hasFreePermit() {
     updateExcess();
     // Transactions that queue for a single key cannot thrash.
-    return congestionByKey.size() <= 1 || permitExpiryMs.size() < (excessMicros > 0 ? Math.floor(totalWeight) : totalWeight);
+    return congestionByKey.size() <= 1
+        || permitExpiryMs.size() < (excessMicros > 0 ? Math.floor(totalWeight) : totalWeight);
   }
 
   private void issuePermit(LockOwner owner) {
@@ -132,12 +180,15 @@ private static final double STALLED_WEIGHT = 0.002;
   private void removeCongestion(Key key) {
     updateExcess();
     Congestion removed = congestionByKey.remove(key);
-    if (removed != null) { totalWeight = congestionByKey.isEmpty() ? 0 : totalWeight - removed.weight(); }
+    if (removed != null) {
+      totalWeight = congestionByKey.isEmpty() ? 0 : totalWeight - removed.weight();
+    }
   }
 
   private void updateExcess() {
     long nowMicros = loop.getMonotonicMicros();
-    double excess = excessMicros + (permitExpiryMs.size() - totalWeight) * (nowMicros - updatedAtMicros);
+    double excess =
+        excessMicros + (permitExpiryMs.size() - totalWeight) * (nowMicros - updatedAtMicros);
     excessMicros = Math.max(0, Math.min(excess, totalWeight * MAX_PAUSE_MICROS));
     updatedAtMicros = nowMicros;
   }

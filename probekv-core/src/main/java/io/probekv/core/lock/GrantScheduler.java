@@ -1,20 +1,23 @@
 package io.probekv.core.lock;
 
-import java.util.ArrayDeque;
-import java.util.function.Consumer;
-import java.util.HashMap;
+import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.probekv.protocol.LockMode;
-import io.probekv.core.runtime.Loop;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import io.probekv.protocol.TxnId;
-/** Decides, for one {@link LockTable}, which requests are granted, which wait, and who goes next. */
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, for one {@link LockTable}, which requests are granted, which wait, and who goes next.
+ */
 final class GrantScheduler {
   private record EndedWait(Waiter waiter, AcquireResult result) {}
 
@@ -28,15 +31,25 @@ final class GrantScheduler {
   private final LockTable.Listener<LockOwner> listener;
   private final ArrayDeque<EndedWait> endedWaits = new ArrayDeque<>();
 
-  GrantScheduler(Loop loop, LockTable.Listener<LockOwner> listener) { this.loop = loop; this.listener = listener; this.admission = new ContentionAdmission(loop); }
+  GrantScheduler(Loop loop, LockTable.Listener<LockOwner> listener) {
+    this.loop = loop;
+    this.listener = listener;
+    this.admission = new ContentionAdmission(loop);
+  }
 
   void releaseAll(LockOwner owner, @Nullable LockOwner successor) {
     List<Waiter> cancelled = owner.hasWaiters() ? owner.listWaiters() : null;
-    if (cancelled != null) { cancelled.forEach(this::removeWaiter); }
+    if (cancelled != null) {
+      cancelled.forEach(this::removeWaiter);
+    }
     Hold firstHold = owner.firstHold;
     owner.firstHold = null;
-    for (Hold hold = firstHold; hold != null; hold = hold.nextOfOwner) { releaseHold(hold, successor); }
-    if (cancelled != null) { cancelled.forEach(waiter -> grantWaiters(waiter.lock)); }
+    for (Hold hold = firstHold; hold != null; hold = hold.nextOfOwner) {
+      releaseHold(hold, successor);
+    }
+    if (cancelled != null) {
+      cancelled.forEach(waiter -> grantWaiters(waiter.lock));
+    }
     admission.releasePermit(owner);
     admitDeferredWaiters();
   }
@@ -45,9 +58,12 @@ final class GrantScheduler {
     admission.removeExpiredEntries();
     admitDeferredWaiters();
     for (Lock lock : contendedLocks.stream().filter(this::allowsPassing).toList()) {
-      for (Waiter waiter : lock.listWaiters(next -> lock.isCompatible(next.mode, null), Integer.MAX_VALUE)) {
+      for (Waiter waiter :
+          lock.listWaiters(next -> lock.isCompatible(next.mode, null), Integer.MAX_VALUE)) {
         // A grant earlier in this loop ends or upgrades the same owner's other waiters.
-        if (!waiter.isUpgrade) { tryEndWait(waiter); }
+        if (!waiter.isUpgrade) {
+          tryEndWait(waiter);
+        }
       }
       grantWaiters(lock);
     }
@@ -64,20 +80,21 @@ final class GrantScheduler {
       }
     }
     Waiter preferred = successor == null ? null : lock.findWaiter(successor);
-    if (preferred != null) { lock.requireQueue().moveToFront(preferred); }
+    if (preferred != null) {
+      lock.requireQueue().moveToFront(preferred);
+    }
     grantWaiters(lock);
   }
 
   AcquireResult requestLock(
       LockOwner owner, int waitId, Key key, LockMode requestedMode, long delta, long floor) {
-     Lock lock = locks.computeIfAbsent(key, Lock::new);
+    Lock lock = locks.computeIfAbsent(key, Lock::new);
     Hold hold = lock.findHold(owner);
     if (hold != null && hold.coversMode(requestedMode)) {
       return AcquireResult.GRANTED;
     }
     LockMode mode = hold == null ? requestedMode : LockMode.EXCLUSIVE;
-    if (hold != null
-        || maySkipQueue(owner, lock)) {
+    if (hold != null || maySkipQueue(owner, lock)) {
       mode = applyEscrow(lock, mode, delta, floor);
       if (mode == null) {
         removeIfUnused(lock);
@@ -101,7 +118,7 @@ final class GrantScheduler {
     return AcquireResult.QUEUED;
   }
 
-/** Returns the mode that a request needs at this moment, or null if it is an add that fails. */
+  /** Returns the mode that a request needs at this moment, or null if it is an add that fails. */
   private @Nullable LockMode applyEscrow(Lock lock, LockMode mode, long delta, long floor) {
     if (mode != LockMode.ADD || !lock.isCompatible(mode, null)) {
       return mode;
@@ -117,7 +134,7 @@ final class GrantScheduler {
     };
   }
 
-/**
+  /**
    * The convoy rule. Holders that passed the head do not count, so the head is granted after two
    * generations of holders even if the key is never free.
    */
@@ -133,20 +150,33 @@ final class GrantScheduler {
   }
 
   private boolean maySkipQueue(LockOwner owner, Lock lock) {
- if (lock.queue == null) { return lock.firstHold != null || admission.admitToFreeLock(owner, lock); }
-boolean passesDeferredWaiters = !owner.isDeferrable() && findNextWaiter(lock) == null;
- return (passesDeferredWaiters || allowsPassing(lock)) && lock.findWaiter(owner) == null; }
+    if (lock.queue == null) {
+      return lock.firstHold != null || admission.admitToFreeLock(owner, lock);
+    }
+    boolean passesDeferredWaiters = !owner.isDeferrable() && findNextWaiter(lock) == null;
+    return (passesDeferredWaiters || allowsPassing(lock)) && lock.findWaiter(owner) == null;
+  }
 
-/** Returns the first waiter that admission does not defer. */
-private @Nullable Waiter findNextWaiter(Lock lock) {
- Waiter waiter = lock.getHead();
- if (admission.isDeferred(lock)) { while (waiter != null && waiter.owner.isDeferrable()) { waiter = waiter.next; } }
- return waiter; }
+  /** Returns the first waiter that admission does not defer. */
+  private @Nullable Waiter findNextWaiter(Lock lock) {
+    Waiter waiter = lock.getHead();
+    if (admission.isDeferred(lock)) {
+      while (waiter != null && waiter.owner.isDeferrable()) {
+        waiter = waiter.next;
+      }
+    }
+    return waiter;
+  }
 
-private void admitDeferredWaiters() {
- for (Lock lock = admission.admitNextWaiter(); lock != null; lock = admission.admitNextWaiter()) { grantWaiters(lock); } }
+  private void admitDeferredWaiters() {
+    for (Lock lock = admission.admitNextWaiter();
+        lock != null;
+        lock = admission.admitNextWaiter()) {
+      grantWaiters(lock);
+    }
+  }
 
-private void enqueueWaiter(Waiter waiter) {
+  private void enqueueWaiter(Waiter waiter) {
     Lock lock = waiter.lock;
     if (lock.queue == null) {
       lock.queue = new WaitQueue();
@@ -169,13 +199,17 @@ private void enqueueWaiter(Waiter waiter) {
     }
   }
 
-/** Grants from the head of the queue, then reports every wait that has ended. */
+  /** Grants from the head of the queue, then reports every wait that has ended. */
   void grantWaiters(Lock lock) {
     WaitQueue queue = lock.queue;
     if (queue != null) {
-      Waiter next = findNextWaiter(lock); while (next != null && tryEndWait(next)) { next = findNextWaiter(lock); }
+      Waiter next = findNextWaiter(lock);
+      while (next != null && tryEndWait(next)) {
+        next = findNextWaiter(lock);
+      }
       queue.recordBlockedHead(loop.getMonotonicMs(), lastSerial);
-      if (queue.head == null) { admission.onQueueEmptied(lock);
+      if (queue.head == null) {
+        admission.onQueueEmptied(lock);
         lock.queue = null;
         contendedLocks.remove(lock);
       }
@@ -214,7 +248,7 @@ private void enqueueWaiter(Waiter waiter) {
     return true;
   }
 
-/** A new holder's other requests for the key must not stay behind waiters that it now blocks. */
+  /** A new holder's other requests for the key must not stay behind waiters that it now blocks. */
   private void upgradeOtherWaiters(Hold hold) {
     for (Waiter other :
         hold.lock.listWaiters(next -> next.owner == hold.owner, Integer.MAX_VALUE)) {
@@ -244,5 +278,4 @@ private void enqueueWaiter(Waiter waiter) {
       locks.remove(lock.key);
     }
   }
-
 }

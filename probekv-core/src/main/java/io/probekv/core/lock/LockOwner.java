@@ -19,8 +19,8 @@ public class LockOwner {
     BLOCKS_OTHERS(8),
     /** It also waits on another shard. */
     WAITS_ELSEWHERE(16),
-/** Its coordinator last replied that it waits. */
-REPORTED_WAITING(32);
+    /** Its coordinator last replied that it waits. */
+    REPORTED_WAITING(32);
 
     private final int mask;
 

@@ -5,22 +5,16 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The locks of one shard during one leadership. A release hands the lock directly to the next waiters, in the order that {@link WaitQueue} describes.
+ * The locks of one shard during one leadership. A release hands the lock directly to the next
+ * waiters, in the order that {@link WaitQueue} describes.
  *
  * <p>Deadlock validation relies on two invariants: no serial is used twice within an epoch, and the
  * mode of a hold or waiter never falls. So a conflict that has ended never exists again.
@@ -40,15 +34,16 @@ public final class LockTable<O extends LockOwner> {
   /** How long the head of a queue is blocked before compatible requests may pass it. */
   public static final long CONVOY_DELAY_MS = 25;
 
-private final GrantScheduler scheduler;
-private final long epoch;
+  private final GrantScheduler scheduler;
+  private final long epoch;
 
-@SuppressWarnings("unchecked") // Holds and waiters are created only for owners of type O.
-public LockTable(Loop loop, Listener<O> listener) {
-this.scheduler = new GrantScheduler(loop, (Listener<LockOwner>) listener);
-this.epoch = loop.getRandom().nextLong(); }
+  @SuppressWarnings("unchecked") // Holds and waiters are created only for owners of type O.
+  public LockTable(Loop loop, Listener<O> listener) {
+    this.scheduler = new GrantScheduler(loop, (Listener<LockOwner>) listener);
+    this.epoch = loop.getRandom().nextLong();
+  }
 
-/**
+  /**
    * Requests {@code key} in {@code SHARED} or {@code EXCLUSIVE} mode. Mixing modes upgrades to
    * exclusive.
    */
@@ -95,17 +90,15 @@ this.epoch = loop.getRandom().nextLong(); }
     }
   }
 
-  
-
-
-
-/**
+  /**
    * Cancels the waits of {@code owner} and releases its locks.
    *
    * @param successor if {@code owner} is a deadlock victim, the member that waited for it. It goes
    *     first, or each transaction queued before it could form the same cycle again.
    */
-  public void releaseAll(LockOwner owner, @Nullable TxnId successor) { scheduler.releaseAll(owner, successor == null ? null : findWaitingOwner(successor)); }
+  public void releaseAll(LockOwner owner, @Nullable TxnId successor) {
+    scheduler.releaseAll(owner, successor == null ? null : findWaitingOwner(successor));
+  }
 
   /** Returns whether a transaction that holds no lock yet may request {@code key}. */
   public boolean admitsFirstLock(Key key) {
@@ -113,26 +106,29 @@ this.epoch = loop.getRandom().nextLong(); }
     return lock == null || lock.queue == null || !lock.queue.isOverloaded();
   }
 
-  /** Admits deferred waiters, and lets compatible waiters pass a head that a stalled holder blocks. */
-  public void tick() { scheduler.tick(); }
+  /**
+   * Admits deferred waiters, and lets compatible waiters pass a head that a stalled holder blocks.
+   */
+  public void tick() {
+    scheduler.tick();
+  }
 
-  /** Grants the queued {@code waiter} out of order if no hold conflicts; returns whether its wait ended. */
+  /**
+   * Grants the queued {@code waiter} out of order if no hold conflicts; returns whether its wait
+   * ended.
+   */
   public boolean grantOutOfOrder(Waiter waiter) {
     boolean hasEnded = scheduler.tryEndWait(waiter);
     scheduler.grantWaiters(waiter.lock);
     return hasEnded;
   }
 
-/** Reports that {@code hold} is stalled and its owner waits, so first locks on its key are paced. */
- public void markCongested(Hold hold) { scheduler.admission.markCongested(hold);
-
+  /**
+   * Reports that {@code hold} is stalled and its owner waits, so first locks on its key are paced.
+   */
+  public void markCongested(Hold hold) {
+    scheduler.admission.markCongested(hold);
   }
-
-  
-
-  
-
-  
 
   /**
    * Moves the queued {@code waiter} before an earlier one; returns whether {@code targetSerial}
@@ -189,38 +185,6 @@ this.epoch = loop.getRandom().nextLong(); }
   public Collection<Lock> getContendedLocks() {
     return Collections.unmodifiableCollection(scheduler.contendedLocks);
   }
-
-
-
-  
-
-  
-
-  
-
-
-
-
-
-
-
-
-
-
-
-
-
-  
-
-
-
-  
-
-
-
-
-
-
 
   @SuppressWarnings("unchecked") // Holds and waiters are created only for owners of type O.
   private O castOwner(LockOwner owner) {

@@ -5,47 +5,79 @@ import org.jspecify.annotations.Nullable;
 
 /** The waiters of one contended lock: upgrades first, then FIFO apart from bounded promotions. */
 final class WaitQueue {
-/** A promotion considers this many waiters. See journal/grant-order.md. */
-private static final int PROMOTION_WINDOW = 64;
-/** How often a head may be passed by a promotion, which bounds its extra wait. 0 gives FIFO. */
-private static final int MAX_PASS_COUNT = 8;
-/** Below the default lock timeout, so that a request is refused at once instead of timing out. */
-private static final long MAX_EXPECTED_WAIT_MICROS = 8_000_000;
-private static final int HANDOVER_AVERAGE_WINDOW = 16;
-/** Waiters that block others are largest. A waitId counts requests, so a larger one suggests more held locks. */
-private static final Comparator<Waiter> BY_URGENCY = Comparator.comparing((Waiter waiter) -> waiter.owner.hasFlag(LockOwner.Flag.BLOCKS_OTHERS)).thenComparingInt(Waiter::getWaitId);
+  /** A promotion considers this many waiters. See journal/grant-order.md. */
+  private static final int PROMOTION_WINDOW = 64;
 
+  /** How often a head may be passed by a promotion, which bounds its extra wait. 0 gives FIFO. */
+  private static final int MAX_PASS_COUNT = 8;
+
+  /** Below the default lock timeout, so that a request is refused at once instead of timing out. */
+  private static final long MAX_EXPECTED_WAIT_MICROS = 8_000_000;
+
+  private static final int HANDOVER_AVERAGE_WINDOW = 16;
+
+  /**
+   * Waiters that block others are largest. A waitId counts requests, so a larger one suggests more
+   * held locks.
+   */
+  private static final Comparator<Waiter> BY_URGENCY =
+      Comparator.comparing((Waiter waiter) -> waiter.owner.hasFlag(LockOwner.Flag.BLOCKS_OTHERS))
+          .thenComparingInt(Waiter::getWaitId);
 
   @Nullable Waiter head;
   @Nullable Waiter tail;
-  int length; private int exclusiveCount;
+  int length;
+  private int exclusiveCount;
   // The head after the last grant pass, and the time and table serial at which it became the head.
   @Nullable Waiter blockedHead;
   long blockedSinceMs;
   long blockedSinceSerial;
-private long lastHandoverMicros;
-private long meanHandoverIntervalMicros;
+  private long lastHandoverMicros;
+  private long meanHandoverIntervalMicros;
 
-void recordBlockedHead(long nowMs, long lastSerial) { if (blockedHead != head) { blockedHead = head; blockedSinceMs = nowMs; blockedSinceSerial = lastSerial; } }
+  void recordBlockedHead(long nowMs, long lastSerial) {
+    if (blockedHead != head) {
+      blockedHead = head;
+      blockedSinceMs = nowMs;
+      blockedSinceSerial = lastSerial;
+    }
+  }
 
-void recordHandover(long nowMicros) {
-// The limit on a sample keeps one stalled holder from changing the mean much.
-long intervalMicros = Math.min(nowMicros - lastHandoverMicros, 2 * meanHandoverIntervalMicros + 1000);
-meanHandoverIntervalMicros += (intervalMicros - meanHandoverIntervalMicros) / HANDOVER_AVERAGE_WINDOW;
-lastHandoverMicros = nowMicros; }
+  void recordHandover(long nowMicros) {
+    // The limit on a sample keeps one stalled holder from changing the mean much.
+    long intervalMicros =
+        Math.min(nowMicros - lastHandoverMicros, 2 * meanHandoverIntervalMicros + 1000);
+    meanHandoverIntervalMicros +=
+        (intervalMicros - meanHandoverIntervalMicros) / HANDOVER_AVERAGE_WINDOW;
+    lastHandoverMicros = nowMicros;
+  }
 
-/** Returns whether a new waiter is expected to time out. Compatible waiters are granted together, so only exclusive ones count. */
-boolean isOverloaded() { return exclusiveCount * meanHandoverIntervalMicros > MAX_EXPECTED_WAIT_MICROS; }
+  /**
+   * Returns whether a new waiter is expected to time out. Compatible waiters are granted together,
+   * so only exclusive ones count.
+   */
+  boolean isOverloaded() {
+    return exclusiveCount * meanHandoverIntervalMicros > MAX_EXPECTED_WAIT_MICROS;
+  }
 
-/** Moves the waiter whose grant frees the most other transactions to the front. */
-void promoteMostUrgentWaiter() {
-Waiter first = head;
-if (first == null || first.passCount >= MAX_PASS_COUNT) { return; }
-Waiter selected = first;
-Waiter waiter = first.next;
-for (int i = 1; i < PROMOTION_WINDOW && waiter != null; i++, waiter = waiter.next) { if (BY_URGENCY.compare(waiter, selected) > 0) { selected = waiter; } }
-if (selected != first) { first.passCount++; moveToFront(selected); } }
-
+  /** Moves the waiter whose grant frees the most other transactions to the front. */
+  void promoteMostUrgentWaiter() {
+    Waiter first = head;
+    if (first == null || first.passCount >= MAX_PASS_COUNT) {
+      return;
+    }
+    Waiter selected = first;
+    Waiter waiter = first.next;
+    for (int i = 1; i < PROMOTION_WINDOW && waiter != null; i++, waiter = waiter.next) {
+      if (BY_URGENCY.compare(waiter, selected) > 0) {
+        selected = waiter;
+      }
+    }
+    if (selected != first) {
+      first.passCount++;
+      moveToFront(selected);
+    }
+  }
 
   /** Inserts {@code waiter} before {@code successor}, or at the tail if that is null. */
   void insertBefore(Waiter waiter, @Nullable Waiter successor) {
@@ -62,7 +94,8 @@ if (selected != first) { first.passCount++; moveToFront(selected); } }
     } else {
       successor.previous = waiter;
     }
-    length++; exclusiveCount += waiter.wasQueuedExclusive ? 1 : 0;
+    length++;
+    exclusiveCount += waiter.wasQueuedExclusive ? 1 : 0;
   }
 
   /**
@@ -93,6 +126,7 @@ if (selected != first) { first.passCount++; moveToFront(selected); } }
     } else {
       waiter.next.previous = waiter.previous;
     }
-    length--; exclusiveCount -= waiter.wasQueuedExclusive ? 1 : 0;
+    length--;
+    exclusiveCount -= waiter.wasQueuedExclusive ? 1 : 0;
   }
 }

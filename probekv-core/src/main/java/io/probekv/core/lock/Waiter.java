@@ -9,12 +9,14 @@ public final class Waiter {
   final Lock lock;
   final int waitId;
   final long serial;
-  final long queuedAtMs; final boolean wasQueuedExclusive;
+  final long queuedAtMs;
+  final boolean wasQueuedExclusive;
   LockMode mode;
   // The requested add; meaningful only in ADD mode.
   long delta;
   long floor;
-  boolean isUpgrade; int passCount;
+  boolean isUpgrade;
+  int passCount;
   @Nullable Waiter previous;
   @Nullable Waiter next;
   @Nullable Waiter previousOfOwner;
@@ -26,7 +28,8 @@ public final class Waiter {
     this.waitId = waitId;
     this.serial = serial;
     this.queuedAtMs = queuedAtMs;
-    this.mode = mode; this.wasQueuedExclusive = mode == LockMode.EXCLUSIVE;
+    this.mode = mode;
+    this.wasQueuedExclusive = mode == LockMode.EXCLUSIVE;
   }
 
   public LockOwner getOwner() {
