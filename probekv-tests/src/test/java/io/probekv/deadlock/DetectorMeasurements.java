@@ -88,12 +88,7 @@ public final class DetectorMeasurements {
     for (int clientCount : new int[] {16, 32, 48, 64, 128, 512}) {
       DeadlockFixture fixture = new DeadlockFixture(clientCount, 1);
       LockingLoad load = LockingLoad.createGroupTransfers(fixture, 400);
-      long startMs = fixture.simulator.getNowMs();
-      for (int i = 0; i < clientCount; i++) {
-        load.startClient(startMs + 6000);
-      }
-      fixture.simulator.runForMs(6000);
-      long rate = load.countCommits(startMs + 2000, startMs + 6000) / 4;
+      long rate = load.measureCommitRate(clientCount);
       System.out.println(
           clientCount + " clients: " + rate + " commits/s, aborts " + load.abortCounts);
       peakRate = Math.max(peakRate, rate);

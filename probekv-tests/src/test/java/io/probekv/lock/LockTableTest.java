@@ -136,6 +136,52 @@ class LockTableTest {
     assertThat(table.getHeldMode(writer, KEY)).isEqualTo(EXCLUSIVE);
   }
 
+  @Test
+  void waitersThatBlockOthersPassTheHeadAtMostEightTimes() {
+    LockOwner holder = requestLock("holder", EXCLUSIVE, GRANTED);
+    requestLock("head", EXCLUSIVE, QUEUED);
+    for (int i = 0; i < 9; i++) {
+      LockOwner blocker = requestLock("blocker", EXCLUSIVE, QUEUED);
+      blocker.setFlag(LockOwner.Flag.BLOCKS_OTHERS);
+      table.releaseAll(holder, null);
+      holder = blocker;
+    }
+    assertThat(fixture.endedWaits.indexOf("head GRANTED")).isEqualTo(8);
+  }
+
+  @Test
+  void firstLockOnACongestedKeyWaitsUntilThePermitInUseExpires() {
+    deferFirstRequest();
+    table.releaseAll(requestLock("holder of other locks", EXCLUSIVE, GRANTED), null);
+    assertThat(fixture.endedWaits).isEmpty();
+    for (int i = 0; i < 40; i++) {
+      advancePastConvoyDelay();
+    }
+    assertThat(fixture.endedWaits).containsExactly("deferred GRANTED");
+  }
+
+  @Test
+  void deferredWaiterThatBlocksAnotherTransactionIsGrantedWithoutAPermit() {
+    deferFirstRequest().setFlag(LockOwner.Flag.BLOCKS_OTHERS);
+    table.tick();
+    assertThat(fixture.endedWaits).containsExactly("deferred GRANTED");
+  }
+
+  private LockOwner deferFirstRequest() {
+    Key otherKey = Key.of("other");
+    LockOwner stalled = requestLock("stalled", EXCLUSIVE, GRANTED);
+    table.acquire(stalled, 2, otherKey, EXCLUSIVE);
+    table.getLocks().forEach(lock -> table.markCongested(lock.listHolds().get(0)));
+    table.releaseAll(stalled, null);
+    LockOwner admitted = fixture.createOwner("admitted");
+    admitted.setFirstRequest(true);
+    assertThat(table.acquire(admitted, 1, otherKey, EXCLUSIVE)).isEqualTo(GRANTED);
+    LockOwner deferred = fixture.createOwner("deferred");
+    deferred.setFirstRequest(true);
+    assertThat(table.acquire(deferred, 1, KEY, EXCLUSIVE)).isEqualTo(QUEUED);
+    return deferred;
+  }
+
   private void advancePastConvoyDelay() {
     fixture.simulator.runForMs(LockTable.CONVOY_DELAY_MS);
     table.tick();

@@ -30,17 +30,22 @@ final class ContentionAdmission {
   private static final double WEIGHT_INCREASE = 1.05;
   private static final double WEIGHT_DECREASE = 0.5;
 
-  /**
-   * A permit is renewed only while its transaction waits, so a slow client delays no other key for
-   * longer.
-   */
+  /** Permits expire, so no deferral depends on another transaction's release. */
   private static final long PERMIT_TIMEOUT_MS = 600;
+
+  /**
+   * Applies once the admitted transaction is found waiting; replacing it sooner adds to the
+   * congestion.
+   */
+  private static final long BLOCKED_PERMIT_TIMEOUT_MS = 2000;
 
   /** A key stops being congested when no request for it has been deferred for this long. */
   private static final long CONGESTION_TTL_MS = 2000;
 
   /** The longest pause between admissions that a total weight below 1 causes. */
   private static final long MAX_PAUSE_MICROS = 200_000;
+
+  private record Permit(long issuedAtMs, long timeoutMs) {}
 
   private record Congestion(double weight, long expiresAtMs) {}
 
@@ -49,7 +54,7 @@ final class ContentionAdmission {
   private final Map<Key, Congestion> congestionByKey = new LinkedHashMap<>();
   // Locks whose deferrable waiters are skipped until one gets a permit, in FIFO order.
   private final Set<Lock> deferredLocks = new LinkedHashSet<>();
-  private final Map<LockOwner, Long> permitExpiryMs = new HashMap<>();
+  private final Map<LockOwner, Permit> permits = new HashMap<>();
   private double totalWeight;
   // The time integral of the permits in excess of totalWeight, which makes a fractional limit hold
   // on average.
@@ -63,7 +68,12 @@ final class ContentionAdmission {
   void markCongested(Hold hold) {
     long nowMs = loop.getMonotonicMs();
     putCongestion(hold.lock.key, new Congestion(STALLED_WEIGHT, nowMs + CONGESTION_TTL_MS));
-    permitExpiryMs.replace(hold.owner, nowMs + PERMIT_TIMEOUT_MS);
+    permits.computeIfPresent(
+        hold.owner, (owner, permit) -> new Permit(permit.issuedAtMs(), BLOCKED_PERMIT_TIMEOUT_MS));
+  }
+
+  List<Lock> listDeferredLocks() {
+    return List.copyOf(deferredLocks);
   }
 
   boolean isDeferred(Lock lock) {
@@ -123,9 +133,9 @@ final class ContentionAdmission {
   }
 
   void releasePermit(LockOwner owner) {
-    if (!permitExpiryMs.isEmpty()) {
+    if (!permits.isEmpty()) {
       updateExcess();
-      permitExpiryMs.remove(owner);
+      permits.remove(owner);
     }
   }
 
@@ -146,12 +156,13 @@ final class ContentionAdmission {
   void removeExpiredEntries() {
     long nowMs = loop.getMonotonicMs();
     updateExcess();
-    permitExpiryMs.values().removeIf(expiryMs -> expiryMs <= nowMs);
+    permits.values().removeIf(permit -> permit.issuedAtMs() + permit.timeoutMs() <= nowMs);
     congestionByKey.entrySet().stream()
         .filter(entry -> entry.getValue().expiresAtMs() <= nowMs)
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::removeCongestion);
+    deferredLocks.removeIf(lock -> !congestionByKey.containsKey(lock.key));
   }
 
   private static @Nullable LockOwner findDeferrableOwner(Lock lock) {
@@ -163,12 +174,12 @@ final class ContentionAdmission {
     updateExcess();
     // Transactions that queue for a single key cannot thrash.
     return congestionByKey.size() <= 1
-        || permitExpiryMs.size() < (excessMicros > 0 ? Math.floor(totalWeight) : totalWeight);
+        || permits.size() < (excessMicros > 0 ? Math.floor(totalWeight) : totalWeight);
   }
 
   private void issuePermit(LockOwner owner) {
     owner.setFirstRequest(false);
-    permitExpiryMs.put(owner, loop.getMonotonicMs() + PERMIT_TIMEOUT_MS);
+    permits.put(owner, new Permit(loop.getMonotonicMs(), PERMIT_TIMEOUT_MS));
   }
 
   private void putCongestion(Key key, Congestion congestion) {
@@ -187,8 +198,7 @@ final class ContentionAdmission {
 
   private void updateExcess() {
     long nowMicros = loop.getMonotonicMicros();
-    double excess =
-        excessMicros + (permitExpiryMs.size() - totalWeight) * (nowMicros - updatedAtMicros);
+    double excess = excessMicros + (permits.size() - totalWeight) * (nowMicros - updatedAtMicros);
     excessMicros = Math.max(0, Math.min(excess, totalWeight * MAX_PAUSE_MICROS));
     updatedAtMicros = nowMicros;
   }

@@ -55,7 +55,10 @@ final class GrantScheduler {
   }
 
   void tick() {
+    List<Lock> deferredLocks = admission.listDeferredLocks();
     admission.removeExpiredEntries();
+    // A deferred waiter may since have been found to block another transaction.
+    deferredLocks.forEach(this::grantWaiters);
     admitDeferredWaiters();
     for (Lock lock : contendedLocks.stream().filter(this::allowsPassing).toList()) {
       for (Waiter waiter :

@@ -23,6 +23,11 @@ public final class Hold {
     this.mode = mode;
   }
 
+  /** A second add is not covered by an ADD hold, because escrow has checked only the first. */
+  boolean coversMode(LockMode requested) {
+    return mode == LockMode.EXCLUSIVE || (mode == LockMode.SHARED && requested == LockMode.SHARED);
+  }
+
   public LockOwner getOwner() {
     return owner;
   }

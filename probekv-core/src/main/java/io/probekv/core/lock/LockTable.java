@@ -48,7 +48,7 @@ public final class LockTable<O extends LockOwner> {
    * exclusive.
    */
   public AcquireResult acquire(O owner, int waitId, Key key, LockMode mode) {
-    return requestLock(owner, waitId, key, mode, 0, Write.NO_FLOOR);
+    return scheduler.requestLock(owner, waitId, key, mode, 0, Write.NO_FLOOR);
   }
 
   /**
@@ -57,7 +57,7 @@ public final class LockTable<O extends LockOwner> {
    * overflow.
    */
   public AcquireResult acquireAdd(O owner, int waitId, Key key, long delta, long floor) {
-    return requestLock(owner, waitId, key, LockMode.ADD, delta, floor);
+    return scheduler.requestLock(owner, waitId, key, LockMode.ADD, delta, floor);
   }
 
   /** Grants a prepared transaction's lock without any check. */
