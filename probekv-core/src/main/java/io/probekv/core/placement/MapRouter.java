@@ -24,6 +24,7 @@ final class MapRouter implements ShardRouter {
   private final Int2LongOpenHashMap nextRefreshMsByShard = new Int2LongOpenHashMap();
   private IndexedMap map;
   private long nextMapUpdateMs;
+  private long nextMapFetchMs;
 
   MapRouter(Loop loop, IndexedMap map, Runnable requestMapUpdate) {
     this.loop = loop;
@@ -100,6 +101,18 @@ final class MapRouter implements ShardRouter {
       loop.send(serverId, new PlacementMessage.FetchShards(shard.firstSlot(), shard.endSlot()));
     }
     reportStaleMap();
+  }
+
+  /**
+   * Asks {@code serverId} for its whole map, which works without the placement group. Rate-limited.
+   */
+  void fetchMap(int serverId) {
+    long nowMs = loop.getMonotonicMs();
+    if (nowMs >= nextMapFetchMs) {
+      nextMapFetchMs = nowMs + PlacementClient.RETRY_INTERVAL_MS;
+      loop.send(serverId, new PlacementMessage.FetchMap(getClusterMap().version()));
+      reportStaleMap();
+    }
   }
 
   /** Asks for the placement leader's changes sooner than the next periodic report would. */

@@ -94,7 +94,7 @@ public final class Placement implements ReplicaListener {
   public void checkSender(int serverId) {
     List<ServerInfo> servers = router.getClusterMap().servers();
     if (serverId > servers.get(servers.size() - 1).id()) {
-      router.reportStaleMap();
+      router.fetchMap(serverId);
     }
   }
 

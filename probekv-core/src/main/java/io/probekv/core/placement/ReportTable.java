@@ -22,7 +22,13 @@ final class ReportTable {
   private static final int MISSED_REPORT_LIMIT = 3;
 
   /** The weight of a new sample in a group's moving average of commits per second. */
-  private static final double RATE_SMOOTHING = 0.25;
+  private static final double RISING_RATE_WEIGHT = 0.25;
+
+  /**
+   * The average falls slowly, so that a pause in traffic does not move replicas back next to hot
+   * shards.
+   */
+  private static final double FALLING_RATE_WEIGHT = 0.01;
 
   private static final class ServerEntry {
     @Nullable ServerReport report;
@@ -69,10 +75,11 @@ final class ReportTable {
       group.currentVoters = groupReport.currentVoters();
       long sample = groupReport.commitsPerSecond();
       if (sample != CommitRateMeter.UNKNOWN_RATE) {
+        double weight = sample > group.commitsPerSecond ? RISING_RATE_WEIGHT : FALLING_RATE_WEIGHT;
         group.commitsPerSecond =
             group.commitsPerSecond < 0
                 ? (double) sample
-                : group.commitsPerSecond + RATE_SMOOTHING * (sample - group.commitsPerSecond);
+                : group.commitsPerSecond + weight * (sample - group.commitsPerSecond);
       }
     }
   }

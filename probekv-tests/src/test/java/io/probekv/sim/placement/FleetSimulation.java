@@ -3,8 +3,11 @@ package io.probekv.sim.placement;
 import io.probekv.bench.driver.Accounts;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.InitialMap;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.sim.SimCluster;
+import io.probekv.sim.SimConnection;
 import io.probekv.sim.SimServer;
 import java.util.Locale;
 import picocli.CommandLine;
@@ -42,6 +45,12 @@ public final class FleetSimulation implements Runnable {
       description = "Finally kill the placement leader's zone, and time the recovery.")
   boolean killsZone;
 
+  @Option(
+      names = "--grow-seconds",
+      description =
+          "If positive, found three servers, join the rest, and allow this long for growth.")
+  int growSeconds;
+
   @Option(names = "--seed")
   long seed = 1;
 
@@ -54,21 +63,29 @@ public final class FleetSimulation implements Runnable {
 
   @Override
   public void run() {
+    int foundingCount = growSeconds > 0 ? 3 : serverCount;
     cluster =
         SimCluster.startCluster(
             seed,
             new SimCluster.Settings(
-                serverCount,
-                InitialMap.getDefaultShardCount(serverCount),
+                foundingCount,
+                InitialMap.getDefaultShardCount(foundingCount),
                 loopCount,
                 NodeSettings.DEFAULT.withCacheBytes(1 << 20)));
+    if (growSeconds > 0) {
+      growCluster();
+    }
     cluster.getSimulator().runForMs(10_000);
     printTraffic(
         "idle", new TrafficSample(cluster, 10_000), "server and second", 10.0 * serverCount);
     payments = new SimPayments(cluster, FLEET_ACCOUNTS);
     measurePayments("initial placement");
     if (balanceSeconds > 0) {
-      cluster.getSimulator().runForMs(balanceSeconds * 1000L);
+      printTraffic(
+          "while balancing",
+          new TrafficSample(cluster, balanceSeconds * 1000L),
+          "server and second",
+          (double) balanceSeconds * serverCount);
       measurePayments("after balancing");
     }
     if (killsZone) {
@@ -76,6 +93,34 @@ public final class FleetSimulation implements Runnable {
     }
     payments.stopAndAudit();
     System.out.println("audit of " + payments.getCommitCount() + " payments: PASS");
+  }
+
+  private void growCluster() {
+    SimConnection connection = cluster.openConnection(1);
+    for (int i = 3; i < serverCount; i++) {
+      ClusterRequest join =
+          new ClusterRequest.Join(cluster.getServer(1 + i % 3).getZone(), "joined" + i + ":7400");
+      cluster.addServer((ClusterReply.Joined) cluster.awaitReply(connection.sendRequest(join)));
+    }
+    while (cluster.getSimulator().getNowMs() < growSeconds * 1000L) {
+      cluster.getSimulator().runForMs(30_000);
+      ClusterMap map = cluster.getServer(1).getMap();
+      System.out.println(
+          cluster.getSimulator().getNowMs() / 1000
+              + " s: "
+              + map.shards().size()
+              + " shards, "
+              + PlacementFixture.sumCounters(cluster, "probekv.placement.moves")
+              + " moves");
+      printDistribution(
+          "replicas",
+          map.servers().stream()
+              .mapToDouble(
+                  server ->
+                      map.shards().stream().filter(shard -> shard.hasMember(server.id())).count())
+              .sorted()
+              .toArray());
+    }
   }
 
   private void measurePayments(String title) {
@@ -130,6 +175,7 @@ public final class FleetSimulation implements Runnable {
               }
             });
     printDistribution("messages sent and received per second", sample.getServerRates());
+    printDistribution("the same without Raft", sample.getServerRatesWithoutRaft());
     printDistribution("peers", sample.getPeerCounts());
   }
 

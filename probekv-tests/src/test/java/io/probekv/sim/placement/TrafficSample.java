@@ -1,5 +1,6 @@
 package io.probekv.sim.placement;
 
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimCluster;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -13,6 +14,7 @@ final class TrafficSample {
   private final Map<Class<?>, long[]> countsByType = new HashMap<>();
   private final Int2LongOpenHashMap countsByServer = new Int2LongOpenHashMap();
   private final Map<Integer, IntOpenHashSet> peersByServer = new HashMap<>();
+  private final Int2LongOpenHashMap raftCountsByServer = new Int2LongOpenHashMap();
   private final double durationSeconds;
 
   /** Runs {@code cluster} for {@code durationMs}, and counts its messages. */
@@ -36,6 +38,10 @@ final class TrafficSample {
     countsByType.computeIfAbsent(envelope.message().getClass(), type -> new long[1])[0]++;
     countsByServer.addTo(envelope.from(), 1);
     countsByServer.addTo(envelope.to(), 1);
+    if (envelope.message() instanceof RaftMessage) {
+      raftCountsByServer.addTo(envelope.from(), 1);
+      raftCountsByServer.addTo(envelope.to(), 1);
+    }
     peersByServer.computeIfAbsent(envelope.from(), id -> new IntOpenHashSet()).add(envelope.to());
   }
 
@@ -55,6 +61,19 @@ final class TrafficSample {
         .values()
         .longStream()
         .mapToDouble(count -> count / durationSeconds)
+        .sorted()
+        .toArray();
+  }
+
+  /**
+   * Like {@link #getServerRates}, without the Raft messages, which go to few peers and so batch
+   * well.
+   */
+  double[] getServerRatesWithoutRaft() {
+    return countsByServer
+        .keySet()
+        .intStream()
+        .mapToDouble(id -> (countsByServer.get(id) - raftCountsByServer.get(id)) / durationSeconds)
         .sorted()
         .toArray();
   }

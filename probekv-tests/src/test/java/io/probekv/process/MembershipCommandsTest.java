@@ -1,0 +1,80 @@
+package io.probekv.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.cli.Main;
+import io.probekv.cli.cluster.ClusterSettings;
+import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The membership commands on server processes, while a client commits to every shard. */
+@Timeout(180)
+final class MembershipCommandsTest {
+  private static final List<Key> COUNTERS =
+      IntStream.range(0, 32).mapToObj(i -> Key.of("counter:" + i)).toList();
+
+  @Test
+  void commitsSurviveWipeRepeatedInitSplitRemovalAndJoin() throws IOException {
+    try (LocalCluster cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(4, 4, 0));
+        ProbeKvClient client = ProbeKvClient.connect(cluster.getConnectString())) {
+      AtomicBoolean isStopped = new AtomicBoolean();
+      CompletableFuture<Long> commitCount =
+          CompletableFuture.supplyAsync(() -> incrementCounters(client, isStopped));
+      try {
+        changeMembership(cluster);
+      } finally {
+        isStopped.set(true);
+      }
+      long expected = commitCount.join();
+      assertThat(expected).isPositive();
+      assertThat(client.getAll(COUNTERS))
+          .allSatisfy(value -> assertThat(Decimals.parseLong(value)).hasValue(expected));
+    }
+  }
+
+  private static void changeMembership(LocalCluster cluster) throws IOException {
+    replaceDisk(cluster, 1);
+    assertThat(runCommand(cluster, "init")).isZero();
+    assertThat(runCommand(cluster, "split --shard 1")).isZero();
+    assertThat(runCommand(cluster, "drain --server 2")).as("the only server of zone b").isOne();
+    assertThat(runCommand(cluster, "remove --server 4")).isZero();
+    replaceDisk(cluster, 4);
+    assertThat(runCommand(cluster, "drain --server 1")).as("to the joined server 5").isZero();
+    cluster.killServer(1);
+    cluster.killServer(2);
+  }
+
+  private static void replaceDisk(LocalCluster cluster, int serverId) throws IOException {
+    cluster.killServer(serverId);
+    cluster.wipeServer(serverId);
+    cluster.startServer(serverId);
+    cluster.waitUntilReady();
+  }
+
+  private static long incrementCounters(ProbeKvClient client, AtomicBoolean isStopped) {
+    long commitCount = 0;
+    while (!isStopped.get()) {
+      client.runIdempotent(
+          "increment:" + commitCount++,
+          txn -> {
+            COUNTERS.forEach(key -> txn.add(key, 1));
+            return null;
+          });
+    }
+    return commitCount;
+  }
+
+  private static int runCommand(LocalCluster cluster, String command) {
+    return Main.createCommandLine()
+        .execute((command + " --connect " + cluster.getConnectString()).split(" "));
+  }
+}
