@@ -98,7 +98,7 @@ final class Leadership {
 
   void tick() {
     long quorumSilenceMs =
-        context.nowMs - getQuorumValue(context.nowMs, LogSender::getLastReplyAtMs, true);
+        context.nowMs - getQuorumValue(context.nowMs, LogSender::getLastReplyAtMs);
     if (quorumSilenceMs > Timeouts.UNRESPONSIVE_MS || log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES) {
       replica.becomeFollower();
       return;
@@ -134,7 +134,7 @@ final class Leadership {
   }
 
   void advanceCommitIndex() {
-    long index = getQuorumValue(log.getDurableIndex(), LogSender::getMatchIndex, false);
+    long index = getQuorumValue(log.getDurableIndex(), LogSender::getMatchIndex);
     // Counting replicas commits only entries of the leader's own term.
     if (index >= firstIndex) {
       log.advanceCommitIndex(index);
@@ -158,14 +158,13 @@ final class Leadership {
   /**
    * Returns the largest value that a quorum of voters has reached. The leader is always a voter.
    */
-  private long getQuorumValue(
-      long ownValue, ToLongFunction<LogSender> getValue, boolean includesRecovering) {
+  private long getQuorumValue(long ownValue, ToLongFunction<LogSender> getValue) {
     Membership membership = log.getMembership();
     long[] values = new long[membership.voters().size()];
     values[0] = ownValue;
     int count = 1;
     for (LogSender sender : senders) {
-      if ((includesRecovering || !sender.isRecovering())
+      if (!sender.isRecovering()
           && (membership.learners().isEmpty() || membership.isVoter(sender.peerId))) {
         values[count++] = getValue.applyAsLong(sender);
       }
@@ -204,8 +203,7 @@ final class Leadership {
     if (confirmations.isEmpty()) {
       return;
     }
-    long confirmedSequence =
-        getQuorumValue(Long.MAX_VALUE, LogSender::getAcknowledgedSequence, false);
+    long confirmedSequence = getQuorumValue(Long.MAX_VALUE, LogSender::getAcknowledgedSequence);
     while (!confirmations.isEmpty()
         && confirmations.getFirst().sequence() < confirmedSequence
         && confirmations.getFirst().readIndex() <= applier.getAppliedIndex()) {
@@ -298,7 +296,10 @@ final class Leadership {
     if (transferTarget != null) {
       return targetId == 0 || targetId == transferTarget.peerId;
     }
-    if (context.nowMs < transferAllowedAtMs) {
+    // A successor would start a snapshot again from its first chunk.
+    boolean shouldFinishSnapshot =
+        !replica.shouldAvoidLeading() && senders.stream().anyMatch(LogSender::isSendingSnapshot);
+    if (shouldFinishSnapshot || context.nowMs < transferAllowedAtMs) {
       return false;
     }
     transferTarget =

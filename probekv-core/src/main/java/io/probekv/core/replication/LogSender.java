@@ -29,7 +29,6 @@ final class LogSender {
   private static final long CATCH_UP_WINDOW_BYTES = 1 << 20;
 
   private static final int SNAPSHOT_RETRY_MS = 250;
-  private static final int SNAPSHOT_SILENCE_MS = 10_000;
 
   private record SentAppend(long lastIndex, long bytes, long sentAtMs) {}
 
@@ -54,6 +53,10 @@ final class LogSender {
   private long acknowledgedSequence;
   private long lastReplyAtMs;
   private long snapshotAllowedAtMs;
+
+  /** Snapshots that were sent in full since the peer last kept up with the log. */
+  private int outdatedSnapshotCount;
+
   private long recoveryNonce;
   private Condition condition = Condition.IMPAIRED;
   private boolean isProbing;
@@ -96,6 +99,10 @@ final class LogSender {
     return context.nowMs - lastReplyAtMs;
   }
 
+  boolean isSendingSnapshot() {
+    return snapshot != null;
+  }
+
   boolean isProbing() {
     return isProbing;
   }
@@ -123,7 +130,7 @@ final class LogSender {
   }
 
   void tick() {
-    if (snapshot != null && getSilenceMs() > SNAPSHOT_SILENCE_MS) {
+    if (snapshot != null && snapshot.isStalled()) {
       closeSnapshot();
     }
     if (snapshot != null) {
@@ -275,6 +282,9 @@ final class LogSender {
     if (sequence > rewindSequence && snapshot == null) {
       isProbing = false;
     }
+    if (outdatedSnapshotCount > 0 && isCaughtUp()) {
+      outdatedSnapshotCount = 0;
+    }
     sendEntries();
   }
 
@@ -326,16 +336,20 @@ final class LogSender {
     rewindTo(log.getLastIndex() + 1);
     if (context.nowMs >= snapshotAllowedAtMs
         && context.outgoingSnapshotCount < SnapshotSender.MAX_PER_LOOP) {
-      snapshot = new SnapshotSender(replica, peerId, createHeader());
+      snapshot = new SnapshotSender(replica, peerId, createHeader(), outdatedSnapshotCount);
       snapshot.start();
     }
   }
 
   private void closeSnapshot() {
     if (snapshot != null) {
+      outdatedSnapshotCount += snapshot.isFullySent() ? 1 : 0;
       snapshot.close();
       snapshot = null;
-      snapshotAllowedAtMs = context.nowMs + SNAPSHOT_RETRY_MS;
+      // The delay is random, so that refused offers cannot always take the loop's turns first.
+      snapshotAllowedAtMs =
+          context.nowMs
+              + context.loop.getRandom().nextInt(SNAPSHOT_RETRY_MS, 4 * SNAPSHOT_RETRY_MS);
     }
   }
 

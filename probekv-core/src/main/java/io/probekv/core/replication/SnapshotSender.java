@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams a view of a fresh checkpoint to one peer, in small, paced and acknowledged chunks. */
 final class SnapshotSender {
-  /** Bounds a loop's open views. Further peers wait for their turn. */
-  static final int MAX_PER_LOOP = 4;
+  /** Further peers wait for their turn, since a slow snapshot risks being outdated when it ends. */
+  static final int MAX_PER_LOOP = 2;
 
   /** The scan of one chunk blocks the loop, so chunks are small. */
   private static final int CHUNK_BYTES = 128 << 10;
@@ -21,11 +21,19 @@ final class SnapshotSender {
 
   private static final int WINDOW_CHUNKS = 8;
   private static final int RESEND_MS = 400;
+  private static final int STALL_TIMEOUT_MS = 10_000;
+
+  /**
+   * If the log outran a snapshot, the next has chunks twice as large. Otherwise they could repeat
+   * for ever.
+   */
+  private static final int MAX_CHUNK_DOUBLINGS = 3;
 
   final RaftMessage.Header header;
   private final Replica replica;
   private final HostContext context;
   private final int peerId;
+  private final int chunkBytes;
   private final ArrayDeque<KeyRange> unreadRanges = new ArrayDeque<>();
   private final ArrayDeque<RaftMessage.SnapshotChunk> unacknowledged = new ArrayDeque<>();
   private RaftMessage.@Nullable SnapshotOffer unacknowledgedOffer;
@@ -33,14 +41,26 @@ final class SnapshotSender {
   private long installationId;
   private long nextChunkIndex;
   private long resendAtMs;
+  private long progressAtMs;
   private boolean isChunkScheduled;
   private boolean isClosed;
 
-  SnapshotSender(Replica replica, int peerId, RaftMessage.Header header) {
+  SnapshotSender(
+      Replica replica, int peerId, RaftMessage.Header header, int outdatedSnapshotCount) {
     this.replica = replica;
     this.context = replica.context;
     this.peerId = peerId;
     this.header = header;
+    chunkBytes = CHUNK_BYTES << Math.min(outdatedSnapshotCount, MAX_CHUNK_DOUBLINGS);
+    progressAtMs = context.nowMs;
+  }
+
+  boolean isStalled() {
+    return context.nowMs - progressAtMs > STALL_TIMEOUT_MS;
+  }
+
+  boolean isFullySent() {
+    return nextChunkIndex > 0 && unreadRanges.isEmpty();
   }
 
   void start() {
@@ -89,6 +109,7 @@ final class SnapshotSender {
     while (!unacknowledged.isEmpty()
         && unacknowledged.getFirst().chunkIndex() < reply.writtenChunkCount()) {
       unacknowledged.removeFirst();
+      progressAtMs = context.nowMs;
       resendAtMs = context.nowMs + RESEND_MS;
     }
     scheduleChunk();
@@ -126,12 +147,12 @@ final class SnapshotSender {
 
   private byte[] readChunk(StoreView source) {
     WireWriter output = new WireWriter(1024);
-    while (!unreadRanges.isEmpty() && output.size() < CHUNK_BYTES) {
+    while (!unreadRanges.isEmpty() && output.size() < chunkBytes) {
       KeyRange range = unreadRanges.removeFirst();
       source.scan(
           range,
           (key, value) -> {
-            if (output.size() >= CHUNK_BYTES) {
+            if (output.size() >= chunkBytes) {
               unreadRanges.addFirst(new KeyRange(key, range.end()));
               return false;
             }

@@ -18,7 +18,7 @@ final class Timeouts {
   /** The shortest election timeout. Twice the measured round trip and a random part are added. */
   static final int ELECTION_MS = 450;
 
-  static final int ELECTION_JITTER_MS = 300;
+  static final int ELECTION_JITTER_MS = 150;
 
   /** Caps one round-trip sample, so that a pause cannot inflate the election timeout for long. */
   static final int MAX_ROUND_TRIP_MS = 500;

@@ -10,6 +10,7 @@ import io.probekv.sim.Envelope;
 import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class DiskRecoveryTest {
@@ -141,6 +142,21 @@ class DiskRecoveryTest {
   }
 
   @Test
+  void recoveringReplicaCountsTowardNoCommitAndNoRead() {
+    other.killProcess();
+    restarted.losePower();
+    restarted.startProcess();
+    cluster.runForMs(50);
+    long value = leader.proposeValue();
+    CompletableFuture<Integer> read = leader.readLength(0);
+    cluster.runForMs(3000);
+    assertThat(restarted.findStatus().lastIndex()).isEqualTo(leader.findStatus().lastIndex());
+    assertThat(cluster.model.isCommitted(value)).isFalse();
+    assertThat(read).isNotDone();
+    assertThat(leader.hasRole(Role.LEADER)).isFalse();
+  }
+
+  @Test
   void voteFromALostDiskElectsNobody() {
     List<Envelope> oldVotes = new ArrayList<>();
     cluster.withholdMessages(oldVotes, sent -> sent.message() instanceof RaftMessage.VoteReply);
@@ -183,8 +199,10 @@ class DiskRecoveryTest {
     List<Envelope> oldReplies =
         cluster.recordMessages(sent -> sent.message() instanceof RaftMessage.RecoveryReply);
     SimDisk.Image image = restarted.disk.copyImage();
-    restarted.restartWithImage(image);
+    restarted.losePower();
+    restarted.startProcess();
     cluster.runForMs(1000);
+    assertThat(oldReplies).isNotEmpty();
     checkLaggardIsNotElected(
         () -> {
           restarted.restartWithImage(image);

@@ -4,6 +4,7 @@ import io.probekv.core.replication.ReplicaHost;
 import io.probekv.core.storage.log.LogSettings;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.sim.Envelope;
+import io.probekv.sim.RaftMessageInvariants;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.disk.SimDisk;
@@ -14,8 +15,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
- * Simulated servers under {@link RaftInvariants}. Group 1 starts on servers 1 to 3, led by server
- * 1, with every slot.
+ * Simulated servers under {@link RaftMessageInvariants}. Group 1 starts on servers 1 to 3, led by
+ * server 1, with every slot.
  */
 final class RaftCluster {
   static final int GROUP_ID = 1;
@@ -32,7 +33,7 @@ final class RaftCluster {
     this.retainedLogBytes = retainedLogBytes;
     simulator = new Simulator(seed);
     network = new SimNetwork(simulator);
-    RaftInvariants.watchNetwork(network);
+    network.addFilter(new RaftMessageInvariants());
     List<Integer> voters = List.of(1, 2, 3);
     for (int serverId = 1; serverId <= serverCount; serverId++) {
       RaftServer server = new RaftServer(this, serverId);

@@ -22,6 +22,9 @@ final class RaftSimulation {
   private static final int STEP_COUNT = 3000;
   private static final long STEP_MS = 10;
 
+  /** Lower seeds include regression seeds, so they keep the faults with which they failed. */
+  static final long FIRST_CLUSTER_POWER_LOSS_SEED = 10_000;
+
   private final RaftCluster cluster;
   private final Simulator simulator;
   private final RandomGenerator random;
@@ -109,6 +112,9 @@ final class RaftSimulation {
                 this::degradeDisk,
                 server -> degradeNetwork(),
                 server -> images.put(server.id, server.disk.copyImage())));
+    if (simulator.getSeed() >= FIRST_CLUSTER_POWER_LOSS_SEED) {
+      faults.add(server -> cutAllPowerAfterCommit());
+    }
     faults.removeIf(fault -> random.nextInt(3) == 0);
     faults.add(this::restartServer);
     return faults;
@@ -140,6 +146,22 @@ final class RaftSimulation {
       }
     }
     scheduleRepair(server::startProcess);
+  }
+
+  private void cutAllPowerAfterCommit() {
+    int commitCount = cluster.model.getCommitCount();
+    cluster.servers.forEach(server -> server.disk.setExtraLatencyMicros(random.nextLong(300_000)));
+    cluster.servers.stream()
+        .filter(server -> server.leadsSlot(0))
+        .forEach(RaftServer::proposeValue);
+    simulator.tryRunUntil(500, () -> cluster.model.getCommitCount() > commitCount);
+    for (RaftServer server : cluster.servers) {
+      server.disk.setExtraLatencyMicros(0);
+      if (server.process.isRunning()) {
+        server.losePower();
+        scheduleRepair(server::startProcess);
+      }
+    }
   }
 
   /** A group tolerates one lost disk at a time. */

@@ -57,6 +57,14 @@ class SnapshotAndForkTest {
   }
 
   @Test
+  void balancingTransferDoesNotAbortASnapshot() {
+    runUntilSnapshotIsPartlyInstalled();
+    assertThat(cluster.getServer(1).getHost().transferLeadership(1, 2)).isFalse();
+    cluster.awaitConvergence();
+    assertThat(cluster.getServer(1).getHost().transferLeadership(1, 2)).isTrue();
+  }
+
+  @Test
   void snapshotCompletesDespiteLossAndReordering() {
     runUntilSnapshotIsPartlyInstalled();
     cluster.network.setConditions(new NetworkConditions(1000, 1000, 0.2, 0.2, 0.3, 200));
