@@ -19,6 +19,7 @@ public final class RunRecorder {
   private final long startEpochMs;
   private final List<Measurements> steps;
   private final List<Measurements> timeline;
+  private volatile boolean cancelled;
 
   /** The form in which a run's measurements are sent between machines. */
   public record Snapshot(List<Measurements.Snapshot> steps, List<Measurements.Snapshot> timeline) {}
@@ -59,6 +60,18 @@ public final class RunRecorder {
 
   public List<Measurements> getTimeline() {
     return timeline;
+  }
+
+  /**
+   * Marks the run as having missed the SLO. Its unfinished payments roll back at their next step.
+   */
+  public void cancelRun() {
+    cancelled = true;
+    steps.get(1).addCount(Metrics.STOPPED_EARLY, 1);
+  }
+
+  public boolean isCancelled() {
+    return cancelled;
   }
 
   /** Counts one event of the transaction that was scheduled at {@code arrivalNanos}. */

@@ -2,6 +2,7 @@ package io.probekv.bench.payments;
 
 import io.probekv.bench.driver.RecordId;
 import io.probekv.bench.driver.TargetTransaction;
+import io.probekv.bench.measure.RunRecorder;
 import io.probekv.protocol.Write;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -11,9 +12,10 @@ final class PaymentAttempt {
   static final long DECLINED = -1;
   private final Payment payment;
   private final TargetTransaction transaction;
+  private final RunRecorder recorder;
   private final long[] balances;
 
-  /** Makes the target roll back an attempt whose plan asks for that. */
+  /** Makes the target roll back an attempt whose plan asks for that, or whose run was cancelled. */
   static final class RollbackException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -28,13 +30,17 @@ final class PaymentAttempt {
    */
   record Result(long amount, long minBalance, boolean duplicate) {}
 
-  PaymentAttempt(Payment payment, TargetTransaction transaction) {
+  PaymentAttempt(Payment payment, TargetTransaction transaction, RunRecorder recorder) {
     this.payment = payment;
     this.transaction = transaction;
+    this.recorder = recorder;
     balances = new long[payment.lockedCount];
   }
 
   CompletableFuture<Result> runAttempt() {
+    if (recorder.isCancelled()) {
+      return CompletableFuture.failedFuture(new RollbackException());
+    }
     return payment
         .lockFirstKeys(transaction)
         .thenCompose(
@@ -52,7 +58,7 @@ final class PaymentAttempt {
   private CompletableFuture<Result> continueAfterLock(int entryIndex, long balance) {
     balances[entryIndex] = balance;
     int nextIndex = entryIndex + 1;
-    if (nextIndex == payment.rollbackAfterLocks) {
+    if (nextIndex == payment.rollbackAfterLocks || recorder.isCancelled()) {
       return CompletableFuture.failedFuture(new RollbackException());
     }
     return nextIndex == balances.length

@@ -8,7 +8,6 @@ import io.probekv.bench.measure.Metrics;
 import io.probekv.bench.measure.RunRecorder;
 import io.probekv.protocol.ErrorCode;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -51,7 +50,9 @@ public final class PaymentWorkload implements ArrivalHandler {
       completion =
           executePayment(
                   factory.createPayment(type, random),
-                  code -> recorder.countEvent(Metrics.ABORTS_PREFIX + code, arrivalNanos))
+                  Metrics.ABORTS_PREFIX,
+                  arrivalNanos,
+                  recorder)
               .thenAccept(
                   outcome -> recorder.recordPayment(type.getLabel(), outcome, arrivalNanos));
     }
@@ -67,9 +68,7 @@ public final class PaymentWorkload implements ArrivalHandler {
       Payment payment, long arrivalNanos, RunRecorder recorder) {
     String prefix = payment.label + ".";
     return TargetErrors.handleFailure(
-        executePayment(
-                payment,
-                code -> recorder.countEvent(prefix + Metrics.ABORTS_PREFIX + code, arrivalNanos))
+        executePayment(payment, prefix + Metrics.ABORTS_PREFIX, arrivalNanos, recorder)
             .thenAccept(
                 outcome -> {
                   recorder.countEvent(prefix + outcome, arrivalNanos);
@@ -98,13 +97,13 @@ public final class PaymentWorkload implements ArrivalHandler {
 
   /** Returns the counter name of the payment's outcome, or fails with its last error. */
   private CompletableFuture<String> executePayment(
-      Payment payment, Consumer<ErrorCode> abortListener) {
+      Payment payment, String abortPrefix, long arrivalNanos, RunRecorder recorder) {
     Target.Options options =
         new Target.Options(
             payment.label,
             payment.lockTimeoutMs,
             failure -> {
-              abortListener.accept(failure.getCode());
+              recorder.countEvent(abortPrefix + failure.getCode(), arrivalNanos);
               payment.hadUnknownOutcome |= failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
               if (failure.getCode() == ErrorCode.DEADLOCK && forbidsDeadlocks) {
                 ledger.recordViolation(
@@ -113,7 +112,7 @@ public final class PaymentWorkload implements ArrivalHandler {
             });
     return target
         .runTransaction(
-            options, transaction -> new PaymentAttempt(payment, transaction).runAttempt())
+            options, transaction -> new PaymentAttempt(payment, transaction, recorder).runAttempt())
         .handle(
             (result, error) ->
                 error == null ? recordResult(payment, result) : recordError(payment, error));

@@ -10,6 +10,7 @@ final class RateSearch {
   private static final double MIN_RATE = 10;
   private static final double MAX_RATE = 10_000_000;
   private static final double RESOLUTION = 1.06;
+  private static final int MAX_ROUNDS = 4;
   private static final int MAX_CONFIRMATIONS = 5;
 
   private RateSearch() {}
@@ -19,29 +20,33 @@ final class RateSearch {
    * none did.
    */
   static double findCandidateRate(double firstRate, DoublePredicate trial) {
-    // One compilation or collector pause must not halve the result, so a bracket needs two misses.
-    DoublePredicate passesEitherOfTwo = trial.or(trial);
     double low = firstRate;
-    if (passesEitherOfTwo.test(low)) {
-      while (2 * low <= MAX_RATE && passesEitherOfTwo.test(2 * low)) {
-        low *= 2;
+    while (!trial.test(low)) {
+      if (low / 2 < MIN_RATE) {
+        return low;
       }
-    } else {
-      do {
-        if (low / 2 < MIN_RATE) {
-          return low;
-        }
-        low = Math.ceil(low / 2);
-      } while (!trial.test(low));
+      low = Math.ceil(low / 2);
     }
-    double high = 2 * low;
-    while (high > low * RESOLUTION && high - low > 1) {
-      double middle = Math.rint(Math.sqrt(low * high));
-      if (trial.test(middle)) {
-        low = middle;
-      } else {
-        high = middle;
+    for (int round = 0; round < MAX_ROUNDS; round++) {
+      double growth = round == 0 ? 2 : 1.25;
+      while (low * growth <= MAX_RATE && trial.test(Math.rint(low * growth))) {
+        low = Math.rint(low * growth);
       }
+      double high = Math.rint(low * growth);
+      while (high > low * RESOLUTION && high - low > 1) {
+        double middle = Math.rint(Math.sqrt(low * high));
+        if (trial.test(middle)) {
+          low = middle;
+        } else {
+          high = middle;
+        }
+      }
+      // Code that was not yet compiled, or one pause, must not cap the result, so the limit must
+      // miss twice.
+      if (!trial.test(high)) {
+        break;
+      }
+      low = high;
     }
     return low;
   }

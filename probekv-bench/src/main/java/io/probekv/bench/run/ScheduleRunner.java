@@ -4,7 +4,6 @@ import io.probekv.bench.fleet.Fleet;
 import io.probekv.bench.generator.ArrivalHandler;
 import io.probekv.bench.generator.OpenLoopGenerator;
 import io.probekv.bench.generator.TrafficSource;
-import io.probekv.bench.measure.Metrics;
 import io.probekv.bench.measure.RunRecorder;
 import io.probekv.bench.measure.Schedule;
 import io.probekv.bench.scenario.Scenario;
@@ -91,7 +90,7 @@ final class ScheduleRunner {
       scenarios.forEach(scenario -> sources.add(scenario.startTraffic(recorder, random.split())));
       if (!observeRun(recorder, observer, generator, meter)) {
         sources.forEach(TrafficSource::stopArrivals);
-        recorder.getStep(1).addCount(Metrics.STOPPED_EARLY, 1);
+        recorder.cancelRun();
       }
       for (TrafficSource source : sources) {
         source.awaitCompletion();

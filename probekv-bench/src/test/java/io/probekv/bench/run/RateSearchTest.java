@@ -14,10 +14,13 @@ class RateSearchTest {
         .isBetween(limit / 1.06, limit);
   }
 
-  @Test
-  void oneSpuriousMissDoesNotEndTheDoubling() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void oneSpuriousMissDoesNotCapTheResult(int missedTrial) {
     int[] trialCount = {0};
-    assertThat(RateSearch.findCandidateRate(4_000, rate -> ++trialCount[0] != 2 && rate <= 75_000))
+    assertThat(
+            RateSearch.findCandidateRate(
+                4_000, rate -> ++trialCount[0] != missedTrial && rate <= 75_000))
         .isGreaterThan(70_000);
   }
 

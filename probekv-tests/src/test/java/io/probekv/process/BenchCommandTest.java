@@ -1,0 +1,105 @@
+package io.probekv.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.probekv.cli.Main;
+import io.probekv.cli.cluster.ClusterSettings;
+import io.probekv.cli.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@code probekv bench} against three server processes. */
+class BenchCommandTest {
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(3, 6, 0));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void constructedCyclesLoseOneMemberBesidePaymentsAndAHotKey() {
+    JsonNode report =
+        runBench(
+            "--seed 1 --rate 200 --cycle-rate 10 --near-cycle-rate 10 --hot-key-waiters 20 --hot-key-blockers --hot-key-cycles");
+    assertThat(report.fieldNames())
+        .toIterable()
+        .contains(
+            "committed_per_s",
+            "p50_ms",
+            "p99_ms",
+            "p999_ms",
+            "failed",
+            "aborts",
+            "server_cpu_us_per_txn",
+            "slo_met");
+    assertThat(report.at("/latency/cycle_break/count").asLong()).isPositive();
+    assertThat(report.at("/counters/near_cycles.without_victim").asLong()).isPositive();
+  }
+
+  @Test
+  void respPaymentsThatLockEveryAccountPassTheAudit() {
+    assertThat(
+            runBench(
+                    "--seed 2 --rate 50 --workload payments-locking --target resp --connections 30")
+                .get("committed")
+                .asLong())
+        .isPositive();
+  }
+
+  @Test
+  void orderedLockingWithRollbacksAndTimeoutsHasNoDeadlock() {
+    JsonNode report = runBench("--seed 3 --rate 100 --workload ordered-locking --wallets 16");
+    assertThat(report.at("/counters/rolled_back").asLong()).isPositive();
+    assertThat(report.get("deadlocks").asLong()).isZero();
+  }
+
+  @Test
+  void twoMachinesShareTheLoadAndPrintOneMergedReport() {
+    String arguments =
+        "--seed 4 --rate 200 --old-records 2 --machines 2 --run-id test --machine-index ";
+    CompletableFuture<JsonNode> secondReport =
+        CompletableFuture.supplyAsync(() -> runBench(arguments + 1));
+    JsonNode report = runBench(arguments + 0);
+    assertThat(report.toString()).isEqualTo(secondReport.join().toString());
+    assertThat(report.at("/audit_details/accounts").asLong()).isEqualTo(2_416);
+    assertThat(report.at("/load/keys").asLong()).isEqualTo(2_416 + 2 * 2_000);
+    assertThat(report.at("/audit_details/payments").asLong()).isPositive();
+  }
+
+  private static JsonNode runBench(String arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter errors = new StringWriter();
+    String command =
+        "bench --json --seconds 2 --warmup-seconds 0 --customers 2000 --merchants 100 --client-threads 1 --machine-timeout-seconds 60 --connect "
+            + cluster.getConnectString()
+            + " "
+            + arguments;
+    int exitCode =
+        Main.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errors))
+            .execute(command.split(" "));
+    assertThat(exitCode).as("exit code after: %s", errors).isZero();
+    try {
+      JsonNode report = new ObjectMapper().readTree(output.toString());
+      assertThat(report.get("audit").asText()).isEqualTo("PASS");
+      return report;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
