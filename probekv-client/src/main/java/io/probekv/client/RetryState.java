@@ -9,6 +9,9 @@ import java.util.concurrent.ThreadLocalRandom;
 final class RetryState {
   static final long NO_RETRY = -1;
 
+  /** A longer failure is an outage, in which frequent retries only multiply the load. */
+  private static final long MAX_FAILOVER_MICROS = 2_500_000;
+
   private final TransactionOptions options;
   private final long startNanos = System.nanoTime();
   private long age;
@@ -46,15 +49,18 @@ final class RetryState {
         || failureCount >= options.maxAttempts()) {
       return NO_RETRY;
     }
+    long elapsedMicros = (System.nanoTime() - startNanos) / 1000;
     long delayMicros =
         switch (failure.getCode()) {
           case DEADLOCK, LOCK_TIMEOUT -> drawBackoffMicros(200, 5_000);
           case OVERLOADED -> drawBackoffMicros(10_000, 500_000);
-          default -> drawBackoffMicros(20_000, 250_000);
+          default ->
+              elapsedMicros < MAX_FAILOVER_MICROS
+                  ? drawBackoffMicros(20_000, 250_000)
+                  : drawBackoffMicros(20_000, elapsedMicros / 2);
         };
-    return System.nanoTime() - startNanos + delayMicros * 1000 > options.retryTimeout().toNanos()
-        ? NO_RETRY
-        : delayMicros;
+    long remainingMicros = options.retryTimeout().toMillis() * 1000 - elapsedMicros;
+    return remainingMicros > 0 ? Math.min(delayMicros, remainingMicros) : NO_RETRY;
   }
 
   /** Returns what to report after the last attempt. A definite code must cover every attempt. */
