@@ -2,6 +2,7 @@ package io.probekv.protocol;
 
 import io.probekv.protocol.wire.Fixed;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names one attempt of a transaction.
@@ -22,6 +23,21 @@ public record TxnId(int serverId, int loopIndex, @Fixed long incarnation, long s
   @Override
   public int compareTo(TxnId other) {
     return ORDER.compare(this, other);
+  }
+
+  // Explicit, because the generated methods are slow until compiled and these are on the hot path.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof TxnId id
+        && sequence == id.sequence
+        && incarnation == id.incarnation
+        && serverId == id.serverId
+        && loopIndex == id.loopIndex;
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) (incarnation + sequence);
   }
 
   @Override

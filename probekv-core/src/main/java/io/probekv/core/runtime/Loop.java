@@ -28,6 +28,14 @@ public interface Loop {
   /** Returns the Unix time, which may jump in either direction. */
   long getWallClockMicros();
 
+  /**
+   * Returns how long input has recently had to wait for this loop. A single long turn or pause does
+   * not count.
+   */
+  default int getQueueingDelayMicros() {
+    return 0;
+  }
+
   /** Returns a source whose sequence differs on every loop and after every restart. */
   RandomGenerator getRandom();
 

@@ -115,6 +115,7 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
 
   /** Requests all locks of {@code call} at once. */
   void acquireLocks(ShardTransaction transaction, ShardMessage.LockingCall call) {
+    transaction.setFirstRequest(call.options().first());
     int queuedKeyCount = 0;
     if (call instanceof ShardMessage.Acquire acquire) {
       for (Key key : acquire.keys()) {

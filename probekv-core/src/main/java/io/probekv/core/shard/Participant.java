@@ -1,7 +1,6 @@
 package io.probekv.core.shard;
 
 import io.probekv.core.lock.LockTable;
-import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.protocol.ErrorCode;
@@ -13,9 +12,8 @@ import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +26,8 @@ final class Participant implements LockService.Listener {
   /** New transactions are refused while this much of the log awaits a quorum. */
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
+  private static final int MAX_UNAPPLIED_FENCES = 10_000;
+
   private static final Vote.Refused CANCELLED =
       new Vote.Refused(
           ErrorCode.UNAVAILABLE, "had not prepared the transaction when it was cancelled");
@@ -36,7 +36,7 @@ final class Participant implements LockService.Listener {
   private final ShardEnvironment environment;
   private final ShardState state;
   private final LockService locks;
-  private final Map<TxnId, ShardCommand.Fence> unappliedFences = new HashMap<>();
+  private final Set<TxnId> unappliedFences = new HashSet<>();
   private IntOpenHashSet unresolvedShardIds = new IntOpenHashSet();
 
   Participant(Leadership leadership) {
@@ -118,7 +118,7 @@ final class Participant implements LockService.Listener {
 
   /**
    * Passes this shard's vote to {@code onVote}, after logging {@code fence} if it has none. There
-   * is no answer while the transaction's prepare is being logged.
+   * is no answer while the transaction's prepare or fence is being logged; the sender asks again.
    */
   void forceVote(ShardCommand.Fence fence, @Nullable TxnId successor, Consumer<Vote> onVote) {
     ShardTransaction transaction = locks.findTransaction(fence.txnId());
@@ -133,12 +133,14 @@ final class Participant implements LockService.Listener {
       onVote.accept(vote);
       return;
     }
-    ShardCommand.Fence firstFence = unappliedFences.computeIfAbsent(fence.txnId(), unused -> fence);
+    if (unappliedFences.size() >= MAX_UNAPPLIED_FENCES || !unappliedFences.add(fence.txnId())) {
+      return;
+    }
     leadership.log.appendCommand(
-        firstFence,
+        fence,
         () -> {
           unappliedFences.remove(fence.txnId());
-          onVote.accept(firstFence.vote());
+          onVote.accept(fence.vote());
         });
   }
 
@@ -236,7 +238,7 @@ final class Participant implements LockService.Listener {
 
   private @Nullable String findPrepareObstacle(
       @Nullable ShardTransaction transaction, ShardMessage.Prepare request) {
-    if (!unappliedFences.isEmpty() && unappliedFences.containsKey(request.txnId())) {
+    if (!unappliedFences.isEmpty() && unappliedFences.contains(request.txnId())) {
       return CANCELLED.message();
     }
     if (request.lockToken() != 0
@@ -244,9 +246,9 @@ final class Participant implements LockService.Listener {
       return LOCKS_LOST;
     }
     if (!request.writes().isEmpty() && environment.isDiskFull.getAsBoolean()) {
-      return "refuses writes because the disk of server "
-          + leadership.loop.getServerId()
-          + " is full";
+      // A refusal must be logged, so the coordinator is told to send no more prepares for a while.
+      environment.sendLocation(request, CoordinatorMessage.Location.DISK_FULL);
+      return "refuses writes because its leader's disk is full";
     }
     for (int shardId : request.participants()) {
       if (unresolvedShardIds.contains(shardId)) {
@@ -258,21 +260,19 @@ final class Participant implements LockService.Listener {
 
   private void sendValues(ShardTransaction transaction, ShardMessage.Acquire acquire) {
     long timestamp = leadership.clock.nextTimestamp();
-    ValueList values = new ValueList(acquire.keys().size());
-    for (Key key : acquire.keys()) {
-      if (!values.addValue(StoredValues.decodeValue(state.getData().readLatest(key), timestamp))) {
-        environment.rejectCall(acquire, ErrorCode.ERR, ValueList.TOO_LARGE);
-        return;
-      }
+    List<byte @Nullable []> values =
+        environment.readValues(acquire, acquire.keys(), timestamp, state.getData()::readLatest);
+    if (values != null) {
+      environment.sendResponse(
+          new CoordinatorMessage.Granted(
+              acquire.txnId(),
+              acquire.waitId(),
+              transaction.lockToken,
+              timestamp,
+              locks.getDetector().takeBlockingNotice(transaction),
+              leadership.loop.getQueueingDelayMicros(),
+              values));
     }
-    environment.sendResponse(
-        new CoordinatorMessage.Granted(
-            acquire.txnId(),
-            acquire.waitId(),
-            transaction.lockToken,
-            timestamp,
-            locks.getDetector().takeBlockingNotice(transaction),
-            values.toList()));
   }
 
   private void logPrepare(ShardTransaction transaction, ShardMessage.Prepare request) {
@@ -305,7 +305,12 @@ final class Participant implements LockService.Listener {
 
   private void sendVote(ShardMessage.Call call, Vote vote, boolean blocksOthers) {
     environment.sendResponse(
-        new CoordinatorMessage.Voted(call.txnId(), call.waitId(), vote, blocksOthers));
+        new CoordinatorMessage.Voted(
+            call.txnId(),
+            call.waitId(),
+            vote,
+            blocksOthers,
+            leadership.loop.getQueueingDelayMicros()));
   }
 
   private void restoreLocks(ShardCommand.Prepare prepare) {

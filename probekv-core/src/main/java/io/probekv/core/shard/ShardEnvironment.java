@@ -3,10 +3,16 @@ package io.probekv.core.shard;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
+import io.probekv.core.shard.data.StoredValues;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What all shards of one loop share. */
 final class ShardEnvironment {
@@ -16,6 +22,7 @@ final class ShardEnvironment {
   final HybridClock clock;
   final ClockHistory clockHistory;
   final SnapshotPins pins;
+  final ReadBudget readBudget = new ReadBudget();
 
   ShardEnvironment(Loop loop, ShardRouter router, BooleanSupplier isDiskFull) {
     this.loop = loop;
@@ -23,7 +30,7 @@ final class ShardEnvironment {
     this.isDiskFull = isDiskFull;
     this.clock = new HybridClock(loop);
     this.clockHistory = new ClockHistory(loop, clock);
-    this.pins = new SnapshotPins(loop);
+    this.pins = new SnapshotPins(loop, readBudget);
   }
 
   void sendResponse(CoordinatorMessage.Response response) {
@@ -33,6 +40,49 @@ final class ShardEnvironment {
   /** Fails {@code call}. The coordinator puts the shard's name before {@code reason}. */
   void rejectCall(ShardMessage.Call call, ErrorCode code, String reason) {
     sendResponse(new CoordinatorMessage.Rejected(call.txnId(), call.waitId(), code, reason));
+  }
+
+  /** Reads one key in its stored form. */
+  interface KeyReader<E extends Exception> {
+    byte @Nullable [] readKey(Key key) throws E;
+  }
+
+  /**
+   * Returns the values of {@code keys} at {@code timestamp}, or null after rejecting {@code call}
+   * for their size.
+   */
+  <E extends Exception> @Nullable List<byte @Nullable []> readValues(
+      ShardMessage.Call call, List<Key> keys, long timestamp, KeyReader<E> reader) throws E {
+    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    long totalBytes = 0;
+    for (Key key : keys) {
+      byte[] value = StoredValues.decodeValue(reader.readKey(key), timestamp);
+      int valueBytes = value == null ? 0 : value.length;
+      totalBytes += valueBytes;
+      if (totalBytes > Limits.MAX_REPLY_BYTES) {
+        rejectCall(
+            call,
+            ErrorCode.ERR,
+            "refused a read whose values exceed the limit of " + Limits.MAX_REPLY_BYTES + " bytes");
+        return null;
+      }
+      if (!readBudget.trySpend(valueBytes, totalBytes)) {
+        rejectCall(call, ErrorCode.OVERLOADED, ReadBudget.EXHAUSTED);
+        return null;
+      }
+      values.add(value);
+    }
+    return values;
+  }
+
+  /** Sends {@code location} from a leader to the coordinator of {@code call}. */
+  void sendLocation(ShardMessage.Call call, CoordinatorMessage.Location location) {
+    sendLocation(
+        call.txnId().serverId(),
+        call.txnId().loopIndex(),
+        call.shardId(),
+        location,
+        loop.getServerId());
   }
 
   void sendLocation(
@@ -52,12 +102,7 @@ final class ShardEnvironment {
    * the call.
    */
   String reportMovedSlots(ShardMessage.Call call) {
-    sendLocation(
-        call.txnId().serverId(),
-        call.txnId().loopIndex(),
-        call.shardId(),
-        CoordinatorMessage.Location.MOVED,
-        loop.getServerId());
+    sendLocation(call, CoordinatorMessage.Location.MOVED);
     return "was split and no longer has a requested key";
   }
 }

@@ -109,6 +109,7 @@ public final class ShardHost {
   private void tick() {
     environment.loop.schedule(TICK_MS, this::tick);
     environment.clockHistory.recordSample();
+    environment.readBudget.refill();
     environment.pins.checkOwners();
     shards.values().forEach(Shard::tick);
   }

@@ -36,11 +36,13 @@ final class SnapshotPins {
   }
 
   private final Loop loop;
+  private final ReadBudget readBudget;
   private final Map<TxnId, Owner> owners = new LinkedHashMap<>();
   private final Interval checkInterval = new Interval(CHECK_PERIOD_MS);
   private int pinCount;
 
-  SnapshotPins(Loop loop) {
+  SnapshotPins(Loop loop, ReadBudget readBudget) {
+    this.readBudget = readBudget;
     this.loop = loop;
   }
 
@@ -81,6 +83,14 @@ final class SnapshotPins {
     }
     PinnedSnapshot.Page page =
         snapshot.readPage(read.prefix(), read.cursor(), read.endSlot(), read.limit());
+    long pageBytes =
+        page.entries().stream()
+            .mapToLong(entry -> entry.key().getBytes().length + entry.value().length)
+            .sum();
+    if (!readBudget.trySpend(pageBytes, pageBytes)) {
+      // The coordinator sends the call again, which keeps a long scan alive.
+      return;
+    }
     loop.send(
         read.txnId().serverId(),
         new CoordinatorMessage.PageRead(

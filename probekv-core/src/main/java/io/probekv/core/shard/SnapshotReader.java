@@ -1,7 +1,6 @@
 package io.probekv.core.shard;
 
 import io.probekv.core.shard.data.SnapshotTooOldException;
-import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
@@ -177,16 +176,15 @@ final class SnapshotReader {
                     return;
                   }
                   try {
-                    ValueList values = new ValueList(read.keys().size());
-                    for (Key key : read.keys()) {
-                      if (!values.addValue(
-                          StoredValues.decodeValue(
-                              leadership.state.getData().readAt(key, timestamp), timestamp))) {
-                        environment.rejectCall(read, ErrorCode.ERR, ValueList.TOO_LARGE);
-                        return;
-                      }
+                    List<byte @Nullable []> values =
+                        environment.readValues(
+                            read,
+                            read.keys(),
+                            timestamp,
+                            key -> leadership.state.getData().readAt(key, timestamp));
+                    if (values != null) {
+                      completeCall(read, timestamp, values);
                     }
-                    completeCall(read, timestamp, values.toList());
                   } catch (SnapshotTooOldException e) {
                     rejectOldSnapshot(read, e);
                   }
@@ -195,12 +193,7 @@ final class SnapshotReader {
 
   private void rejectOldSnapshot(ShardMessage.Call call, SnapshotTooOldException cause) {
     // The location carries this shard's clock, so that a retry chooses a late enough timestamp.
-    environment.sendLocation(
-        call.txnId().serverId(),
-        call.txnId().loopIndex(),
-        call.shardId(),
-        CoordinatorMessage.Location.LEADER,
-        leadership.loop.getServerId());
+    environment.sendLocation(call, CoordinatorMessage.Location.LEADER);
     environment.rejectCall(call, ErrorCode.UNAVAILABLE, String.valueOf(cause.getMessage()));
   }
 

@@ -3,34 +3,72 @@ package io.probekv.core.txn;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
-import java.util.function.IntSupplier;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a coordinator starts another transaction. An open one is never refused for load.
+ * Decides when a coordinator starts a transaction. One that has started is never delayed for load.
+ *
+ * <p>The start rate falls with the square of the longest queueing delay among the loops that this
+ * coordinator uses. Whatever the number of coordinators, the busiest loop therefore settles at a
+ * short delay, and excess transactions wait here, where they hold no lock. A burst, such as the
+ * retries after a failover, is queued; lasting overload is refused quickly. See
+ * journal/admission.md.
  */
 final class Admission {
+  /** Starts per millisecond at a queueing delay of 1 ms. */
+  private static final double RATE_AT_ONE_MS = 128;
+
+  /** Bounds the starts in one turn. */
+  private static final int MAX_PERMITS = 96;
+
+  /** A reported delay counts for this multiple of itself. */
+  private static final int REPORT_LIFETIME_FACTOR = 4;
+
+  private static final long MAX_DELAY_MICROS = 50_000;
+  private static final long BURST_WAIT_MS = 1000;
+  private static final long OVERLOAD_WAIT_MS = 15;
+
+  /**
+   * A queue that has been slower than {@link #OVERLOAD_WAIT_MS} for this long is no longer a burst.
+   */
+  private static final long MAX_BURST_MS = 4000;
+
+  /** Overload ends after this long without a refusal. */
+  private static final long OVERLOAD_HOLD_MS = 250;
+
   private final Loop loop;
   private final TxnSettings settings;
-  private final IntSupplier openTransactionCount;
+  private final ArrayDeque<Transaction> queue = new ArrayDeque<>();
+  private double permits = MAX_PERMITS;
+  private long refilledAtMicros;
+  private long reportedDelayMicros;
+  private long reportExpiryMicros;
+  private long lastShortWaitMs;
+  private long overloadedUntilMs;
+  private boolean retryScheduled;
+  private boolean starting;
   private boolean draining;
 
-  Admission(Loop loop, TxnSettings settings, IntSupplier openTransactionCount) {
+  Admission(Loop loop, TxnSettings settings) {
     this.loop = loop;
     this.settings = settings;
-    this.openTransactionCount = openTransactionCount;
+  }
+
+  int getQueueLength() {
+    return queue.size();
   }
 
   void startDraining() {
     draining = true;
   }
 
-  Reply.@Nullable Failure findRefusal() {
+  Reply.@Nullable Failure findRefusal(int openTransactionCount) {
     if (draining) {
       return Reply.Failure.of(
           ErrorCode.UNAVAILABLE, "server " + loop.getServerId() + " is shutting down");
     }
-    if (openTransactionCount.getAsInt() >= settings.maxOpenTransactions()) {
+    if (openTransactionCount >= settings.maxOpenTransactions()) {
       return Reply.Failure.of(
           ErrorCode.OVERLOADED,
           "server "
@@ -39,5 +77,82 @@ final class Admission {
               + settings.maxOpenTransactions());
     }
     return null;
+  }
+
+  /** Takes the queueing delay of a shard's loop. */
+  void recordShardDelay(long delayMicros) {
+    long nowMicros = loop.getMonotonicMicros();
+    if (delayMicros >= reportedDelayMicros || nowMicros >= reportExpiryMicros) {
+      reportedDelayMicros = Math.min(delayMicros, MAX_DELAY_MICROS);
+      reportExpiryMicros = nowMicros + REPORT_LIFETIME_FACTOR * reportedDelayMicros;
+    }
+  }
+
+  /** Starts {@code transaction} now or later, or aborts it with {@code OVERLOADED}. */
+  void submitTransaction(Transaction transaction) {
+    queue.add(transaction);
+    startQueuedTransactions();
+  }
+
+  private void startQueuedTransactions() {
+    // A reply may submit the client's next transaction.
+    if (starting) {
+      return;
+    }
+    starting = true;
+    refillPermits();
+    while (!queue.isEmpty() && tryDequeue(queue.element())) {
+      queue.remove();
+    }
+    starting = false;
+    if (!queue.isEmpty() && !retryScheduled) {
+      retryScheduled = true;
+      loop.schedule(
+          1,
+          () -> {
+            retryScheduled = false;
+            startQueuedTransactions();
+          });
+    }
+  }
+
+  private boolean tryDequeue(Transaction transaction) {
+    if (transaction.hasEnded()) {
+      return true;
+    }
+    long nowMs = loop.getMonotonicMs();
+    long waitMs = transaction.getElapsedMs();
+    if (waitMs <= OVERLOAD_WAIT_MS) {
+      lastShortWaitMs = nowMs;
+    } else if (nowMs < overloadedUntilMs
+        || waitMs > BURST_WAIT_MS
+        || nowMs - lastShortWaitMs > MAX_BURST_MS) {
+      overloadedUntilMs = nowMs + OVERLOAD_HOLD_MS;
+      transaction.abort(ErrorCode.OVERLOADED, "the servers are too busy to start the transaction");
+      return true;
+    }
+    if (permits < 1) {
+      return false;
+    }
+    permits--;
+    transaction.admit();
+    return true;
+  }
+
+  private void refillPermits() {
+    long nowMicros = loop.getMonotonicMicros();
+    if (nowMicros != refilledAtMicros) {
+      long delayMicros =
+          Math.max(
+              Math.min(loop.getQueueingDelayMicros(), MAX_DELAY_MICROS),
+              nowMicros < reportExpiryMicros ? reportedDelayMicros : 0);
+      double delayMs = Math.max(1, delayMicros) / 1000.0;
+      permits =
+          Math.min(
+              MAX_PERMITS,
+              permits
+                  + (nowMicros - refilledAtMicros) / 1000.0 * RATE_AT_ONE_MS / (delayMs * delayMs));
+      refilledAtMicros = nowMicros;
+    }
   }
 }

@@ -100,6 +100,7 @@ public final class ClientSession {
         writes.isEmpty()
             ? new ReadOnlyCommit(transaction, requestId)
             : new WriteCommit(transaction, requestId, writes);
+    transaction.markCommitting();
     operation.start(problem);
   }
 
@@ -138,7 +139,7 @@ public final class ClientSession {
     String problem = RequestChecks.checkOptions(options);
     Reply.Failure refusal =
         problem == null
-            ? coordinator.admission.findRefusal()
+            ? coordinator.admission.findRefusal(coordinator.getOpenTransactionCount())
             : Reply.Failure.of(ErrorCode.ERR, problem);
     if (refusal == null) {
       return coordinator.beginTransaction(this, options);

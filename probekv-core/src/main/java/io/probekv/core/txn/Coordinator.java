@@ -43,7 +43,7 @@ public final class Coordinator {
     this.settings = settings;
     clock = new HybridClock(loop);
     links = new ShardLinks(loop, router, clock);
-    admission = new Admission(loop, settings, transactionsBySequence::size);
+    admission = new Admission(loop, settings);
     metrics = new TxnMetrics(loop.getMeters());
     incarnation = loop.getRandom().nextLong();
     detector = new CoordinatorDetector<>(loop, router, new DetectorHost());
@@ -59,7 +59,7 @@ public final class Coordinator {
   }
 
   public int getOpenTransactionCount() {
-    return transactionsBySequence.size();
+    return transactionsBySequence.size() + admission.getQueueLength();
   }
 
   /** Refuses new transactions with {@code UNAVAILABLE}, and lets the open ones finish. */
@@ -85,15 +85,12 @@ public final class Coordinator {
 
   Transaction beginTransaction(ClientSession session, TxnOptions options) {
     TxnId txnId = new TxnId(loop.getServerId(), loop.getLoopIndex(), incarnation, nextSequence++);
-    Transaction transaction =
-        new Transaction(
-            this,
-            session,
-            txnId,
-            options.age() > 0 ? options.age() : clock.nextTimestamp(),
-            options);
-    transactionsBySequence.put(txnId.sequence(), transaction);
-    return transaction;
+    return new Transaction(
+        this, session, txnId, options.age() > 0 ? options.age() : clock.nextTimestamp(), options);
+  }
+
+  void addTransaction(Transaction transaction) {
+    transactionsBySequence.put(transaction.getTxnId().sequence(), transaction);
   }
 
   void removeTransaction(Transaction transaction) {

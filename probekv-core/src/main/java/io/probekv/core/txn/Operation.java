@@ -25,7 +25,7 @@ abstract class Operation {
   final void start(@Nullable String problem) {
     transaction.addOperation(this);
     if (problem == null) {
-      run();
+      transaction.runWhenAdmitted(this);
     } else {
       transaction.abort(ErrorCode.ERR, problem);
     }

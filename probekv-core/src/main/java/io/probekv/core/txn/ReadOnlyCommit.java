@@ -14,7 +14,7 @@ final class ReadOnlyCommit extends Operation {
 
   @Override
   void run() {
-    transaction.markCommitting();
+
     if (transaction.lockTokens.isEmpty()) {
       onRoundCompleted();
     }

@@ -6,6 +6,7 @@ import io.probekv.core.runtime.ShardBroadcast;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /**
@@ -25,6 +26,7 @@ final class ShardLinks {
   /** Well below the age of a shard's floor, which a start timestamp must not fall behind. */
   private static final long MAX_CLOCK_AGE_MS = 5000;
 
+  private static final long DISK_FULL_RETRY_MS = 1000;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private static final class Silence {
@@ -44,6 +46,7 @@ final class ShardLinks {
   /** The shards that were called after their last answer. */
   private final Int2ObjectOpenHashMap<Silence> silences = new Int2ObjectOpenHashMap<>();
 
+  private final Int2LongOpenHashMap diskFullUntilMs = new Int2LongOpenHashMap();
   private long runningMs;
   private long clockObservedMs = NEVER;
 
@@ -75,6 +78,10 @@ final class ShardLinks {
     if (silence.nextSearchMs > runningMs + SEARCH_PERIOD_MS && !isSuspected(shardId)) {
       sendSearch(shardId, silence);
     }
+  }
+
+  boolean isDiskFull(int shardId) {
+    return !diskFullUntilMs.isEmpty() && runningMs < diskFullUntilMs.get(shardId);
   }
 
   boolean isSuspected(int shardId) {
@@ -118,6 +125,7 @@ final class ShardLinks {
           loop.send(message.leaderId(), new ShardMessage.FindLeader(shardId, loop.getLoopIndex()));
         }
       }
+      case DISK_FULL -> diskFullUntilMs.put(shardId, runningMs + DISK_FULL_RETRY_MS);
       case MOVED -> router.refreshShard(shardId, senderId);
     }
     return enablesProgress;

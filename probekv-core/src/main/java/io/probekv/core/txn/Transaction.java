@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt at its coordinator.
  *
- * <p>It is open, then perhaps committing, then ended. An abort ends it at once, unless prepares
- * were sent: then it is aborting until the votes decide, and may still commit.
+ * <p>It waits for admission, is open, then perhaps committing, then ended. An abort ends it at
+ * once, unless prepares were sent: then it is aborting until the votes decide, and may still
+ * commit.
  */
 final class Transaction extends TrackedTransaction {
   final Coordinator coordinator;
@@ -38,6 +39,7 @@ final class Transaction extends TrackedTransaction {
   private @Nullable WriteCommit preparedCommit;
   private int nextWaitId = 1;
   private long idleSinceMs;
+  private boolean admitted;
   private boolean committing;
   private boolean aborting;
   private boolean ended;
@@ -105,6 +107,32 @@ final class Transaction extends TrackedTransaction {
     operations.add(operation);
   }
 
+  /**
+   * Runs {@code operation}, or leaves it to {@link #admit}. The first operation applies for
+   * admission.
+   */
+  void runWhenAdmitted(Operation operation) {
+    if (admitted) {
+      operation.run();
+    } else if (operations.size() == 1) {
+      coordinator.admission.submitTransaction(this);
+    }
+  }
+
+  void admit() {
+    admitted = true;
+    coordinator.addTransaction(this);
+    for (Operation operation : operations.toArray(new Operation[0])) {
+      if (!ended) {
+        operation.run();
+      }
+    }
+  }
+
+  long getElapsedMs() {
+    return (coordinator.loop.getMonotonicMicros() - startMicros) / 1000;
+  }
+
   void addCall(ShardCall call) {
     calls.add(call);
   }
@@ -131,12 +159,9 @@ final class Transaction extends TrackedTransaction {
     }
     calls.remove(call);
     call.recordAnswer();
-    if (call.takesLocks && !aborting) {
-      boolean blocksOthers =
-          response instanceof CoordinatorMessage.Granted granted
-              ? granted.blocksOthers()
-              : (response instanceof CoordinatorMessage.Voted voted && voted.blocksOthers());
-      coordinator.detector.onWaitEnded(this, call.waitId, blocksOthers);
+    if (response instanceof CoordinatorMessage.LockResponse lockResponse) {
+      coordinator.admission.recordShardDelay(lockResponse.queueingDelayMicros());
+      coordinator.detector.onWaitEnded(this, call.waitId, lockResponse.blocksOthers());
     }
     if (response instanceof CoordinatorMessage.Rejected rejected) {
       abort(rejected.code(), "shard " + call.shardId + " " + rejected.message());
@@ -183,7 +208,7 @@ final class Transaction extends TrackedTransaction {
       abort(
           ErrorCode.TXN_TIMEOUT,
           "the transaction was idle for " + settings.idleTimeoutMs() + " ms");
-    } else if (!options.readOnly() && nowMs - startMicros / 1000 >= settings.maxDurationMs()) {
+    } else if (!options.readOnly() && getElapsedMs() >= settings.maxDurationMs()) {
       abort(
           ErrorCode.TXN_TIMEOUT,
           "the transaction was open for " + settings.maxDurationMs() + " ms");

@@ -37,7 +37,7 @@ final class WriteCommit extends Operation {
 
   @Override
   void run() {
-    transaction.markCommitting();
+
     ClusterMap map = coordinator.router.getClusterMap();
     transaction
         .lockTokens
@@ -63,6 +63,12 @@ final class WriteCommit extends Operation {
       return;
     }
     for (int shardId : participants) {
+      if (coordinator.links.isDiskFull(shardId)) {
+        transaction.abort(
+            ErrorCode.UNAVAILABLE,
+            "shard " + shardId + " refuses writes because its leader's disk is full");
+        return;
+      }
       if (coordinator.links.isSuspected(shardId)) {
         if (coordinator.links.isUnavailable(shardId)) {
           transaction.abortAsUnreachable(shardId);

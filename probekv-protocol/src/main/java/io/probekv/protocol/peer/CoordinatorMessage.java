@@ -22,6 +22,15 @@ public sealed interface CoordinatorMessage extends PeerMessage {
     }
   }
 
+  /** Answers a call that takes locks. */
+  sealed interface LockResponse extends Response {
+    /** Returns whether another transaction waits for one of these locks. */
+    boolean blocksOthers();
+
+    /** Returns the load of the shard's loop, for the coordinator's admission control. */
+    int queueingDelayMicros();
+  }
+
   /** The receiver does not lead the shard; {@code leaderId} may, unless it is 0. */
   @Tag(80)
   record Redirect(TxnId txnId, int waitId, int leaderId) implements Response {}
@@ -39,12 +48,14 @@ public sealed interface CoordinatorMessage extends PeerMessage {
       long lockToken,
       @Fixed long timestamp,
       boolean blocksOthers,
+      int queueingDelayMicros,
       List<byte @Nullable []> values)
-      implements Response {}
+      implements LockResponse {}
 
   /** Answers a prepare or its cancellation. */
   @Tag(82)
-  record Voted(TxnId txnId, int waitId, Vote vote, boolean blocksOthers) implements Response {}
+  record Voted(TxnId txnId, int waitId, Vote vote, boolean blocksOthers, int queueingDelayMicros)
+      implements LockResponse {}
 
   /** A call other than a prepare failed. */
   @Tag(83)
@@ -66,6 +77,8 @@ public sealed interface CoordinatorMessage extends PeerMessage {
   enum Location {
     /** The sender leads the shard and serves calls. */
     LEADER,
+    /** The sender leads the shard, and refuses writes because its disk is full. */
+    DISK_FULL,
     /** The sender has a replica that does not serve calls. */
     FOLLOWER,
     /** The sender has no replica, or its replica lacks the requested slot: the map is stale. */

@@ -157,6 +157,11 @@ public final class ServerLoop implements Loop, Executor {
   }
 
   @Override
+  public int getQueueingDelayMicros() {
+    return (int) (pacer.getShortestRecentTurnNanos() / 1000);
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

@@ -12,6 +12,8 @@ final class TurnPacer {
   private static final int TARGET_UTILIZATION_PERCENT = 40;
   private static final int STEP_COUNT = 20;
   private final long maxIntervalNanos;
+  private final long[] recentTurnNanos = new long[3];
+  private int nextTurnIndex;
   private int step;
   private long windowStartNanos;
   private long windowBusyNanos;
@@ -24,6 +26,8 @@ final class TurnPacer {
   /** Records a turn and returns the nanoseconds to sleep before the next one. */
   long recordTurn(long startNanos, long endNanos) {
     long busyNanos = endNanos - startNanos;
+    recentTurnNanos[nextTurnIndex] = busyNanos;
+    nextTurnIndex = (nextTurnIndex + 1) % recentTurnNanos.length;
     windowBusyNanos += busyNanos;
     long windowNanos = endNanos - windowStartNanos;
     if (windowNanos >= WINDOW_NANOS) {
@@ -36,6 +40,10 @@ final class TurnPacer {
       windowBusyNanos = 0;
     }
     return Math.max(0, getIntervalNanos() - busyNanos);
+  }
+
+  long getShortestRecentTurnNanos() {
+    return Math.min(recentTurnNanos[0], Math.min(recentTurnNanos[1], recentTurnNanos[2]));
   }
 
   long getIntervalNanos() {
