@@ -7,13 +7,13 @@ tests:
         values: 1x20 0x20
       - series: 'probekv_ready{job="probekv"}'
         values: 1x20 0x20
-      - series: 'probekv_replicas_leaderless{job="probekv"}'
+      - series: 'probekv_replication_leaderless{job="probekv",loop="0"}'
         values: 0x20 1x20
-      - series: 'probekv_replicas_recovering{job="probekv"}'
+      - series: 'probekv_replication_recovering{job="probekv",loop="0"}'
         values: 0x20 1x20
       - series: 'probekv_followers_lagging{job="probekv"}'
         values: 0x20 1x20
-      - series: 'probekv_replication_lag_entries{job="probekv"}'
+      - series: 'probekv_replication_lag_entries{job="probekv",loop="0"}'
         values: 3x20 5000x20
       - series: 'probekv_transactions_in_doubt{job="probekv"}'
         values: 0x20 2x20

@@ -16,19 +16,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not ready; its /ready endpoint gives the cause."
       - alert: ProbeKvShardWithoutLeader
-        expr: probekv_replicas_leaderless > 0
+        expr: sum without (loop) (probekv_replication_leaderless) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} knows no leader for some of its replicas; run probekv status."
       - alert: ProbeKvReplicaRecovering
-        expr: probekv_replicas_recovering > 0
+        expr: sum without (loop) (probekv_replication_recovering) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has replicas that do not count toward a quorum; run probekv status."
       - alert: ProbeKvReplicationLag
-        expr: probekv_followers_lagging > 0 and probekv_replication_lag_entries > 1000
+        expr: probekv_followers_lagging > 0 and max without (loop) (probekv_replication_lag_entries) > 1000
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -12,7 +12,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectReply.Replica;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -44,21 +43,7 @@ final class HealthMonitor {
 
     Gauge.builder("probekv.ready", () -> findUnreadyReason().isEmpty() ? 1 : 0).register(meters);
     registerGauge("probekv.transactions.open", InspectReply.Status::openTransactionCount);
-    registerGauge(
-        "probekv.replication.lag.entries",
-        current ->
-            current.replicas().stream()
-                .flatMap(replica -> replica.status().followers().stream())
-                .mapToLong(ReplicaStatus.Follower::lagEntries)
-                .max()
-                .orElse(0));
-    registerSum("probekv.replicas", replica -> 1);
-    registerSum(
-        "probekv.replicas.leading", replica -> replica.status().role() == Role.LEADER ? 1 : 0);
-    registerSum(
-        "probekv.replicas.recovering",
-        replica -> replica.status().role() == Role.RECOVERING ? 1 : 0);
-    registerSum("probekv.replicas.leaderless", replica -> replica.status().leaderId() == 0 ? 1 : 0);
+
     registerSum(
         "probekv.followers.lagging",
         replica ->
