@@ -22,6 +22,11 @@ final class BalancePlanner {
   private static final double MIN_TRANSFER_GAIN = 0.08;
   private static final double MIN_MOVE_GAIN = 0.2;
 
+  /**
+   * A move needs a sender or a receiver whose load differs from the zone's median by this factor.
+   */
+  private static final double OUTLIER_FACTOR = 1.5;
+
   /** A move considers only this many of the zone's least loaded servers. */
   private static final int RECEIVER_CANDIDATE_COUNT = 4;
 
@@ -32,6 +37,7 @@ final class BalancePlanner {
   private final ActionTable actions;
   private final LoadModel load;
   private final Map<String, List<Integer>> receiversByZone = new HashMap<>();
+  private final Map<String, List<Double>> sortedLoadsByZone = new HashMap<>();
 
   BalancePlanner(ClusterMap map, ReportTable reports, ActionTable actions, LoadModel load) {
     this.map = map;
@@ -47,6 +53,7 @@ final class BalancePlanner {
             .sorted(Comparator.comparingDouble(server -> load.getReplicaLoad(server.id())))
             .toList();
     for (ServerInfo server : servers) {
+      getSortedLoads(server.zone()).add(load.getReplicaLoad(server.id()));
       if (!actions.isReceiving(server.id())) {
         getReceivers(server.zone()).add(server.id());
       }
@@ -81,14 +88,16 @@ final class BalancePlanner {
   }
 
   private void moveReplica(ServerInfo server) {
+    List<Double> loads = getSortedLoads(server.zone());
+    double medianLoad = (loads.get((loads.size() - 1) / 2) + loads.get(loads.size() / 2)) / 2;
+    double senderLoad = load.getReplicaLoad(server.id());
+    double maxReceiverLoad =
+        senderLoad > medianLoad * OUTLIER_FACTOR ? senderLoad : medianLoad / OUTLIER_FACTOR;
     List<Integer> receivers =
         getReceivers(server.zone()).stream()
             .filter(this::isAvailable)
             .limit(RECEIVER_CANDIDATE_COUNT)
-            .filter(
-                id ->
-                    load.getReplicaLoad(id)
-                        < (1 - MIN_MOVE_GAIN) * load.getReplicaLoad(server.id()))
+            .filter(id -> load.getReplicaLoad(id) < maxReceiverLoad)
             .toList();
     if (receivers.isEmpty()) {
       return;
@@ -118,10 +127,13 @@ final class BalancePlanner {
     }
   }
 
-  private static @Nullable Candidate findBest(List<Candidate> candidates, double minGain) {
+  /** Prefers the action that shifts the most load, so that few actions are needed. */
+  private @Nullable Candidate findBest(List<Candidate> candidates, double minGain) {
     return candidates.stream()
         .filter(candidate -> candidate.gain() >= minGain)
-        .max(Comparator.comparingDouble(Candidate::gain))
+        .max(
+            Comparator.comparingDouble(
+                candidate -> candidate.gain() * load.getReplicaWeight(candidate.shard())))
         .orElse(null);
   }
 
@@ -132,6 +144,10 @@ final class BalancePlanner {
 
   private boolean isAvailable(int serverId) {
     return reports.isWarmedUp(serverId) && !actions.isServerInCooldown(serverId);
+  }
+
+  private List<Double> getSortedLoads(String zone) {
+    return sortedLoadsByZone.computeIfAbsent(zone, name -> new ArrayList<>());
   }
 
   private List<Integer> getReceivers(String zone) {

@@ -87,7 +87,7 @@ final class LoadModel {
     }
   }
 
-  private double getReplicaWeight(ShardInfo shard) {
+  double getReplicaWeight(ShardInfo shard) {
     return reports.getCommitsPerSecond(shard.id()) + weightPerSlot * shard.getSlotCount();
   }
 
