@@ -50,6 +50,20 @@ final class CommitRecoveryTest extends TwoShardFixture {
   }
 
   @Test
+  void newLeaderRestoresLocksOfParticipantThatWasOnlyRead() {
+    holdMessages(CoordinatorMessage.Voted.class::isInstance);
+    SimTransaction transaction = beginTransaction(coordinator);
+    cluster.awaitReply(transaction.readKeys(firstKey));
+    CompletableFuture<Reply> commit = transaction.commit(createAdd(secondKey, 1));
+    waitUntilPrepared(1, 2);
+    replaceLeader(1);
+    CompletableFuture<Reply> writer = beginTransaction(getLeader(1)).readForUpdate(firstKey);
+    simulator.runForMs(1500);
+    assertThat(commit).isNotDone();
+    assertThat(writer).isNotDone();
+  }
+
+  @Test
   void coordinatorThatCancelsAfterAllPreparesAreDurableReportsCommit() {
     // A coordinator sends no prepare until it has seen a shard's clock.
     commitWrite(coordinator, createAdd(firstKey, 0));

@@ -32,6 +32,12 @@ final class SnapshotReadFaultTest extends TwoShardFixture {
     commitWrite(deposed, createPut(firstKey, "old"));
     SimTransaction reader = beginTransaction(deposed);
     assertThat(awaitValues(reader.readKeys(firstKey))).containsExactly("old");
+    // A raised ceiling and a clock that is set back leave only the quorum round to stop the reads.
+    assertThat(
+            awaitValues(
+                deposed.openConnection(0).sendRequest(new TxnRequest.Get(List.of(firstKey)))))
+        .containsExactly("old");
+    deposed.setClockSkewMs(-60_000);
     deposed.getProcess().pause();
     network.isolateServer(deposed.getId());
     simulator.runForMs(3000);

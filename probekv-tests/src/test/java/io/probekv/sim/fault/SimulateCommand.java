@@ -1,6 +1,7 @@
 package io.probekv.sim.fault;
 
 import io.probekv.sim.Simulator;
+import io.probekv.sim.placement.FleetSimulation;
 import java.util.Collections;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Option;
 /** The entry point of {@code bin/simulate}. */
 @Command(
     name = "simulate",
+    subcommands = FleetSimulation.class,
     description = "Run the fault simulation for a range of seeds.",
     sortOptions = false)
 public final class SimulateCommand implements Callable<Integer> {
