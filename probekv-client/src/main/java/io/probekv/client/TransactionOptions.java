@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * @param label appears in deadlock cycles and lock listings
  * @param lockTimeout the limit of one lock wait, or zero for the server's default
  * @param age 0, or {@link ProbeKvException#getAge()} of an earlier attempt whose priority to keep
- * @param retryTimeout no attempt starts later than this after the first
+ * @param retryTimeout no retry starts later than this after the first attempt
  * @param maxAttempts 1 disables retries
  * @param idempotent the function locks and checks a record of its own commit before anything else,
  *     so the client may retry after {@code OUTCOME_UNKNOWN}

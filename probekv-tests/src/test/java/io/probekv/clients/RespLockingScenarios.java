@@ -92,4 +92,19 @@ abstract class RespLockingScenarios extends ClusterScenarios {
     assertThat(first.runCommand("TXN.COMMIT")).isEqualTo("+OK");
     assertThat(second.readReply()).isEqualTo("+OK");
   }
+
+  @Test
+  void transactionAfterARetryableAbortInheritsItsAge() throws IOException {
+    openConnection().runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE age0");
+    assertThat(
+            first
+                .runPipeline("TXN.BEGIN LOCKTIMEOUT 100", "TXN.GETFORUPDATE age0", "TXN.COMMIT")
+                .get(2))
+        .startsWith("-LOCK_TIMEOUT");
+    second.runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE age2");
+    first.runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE age1");
+    first.sendCommands("TXN.GETFORUPDATE age2", "TXN.COMMIT");
+    assertThat(second.runCommand("TXN.GETFORUPDATE age1")).startsWith("-DEADLOCK");
+    assertThat(first.readReplies(2)).containsExactly("nil", "+OK");
+  }
 }
