@@ -2,6 +2,8 @@ package io.probekv.deadlock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.node.NodeSettings;
+import io.probekv.core.placement.PlacementSettings;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
@@ -39,7 +41,13 @@ final class DeadlockFixture {
   private long lastAge;
 
   DeadlockFixture(long seed, int oneWayDelayMs) {
-    cluster = SimCluster.startCluster(seed, new SimCluster.Settings(SERVER_COUNT, SERVER_COUNT));
+    this(seed, oneWayDelayMs, NodeSettings.DEFAULT);
+  }
+
+  private DeadlockFixture(long seed, int oneWayDelayMs, NodeSettings settings) {
+    cluster =
+        SimCluster.startCluster(
+            seed, new SimCluster.Settings(SERVER_COUNT, SERVER_COUNT, 1, settings));
     simulator = cluster.getSimulator();
     initialMap = cluster.getMap();
     initialMap
@@ -54,6 +62,20 @@ final class DeadlockFixture {
               detectorMessageCount += envelope.message() instanceof DetectorMessage ? 1 : 0;
               return true;
             });
+  }
+
+  /** Disables load balancing, whose leader transfers abort queued transactions with UNAVAILABLE. */
+  static DeadlockFixture createWithFixedLeaders(long seed) {
+    PlacementSettings defaults = PlacementSettings.DEFAULT;
+    return new DeadlockFixture(
+        seed,
+        FAST_LINK_MS,
+        NodeSettings.DEFAULT.withPlacement(
+            new PlacementSettings(
+                defaults.rebuildDelayMs(),
+                defaults.warmUpMs(),
+                defaults.balanceIntervalMs(),
+                false)));
   }
 
   /** Begins a transaction on a random server. Each is younger than those begun before it. */

@@ -1,6 +1,7 @@
 package io.probekv.deadlock;
 
 import java.util.DoubleSummaryStatistics;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -19,9 +20,13 @@ public final class DetectorMeasurements {
         case "dense" -> measureDenseCycles();
         case "hot-key" -> measureHotKey();
         case "thrash" -> measureThrashing();
+        case "bursts" -> measureBursts();
+        case "transfers" -> IntStream.of(2, 3).forEach(DetectorMeasurements::measureTransfers);
         default ->
             throw new IllegalArgumentException(
-                "measurement " + name + " is not rings, dense, hot-key or thrash");
+                "measurement "
+                    + name
+                    + " is not rings, dense, hot-key, thrash, bursts or transfers");
       }
     }
   }
@@ -70,7 +75,8 @@ public final class DetectorMeasurements {
     for (HotKeyQueue.WaiterKind kind : HotKeyQueue.WaiterKind.values()) {
       for (int waiterCount : new int[] {500, 5000}) {
         IntFunction<HotKeyQueue> createQueue =
-            seed -> new HotKeyQueue(new DeadlockFixture(seed, 1), waiterCount, kind);
+            seed ->
+                new HotKeyQueue(DeadlockFixture.createWithFixedLeaders(seed), waiterCount, kind);
         printRange(
             waiterCount + " " + kind + ", messages per handover",
             2,
@@ -100,6 +106,54 @@ public final class DetectorMeasurements {
         seed ->
             LockingLoad.createGroupTransfers(new DeadlockFixture(seed, 1), 400)
                 .measureRecoveryMs(offeredRate));
+  }
+
+  private static void measureBursts() {
+    for (int burstSize : new int[] {50, 100, 600}) {
+      printRange(
+          "600/s on 200 wallets, bursts of " + burstSize + ", % over 400 ms",
+          3,
+          seed -> {
+            DeadlockFixture fixture = new DeadlockFixture(seed, 1);
+            LockingLoad load = LockingLoad.createGroupTransfers(fixture, 200);
+            load.scheduleArrivals(600, 15_000);
+            for (int i = 0; i < 4; i++) {
+              fixture.simulator.runForMs(3000);
+              load.scheduleArrivals(1 + burstSize * 1000.0, 1);
+            }
+            fixture.simulator.runForMs(5000);
+            return 100.0
+                - 100.0
+                    * load.latenciesMicros.longStream().filter(micros -> micros <= 400_000).count()
+                    / load.getStartedCount();
+          });
+    }
+  }
+
+  /** Shows what admission costs on other shapes of contention than group transfers. */
+  private static void measureTransfers(int lockCount) {
+    for (int accountCount : new int[] {10, 100, 1000}) {
+      for (boolean isSkewed : new boolean[] {false, true}) {
+        List<Long> rates =
+            IntStream.of(16, 64, 256)
+                .mapToObj(
+                    clientCount ->
+                        LockingLoad.createTransfers(
+                                new DeadlockFixture(clientCount, 1),
+                                lockCount,
+                                accountCount,
+                                isSkewed)
+                            .measureCommitRate(clientCount))
+                .toList();
+        System.out.println(
+            lockCount
+                + " of "
+                + accountCount
+                + (isSkewed ? " Zipf" : " uniform")
+                + " accounts, commits/s of 16, 64 and 256 clients: "
+                + rates);
+      }
+    }
   }
 
   private static void printRange(String name, int seedCount, IntToDoubleFunction measureSeed) {

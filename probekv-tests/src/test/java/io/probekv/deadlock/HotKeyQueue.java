@@ -50,7 +50,11 @@ final class HotKeyQueue {
   /** Ends the stall and returns the detector messages per handover since the queue was created. */
   double drainQueue() {
     holder.rollBack();
-    assertThat(fixture.awaitErrorCodes(transactions)).containsOnlyNulls();
+    fixture.awaitErrorCodes(transactions);
+    assertThat(transactions)
+        .map(ScriptedTransaction::getFailure)
+        .filteredOn(Objects::nonNull)
+        .isEmpty();
     return (fixture.getDetectorMessageCount() - initialMessageCount) / (double) waiterCount;
   }
 

@@ -50,6 +50,31 @@ final class LockingLoad {
         fixture, () -> List.<Key[]>of(drawKeys(fixture.simulator.getRandom(), 4, keyCount)));
   }
 
+  /**
+   * Returns a load that locks {@code lockCount} accounts in turn. Skewed accounts approximate Zipf
+   * with exponent 1.
+   */
+  static LockingLoad createTransfers(
+      DeadlockFixture fixture, int lockCount, int accountCount, boolean isSkewed) {
+    return new LockingLoad(
+        fixture,
+        () ->
+            fixture
+                .simulator
+                .getRandom()
+                .doubles()
+                .mapToInt(
+                    fraction ->
+                        (int)
+                            (isSkewed
+                                ? Math.pow(accountCount + 1, fraction)
+                                : accountCount * fraction))
+                .distinct()
+                .limit(lockCount)
+                .mapToObj(index -> new Key[] {Key.of("account:" + index)})
+                .toList());
+  }
+
   static Key[] drawKeys(RandomGenerator random, int count, int keyCount) {
     return random
         .ints(0, keyCount)
@@ -109,6 +134,10 @@ final class LockingLoad {
     }
     simulator.runForMs(6000);
     return countCommits(endMs - 4000, endMs) / 4;
+  }
+
+  int getStartedCount() {
+    return openCount + commitTimesMs.size();
   }
 
   void awaitCompletion(long timeoutMs) {

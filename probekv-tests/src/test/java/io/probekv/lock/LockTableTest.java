@@ -171,6 +171,9 @@ class LockTableTest {
     Key otherKey = Key.of("other");
     LockOwner stalled = requestLock("stalled", EXCLUSIVE, GRANTED);
     table.acquire(stalled, 2, otherKey, EXCLUSIVE);
+    LockOwner deepRequester = fixture.createOwner("deep requester");
+    table.acquire(deepRequester, 3, KEY, EXCLUSIVE);
+    table.releaseAll(deepRequester, null);
     table.getLocks().forEach(lock -> table.markCongested(lock.listHolds().get(0)));
     table.releaseAll(stalled, null);
     LockOwner admitted = fixture.createOwner("admitted");

@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Paces the first locks of new transactions on congested keys, so that a backlog does not turn into
  * thrashing. It delays requests and refuses none.
  *
- * <p>A key becomes congested when its holder is found to be stalled and itself waiting. Its weight
- * is the share of time for which a new transaction may hold it. The keys of a table pool their
- * weights, and the sum is the number of permits. See journal/contention-admission.md.
+ * <p>A key becomes congested when a deep request, a transaction's third or later, waits for it
+ * exclusively, or when its holder is stalled and itself waiting. Its weight is the share of time
+ * for which a new transaction may hold it. The keys of a table pool their weights, and the sum is
+ * the number of permits. See journal/contention-admission.md.
  */
 final class ContentionAdmission {
   private static final double MIN_WEIGHT = 0.06;
@@ -40,7 +41,16 @@ final class ContentionAdmission {
   private static final long BLOCKED_PERMIT_TIMEOUT_MS = 2000;
 
   /** A key stops being congested when no request for it has been deferred for this long. */
-  private static final long CONGESTION_TTL_MS = 2000;
+  private static final long CONGESTION_TTL_MS = 10_000;
+
+  /** Transactions with fewer lock requests do not thrash, and pacing them only loses throughput. */
+  private static final int MIN_DEEP_WAIT_ID = 3;
+
+  /** The least number of permits, except for {@code STALL_RECOVERY_MS} after a stall. */
+  private static final int MIN_PERMIT_COUNT = 2;
+
+  private static final long STALL_RECOVERY_MS = 5000;
+  private static final int MAX_CONGESTED_KEYS = 2048;
 
   /** The longest pause between admissions that a total weight below 1 causes. */
   private static final long MAX_PAUSE_MICROS = 200_000;
@@ -60,13 +70,30 @@ final class ContentionAdmission {
   // on average.
   private double excessMicros;
   private long updatedAtMicros;
+  private long hasDeepRequestsUntilMs;
+  private long isRecoveringUntilMs;
 
   ContentionAdmission(Loop loop) {
     this.loop = loop;
   }
 
+  void onWaiterQueued(Waiter waiter) {
+    if (waiter.waitId >= MIN_DEEP_WAIT_ID && waiter.wasQueuedExclusive) {
+      hasDeepRequestsUntilMs = waiter.queuedAtMs + CONGESTION_TTL_MS;
+      Congestion congestion = congestionByKey.get(waiter.lock.key);
+      putCongestion(
+          waiter.lock.key,
+          new Congestion(
+              congestion == null ? MIN_WEIGHT : congestion.weight(), hasDeepRequestsUntilMs));
+    }
+  }
+
   void markCongested(Hold hold) {
     long nowMs = loop.getMonotonicMs();
+    if (nowMs > hasDeepRequestsUntilMs) {
+      return;
+    }
+    isRecoveringUntilMs = nowMs + STALL_RECOVERY_MS;
     putCongestion(hold.lock.key, new Congestion(STALLED_WEIGHT, nowMs + CONGESTION_TTL_MS));
     permits.computeIfPresent(
         hold.owner, (owner, permit) -> new Permit(permit.issuedAtMs(), BLOCKED_PERMIT_TIMEOUT_MS));
@@ -174,6 +201,7 @@ final class ContentionAdmission {
     updateExcess();
     // Transactions that queue for a single key cannot thrash.
     return congestionByKey.size() <= 1
+        || (permits.size() < MIN_PERMIT_COUNT && loop.getMonotonicMs() > isRecoveringUntilMs)
         || permits.size() < (excessMicros > 0 ? Math.floor(totalWeight) : totalWeight);
   }
 
@@ -184,8 +212,10 @@ final class ContentionAdmission {
 
   private void putCongestion(Key key, Congestion congestion) {
     removeCongestion(key);
-    congestionByKey.put(key, congestion);
-    totalWeight += congestion.weight();
+    if (congestionByKey.size() < MAX_CONGESTED_KEYS) {
+      congestionByKey.put(key, congestion);
+      totalWeight += congestion.weight();
+    }
   }
 
   private void removeCongestion(Key key) {

@@ -188,6 +188,7 @@ final class GrantScheduler {
     WaitQueue queue = lock.queue;
     queue.insertBehindUpgrades(waiter, waiter.isUpgrade ? queue.head : null);
     waiter.owner.linkWaiter(waiter);
+    admission.onWaiterQueued(waiter);
     waitingOwners.put(waiter.owner.getTxnId(), waiter.owner);
     queue.recordBlockedHead(loop.getMonotonicMs(), lastSerial);
   }
