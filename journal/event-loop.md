@@ -33,6 +33,8 @@ discarded for 30 s. A write through that server succeeded 391, 188 and 100 ms af
   read interest, was wrong; a logging proxy showed the frame.
 - 2,000 pipelined reads of one 1 MiB value exhausted a 512 MiB heap. The buffer budget did not help: the
   shard completed all reads in one callback and copied each value before any reply reached the
-  connection. The bound has to be where the copy is made.
+  connection. The bound has to be where the copy is made. With that bound the server survived, but the
+  client stayed below the buffer budget and kept its buffers indefinitely, so connections now have a
+  write stall timeout.
 - `status` with a non-admin credential showed every server as down instead of failing with the refusal.
 - A first `cluster start` with a mistyped server option saved it, so no later start could succeed.

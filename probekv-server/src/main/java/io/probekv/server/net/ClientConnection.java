@@ -34,6 +34,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(1 << 20, 4 << 20);
 
+  private static final long WRITE_STALL_TIMEOUT_MS = 10_000;
+
   private final LoopContext context;
   private final Channel channel;
   private final Role role;
@@ -43,8 +45,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final Runnable flushTask = this::flushTurn;
   private @Nullable ClientSession session;
   private boolean isFlushScheduled;
+  private boolean isStallCheckScheduled;
   private int turnRequestCount;
   private int pendingRequestCount;
+  private long replyCount;
   private long incompleteFrameBytes;
 
   ClientConnection(LoopContext context, Channel channel, Role role, long expectedClusterId) {
@@ -179,6 +183,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private void sendReply(long requestId, Reply reply) {
     pendingRequestCount--;
+    replyCount++;
     if (channel.isActive()) {
       writeReply(writer, requestId, reply);
       scheduleFlush();
@@ -200,9 +205,35 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     turnRequestCount = 0;
     writer.flush();
     recordBufferUsage();
+    scheduleStallCheck();
     if (!frames.isEmpty() && channel.isWritable()) {
       context.getLoop().runAtTurnEnd(this::processFrames);
     }
+  }
+
+  /**
+   * A client that reads nothing would otherwise keep its share of the buffer budget indefinitely.
+   */
+  private void scheduleStallCheck() {
+    if (isStallCheckScheduled || channel.isWritable() || !channel.isActive()) {
+      return;
+    }
+    isStallCheckScheduled = true;
+    long unsentBytes = channel.bytesBeforeWritable();
+    long earlierReplyCount = replyCount;
+    context
+        .getLoop()
+        .schedule(
+            WRITE_STALL_TIMEOUT_MS,
+            () -> {
+              isStallCheckScheduled = false;
+              if (replyCount == earlierReplyCount && channel.bytesBeforeWritable() == unsentBytes) {
+                ChannelErrors.closeWithWarning(
+                    channel, "it read no reply for " + WRITE_STALL_TIMEOUT_MS + " ms");
+              } else {
+                scheduleStallCheck();
+              }
+            });
   }
 
   private void recordBufferUsage() {
