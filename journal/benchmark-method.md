@@ -61,7 +61,8 @@ while this was written.
 
 - Group transfers on 400 wallets at 2,000/s met the SLO once and collapsed twice with no stall, once to
   under 90 commits/s. Admission by queue length alone did not prevent it.
-- With one server cut off from its peers but reachable by clients, a few percent of payments kept failing
-  with `UNAVAILABLE` until the partition healed 4 s later.
+- With one server cut off from its peers but reachable by clients, a few percent of payments did not
+  finish until the partition healed 4 s later. The first guess, that retries returned to that server, was
+  wrong: a second run showed first attempts that got no answer until the heal.
 - One run with a pause, a partition, a wiped disk and `kill -9` of all three servers left 1,805 outcomes
   unknown. The audit resolved them and passed.
