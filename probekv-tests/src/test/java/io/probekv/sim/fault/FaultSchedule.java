@@ -32,6 +32,7 @@ final class FaultSchedule {
   private final AdminOperations operations;
   private final List<Fault> faults = new ArrayList<>();
   private final Map<Integer, Runnable> undoTasks = new LinkedHashMap<>();
+  private final Map<String, Fault> faultsByName = new LinkedHashMap<>();
   private int injectionCount;
   private boolean healed;
 
@@ -44,7 +45,10 @@ final class FaultSchedule {
     triggers = new MessageTriggers(cluster);
     operations = new AdminOperations(cluster);
     faults.addAll(new NetworkFaults(cluster, triggers).listFaults());
-    faults.addAll(new MachineFaults(cluster).listFaults());
+    MachineFaults machineFaults = new MachineFaults(cluster);
+    faults.addAll(machineFaults.listFaults());
+    faults.forEach(fault -> faultsByName.put(fault.name(), fault));
+    faultsByName.put(MachineFaults.COPY_DISK, machineFaults.createDiskCopyStep());
     Collections.shuffle(faults, new Random(random.nextLong()));
     faults.subList(random.nextInt(2, 10), faults.size()).clear();
     for (Fault operation : operations.listFaults()) {
@@ -54,11 +58,23 @@ final class FaultSchedule {
     }
   }
 
-  /** Runs the faults and the load, and then undoes every fault except permanent clock skew. */
+  /**
+   * Runs the faults and the load, and then undoes every fault except permanent clock skew. A
+   * negative seed mixes in {@link FaultSequences}.
+   */
   void runFaults() {
     long maxGapMs = 500L << random.nextInt(4);
     load.startClient(Integer.MAX_VALUE, 400);
+    FaultSequences sequences =
+        new FaultSequences(
+            cluster,
+            load,
+            (name, target, durationMs) -> startFault(faultsByName.get(name), target, durationMs));
     for (int remaining = random.nextInt(4, 16); remaining > 0; remaining--) {
+      if (simulator.getSeed() < 0 && simulator.drawBoolean(0.6)) {
+        sequences.runSequence();
+        continue;
+      }
       startBurst();
       simulator.runForMs(random.nextLong(40));
       scheduleFault(simulator.drawElement(faults));
@@ -116,8 +132,13 @@ final class FaultSchedule {
     if (healed) {
       return;
     }
-    long durationMs =
-        simulator.drawBoolean(0.07) ? 40_000 : random.nextLong(125L << random.nextInt(7));
+    startFault(
+        fault,
+        target,
+        simulator.drawBoolean(0.07) ? 40_000 : random.nextLong(125L << random.nextInt(7)));
+  }
+
+  private void startFault(Fault fault, SimServer target, long durationMs) {
     simulator.traceEvent(
         () ->
             "fault "

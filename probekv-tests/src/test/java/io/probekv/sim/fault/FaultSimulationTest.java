@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Runs a fixed batch of seeds, and the seeds that once failed. */
 final class FaultSimulationTest {
   static LongStream listBatchSeeds() {
-    return LongStream.rangeClosed(1, 100);
+    return LongStream.rangeClosed(-30, 100);
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -27,7 +27,7 @@ final class FaultSimulationTest {
 
   @Test
   void seedReplaysIdenticallyWithAndWithoutTrace() {
-    for (long seed = 1; seed <= 4; seed++) {
+    for (long seed = -1; seed <= 4; seed++) {
       Simulator first = new Simulator(seed);
       Simulator second = new Simulator(seed);
       second.enableTrace(line -> {});

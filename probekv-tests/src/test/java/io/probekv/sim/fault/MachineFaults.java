@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 
 /** Crashes, pauses, clock jumps and disk faults. */
 final class MachineFaults {
+  static final String COPY_DISK = "copy-disk";
   private static final long HANDOVER_TIMEOUT_MS = 3000;
   private final SimCluster cluster;
   private final Simulator simulator;
@@ -52,6 +53,16 @@ final class MachineFaults {
         new Fault("slow-disk", target -> slowDisks(List.of(target))),
         new Fault("slow-disk-all", target -> slowDisks(cluster.getServers())),
         new Fault("full-disk", MachineFaults::fillDisk));
+  }
+
+  /** Returns the step that chooses the state to which the next "old-disk" reverts. */
+  Fault createDiskCopyStep() {
+    return new Fault(
+        COPY_DISK,
+        target -> {
+          saveDiskImage(target);
+          return Fault.NO_UNDO;
+        });
   }
 
   private Runnable crashServers(Predicate<SimServer> isAffected, Consumer<SimServer> crash) {

@@ -49,8 +49,12 @@ public final class SimLoad {
    * maxIntervalMs} apart.
    */
   public void startClient(int attemptCount, long maxIntervalMs) {
+    startClient(openConnection(), attemptCount, maxIntervalMs);
+  }
+
+  void startClient(SimConnection connection, int attemptCount, long maxIntervalMs) {
     activeClientCount++;
-    runAttempts(openConnection(), attemptCount, maxIntervalMs);
+    runAttempts(connection, attemptCount, maxIntervalMs);
   }
 
   /**

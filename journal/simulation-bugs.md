@@ -1,0 +1,12 @@
+# Bugs found with the cluster simulation
+
+The first 14,000 seeds found no wrong answer and two bugs.
+
+| Bug | Check | Seeds | Cause | Fix |
+|---|---|---|---|---|
+| Followers kept outcome records for ever | Leak check | About 0.9%: 78, 102, 104, 326 | Outcomes are grouped at each replica's own checkpoints. A follower's group could span two collection rounds, and the second no longer listed a participant that only the first had needed. | The `Forget` record lists the shards that did not report, instead of those that did. |
+| A server stopped with "the log lacks unapplied entry" | Exception in production code | 3892, 7076, 12145, 13922 | A read located its entries, the log relocated them and deleted the segment, and the read returned nothing. | The read is repeated. |
+
+One more came from working out the checker's graph, before any seed ran. A locking transaction without writes did not advance the clocks of the shards that it had read. Under clock skew, the next writer could commit below a write that the transaction had seen, and a snapshot could order the two the other way. The lock confirmation now carries a timestamp. Planted again, it passes 300 seeds and fails `snapshotRespectsOrderThatTransactionWithoutWritesObservedUnderClockSkew`.
+
+A kept seed stops reproducing its bug as soon as messages or timers change, so a scripted test is the lasting guard.
