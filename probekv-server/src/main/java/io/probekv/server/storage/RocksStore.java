@@ -20,6 +20,9 @@ final class RocksStore implements AutoCloseable {
   /** Bounds the log that a lightly loaded server replays after a crash. */
   private static final Duration MAX_FLUSH_DELAY = Duration.ofMinutes(1);
 
+  /** RocksDB's Java API cannot force a resume, so a store that stays stopped needs a restart. */
+  private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(2);
+
   /**
    * Each returns false if the disk is full and it must run again. Only the writer thread uses the
    * queue.
@@ -31,13 +34,17 @@ final class RocksStore implements AutoCloseable {
   private final StoreFlusher flusher;
   private final StoreMetrics metrics;
   private final StorageThread thread;
+  private final DiskSpace diskSpace;
+  private long resumeExpectedSinceNanos = System.nanoTime();
 
   RocksStore(
       RocksDatabase database,
+      DiskSpace diskSpace,
       LongConsumer onSequenceDurable,
       MeterRegistry meters,
       Consumer<Throwable> onFailure) {
     this.database = database;
+    this.diskSpace = diskSpace;
     encoder = database.createEncoder();
     flusher = new StoreFlusher(database, onSequenceDurable, onFailure);
     metrics = new StoreMetrics(database, meters);
@@ -102,6 +109,14 @@ final class RocksStore implements AutoCloseable {
   private boolean runCycle() {
     while (!operations.isEmpty() && operations.getFirst().getAsBoolean()) {
       operations.remove();
+    }
+    if (operations.isEmpty() || diskSpace.isLow()) {
+      resumeExpectedSinceNanos = System.nanoTime();
+    } else if (System.nanoTime() - resumeExpectedSinceNanos > RESUME_TIMEOUT.toNanos()) {
+      throw new IllegalStateException(
+          "RocksDB still refuses writes "
+              + RESUME_TIMEOUT.toSeconds()
+              + " s after the disk regained space");
     }
     metrics.refreshGauges();
     return false;

@@ -70,7 +70,8 @@ public final class ServerStorage implements Closeable {
         new ThreadedLogDriver(
             log, diskSpace, settings.minSyncIntervalMicros(), meters, this::reportFailure);
     resources.push(driver::close);
-    store = new RocksStore(database, state::saveStoreSequence, meters, this::reportFailure);
+    store =
+        new RocksStore(database, diskSpace, state::saveStoreSequence, meters, this::reportFailure);
     resources.push(store::close);
     Gauge.builder("probekv.disk.free", diskSpace::getFreeBytes).baseUnit("bytes").register(meters);
     Gauge.builder("probekv.disk.capacity", diskSpace::getTotalBytes)

@@ -12,11 +12,18 @@ import java.util.function.LongConsumer;
 final class StoreFlusher implements AutoCloseable {
   private record Waiter(long sequence, long deadlineNanos, Runnable onDurable) {}
 
+  /**
+   * After an error RocksDB discards one queued flush request a second, and resumes only when none
+   * is left.
+   */
+  private static final long FULL_DISK_RETRY_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final RocksDatabase database;
   private final LongConsumer onSequenceDurable;
   private final StorageThread thread;
   private long durableSequence;
+  private long earliestFlushNanos = System.nanoTime();
 
   StoreFlusher(
       RocksDatabase database, LongConsumer onSequenceDurable, Consumer<Throwable> onFailure) {
@@ -48,12 +55,16 @@ final class StoreFlusher implements AutoCloseable {
     }
     durableSequence = Math.max(durableSequence, database.findDurableSequence());
     long nowNanos = System.nanoTime();
-    if (waiters.stream()
-        .anyMatch(
-            waiter -> waiter.sequence > durableSequence && nowNanos - waiter.deadlineNanos >= 0)) {
+    if (nowNanos - earliestFlushNanos >= 0
+        && waiters.stream()
+            .anyMatch(
+                waiter ->
+                    waiter.sequence > durableSequence && nowNanos - waiter.deadlineNanos >= 0)) {
       long latestSequence = database.getLatestSequence();
       if (database.flushBatches()) {
         durableSequence = latestSequence;
+      } else {
+        earliestFlushNanos = System.nanoTime() + FULL_DISK_RETRY_NANOS;
       }
     }
     onSequenceDurable.accept(durableSequence);
