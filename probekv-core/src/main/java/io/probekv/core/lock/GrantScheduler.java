@@ -54,6 +54,15 @@ final class GrantScheduler {
     admitDeferredWaiters();
   }
 
+  void releaseLock(LockOwner owner, Key key) {
+    Hold hold = owner.unlinkHold(key);
+    if (hold != null) {
+      releaseHold(hold, null);
+      admission.releasePermit(owner);
+      admitDeferredWaiters();
+    }
+  }
+
   void tick() {
     List<Lock> deferredLocks = admission.listDeferredLocks();
     admission.removeExpiredEntries();

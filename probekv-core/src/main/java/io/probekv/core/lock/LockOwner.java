@@ -1,5 +1,6 @@
 package io.probekv.core.lock;
 
+import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,6 +104,22 @@ public class LockOwner {
       waiters.add(waiter);
     }
     return waiters;
+  }
+
+  final @Nullable Hold unlinkHold(Key key) {
+    Hold previous = null;
+    for (Hold hold = firstHold; hold != null; hold = hold.nextOfOwner) {
+      if (hold.lock.key.equals(key)) {
+        if (previous == null) {
+          firstHold = hold.nextOfOwner;
+        } else {
+          previous.nextOfOwner = hold.nextOfOwner;
+        }
+        return hold;
+      }
+      previous = hold;
+    }
+    return null;
   }
 
   final void linkWaiter(Waiter waiter) {

@@ -100,6 +100,14 @@ public final class LockTable<O extends LockOwner> {
     scheduler.releaseAll(owner, successor == null ? null : findWaitingOwner(successor));
   }
 
+  /**
+   * Releases the hold of {@code owner} on {@code key}, if any. The owner must request no further
+   * lock.
+   */
+  public void releaseLock(LockOwner owner, Key key) {
+    scheduler.releaseLock(owner, key);
+  }
+
   /** Returns whether a transaction that holds no lock yet may request {@code key}. */
   public boolean admitsFirstLock(Key key) {
     Lock lock = scheduler.contendedLocks.isEmpty() ? null : findLock(key);

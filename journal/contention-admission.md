@@ -1,0 +1,62 @@
+# Contention admission
+
+Figures are from the simulator: six servers, six shards, 1 ms one way, no CPU cost.
+
+## Problem
+
+Group transfers lock 2 to 5 of 400 wallets in random order. 32 clients committed 1,597 a second, 128
+committed 226, and 512 committed 39. At 70% of the peak rate, one holder that stalled for 1 s left
+about 20 commits a second, with no recovery. Detection was not the limit. Almost every key was held
+by a blocked transaction, and each key that became free went to a new transaction, which then blocked.
+
+The cure is to limit the transactions that hold locks on those keys, without a global counter and
+without slowing other keys on the same shards.
+
+## Recovery from a stall
+
+Refusing a first lock whose holder is blocked was rejected without a run: it also refuses a
+transaction that only waits beside a cycle, and new transactions still enter through free keys. All
+options below delay and refuse nothing.
+
+| Option | 512 clients, commits/s | Recovery after a 1 s stall |
+|---|---|---|
+| None | 39 | none in 6 s |
+| Transactions that hold locks go first, no limit | 92 | none in 6 s |
+| Permits for queued first locks, 0.08 per key with a stalled, waiting holder | 244 | partial after 3.5 s, then a relapse |
+| The same, but a key stays marked when its queue is empty | 898 | 2.5 to 3.5 s |
+| And a permit is used only on a free lock | 1,082 | 2 to 2.5 s |
+| And a key weighs almost nothing until its stalled holder releases | 1,034 | 1.7 to 2.4 s |
+| And blockers go first (grant-order.md), with weight 0.06 | 1,640 | 1.0 to 2.1 s |
+| The last row on 48 shards | 1,161 | 1.45 to 2.4 s |
+
+## Bursts, and the cost to other workloads
+
+A stall takes 200 ms to detect, and a burst of 100 arrivals starts thrashing sooner. The first column
+is the share of group transfers slower than 400 ms, at 600 a second on 200 wallets with such a burst
+every 3 s. The others are commits a second.
+
+| A key is marked when | Slow | 2 of 100 keys, 256 clients | 2 of 1,000 Zipf, 64 clients | 3 of 100, 16 clients | 3 of 100, 256 clients | 3 of 1,000, 256 clients |
+|---|---|---|---|---|---|---|
+| Never | 72% | 3,403 | 650 | 893 | 271 | 7,587 |
+| Its holder is stalled and waiting | 19% | 1,210 | 650 | 893 | 695 | 8,454 |
+| Or any lock holder queues for it | 0% | 1,871 | 313 | | | |
+| Or a blocker queues for it | 1.9% | 1,842 | 377 | | | |
+| Or a third or later request queues for it (chosen) | 0% | | | 711 | 721 | 6,771 |
+
+Empty cells were not run. The wrong guess was that one limit suits every workload. Two-key transfers
+do not thrash, and pacing cost them up to 64%. So all marking now requires that a third or later
+request has recently queued on the shard, and a shard has at least two permits except after a stall.
+The chosen rule still costs up to 20% near the peak of three-key transfers. A faster rise of the
+weights (1.04 up, 0.8 down, against 1.05 and 0.5) reduced that to 15%, but left 3.9% slow.
+
+## Bug found by review
+
+A deferred request waits for a free lock, so it has no edge in the wait-for graph. Permits were first
+renewed for as long as their transaction waited. A transaction that held a lock on another shard
+could then be deferred behind a permit whose owner waited for it. Now every permit expires within
+2 s, and a deferred transaction that blocks another is granted at the next tick.
+
+## Early refusal
+
+A first lock is refused with `OVERLOADED` when the exclusive waiters, times the mean handover
+interval, exceed 8 s. One stalled holder barely changes that mean, so it causes no refusals.
