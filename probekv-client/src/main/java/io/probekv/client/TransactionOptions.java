@@ -155,6 +155,7 @@ public record TransactionOptions(
   }
 
   TxnOptions toAttemptOptions(long attemptAge) {
-    return new TxnOptions(readOnly, attemptAge, (int) lockTimeout.toMillis(), label);
+    return new TxnOptions(
+        readOnly, attemptAge, (int) lockTimeout.toMillis(), label, idempotent, false);
   }
 }

@@ -14,6 +14,12 @@ final class ShardCall {
 
   private static final long REDIRECT_DELAY_MS = 50;
 
+  /**
+   * The timeout of an idempotent transaction's call to a silent shard. This server may be the one
+   * that is cut off, and the client can retry on another.
+   */
+  private static final long IDEMPOTENT_TIMEOUT_MS = 1000;
+
   final Operation operation;
   final int shardId;
   final int waitId;
@@ -113,6 +119,10 @@ final class ShardCall {
   }
 
   boolean hasTimedOut() {
-    return links.getRunningMs() - lastReportMs >= coordinator.settings.commitTimeoutMs();
+    long silentMs = links.getRunningMs() - lastReportMs;
+    return silentMs >= coordinator.settings.commitTimeoutMs()
+        || (silentMs >= IDEMPOTENT_TIMEOUT_MS
+            && operation.transaction.options.idempotent()
+            && links.isSuspected(shardId));
   }
 }

@@ -7,8 +7,24 @@ package io.probekv.protocol.client;
  * @param age the age of the failed attempt that this one retries, or 0; smaller is older
  * @param lockTimeoutMs the limit of one lock wait, or 0 for the server's default
  * @param label appears in deadlock cycles and lock listings; may be empty
+ * @param idempotent the client retries after {@code OUTCOME_UNKNOWN}, so the coordinator fails the
+ *     attempt sooner when a shard is silent
+ * @param readsUncommitted locking reads may return the writes of a transaction that is still
+ *     committing. The client must report nothing from this attempt, not even an application's
+ *     exception, until a commit of it succeeds.
  */
-public record TxnOptions(boolean readOnly, long age, int lockTimeoutMs, String label) {
+public record TxnOptions(
+    boolean readOnly,
+    long age,
+    int lockTimeoutMs,
+    String label,
+    boolean idempotent,
+    boolean readsUncommitted) {
   public static final TxnOptions DEFAULT = new TxnOptions(false, 0, 0, "");
   public static final TxnOptions READ_ONLY = new TxnOptions(true, 0, 0, "");
+
+  /** Creates the options of an attempt that is not idempotent and reads only committed values. */
+  public TxnOptions(boolean readOnly, long age, int lockTimeoutMs, String label) {
+    this(readOnly, age, lockTimeoutMs, label, false, false);
+  }
 }
