@@ -29,6 +29,10 @@ import picocli.CommandLine.Option;
         "Run one server in the foreground. An empty one joins through --seeds, or waits for 'probekv init'.")
 final class ServerCommand implements Callable<Integer> {
   private static final int HEAP_MB = (int) (Runtime.getRuntime().maxMemory() >> 20);
+
+  /** The heap that the young generation and all bounded buffers need at full load. */
+  private static final int WORKING_HEAP_MB = 1280;
+
   private static final int MAX_TIMEOUT_MS = 86_400_000;
 
   @Option(
@@ -85,8 +89,8 @@ final class ServerCommand implements Callable<Integer> {
   @Option(
       names = "--cache-mb",
       paramLabel = "MIB",
-      description = "Key cache inside the Java heap; by default a quarter of it.")
-  int cacheMb = HEAP_MB / 4;
+      description = "Key cache inside the Java heap; by default a quarter to half of it.")
+  int cacheMb = Math.max(HEAP_MB / 4, Math.min(HEAP_MB / 2, HEAP_MB - WORKING_HEAP_MB));
 
   @Option(
       names = "--storage-memory-mb",

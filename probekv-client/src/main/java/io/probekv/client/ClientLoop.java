@@ -4,7 +4,6 @@ import io.netty.channel.EventLoop;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.wire.Handshake;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,9 +27,8 @@ final class ClientLoop {
   private final EventLoop eventLoop;
   private final ClientOptions options;
   private final List<String> seeds;
-  private final Handshake.Client handshake;
-  private final Map<String, Connection> connectionsByAddress = new HashMap<>();
-  private final Set<String> recentlyConnectedAddresses = new HashSet<>();
+  private final long clusterId;
+  private final Map<String, ServerEndpoint> endpointsByAddress = new HashMap<>();
   private final Set<Runnable> delayedTasks = new HashSet<>();
   private final RetryBudget retryBudget = new RetryBudget();
   private volatile RoutingTable routingTable;
@@ -41,16 +39,13 @@ final class ClientLoop {
   private boolean closed;
 
   ClientLoop(
-      EventLoop eventLoop,
-      int routingKey,
-      ClientOptions options,
-      List<String> seeds,
-      RoutingTable routingTable) {
+      EventLoop eventLoop, ClientOptions options, List<String> seeds, RoutingTable routingTable) {
+
     this.eventLoop = eventLoop;
     this.options = options;
     this.seeds = seeds;
     this.routingTable = routingTable;
-    this.handshake = new Handshake.Client(routingTable.getMap().clusterId(), routingKey);
+    this.clusterId = routingTable.getMap().clusterId();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the event loop.
@@ -115,11 +110,12 @@ final class ClientLoop {
     if (closed) {
       return null;
     }
+    int shardId = routingTable.getMap().findShard(slot).id();
     String leaderAddress = routingTable.findLeaderAddress(slot);
-    Connection connection = leaderAddress == null ? null : getConnection(leaderAddress);
+    Connection connection = leaderAddress == null ? null : getConnection(leaderAddress, shardId);
     if (connection == null || !connection.isResponsive()) {
       mapSuspected = true;
-      connection = selectAlternative(routingTable.listAlternatives(slot, seeds));
+      connection = selectAlternative(routingTable.listAlternatives(slot, seeds), shardId);
     }
     if (elapsedMs - refreshedAtMs
             >= (mapSuspected ? STALE_REFRESH_INTERVAL_MS : REFRESH_INTERVAL_MS)
@@ -133,10 +129,10 @@ final class ClientLoop {
   }
 
   /** Prefers a responsive connection, then an open one. A closed one reports why it failed. */
-  private Connection selectAlternative(List<String> addresses) {
-    Connection fallback = getConnection(addresses.get(0));
+  private Connection selectAlternative(List<String> addresses, int shardId) {
+    Connection fallback = getConnection(addresses.get(0), shardId);
     for (String address : addresses) {
-      Connection connection = getConnection(address);
+      Connection connection = getConnection(address, shardId);
       if (connection.isResponsive()) {
         return connection;
       }
@@ -147,43 +143,44 @@ final class ClientLoop {
     return fallback;
   }
 
-  private Connection getConnection(String address) {
-    Connection connection = connectionsByAddress.get(address);
-    if (connection == null
-        || (connection.getCloseCause() != null && recentlyConnectedAddresses.add(address))) {
-      connection = new Connection(eventLoop, address, options, handshake, connection == null);
-      connectionsByAddress.put(address, connection);
-    }
-    return connection;
+  private Connection getConnection(String address, int shardId) {
+    return endpointsByAddress
+        .computeIfAbsent(
+            address, unused -> new ServerEndpoint(eventLoop, address, options, clusterId))
+        .selectConnection(shardId);
+  }
+
+  private List<Connection> listConnections() {
+    return endpointsByAddress.values().stream()
+        .flatMap(endpoint -> endpoint.listConnections().stream())
+        .toList();
   }
 
   private void adoptMap(Reply reply, boolean afterFailure) {
     if (reply instanceof ClusterReply.CurrentMap current
-        && current.map().clusterId() == handshake.clusterId()) {
+        && current.map().clusterId() == clusterId) {
       // After a failure the map may still name the failed server, so replies take precedence.
       routingTable = routingTable.mergeMap(current.map(), afterFailure);
-      connectionsByAddress
-          .values()
+      endpointsByAddress
+          .entrySet()
           .removeIf(
-              connection ->
-                  connection.getCloseCause() != null
-                      && !routingTable.hasServer(connection.getAddress()));
+              entry ->
+                  !routingTable.hasServer(entry.getKey()) && !entry.getValue().hasOpenConnection());
     }
   }
 
   private void tick() {
     elapsedMs += Connection.TICK_MS;
     if (elapsedMs % RECONNECT_INTERVAL_MS == 0) {
-      recentlyConnectedAddresses.clear();
+      endpointsByAddress.values().forEach(ServerEndpoint::allowReconnects);
     }
     retryBudget.recordElapsed(Connection.TICK_MS);
-    List.copyOf(connectionsByAddress.values()).forEach(Connection::tick);
+    listConnections().forEach(Connection::tick);
   }
 
   void close() {
     closed = true;
-    List.copyOf(connectionsByAddress.values())
-        .forEach(connection -> connection.close(ClientThreads.CLIENT_CLOSED));
+    listConnections().forEach(connection -> connection.close(ClientThreads.CLIENT_CLOSED));
     List<Runnable> tasks = List.copyOf(delayedTasks);
     delayedTasks.clear();
     tasks.forEach(Runnable::run);

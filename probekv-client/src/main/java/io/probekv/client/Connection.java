@@ -15,6 +15,7 @@ import io.probekv.client.transport.FrameWriter;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
+import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.WireReader;
@@ -38,8 +39,7 @@ final class Connection {
   static final long TICK_MS = 50;
   private static final long PING_AFTER_MS = 150;
 
-  /** No attempt has handle 0, so the server only acknowledges this. */
-  private static final Request PING = new TxnRequest.Rollback(0);
+  private static final Request PING = new TxnRequest.Ping();
 
   private record PendingRequest(Request request, boolean abandonable, Consumer<Reply> callback) {}
 
@@ -50,6 +50,10 @@ final class Connection {
   private final FrameWriter writer;
   private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
   private long lastRequestId;
+
+  /** 0 until the server has started and reported it. */
+  private int serverLoopCount;
+
   // Counted in ticks, so that a pause of this process is not attributed to the server.
   private long silentMs;
   private boolean established;
@@ -91,6 +95,10 @@ final class Connection {
         });
   }
 
+  int getServerLoopCount() {
+    return Math.max(1, serverLoopCount);
+  }
+
   String getAddress() {
     return address;
   }
@@ -125,7 +133,7 @@ final class Connection {
       return;
     }
     silentMs += TICK_MS;
-    if (established && !pingPending && silentMs >= PING_AFTER_MS) {
+    if (established && !pingPending && (silentMs >= PING_AFTER_MS || serverLoopCount == 0)) {
       sendPing();
     }
     if (silentMs >= options.connectionTimeout().toMillis()) {
@@ -176,14 +184,16 @@ final class Connection {
 
   private void sendPing() {
     pingPending = true;
-    pendingRequests.put(
-        ++lastRequestId, new PendingRequest(PING, false, reply -> handlePingReply()));
+    pendingRequests.put(++lastRequestId, new PendingRequest(PING, false, this::handlePingReply));
     writeRequest(lastRequestId, PING);
   }
 
-  private void handlePingReply() {
+  private void handlePingReply(Reply reply) {
     if (closeCause != null) {
       return;
+    }
+    if (reply instanceof TxnReply.Pong pong) {
+      serverLoopCount = Math.max(1, pong.loopCount());
     }
     pingPending = false;
     responsive = true;

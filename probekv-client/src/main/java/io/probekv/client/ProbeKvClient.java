@@ -42,11 +42,9 @@ public final class ProbeKvClient implements AutoCloseable {
         new RoutingTable(
             ClientThreads.awaitResult(
                 new ClusterDiscovery(eventLoops.next(), seeds, options)::fetchMap));
-    // Consecutive routing keys spread this client's connections over each server's loops.
-    int firstRoutingKey = ThreadLocalRandom.current().nextInt(1 << 14);
+
     for (int i = 0; i < options.threadCount(); i++) {
-      loops.add(
-          new ClientLoop(eventLoops.next(), firstRoutingKey + i, options, seeds, routingTable));
+      loops.add(new ClientLoop(eventLoops.next(), options, seeds, routingTable));
     }
     loops.forEach(ClientLoop::start);
   }

@@ -90,8 +90,8 @@ final class FakeServer implements AutoCloseable {
     if (request instanceof ClusterRequest.GetMap) {
       return new ClusterReply.CurrentMap(1, map);
     }
-    if (request instanceof TxnRequest.Rollback rollback && rollback.handle() == 0) {
-      return new Reply.Ok();
+    if (request instanceof TxnRequest.Ping) {
+      return new TxnReply.Pong(1);
     }
     requests.add(request);
     return handler.handleRequest(request);

@@ -1,6 +1,5 @@
 package io.probekv.protocol;
 
-import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +10,18 @@ public final class Decimals {
   private Decimals() {}
 
   public static byte[] formatLong(long value) {
-    return Long.toString(value).getBytes(StandardCharsets.ISO_8859_1);
+    int length = value < 0 ? 2 : 1;
+    for (long rest = value / 10; rest != 0; rest /= 10) {
+      length++;
+    }
+    byte[] text = new byte[length];
+    text[0] = '-';
+    long rest = value;
+    do {
+      text[--length] = (byte) ('0' + Math.abs(rest % 10));
+      rest /= 10;
+    } while (rest != 0);
+    return text;
   }
 
   /**

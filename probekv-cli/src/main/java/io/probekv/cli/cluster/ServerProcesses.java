@@ -12,6 +12,8 @@ import java.util.Optional;
 
 /** Starts, finds and signals the processes of local servers. */
 final class ServerProcesses {
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
   private ServerProcesses() {}
 
   /**
@@ -22,7 +24,7 @@ final class ServerProcesses {
       throws IOException {
     List<String> command = new ArrayList<>();
     if (detached) {
-      command.add(System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup");
+      command.add(IS_LINUX ? "setsid" : "nohup");
     }
     if (!settings.cpuList().isEmpty()) {
       command.addAll(List.of("taskset", "--cpu-list", settings.cpuList()));
@@ -100,6 +102,9 @@ final class ServerProcesses {
           .lines()
           .filter(line -> line.startsWith("-"))
           .forEach(options::add);
+    }
+    if (IS_LINUX) {
+      options.add("-XX:+UseTransparentHugePages");
     }
     options.add("-Xms" + settings.heapMb() + "m");
     options.add("-Xmx" + settings.heapMb() + "m");

@@ -6,6 +6,7 @@ import io.probekv.protocol.LockMode;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -53,6 +54,8 @@ public final class ClientSession {
         new ScanPage(transaction, requestId, scan)
             .start(RequestChecks.checkScan(transaction, scan));
       }
+    } else if (request instanceof TxnRequest.Ping) {
+      sendReply(requestId, new TxnReply.Pong(coordinator.loop.getLoopCount()));
     } else {
       Transaction transaction = transactionsByHandle.get(((TxnRequest.Rollback) request).handle());
       if (transaction != null && !transaction.isCommitting()) {

@@ -122,7 +122,17 @@ public final class Coordinator {
     loop.schedule(TICK_MS, this::tick);
     links.tick(TICK_MS);
     detector.tick();
-    checkTransactions();
+    checkOldTransactions();
+  }
+
+  /**
+   * Most transactions end within one tick, and no timeout is shorter. Admission is in start order.
+   */
+  private void checkOldTransactions() {
+    transactionsBySequence.values().stream()
+        .takeWhile(transaction -> transaction.getElapsedMs() >= TICK_MS)
+        .toList()
+        .forEach(Transaction::checkProgress);
   }
 
   private void checkTransactions() {

@@ -22,4 +22,10 @@ public sealed interface TxnReply extends Reply {
   @Tag(3)
   record Page(List<ScanEntry> entries, byte @Nullable [] nextCursor, long snapshotTimestamp)
       implements TxnReply {}
+
+  /**
+   * The server's number of event loops. A shard is on the loop of its id modulo {@code loopCount}.
+   */
+  @Tag(4)
+  record Pong(int loopCount) implements TxnReply {}
 }

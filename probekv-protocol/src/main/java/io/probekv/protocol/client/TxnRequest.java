@@ -53,4 +53,8 @@ public sealed interface TxnRequest extends Request {
   @Tag(4)
   record Scan(long handle, @Nullable TxnOptions begin, Key prefix, byte[] cursor, int limit)
       implements TxnRequest {}
+
+  /** Checks that the coordinator responds. The reply is {@link TxnReply.Pong}. */
+  @Tag(5)
+  record Ping() implements TxnRequest {}
 }

@@ -27,9 +27,9 @@ import java.util.random.RandomGenerator;
 /**
  * The production {@link Loop}: one thread that drives a Netty event loop in turns.
  *
- * <p>A turn reads all ready sockets, runs due timers and tasks, delivers local messages, runs the
- * turn-end tasks, and then flushes once per socket and once per other loop. Only {@link #execute}
- * may be called from other threads.
+ * <p>A turn reads all ready sockets, runs due timers and tasks, forwards the messages for other
+ * loops, delivers its own, runs the turn-end tasks, and then flushes once per socket and once per
+ * other loop. Only {@link #execute} may be called from other threads.
  */
 public final class ServerLoop implements Loop, Executor {
   /** Receives a message from, or sends a message to, the server {@code serverId}. */
@@ -55,6 +55,7 @@ public final class ServerLoop implements Loop, Executor {
   private final MessageBatch[] batches;
 
   private final AtomicInteger queuedMessageCount = new AtomicInteger();
+  private final ArrayDeque<MessageBatch> receivedBatches = new ArrayDeque<>();
   private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
   private final Counter droppedMessages;
@@ -228,16 +229,7 @@ public final class ServerLoop implements Loop, Executor {
 
   /** Passes a message from the network to the loop that it belongs to. */
   public void deliverMessage(int senderId, PeerMessage message) {
-    int targetIndex = getTargetLoopIndex(message);
-    if (targetIndex != loopIndex) {
-      enqueueMessage(targetIndex, senderId, message);
-      return;
-    }
-    try {
-      receiver.handleMessage(senderId, message);
-    } catch (RuntimeException | Error e) {
-      FatalErrors.haltProcess(e);
-    }
+    enqueueMessage(getTargetLoopIndex(message), senderId, message);
   }
 
   private int getTargetLoopIndex(PeerMessage message) {
@@ -274,6 +266,14 @@ public final class ServerLoop implements Loop, Executor {
 
   private void finishTurn() {
     beginTurn();
+    // Input for other loops does not wait for this loop's own work.
+    flushBatches();
+    for (MessageBatch batch = receivedBatches.poll();
+        batch != null;
+        batch = receivedBatches.poll()) {
+      queuedMessageCount.addAndGet(-batch.size());
+      batch.deliverTo(receiver);
+    }
     MessageBatch localMessages = batches[loopIndex];
     for (int round = 1; round <= MAX_ROUNDS_PER_TURN; round++) {
       // Local messages go first, so that their effects share the turn's one log entry.
@@ -313,10 +313,6 @@ public final class ServerLoop implements Loop, Executor {
 
   private void acceptBatch(MessageBatch batch) {
     queuedMessageCount.addAndGet(batch.size());
-    execute(
-        () -> {
-          queuedMessageCount.addAndGet(-batch.size());
-          batch.deliverTo(receiver);
-        });
+    execute(() -> receivedBatches.add(batch));
   }
 }
