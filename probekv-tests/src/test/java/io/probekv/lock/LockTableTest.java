@@ -167,6 +167,14 @@ class LockTableTest {
     assertThat(fixture.endedWaits).containsExactly("deferred GRANTED");
   }
 
+  @Test
+  void retryOfADeferredRequestWithAShortTimeoutIsNotDeferred() {
+    table.releaseAll(deferFirstRequest(), null);
+    LockOwner retry = fixture.createOwner("retry");
+    retry.setFirstRequest(true);
+    assertThat(table.acquire(retry, 1, KEY, EXCLUSIVE)).isEqualTo(GRANTED);
+  }
+
   private LockOwner deferFirstRequest() {
     Key otherKey = Key.of("other");
     LockOwner stalled = requestLock("stalled", EXCLUSIVE, GRANTED);

@@ -37,6 +37,13 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
 
   private static final int MAX_REMEMBERED_VISITS = 8192;
 
+  /**
+   * Shortcuts repeat at every refresh and cost less on a long chain, so probes repeat at every
+   * fourth.
+   */
+  private static final long MIN_PROBE_REPEAT_INTERVAL_MS =
+      DetectorLimits.REFRESH_INTERVAL_MS * 7 / 2;
+
   private record ProbeVisit(long probeId, long txnSequence) {}
 
   private final Loop loop;
@@ -188,7 +195,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
     }
     long nowMs = loop.getMonotonicMs();
     if (markBlocker(txn) || (query.startsProbe() && nowMs >= txn.nextRepeatedProbeMs)) {
-      txn.nextRepeatedProbeMs = nowMs + DetectorLimits.REFRESH_INTERVAL_MS / 2;
+      txn.nextRepeatedProbeMs = nowMs + MIN_PROBE_REPEAT_INTERVAL_MS;
       // Every member of a cycle is queried, the youngest too, so no inherited priority is needed.
       startProbe(txn, txn.getAge());
     }

@@ -9,7 +9,7 @@ final class DetectorLimits {
   static final long REFRESH_INTERVAL_MS = 200;
 
   /** The longest path of a probe. Longer cycles are left to shortcuts. */
-  static final int MAX_PROBE_EDGES = 64;
+  static final int MAX_PROBE_EDGES = 16;
 
   /** The longest path of a shortcut, and so the longest cycle that is detected. */
   static final int MAX_CYCLE_EDGES = 2048;

@@ -50,6 +50,7 @@ final class ContentionAdmission {
   private static final int MIN_PERMIT_COUNT = 2;
 
   private static final long STALL_RECOVERY_MS = 5000;
+  private static final long SHORT_LOCK_TIMEOUT_MS = 250;
   private static final int MAX_CONGESTED_KEYS = 2048;
 
   /** The longest pause between admissions that a total weight below 1 causes. */
@@ -150,6 +151,19 @@ final class ContentionAdmission {
             hasBacklog ? loop.getMonotonicMs() + CONGESTION_TTL_MS : congestion.expiresAtMs()));
     if (hasBacklog) {
       deferredLocks.add(lock);
+    }
+  }
+
+  /**
+   * Short lock timeouts limit thrashing by themselves, and deferring such requests only makes them
+   * fail.
+   */
+  void onWaiterCancelled(Waiter waiter) {
+    if (isDeferred(waiter.lock)
+        && waiter.owner.isDeferrable()
+        && loop.getMonotonicMs() - waiter.queuedAtMs < SHORT_LOCK_TIMEOUT_MS) {
+      removeCongestion(waiter.lock.key);
+      deferredLocks.remove(waiter.lock);
     }
   }
 

@@ -40,6 +40,7 @@ final class GrantScheduler {
   void releaseAll(LockOwner owner, @Nullable LockOwner successor) {
     List<Waiter> cancelled = owner.hasWaiters() ? owner.listWaiters() : null;
     if (cancelled != null) {
+      cancelled.forEach(admission::onWaiterCancelled);
       cancelled.forEach(this::removeWaiter);
     }
     Hold firstHold = owner.firstHold;
