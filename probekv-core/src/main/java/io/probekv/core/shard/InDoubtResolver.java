@@ -46,6 +46,10 @@ final class InDoubtResolver {
   }
 
   void queryVotes(ShardTransaction transaction) {
+    if (transaction.phase == ShardTransaction.Phase.DEPENDENT) {
+      // A chain of dependencies must not take one check period per member.
+      transaction.addVoteListener(vote -> queryVotes(transaction));
+    }
     forEachMissingVote(
         transaction,
         shardId ->
@@ -82,14 +86,16 @@ final class InDoubtResolver {
     // A queued prepare keeps waiting while its coordinator answers this shard. The sender asks
     // again.
     if (transaction == null || transaction.phase != ShardTransaction.Phase.PREPARING) {
-      participant.forceVote(
-          new ShardCommand.Fence(query.txnId(), query.startTimestamp(), FENCED),
-          null,
-          vote ->
-              leadership.loop.send(
-                  senderId,
-                  new ShardMessage.VoteReport(
-                      query.senderShardId(), leadership.shardId, query.txnId(), vote)));
+      participant
+          .getVoter()
+          .forceVote(
+              new ShardCommand.Fence(query.txnId(), query.startTimestamp(), FENCED),
+              null,
+              vote ->
+                  leadership.loop.send(
+                      senderId,
+                      new ShardMessage.VoteReport(
+                          query.senderShardId(), leadership.shardId, query.txnId(), vote)));
     }
   }
 
@@ -107,13 +113,7 @@ final class InDoubtResolver {
     } else {
       // A commit is forgotten only after this shard has logged it. So the transaction aborted, or
       // this leader is deposed. Only the log can tell which, so the abort waits for it.
-      leadership.log.appendCommand(
-          new ShardCommand.Outcome(report.txnId(), ShardMessage.ABORTED),
-          () -> {
-            if (!transaction.released) {
-              locks.releaseTransaction(transaction, null);
-            }
-          });
+      participant.getVoter().proposeAbort(transaction, report.vote());
     }
   }
 
@@ -132,7 +132,7 @@ final class InDoubtResolver {
 
   private void decideTransaction(ShardTransaction transaction, long commitTimestamp) {
     recoveredCounter.increment();
-    participant.decideTransaction(transaction.getTxnId(), commitTimestamp, null);
+    participant.getVoter().decideTransaction(transaction.getTxnId(), commitTimestamp, null);
   }
 
   private void forEachMissingVote(ShardTransaction transaction, IntConsumer action) {

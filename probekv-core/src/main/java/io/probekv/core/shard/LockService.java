@@ -43,6 +43,7 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
   private final Listener listener;
   private final LockTable<ShardTransaction> table;
   private final ShardDetector detector;
+  private final EarlyRelease earlyRelease;
   private final HotKeySampler hotKeys = new HotKeySampler();
   private final Map<TxnId, ShardTransaction> transactions = new LinkedHashMap<>();
   private final Set<ShardTransaction> waiters = new LinkedHashSet<>();
@@ -53,6 +54,7 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
     this.leadership = leadership;
     this.listener = listener;
     table = new LockTable<>(leadership.loop, this);
+    earlyRelease = new EarlyRelease(leadership, table);
     detector =
         new ShardDetector(
             leadership.loop, leadership.environment.router, leadership.shardId, table);
@@ -67,6 +69,10 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
 
   LockTable<ShardTransaction> getTable() {
     return table;
+  }
+
+  EarlyRelease getEarlyRelease() {
+    return earlyRelease;
   }
 
   ShardDetector getDetector() {
@@ -118,8 +124,12 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
     transaction.setFirstRequest(call.options().first());
     int queuedKeyCount = 0;
     if (call instanceof ShardMessage.Acquire acquire) {
+      transaction.readsUncommitted = acquire.readsUncommitted();
       for (Key key : acquire.keys()) {
         hotKeys.recordRequest(key);
+        if (acquire.readsUncommitted()) {
+          earlyRelease.releaseRequestedLock(key);
+        }
         queuedKeyCount +=
             table.acquire(transaction, call.waitId(), key, acquire.mode()) == AcquireResult.QUEUED
                 ? 1
@@ -139,15 +149,28 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
         queuedKeyCount += result == AcquireResult.QUEUED ? 1 : 0;
       }
     }
-    if (queuedKeyCount == 0) {
+    if (queuedKeyCount == 0 && !awaitCommittedValues(transaction, call)) {
       listener.onCallGranted(transaction, call);
       return;
     }
     transaction.waits.add(
         new ShardTransaction.Wait(
-            call, leadership.loop.getMonotonicMs() + call.options().timeoutMs(), queuedKeyCount));
+            call,
+            leadership.loop.getMonotonicMs() + call.options().timeoutMs(),
+            Math.max(1, queuedKeyCount)));
     waiters.add(transaction);
-    detector.onRequestQueued(transaction, call.waitId(), call.options().probes());
+    if (queuedKeyCount > 0) {
+      detector.onRequestQueued(transaction, call.waitId(), call.options().probes());
+    }
+  }
+
+  /** Releases an unprepared {@code transaction}, and fails a call of it that waits. */
+  void failTransaction(ShardTransaction transaction, ErrorCode code, String reason) {
+    if (transaction.waits.isEmpty()) {
+      releaseTransaction(transaction, null);
+    } else {
+      failCall(transaction, transaction.waits.get(0).call, code, reason);
+    }
   }
 
   /** Forgets {@code transaction} and frees its locks, for {@code successor} first. */
@@ -174,6 +197,9 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
 
   @Override
   public OptionalLong readCounter(Key key) {
+    if (earlyRelease.hasUncommittedWrite(key)) {
+      return OptionalLong.empty();
+    }
     byte[] stored = leadership.state.getData().readLatest(key);
     if (StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY) {
       return Decimals.parseLong(StoredValues.decodeValue(stored, 0));
@@ -212,7 +238,7 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
     detector.close();
     for (ShardTransaction transaction : transactions.values()) {
       transaction.waits.forEach(wait -> redirectCall(wait.call));
-      if (transaction.phase == ShardTransaction.Phase.PROPOSED && transaction.request != null) {
+      if (transaction.isVotePending() && transaction.request != null) {
         redirectCall(transaction.request);
       }
     }
@@ -233,7 +259,9 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
       if (ended.result() == AcquireResult.CONDITION_FAILED) {
         failCall(
             transaction, wait.call, ErrorCode.CONDITION_FAILED, describeFailedAdd(ended.key()));
-      } else if (--wait.queuedKeyCount == 0) {
+      } else if (wait.queuedKeyCount > 1) {
+        wait.queuedKeyCount--;
+      } else if (!awaitCommittedValues(transaction, wait.call)) {
         transaction.waits.remove(wait);
         if (transaction.waits.isEmpty()) {
           waiters.remove(transaction);
@@ -241,6 +269,20 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
         listener.onCallGranted(transaction, wait.call);
       }
     }
+  }
+
+  /**
+   * Returns whether {@code call}, which has its locks, must still wait for a key's previous writer.
+   * That counts as one queued key.
+   */
+  private boolean awaitCommittedValues(
+      ShardTransaction transaction, ShardMessage.LockingCall call) {
+    Key key = earlyRelease.findBlockedKey(call);
+    if (key != null) {
+      earlyRelease.awaitOutcome(
+          key, () -> onWaitEnded(transaction, call.waitId(), key, AcquireResult.GRANTED));
+    }
+    return key != null;
   }
 
   private void failCall(

@@ -15,28 +15,24 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A shard leader's side of two-phase locking and of the one-round commit. */
+/**
+ * A shard leader's side of two-phase locking: admits calls, and completes them once their locks are
+ * granted.
+ */
 final class Participant implements LockService.Listener {
   static final String LOCKS_LOST =
-      "lost the transaction's locks in a leader change or after its coordinator was silent";
+      "lost the transaction's locks in a leader change, after its coordinator was silent, or because a write that it read did not commit";
 
   /** New transactions are refused while this much of the log awaits a quorum. */
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
-
-  private static final int MAX_UNAPPLIED_FENCES = 10_000;
-
-  private static final Vote.Refused CANCELLED =
-      new Vote.Refused(
-          ErrorCode.UNAVAILABLE, "had not prepared the transaction when it was cancelled");
 
   private final Leadership leadership;
   private final ShardEnvironment environment;
   private final ShardState state;
   private final LockService locks;
-  private final Set<TxnId> unappliedFences = new HashSet<>();
+  private final Voter voter;
   private IntOpenHashSet unresolvedShardIds = new IntOpenHashSet();
 
   Participant(Leadership leadership) {
@@ -44,6 +40,11 @@ final class Participant implements LockService.Listener {
     this.environment = leadership.environment;
     this.state = leadership.state;
     this.locks = new LockService(leadership, this);
+    this.voter = new Voter(leadership, locks);
+  }
+
+  Voter getVoter() {
+    return voter;
   }
 
   LockService getLocks() {
@@ -68,7 +69,7 @@ final class Participant implements LockService.Listener {
     }
     for (ShardCommand.Prepare prepare : state.listPrepares()) {
       if (!decided.contains(prepare.txnId())) {
-        restoreLocks(prepare);
+        voter.restoreVote(restoreLocks(prepare), prepare);
       }
     }
   }
@@ -109,81 +110,19 @@ final class Participant implements LockService.Listener {
     }
   }
 
-  void cancelPrepare(ShardMessage.Cancel cancel) {
-    forceVote(
-        new ShardCommand.Fence(cancel.txnId(), cancel.startTimestamp(), CANCELLED),
-        cancel.successor(),
-        vote -> sendVote(cancel, vote, false));
-  }
-
-  /**
-   * Passes this shard's vote to {@code onVote}, after logging {@code fence} if it has none. There
-   * is no answer while the transaction's prepare or fence is being logged; the sender asks again.
-   */
-  void forceVote(ShardCommand.Fence fence, @Nullable TxnId successor, Consumer<Vote> onVote) {
-    ShardTransaction transaction = locks.findTransaction(fence.txnId());
-    if (transaction != null && transaction.phase == ShardTransaction.Phase.PROPOSED) {
-      return;
-    }
-    if (transaction != null && transaction.prepare == null) {
-      locks.releaseTransaction(transaction, successor);
-    }
-    Vote vote = state.findVote(fence.txnId(), fence.startTimestamp());
-    if (vote != null) {
-      onVote.accept(vote);
-      return;
-    }
-    if (unappliedFences.size() >= MAX_UNAPPLIED_FENCES || !unappliedFences.add(fence.txnId())) {
-      return;
-    }
-    leadership.log.appendCommand(
-        fence,
-        () -> {
-          unappliedFences.remove(fence.txnId());
-          onVote.accept(fence.vote());
-        });
-  }
-
-  /**
-   * Applies an outcome that durable votes decided, and releases the locks without waiting for the
-   * log.
-   */
-  void decideTransaction(TxnId txnId, long commitTimestamp, @Nullable TxnId successor) {
-    ShardTransaction transaction = locks.findTransaction(txnId);
-    if (transaction == null) {
-      return;
-    }
-    if (transaction.phase == ShardTransaction.Phase.PROPOSED
-        && commitTimestamp != ShardMessage.ABORTED) {
-      // Only a later leader can have cast this shard's vote. The writes are not applied here, so
-      // the locks stay.
-      return;
-    }
-    if (transaction.prepare != null) {
-      state.applyOutcomeEarly(txnId, commitTimestamp);
-      // Appending before the release puts the outcome ahead of every record that depends on it.
-      leadership.log.appendLazily(new ShardCommand.Outcome(txnId, commitTimestamp));
-    }
-    locks.releaseTransaction(transaction, successor);
-  }
-
   @Override
   public void onCallGranted(ShardTransaction transaction, ShardMessage.LockingCall call) {
     if (call instanceof ShardMessage.Acquire acquire) {
       sendValues(transaction, acquire);
     } else {
-      logPrepare(transaction, (ShardMessage.Prepare) call);
+      voter.logPrepare(transaction, (ShardMessage.Prepare) call);
     }
   }
 
   @Override
   public void onCallFailed(ShardMessage.LockingCall call, ErrorCode code, String reason) {
     if (call instanceof ShardMessage.Prepare request) {
-      forceVote(
-          new ShardCommand.Fence(
-              call.txnId(), request.startTimestamp(), new Vote.Refused(code, reason)),
-          null,
-          vote -> sendVote(call, vote, false));
+      voter.refusePrepare(request, new Vote.Refused(code, reason));
     } else {
       environment.rejectCall(call, code, reason);
     }
@@ -195,27 +134,18 @@ final class Participant implements LockService.Listener {
    */
   private boolean isRepeatedCall(
       @Nullable ShardTransaction transaction, ShardMessage.LockingCall call) {
-    ShardTransaction.Phase phase =
-        transaction == null ? ShardTransaction.Phase.READING : transaction.phase;
-    if (!(call instanceof ShardMessage.Prepare request)) {
-      return phase != ShardTransaction.Phase.READING
-          || (transaction != null && transaction.findWait(call.waitId()) != null);
+    if (call instanceof ShardMessage.Prepare request) {
+      return voter.answerRepeatedPrepare(transaction, request);
     }
-    if (phase == ShardTransaction.Phase.PREPARING || phase == ShardTransaction.Phase.PROPOSED) {
-      return true;
-    }
-    Vote vote = state.findVote(call.txnId(), request.startTimestamp());
-    if (vote != null) {
-      // The lost response may have carried a blocking notice.
-      sendVote(call, vote, true);
-    }
-    return vote != null;
+    return transaction != null
+        && (transaction.phase != ShardTransaction.Phase.READING
+            || transaction.findWait(call.waitId()) != null);
   }
 
   private Vote.@Nullable Refused findRefusal(
       @Nullable ShardTransaction transaction, ShardMessage.LockingCall call) {
     if (call instanceof ShardMessage.Prepare request) {
-      String reason = findPrepareObstacle(transaction, request);
+      String reason = findPrepareRefusalReason(transaction, request);
       if (reason != null) {
         return new Vote.Refused(ErrorCode.UNAVAILABLE, reason);
       }
@@ -236,10 +166,10 @@ final class Participant implements LockService.Listener {
             "admits no new transaction to the lock queue of " + overloadedKey);
   }
 
-  private @Nullable String findPrepareObstacle(
+  private @Nullable String findPrepareRefusalReason(
       @Nullable ShardTransaction transaction, ShardMessage.Prepare request) {
-    if (!unappliedFences.isEmpty() && unappliedFences.contains(request.txnId())) {
-      return CANCELLED.message();
+    if (voter.isLoggingFence(request.txnId())) {
+      return Voter.CANCELLED.message();
     }
     if (request.lockToken() != 0
         && (transaction == null || transaction.lockToken != request.lockToken())) {
@@ -261,7 +191,11 @@ final class Participant implements LockService.Listener {
   private void sendValues(ShardTransaction transaction, ShardMessage.Acquire acquire) {
     long timestamp = leadership.clock.nextTimestamp();
     List<byte @Nullable []> values =
-        environment.readValues(acquire, acquire.keys(), timestamp, state.getData()::readLatest);
+        environment.readValues(
+            acquire,
+            acquire.keys(),
+            timestamp,
+            key -> locks.getEarlyRelease().readLatest(transaction, key));
     if (values != null) {
       environment.sendResponse(
           new CoordinatorMessage.Granted(
@@ -269,53 +203,15 @@ final class Participant implements LockService.Listener {
               acquire.waitId(),
               transaction.lockToken,
               timestamp,
+              !transaction.dependencies.isEmpty(),
               locks.getDetector().takeBlockingNotice(transaction),
               leadership.loop.getQueueingDelayMicros(),
               values));
     }
   }
 
-  private void logPrepare(ShardTransaction transaction, ShardMessage.Prepare request) {
-    leadership.clock.observeTimestamp(request.startTimestamp());
-    PrepareBuilder builder = new PrepareBuilder(request, leadership.clock.nextTimestamp());
-    String failure = builder.resolveWrites(transaction, locks.getTable(), state.getData());
-    if (failure != null) {
-      onCallFailed(request, ErrorCode.CONDITION_FAILED, failure);
-      return;
-    }
-    ShardCommand.Prepare prepare = builder.buildPrepare();
-    transaction.phase = ShardTransaction.Phase.PROPOSED;
-    transaction.prepare = prepare;
-    leadership.log.appendCommand(
-        prepare,
-        builder.getPayloadBytes(),
-        () -> {
-          transaction.phase = ShardTransaction.Phase.PREPARED;
-          if (prepare.participants().length == 1) {
-            sendVote(request, new Vote.Committed(prepare.timestamp()), false);
-            locks.releaseTransaction(transaction, null);
-          } else if (!transaction.released) {
-            sendVote(
-                request,
-                new Vote.Prepared(prepare.timestamp()),
-                locks.getDetector().takeBlockingNotice(transaction));
-          }
-        });
-  }
-
-  private void sendVote(ShardMessage.Call call, Vote vote, boolean blocksOthers) {
-    environment.sendResponse(
-        new CoordinatorMessage.Voted(
-            call.txnId(),
-            call.waitId(),
-            vote,
-            blocksOthers,
-            leadership.loop.getQueueingDelayMicros()));
-  }
-
-  private void restoreLocks(ShardCommand.Prepare prepare) {
+  private ShardTransaction restoreLocks(ShardCommand.Prepare prepare) {
     ShardTransaction transaction = locks.addTransaction(prepare.txnId(), prepare.age(), "");
-    transaction.phase = ShardTransaction.Phase.PREPARED;
     transaction.prepare = prepare;
     transaction.maxSlot = leadership.endSlot - 1;
     LockTable<ShardTransaction> table = locks.getTable();
@@ -334,5 +230,6 @@ final class Participant implements LockService.Listener {
     prepare
         .readKeys()
         .forEach(key -> table.restoreLock(transaction, key, LockMode.SHARED, 0, Write.NO_FLOOR));
+    return transaction;
   }
 }

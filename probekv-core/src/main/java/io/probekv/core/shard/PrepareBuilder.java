@@ -8,11 +8,13 @@ import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +70,14 @@ final class PrepareBuilder {
     return payloadBytes;
   }
 
-  ShardCommand.Prepare buildPrepare() {
+  ShardCommand.Prepare buildPrepare(List<ShardTransaction> dependencies) {
+    List<TxnId> dependencyIds = dependencies.isEmpty() ? List.of() : new ArrayList<>();
+    for (ShardTransaction writer : dependencies) {
+      // The log's order already enforces a dependency on a prepare that is also its commit.
+      if (!Objects.requireNonNull(writer.prepare).isCommit()) {
+        dependencyIds.add(writer.getTxnId());
+      }
+    }
     return new ShardCommand.Prepare(
         request.txnId(),
         request.options().age(),
@@ -77,7 +86,8 @@ final class PrepareBuilder {
         request.participants(),
         writes,
         replacements,
-        readKeys);
+        readKeys,
+        dependencyIds);
   }
 
   private @Nullable String resolveAdd(Write.Add add, byte @Nullable [] stored) {

@@ -44,7 +44,9 @@ final class ShardLeader {
 
   void handleMessage(int senderId, ShardMessage message) {
     if (message instanceof ShardMessage.Decide decide) {
-      participant.decideTransaction(decide.txnId(), decide.commitTimestamp(), decide.successor());
+      participant
+          .getVoter()
+          .decideTransaction(decide.txnId(), decide.commitTimestamp(), decide.successor());
     } else if (message instanceof ShardMessage.LockingCall call) {
       if (!splitter.deferCall(call)) {
         participant.handleLockingCall(call);
@@ -54,9 +56,11 @@ final class ShardLeader {
     } else if (message instanceof ShardMessage.Release release) {
       participant.releaseUnprepared(release);
     } else if (message instanceof ShardMessage.Cancel cancel) {
-      participant.cancelPrepare(cancel);
+      participant.getVoter().cancelPrepare(cancel);
     } else if (message instanceof ShardMessage.ConfirmLocks confirm) {
       snapshots.confirmLocks(confirm);
+    } else if (message instanceof ShardMessage.AwaitDependencies await) {
+      snapshots.awaitDependencies(await);
     } else if (message instanceof ShardMessage.PinSnapshot pin) {
       snapshots.pinSnapshot(pin);
     } else if (message instanceof ShardMessage.FindLeader find) {
@@ -81,6 +85,7 @@ final class ShardLeader {
 
   void tick() {
     locks.tick();
+    participant.getVoter().abortStalledDependents();
     owners.checkOwners();
     collector.tick();
     splitter.tick();

@@ -4,17 +4,20 @@ import io.probekv.core.lock.LockOwner;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's state in a leader's memory.
  *
- * <p>It goes through the phases in order and may be released in any. From {@code PROPOSED} on, only
- * its outcome releases it.
+ * <p>It goes through the phases in order, and may be released or skip to {@code ABORTING}. From
+ * {@code PROPOSED} on, only its outcome releases it.
  */
 final class ShardTransaction extends LockOwner {
   enum Phase {
@@ -24,9 +27,16 @@ final class ShardTransaction extends LockOwner {
     PREPARING,
     /** The prepare is in the log and not yet applied. */
     PROPOSED,
-    /** The prepare is durable. */
-    PREPARED
+    /** The prepare is durable, and the vote waits for the outcomes of its dependencies. */
+    DEPENDENT,
+    /** The shard has voted to commit. */
+    PREPARED,
+    /** An abort is in the log and not yet applied. */
+    ABORTING
   }
+
+  /** Older listeners are dropped; their senders ask again. */
+  private static final int MAX_VOTE_LISTENERS = 16;
 
   /** A call that waits for locks. */
   static final class Wait {
@@ -61,10 +71,60 @@ final class ShardTransaction extends LockOwner {
   /** The snapshot reads that wait for the outcome. */
   @Nullable Set<SnapshotReader.BlockedRead> blockedReads;
 
+  /** Whether its reads accept the writes of undecided transactions. */
+  boolean readsUncommitted;
+
+  /** Whether its written keys may go to other transactions before its outcome is known. */
+  boolean releasesEarly;
+
+  /** The transactions, not known to have committed, whose writes it read or replaces. */
+  List<ShardTransaction> dependencies = List.of();
+
+  List<ShardTransaction> dependents = List.of();
+  boolean hasAbortedDependency;
+  private @Nullable ArrayDeque<Consumer<Vote>> voteListeners;
+
   ShardTransaction(TxnId txnId, long age, String label, long lockToken, long createdMs) {
     super(txnId, age, label);
     this.lockToken = lockToken;
     this.createdMs = createdMs;
+  }
+
+  /** Returns whether its prepare is in the log, but this leader cannot state the vote yet. */
+  boolean isVotePending() {
+    return prepare != null && phase != Phase.PREPARED;
+  }
+
+  void addDependency(ShardTransaction writer) {
+    if (!dependencies.contains(writer)) {
+      dependencies = appendElement(dependencies, writer);
+      writer.dependents = appendElement(writer.dependents, this);
+    }
+  }
+
+  void addVoteListener(Consumer<Vote> listener) {
+    if (voteListeners == null) {
+      voteListeners = new ArrayDeque<>();
+    } else if (voteListeners.size() == MAX_VOTE_LISTENERS) {
+      voteListeners.remove();
+    }
+    voteListeners.add(listener);
+  }
+
+  void notifyVoteListeners(Vote vote) {
+    ArrayDeque<Consumer<Vote>> listeners = voteListeners;
+    voteListeners = null;
+    if (listeners != null) {
+      listeners.forEach(listener -> listener.accept(vote));
+    }
+  }
+
+  /** Most transactions have no dependencies, so a list is allocated with its first element. */
+  private static List<ShardTransaction> appendElement(
+      List<ShardTransaction> list, ShardTransaction element) {
+    List<ShardTransaction> result = list.isEmpty() ? new ArrayList<>(2) : list;
+    result.add(element);
+    return result;
   }
 
   @Nullable Wait findWait(int waitId) {

@@ -133,7 +133,9 @@ final class SnapshotReader {
    */
   void confirmLocks(ShardMessage.ConfirmLocks confirm) {
     ShardTransaction transaction = locks.findTransaction(confirm.txnId());
-    if (transaction == null || transaction.lockToken != confirm.lockToken()) {
+    if (transaction == null
+        || transaction.lockToken != confirm.lockToken()
+        || !transaction.dependencies.isEmpty()) {
       environment.rejectCall(confirm, ErrorCode.UNAVAILABLE, Participant.LOCKS_LOST);
       return;
     }
@@ -144,6 +146,22 @@ final class SnapshotReader {
     long timestamp = leadership.clock.nextTimestamp();
     leadership.replica.confirmLeadership(
         () -> awaitCeiling(timestamp, () -> completeCall(confirm, timestamp, List.of())));
+  }
+
+  /**
+   * A dependency that aborts releases the transaction, which the confirmation of its locks then
+   * reports.
+   */
+  void awaitDependencies(ShardMessage.AwaitDependencies call) {
+    ShardTransaction transaction = locks.findTransaction(call.txnId());
+    if (transaction == null || transaction.lockToken != call.lockToken()) {
+      environment.rejectCall(call, ErrorCode.UNAVAILABLE, Participant.LOCKS_LOST);
+      return;
+    }
+    awaitOutcomes(
+        call,
+        new LinkedHashSet<>(transaction.dependencies),
+        () -> completeCall(call, leadership.clock.nextTimestamp(), List.of()));
   }
 
   void expireReads() {
@@ -228,6 +246,7 @@ final class SnapshotReader {
       locks.getTransactions().forEach(addIfPrepared);
     }
     for (Key key : keys) {
+      locks.getEarlyRelease().forEachWriter(key, addIfPrepared);
       locks
           .getTable()
           .forEachHolder(
@@ -238,6 +257,11 @@ final class SnapshotReader {
                 }
               });
     }
+    awaitOutcomes(call, writers, continuation);
+  }
+
+  private void awaitOutcomes(
+      ShardMessage.Call call, Set<ShardTransaction> writers, Runnable continuation) {
     if (writers.isEmpty()) {
       continuation.run();
       return;

@@ -2,16 +2,22 @@ package io.probekv.core.txn;
 
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.Write;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the distinct keys that a transaction has read with locks. Only a large one pays for a set.
+ * Tracks the distinct keys that a transaction has read with locks. Only a large one pays for a set.
  */
 final class LockedKeys {
+  /** Bounds the linear searches of {@link #coversWrites}. */
+  private static final int MAX_EXCLUSIVE_KEYS = 32;
+
+  private final List<Key> exclusiveKeys = new ArrayList<>(4);
   private Collection<Key> keys = new ArrayList<>(4);
   private long totalBytes;
 
@@ -30,5 +36,21 @@ final class LockedKeys {
     keys = new HashSet<>();
     totalBytes = 0;
     return addKeys(keysWithRepeats);
+  }
+
+  void addExclusiveKeys(List<Key> newKeys) {
+    for (int i = 0; i < newKeys.size() && exclusiveKeys.size() < MAX_EXCLUSIVE_KEYS; i++) {
+      exclusiveKeys.add(newKeys.get(i));
+    }
+  }
+
+  /** Returns whether every write is unconditional and its key is known to be locked exclusively. */
+  boolean coversWrites(List<Write> writes) {
+    for (Write write : writes) {
+      if (write instanceof Write.Add || !exclusiveKeys.contains(write.key())) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -22,6 +22,9 @@ final class LockingRead extends KeyRead {
       onRoundCompleted();
       return;
     }
+    if (mode == LockMode.EXCLUSIVE) {
+      transaction.lockedKeys.addExclusiveKeys(keys);
+    }
     boolean first = transaction.lockTokens.isEmpty();
     sendToShards(
         (shardId, shardKeys) -> {
@@ -34,6 +37,7 @@ final class LockingRead extends KeyRead {
                   waitId,
                   transaction.startLockWait(waitId, shardId, first),
                   mode,
+                  transaction.options.readsUncommitted(),
                   shardKeys));
         });
   }
@@ -42,6 +46,7 @@ final class LockingRead extends KeyRead {
   void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
     CoordinatorMessage.Granted granted = (CoordinatorMessage.Granted) response;
     coordinator.links.observeShardClock(granted.timestamp());
+    transaction.hasDependencies |= granted.hasDependencies();
     long earlierToken = transaction.lockTokens.put(call.shardId, granted.lockToken());
     if (earlierToken != 0 && earlierToken != granted.lockToken()) {
       transaction.abort(

@@ -1,11 +1,12 @@
 package io.probekv.core.txn;
 
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 
 /**
  * Commits a transaction without writes: each shard confirms its leadership and the locks, and logs
- * nothing.
+ * nothing. After an uncommitted read, an earlier round learns the commit timestamps of the writers.
  */
 final class ReadOnlyCommit extends Operation {
   ReadOnlyCommit(Transaction transaction, long requestId) {
@@ -19,14 +20,15 @@ final class ReadOnlyCommit extends Operation {
       onRoundCompleted();
     }
     transaction.lockTokens.forEach(
-        (shardId, lockToken) ->
-            sendCall(
-                new ShardMessage.ConfirmLocks(
-                    shardId,
-                    transaction.getTxnId(),
-                    transaction.allocateWaitId(),
-                    lockToken,
-                    coordinator.clock.nextTimestamp())));
+        (shardId, lockToken) -> {
+          TxnId txnId = transaction.getTxnId();
+          int waitId = transaction.allocateWaitId();
+          sendCall(
+              transaction.hasDependencies
+                  ? new ShardMessage.AwaitDependencies(shardId, txnId, waitId, lockToken)
+                  : new ShardMessage.ConfirmLocks(
+                      shardId, txnId, waitId, lockToken, coordinator.clock.nextTimestamp()));
+        });
   }
 
   @Override
@@ -36,6 +38,11 @@ final class ReadOnlyCommit extends Operation {
 
   @Override
   void onRoundCompleted() {
-    transaction.end(OK);
+    if (transaction.hasDependencies) {
+      transaction.hasDependencies = false;
+      run();
+    } else {
+      transaction.end(OK);
+    }
   }
 }

@@ -118,8 +118,12 @@ final class ShardCall {
     return hasTimedOut() || (fixedServerId == 0 && links.isUnavailable(shardId));
   }
 
+  long getSilentMs() {
+    return links.getRunningMs() - lastReportMs;
+  }
+
   boolean hasTimedOut() {
-    long silentMs = links.getRunningMs() - lastReportMs;
+    long silentMs = getSilentMs();
     return silentMs >= coordinator.settings.commitTimeoutMs()
         || (silentMs >= IDEMPOTENT_TIMEOUT_MS
             && operation.transaction.options.idempotent()

@@ -30,6 +30,9 @@ final class Transaction extends TrackedTransaction {
    */
   final Int2LongOpenHashMap lockTokens = new Int2LongOpenHashMap(2);
 
+  /** Whether it has read a write whose outcome and commit timestamp it does not know. */
+  boolean hasDependencies;
+
   long handle;
 
   private final long startMicros;
@@ -198,7 +201,7 @@ final class Transaction extends TrackedTransaction {
               "shard "
                   + failedCall.shardId
                   + " did not vote within "
-                  + settings.commitTimeoutMs()
+                  + failedCall.getSilentMs()
                   + " ms"));
     } else if (failedCall != null) {
       abortAsUnreachable(failedCall.shardId);

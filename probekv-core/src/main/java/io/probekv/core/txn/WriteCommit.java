@@ -130,6 +130,10 @@ final class WriteCommit extends Operation {
   private void sendPrepares() {
     startTimestamp = coordinator.clock.nextTimestamp();
     transaction.markPreparesSent(this);
+    // After a split, a locked key's write may go to a shard that granted no lock.
+    boolean holdsAllLocks =
+        participants.length == transaction.lockTokens.size()
+            && transaction.lockedKeys.coversWrites(writes);
     for (int shardId : participants) {
       int waitId = transaction.allocateWaitId();
       ShardMessage.LockOptions options =
@@ -142,6 +146,7 @@ final class WriteCommit extends Operation {
               options,
               startTimestamp,
               transaction.lockTokens.get(shardId),
+              holdsAllLocks,
               participants,
               writesByShard.get(shardId)));
     }

@@ -39,7 +39,8 @@ public sealed interface CoordinatorMessage extends PeerMessage {
    * The locks are held.
    *
    * @param lockToken changes whenever the transaction's earlier locks on the shard were lost
-   * @param timestamp follows the commit timestamp of every value read
+   * @param timestamp follows the commit timestamp of every committed value read
+   * @param hasDependencies whether the transaction has read a write that is still undecided
    */
   @Tag(81)
   record Granted(
@@ -47,6 +48,7 @@ public sealed interface CoordinatorMessage extends PeerMessage {
       int waitId,
       long lockToken,
       @Fixed long timestamp,
+      boolean hasDependencies,
       boolean blocksOthers,
       int queueingDelayMicros,
       List<byte @Nullable []> values)

@@ -46,10 +46,20 @@ public sealed interface ShardMessage extends PeerMessage {
       boolean first,
       @Nullable ProbeAttachment probes) {}
 
-  /** Locks and reads {@code keys}. */
+  /**
+   * Locks and reads {@code keys}.
+   *
+   * @param readsUncommitted whether the values may be writes of undecided transactions
+   */
   @Tag(41)
   record Acquire(
-      int shardId, TxnId txnId, int waitId, LockOptions options, LockMode mode, List<Key> keys)
+      int shardId,
+      TxnId txnId,
+      int waitId,
+      LockOptions options,
+      LockMode mode,
+      boolean readsUncommitted,
+      List<Key> keys)
       implements LockingCall {}
 
   /**
@@ -57,6 +67,8 @@ public sealed interface ShardMessage extends PeerMessage {
    *
    * @param startTimestamp when the commit began; unique within the coordinator's incarnation
    * @param lockToken the token of the locks that the transaction holds on this shard, or 0 if none
+   * @param holdsAllLocks whether no prepare of the transaction needs a further lock or checks a
+   *     condition, so that its locks may be released before its outcome is known
    */
   @Tag(42)
   record Prepare(
@@ -66,6 +78,7 @@ public sealed interface ShardMessage extends PeerMessage {
       LockOptions options,
       @Fixed long startTimestamp,
       long lockToken,
+      boolean holdsAllLocks,
       int[] participants,
       List<Write> writes)
       implements LockingCall {}
@@ -94,6 +107,13 @@ public sealed interface ShardMessage extends PeerMessage {
   @Tag(45)
   record ConfirmLocks(int shardId, TxnId txnId, int waitId, long lockToken, @Fixed long timestamp)
       implements Call {}
+
+  /**
+   * Precedes {@link ConfirmLocks} after an uncommitted read: returns a timestamp above the commits
+   * of the writes that were read.
+   */
+  @Tag(55)
+  record AwaitDependencies(int shardId, TxnId txnId, int waitId, long lockToken) implements Call {}
 
   /** What a {@link ReadSnapshot} does with its timestamp. */
   enum SnapshotMode {

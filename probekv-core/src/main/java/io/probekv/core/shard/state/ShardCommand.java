@@ -8,6 +8,7 @@ import io.probekv.protocol.peer.Vote;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A record in a shard's replicated log. */
@@ -26,12 +27,14 @@ public sealed interface ShardCommand {
   }
 
   /**
-   * This shard's part of a transaction. With one participant it is also the commit.
+   * This shard's part of a transaction.
    *
    * @param timestamp the shard's clock when it had granted every lock
    * @param writes puts and deletes under exclusive locks, and adds under add locks
    * @param replacements the results of adds under exclusive locks, which keep the key's expiry time
    * @param readKeys keys that are locked and not written
+   * @param dependencies earlier prepares whose writes it read or replaces; it commits only after
+   *     them
    */
   @Tag(0)
   record Prepare(
@@ -42,8 +45,32 @@ public sealed interface ShardCommand {
       int[] participants,
       List<Write> writes,
       List<ScanEntry> replacements,
-      List<Key> readKeys)
-      implements ShardCommand {}
+      List<Key> readKeys,
+      List<TxnId> dependencies)
+      implements ShardCommand {
+    /** Returns whether applying this record commits the transaction. */
+    public boolean isCommit() {
+      return participants.length == 1 && dependencies.isEmpty();
+    }
+
+    /**
+     * Returns this prepare without the dependency {@code writerId}, and ordered after its commit.
+     */
+    Prepare resolveDependency(TxnId writerId, long commitTimestamp) {
+      List<TxnId> remaining = new ArrayList<>(dependencies);
+      remaining.remove(writerId);
+      return new Prepare(
+          txnId,
+          age,
+          startTimestamp,
+          Math.max(timestamp, commitTimestamp + 1),
+          participants,
+          writes,
+          replacements,
+          readKeys,
+          remaining);
+    }
+  }
 
   /** The commit timestamp of a prepared transaction, or {@code ShardMessage.ABORTED}. */
   @Tag(1)

@@ -17,6 +17,7 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A leader applies an outcome as soon as it learns it, ahead of the log. The outcome is a fact
  * that durable votes decided, so checkpoints and snapshots may include it. The transaction stays
  * listed as prepared until the outcome record is applied too, which then changes no key.
+ *
+ * <p>A commit removes itself from the dependencies of later prepares and raises their timestamps. A
+ * dependency that is still listed is therefore undecided or aborted.
  */
 public final class ShardState {
   private static final Vote.Refused ABORTED_VOTE =
@@ -38,11 +42,31 @@ public final class ShardState {
   private static final long UNDECIDED = 0;
 
   private static final class PreparedTransaction {
-    final ShardCommand.Prepare prepare;
+    ShardCommand.Prepare prepare;
     long commitTimestamp = UNDECIDED;
+    @Nullable List<PreparedTransaction> dependents;
 
     PreparedTransaction(ShardCommand.Prepare prepare) {
       this.prepare = prepare;
+    }
+
+    void addDependent(PreparedTransaction dependent) {
+      if (dependents == null) {
+        dependents = new ArrayList<>(2);
+      }
+      dependents.add(dependent);
+      resolveDependents();
+    }
+
+    void resolveDependents() {
+      if (dependents != null
+          && commitTimestamp != UNDECIDED
+          && commitTimestamp != ShardMessage.ABORTED) {
+        for (PreparedTransaction dependent : dependents) {
+          dependent.prepare = dependent.prepare.resolveDependency(prepare.txnId(), commitTimestamp);
+        }
+        dependents = null;
+      }
     }
   }
 
@@ -76,9 +100,7 @@ public final class ShardState {
     sweeper = new ExpirySweeper(store, data, metadata.earliestExpiry());
     ledger = new OutcomeLedger(store, shardId, metadata.forgottenTimestamp());
     observeTimestamp(metadata.maxTimestamp());
-    metadata
-        .prepares()
-        .forEach(prepare -> prepared.put(prepare.txnId(), new PreparedTransaction(prepare)));
+    metadata.prepares().forEach(this::addPrepare);
     metadata
         .unloggedOutcomes()
         .forEach(
@@ -158,6 +180,11 @@ public final class ShardState {
     return prepared.values().stream().map(transaction -> transaction.prepare).toList();
   }
 
+  /** Returns the prepare of {@code txnId}, whose outcome record must not have been applied. */
+  public ShardCommand.Prepare getPrepare(TxnId txnId) {
+    return Objects.requireNonNull(prepared.get(txnId)).prepare;
+  }
+
   /** Returns the outcomes that were applied ahead of the log. */
   public List<ShardCommand.Outcome> listUnloggedOutcomes() {
     return prepared.values().stream()
@@ -178,7 +205,7 @@ public final class ShardState {
 
   /**
    * Returns this shard's vote, or null if it has none yet. The caller must first rule out a prepare
-   * that it accepted and has not yet applied.
+   * that it accepted and has not yet applied, or that has dependencies.
    */
   public @Nullable Vote findVote(TxnId txnId, long startTimestamp) {
     long commitTimestamp = ledger.findCommit(txnId.incarnation(), startTimestamp);
@@ -203,10 +230,10 @@ public final class ShardState {
   public void applyCommand(ShardCommand command) {
     if (command instanceof ShardCommand.Prepare prepare) {
       observeTimestamp(prepare.timestamp());
-      if (prepare.participants().length == 1) {
+      if (prepare.isCommit()) {
         commitWrites(prepare, prepare.timestamp());
       } else {
-        prepared.put(prepare.txnId(), new PreparedTransaction(prepare));
+        addPrepare(prepare);
       }
     } else if (command instanceof ShardCommand.Outcome outcome) {
       decideTransaction(prepared.remove(outcome.txnId()), outcome.commitTimestamp());
@@ -278,6 +305,17 @@ public final class ShardState {
     earliestCheckpointExpiry = ExpirySweeper.NEVER;
   }
 
+  private void addPrepare(ShardCommand.Prepare prepare) {
+    PreparedTransaction transaction = new PreparedTransaction(prepare);
+    prepared.put(prepare.txnId(), transaction);
+    for (int i = 0; i < prepare.dependencies().size(); i++) {
+      PreparedTransaction writer = prepared.get(prepare.dependencies().get(i));
+      if (writer != null) {
+        writer.addDependent(transaction);
+      }
+    }
+  }
+
   private long getEarliestExpiry() {
     return Math.min(
         sweeper.getEarliestExpiry(), Math.min(earliestDirtyExpiry, earliestCheckpointExpiry));
@@ -306,10 +344,22 @@ public final class ShardState {
           new ShardCommand.Fence(prepare.txnId(), prepare.startTimestamp(), ABORTED_VOTE));
     } else {
       commitWrites(prepare, commitTimestamp);
+      transaction.resolveDependents();
     }
   }
 
   private void commitWrites(ShardCommand.Prepare prepare, long commitTimestamp) {
+    if (!prepare.dependencies().isEmpty() || commitTimestamp < prepare.timestamp()) {
+      throw new IllegalStateException(
+          "transaction "
+              + prepare.txnId()
+              + " commits at "
+              + commitTimestamp
+              + " with vote timestamp "
+              + prepare.timestamp()
+              + " and dependencies "
+              + prepare.dependencies());
+    }
     observeTimestamp(commitTimestamp);
     for (Write write : prepare.writes()) {
       writtenBytes += write.getSizeBytes();

@@ -1,0 +1,322 @@
+package io.probekv.core.shard;
+
+import io.micrometer.core.instrument.Counter;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.core.shard.state.ShardState;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.Vote;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard leader's side of the one-round commit: logs prepares and fences, votes, and applies
+ * outcomes.
+ *
+ * <p>A prepare with dependencies is logged at once, but has no vote until they have all committed,
+ * and is refused if one aborts. Every leader derives the same vote from the log and those outcomes.
+ */
+final class Voter {
+  static final Vote.Refused CANCELLED =
+      new Vote.Refused(
+          ErrorCode.UNAVAILABLE, "had not prepared the transaction when it was cancelled");
+
+  private static final Vote.Refused DEPENDENCY_FAILED =
+      new Vote.Refused(
+          ErrorCode.UNAVAILABLE,
+          "aborted the transaction because the previous writer of a key aborted or is in doubt");
+  private static final int MAX_UNAPPLIED_FENCES = 10_000;
+
+  private record DependencyOutcome(
+      ShardTransaction dependent, ShardTransaction writer, boolean committed) {}
+
+  private final Leadership leadership;
+  private final ShardState state;
+  private final LockService locks;
+  private final EarlyRelease earlyRelease;
+  private final Counter dependencyAbortCounter;
+  private final Set<TxnId> unappliedFences = new HashSet<>();
+
+  /** A work queue, because a chain of dependencies can be too long for recursion. */
+  private final ArrayDeque<DependencyOutcome> dependencyOutcomes = new ArrayDeque<>();
+
+  Voter(Leadership leadership, LockService locks) {
+    this.leadership = leadership;
+    this.state = leadership.state;
+    this.locks = locks;
+    this.earlyRelease = locks.getEarlyRelease();
+    this.dependencyAbortCounter =
+        leadership.loop.getMeters().counter("probekv.transactions.dependency.aborts");
+  }
+
+  boolean isLoggingFence(TxnId txnId) {
+    return !unappliedFences.isEmpty() && unappliedFences.contains(txnId);
+  }
+
+  /** Logs {@code request}, whose locks are all granted. */
+  void logPrepare(ShardTransaction transaction, ShardMessage.Prepare request) {
+    leadership.clock.observeTimestamp(request.startTimestamp());
+    PrepareBuilder builder = new PrepareBuilder(request, leadership.clock.nextTimestamp());
+    String failure = builder.resolveWrites(transaction, locks.getTable(), state.getData());
+    if (failure != null) {
+      refusePrepare(request, new Vote.Refused(ErrorCode.CONDITION_FAILED, failure));
+      return;
+    }
+    earlyRelease.addWriteDependencies(transaction, request.writes());
+    ShardCommand.Prepare prepare = builder.buildPrepare(transaction.dependencies);
+    transaction.phase = ShardTransaction.Phase.PROPOSED;
+    transaction.prepare = prepare;
+    leadership.log.appendCommand(
+        prepare, builder.getPayloadBytes(), () -> onPrepareApplied(transaction, prepare));
+    if (request.holdsAllLocks()) {
+      transaction.releasesEarly = true;
+      earlyRelease.releaseContendedLocks(transaction, prepare.writes());
+    }
+  }
+
+  void refusePrepare(ShardMessage.Prepare request, Vote.Refused refusal) {
+    forceVote(
+        new ShardCommand.Fence(request.txnId(), request.startTimestamp(), refusal),
+        null,
+        vote -> sendVote(request, vote, false));
+  }
+
+  void cancelPrepare(ShardMessage.Cancel cancel) {
+    forceVote(
+        new ShardCommand.Fence(cancel.txnId(), cancel.startTimestamp(), CANCELLED),
+        cancel.successor(),
+        vote -> sendVote(cancel, vote, false));
+  }
+
+  /**
+   * Returns whether {@code request} was received before or is obsolete, and repeats the vote if
+   * there is one.
+   */
+  boolean answerRepeatedPrepare(
+      @Nullable ShardTransaction transaction, ShardMessage.Prepare request) {
+    // The lost response may have carried a blocking notice, so the repeated one always does.
+    if (transaction != null
+        && (transaction.phase == ShardTransaction.Phase.PREPARING || transaction.isVotePending())) {
+      if (transaction.request == null) {
+        transaction.addVoteListener(vote -> sendVote(request, vote, true));
+      }
+      return true;
+    }
+    Vote vote = state.findVote(request.txnId(), request.startTimestamp());
+    if (vote != null) {
+      sendVote(request, vote, true);
+    }
+    return vote != null;
+  }
+
+  /**
+   * Passes this shard's vote to {@code onVote}, after logging {@code fence} if it has none. There
+   * may be no answer while the vote is pending; the sender asks again.
+   */
+  void forceVote(ShardCommand.Fence fence, @Nullable TxnId successor, Consumer<Vote> onVote) {
+    ShardTransaction transaction = locks.findTransaction(fence.txnId());
+    if (transaction != null && transaction.isVotePending()) {
+      transaction.addVoteListener(onVote);
+      return;
+    }
+    if (transaction != null && transaction.prepare == null) {
+      locks.releaseTransaction(transaction, successor);
+    }
+    Vote vote = state.findVote(fence.txnId(), fence.startTimestamp());
+    if (vote != null) {
+      onVote.accept(vote);
+      return;
+    }
+    if (unappliedFences.size() >= MAX_UNAPPLIED_FENCES || !unappliedFences.add(fence.txnId())) {
+      return;
+    }
+    leadership.log.appendCommand(
+        fence,
+        () -> {
+          unappliedFences.remove(fence.txnId());
+          onVote.accept(fence.vote());
+        });
+  }
+
+  /**
+   * Applies an outcome that durable votes decided, and releases the locks without waiting for the
+   * log.
+   */
+  void decideTransaction(TxnId txnId, long commitTimestamp, @Nullable TxnId successor) {
+    ShardTransaction transaction = locks.findTransaction(txnId);
+    if (transaction == null) {
+      return;
+    }
+    boolean committed = commitTimestamp != ShardMessage.ABORTED;
+    if (committed && transaction.isVotePending()) {
+      // Another leader cast this shard's vote. The prepare or a dependency is not applied here yet,
+      // so the locks stay, and recovery learns the outcome again.
+      return;
+    }
+    if (transaction.prepare != null) {
+      state.applyOutcomeEarly(txnId, commitTimestamp);
+      // Appending before the release puts the outcome ahead of every record that relies on it.
+      leadership.log.appendLazily(new ShardCommand.Outcome(txnId, commitTimestamp));
+    }
+    finishTransaction(transaction, committed, successor);
+  }
+
+  /**
+   * Proposes an abort that holds only if this leader still leads, so nothing follows from it until
+   * it is applied.
+   */
+  void proposeAbort(ShardTransaction transaction, Vote vote) {
+    transaction.phase = ShardTransaction.Phase.ABORTING;
+    transaction.releasesEarly = false;
+    leadership.log.appendCommand(
+        new ShardCommand.Outcome(transaction.getTxnId(), ShardMessage.ABORTED),
+        () -> {
+          if (!transaction.released) {
+            finishTransaction(transaction, false, null);
+            publishVote(transaction, vote, false);
+          }
+        });
+  }
+
+  /**
+   * Links a transaction that an earlier leader prepared to its dependencies, which precede it in
+   * the log.
+   */
+  void restoreVote(ShardTransaction transaction, ShardCommand.Prepare prepare) {
+    for (TxnId writerId : prepare.dependencies()) {
+      ShardTransaction writer = locks.findTransaction(writerId);
+      if (writer == null) {
+        transaction.hasAbortedDependency = true;
+      } else {
+        transaction.addDependency(writer);
+      }
+    }
+    transaction.phase = ShardTransaction.Phase.DEPENDENT;
+    tryCastVote(transaction);
+  }
+
+  /**
+   * Aborts the dependents of stalled writers, so that an in-doubt transaction leaves no others in
+   * doubt.
+   */
+  void abortStalledDependents() {
+    for (ShardTransaction writer : earlyRelease.restoreStalledWriters()) {
+      for (ShardTransaction dependent : List.copyOf(writer.dependents)) {
+        if (dependent.released || dependent.phase == ShardTransaction.Phase.ABORTING) {
+          continue;
+        }
+        if (dependent.prepare == null) {
+          abortDependent(dependent);
+        } else if (!dependent.prepare.isCommit()) {
+          // This leader proposed the prepare, so no earlier one can have voted for it.
+          dependencyAbortCounter.increment();
+          proposeAbort(dependent, DEPENDENCY_FAILED);
+        }
+      }
+    }
+  }
+
+  private void onPrepareApplied(ShardTransaction transaction, ShardCommand.Prepare prepare) {
+    if (prepare.isCommit()) {
+      publishVote(transaction, new Vote.Committed(prepare.timestamp()), false);
+      finishTransaction(transaction, true, null);
+    } else if (!transaction.released && transaction.phase == ShardTransaction.Phase.PROPOSED) {
+      transaction.phase = ShardTransaction.Phase.DEPENDENT;
+      tryCastVote(transaction);
+    }
+  }
+
+  /** Votes if the prepare is durable and the outcomes of its dependencies determine the vote. */
+  private void tryCastVote(ShardTransaction transaction) {
+    if (transaction.phase != ShardTransaction.Phase.DEPENDENT) {
+      return;
+    }
+    if (transaction.hasAbortedDependency) {
+      publishVote(transaction, DEPENDENCY_FAILED, false);
+      decideTransaction(transaction.getTxnId(), ShardMessage.ABORTED, null);
+    } else if (transaction.dependencies.isEmpty()) {
+      ShardCommand.Prepare prepare = state.getPrepare(transaction.getTxnId());
+      transaction.prepare = prepare;
+      transaction.phase = ShardTransaction.Phase.PREPARED;
+      if (prepare.participants().length == 1) {
+        publishVote(transaction, new Vote.Committed(prepare.timestamp()), false);
+        decideTransaction(prepare.txnId(), prepare.timestamp(), null);
+      } else {
+        publishVote(
+            transaction,
+            new Vote.Prepared(prepare.timestamp()),
+            locks.getDetector().takeBlockingNotice(transaction));
+      }
+    }
+  }
+
+  private void finishTransaction(
+      ShardTransaction transaction, boolean committed, @Nullable TxnId successor) {
+    earlyRelease.removeWrites(transaction, committed);
+    locks.releaseTransaction(transaction, successor);
+    notifyDependents(transaction, committed);
+  }
+
+  private void notifyDependents(ShardTransaction writer, boolean committed) {
+    if (writer.dependents.isEmpty()) {
+      return;
+    }
+    boolean isNested = !dependencyOutcomes.isEmpty();
+    writer.dependents.forEach(
+        dependent -> dependencyOutcomes.add(new DependencyOutcome(dependent, writer, committed)));
+    writer.dependents = List.of();
+    while (!isNested && !dependencyOutcomes.isEmpty()) {
+      resolveDependency(dependencyOutcomes.element());
+      dependencyOutcomes.remove();
+    }
+  }
+
+  private void resolveDependency(DependencyOutcome outcome) {
+    ShardTransaction dependent = outcome.dependent();
+    if (dependent.released) {
+      return;
+    }
+    if (outcome.committed()) {
+      dependent.dependencies.remove(outcome.writer());
+      tryCastVote(dependent);
+    } else {
+      abortDependent(dependent);
+    }
+  }
+
+  private void abortDependent(ShardTransaction dependent) {
+    dependencyAbortCounter.increment();
+    if (dependent.prepare == null) {
+      locks.failTransaction(dependent, DEPENDENCY_FAILED.code(), DEPENDENCY_FAILED.message());
+      return;
+    }
+    // The refusal must wait until the prepare is durable, but the chain must not grow meanwhile.
+    dependent.hasAbortedDependency = true;
+    earlyRelease.removeWrites(dependent, false);
+    notifyDependents(dependent, false);
+    tryCastVote(dependent);
+  }
+
+  private void publishVote(ShardTransaction transaction, Vote vote, boolean blocksOthers) {
+    if (transaction.request != null) {
+      sendVote(transaction.request, vote, blocksOthers);
+    }
+    transaction.notifyVoteListeners(vote);
+  }
+
+  private void sendVote(ShardMessage.Call call, Vote vote, boolean blocksOthers) {
+    leadership.environment.sendResponse(
+        new CoordinatorMessage.Voted(
+            call.txnId(),
+            call.waitId(),
+            vote,
+            blocksOthers,
+            leadership.loop.getQueueingDelayMicros()));
+  }
+}
