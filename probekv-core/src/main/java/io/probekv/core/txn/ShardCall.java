@@ -88,7 +88,8 @@ final class ShardCall {
   void recordQueued(int senderId) {
     if (senderId == serverId) {
       lastReportMs = links.getRunningMs();
-      resendAtMs = lastReportMs + RESEND_AFTER_MS;
+      // A prepare that is still queued shows that its cancellation has not arrived.
+      resendAtMs = lastReportMs + (message instanceof ShardMessage.Cancel ? 0 : RESEND_AFTER_MS);
       recordAnswer();
     }
   }

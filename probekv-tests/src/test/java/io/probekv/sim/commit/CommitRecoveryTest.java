@@ -85,6 +85,24 @@ final class CommitRecoveryTest extends TwoShardFixture {
   }
 
   @Test
+  void lostCancellationOfDeadlockVictimsQueuedPrepareIsResent() {
+    SimTransaction older = beginTransaction(coordinator);
+    SimTransaction victim = beginTransaction(coordinator);
+    cluster.awaitReply(older.readForUpdate(firstKey));
+    cluster.awaitReply(victim.readForUpdate(secondKey));
+    Runnable resume = holdMessages(ShardMessage.Cancel.class::isInstance);
+    long closedAtMs = simulator.getNowMs();
+    CompletableFuture<Reply> read = older.readForUpdate(secondKey);
+    CompletableFuture<Reply> commit = victim.commit(createPut(firstKey, "victim"));
+    simulator.runUntil("a cancellation", 1000, () -> !heldMessages.isEmpty());
+    resume.run();
+
+    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.DEADLOCK);
+    assertThat(awaitValues(read)).containsOnlyNulls();
+    assertThat(simulator.getNowMs() - closedAtMs).isLessThan(2000);
+  }
+
+  @Test
   void participantsCommitWhenCoordinatorDiesAfterAllPrepares() {
     holdMessages(CoordinatorMessage.Voted.class::isInstance);
     CompletableFuture<Reply> commit = startCommit();
