@@ -38,8 +38,8 @@ Each was a temporary one-line patch, run against the named tests and seeds 10,00
 | Bug | Failing seeds | A test that catches it |
 |---|---|---|
 | Acknowledge before fsync | 70 | `entryDoesNotCommitBeforeAQuorumHasSyncedIt` |
-| Vote while recovering | 5 | `replicaWithEmptyDiskCannotElectTheLaggard` |
-| Trust an old disk | 10 | `replicaWithOldDiskCannotElectTheLaggard` |
+| Vote while recovering | 5 | `replicaWithEmptyDiskCannotElectTheLaggingReplica` |
+| Trust an old disk | 10 | `replicaWithOldDiskCannotElectTheLaggingReplica` |
 | Keep the durable index after a truncation | 3 | `replacementEntriesAreNotAcknowledgedBeforeTheirOwnFsync` |
 | Keep a lost disk's acknowledgements | 0 | `acknowledgementFromALostDiskCommitsNothing` |
 | Keep a lost disk's vote | 0 | `voteFromALostDiskElectsNobody` |

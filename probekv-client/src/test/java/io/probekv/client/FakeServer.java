@@ -1,5 +1,6 @@
 package io.probekv.client;
 
+import java.util.concurrent.CompletableFuture;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
@@ -33,12 +34,13 @@ final class FakeServer implements AutoCloseable {
   volatile ClusterMap map;
   volatile boolean paused;
   private final ServerSocket listener;
+private final CompletableFuture<Void> acceptor;
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
   FakeServer() throws IOException {
     listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-    threads.execute(this::acceptConnections);
+    acceptor = CompletableFuture.runAsync(this::acceptConnections, threads);
   }
 
   static Reply createSuccess(Request request) {
@@ -111,6 +113,8 @@ final class FakeServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     listener.close();
+// The port accepts connections until a blocked accept() has returned.
+acceptor.join();
     for (Socket socket : sockets) {
       socket.close();
     }

@@ -14,6 +14,7 @@ import io.probekv.protocol.client.InspectReply.Replica;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,12 @@ final class HealthMonitor {
       "waiting for 'probekv init' or for a seed that is a member";
   private InspectReply.@Nullable Status status;
   private long statusNanos;
+
+  /**
+   * An empty server creates a replica only when the shard's other members contact it. Null until it
+   * is known, and no longer updated once it is empty, because the map lags behind replica moves.
+   */
+  private @Nullable List<Integer> missingShardIds;
 
   HealthMonitor() {
     List.of(
@@ -89,11 +96,14 @@ final class HealthMonitor {
     if (!reason.isEmpty()) {
       return reason;
     }
-    if (status == null) {
+    if (status == null || missingShardIds == null) {
       return "an event loop did not respond within " + LOOP_TIMEOUT_MS + " ms";
     }
     if (status.isDiskFull()) {
       return "the disk is full";
+    }
+    if (!missingShardIds.isEmpty()) {
+      return "shard " + missingShardIds.get(0) + " has no replica on this server yet";
     }
     for (Replica replica : status.replicas()) {
       int groupId = replica.status().groupId();
@@ -102,7 +112,7 @@ final class HealthMonitor {
         continue;
       }
       if (replica.status().role() == Role.RECOVERING) {
-        return "shard " + groupId + " is recovering: " + replica.status().waitReason();
+        return "shard " + groupId + " is " + replica.status().waitReason();
       }
       if (replica.status().leaderId() == 0) {
         return "shard " + groupId + " has no known leader";
@@ -115,13 +125,17 @@ final class HealthMonitor {
     Inspector current = inspector;
     if (current != null
         && (status == null || System.nanoTime() - statusNanos > MAX_STATUS_AGE_NANOS)) {
-      status =
-          current
-              .collectStatus()
-              .completeOnTimeout(null, LOOP_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-              .join();
+      if (missingShardIds == null || !missingShardIds.isEmpty()) {
+        missingShardIds = awaitLoops(current.collectMissingShardIds());
+      }
+      status = awaitLoops(current.collectStatus());
       statusNanos = System.nanoTime();
     }
+  }
+
+  /** Returns the result of {@code query}, or null after the timeout. */
+  private static <T> @Nullable T awaitLoops(CompletableFuture<T> query) {
+    return query.completeOnTimeout(null, LOOP_TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
   }
 
   private void registerSum(String name, ToLongFunction<Replica> function) {

@@ -14,6 +14,7 @@ import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.server.net.LoopContext;
 import io.probekv.server.net.LoopContext.Member;
@@ -68,6 +69,19 @@ final class Inspector {
                             .map(status -> describeReplica(nodes.get(loop.getLoopIndex()), status))
                             .toList())))
         .thenApply(this::mergeStatuses);
+  }
+
+  /** Lists the shards that the map assigns to this server and of which it has no replica. */
+  CompletableFuture<List<Integer>> collectMissingShardIds() {
+    return queryLoops(
+        (loop, member) -> {
+          Node node = nodes.get(loop.getLoopIndex());
+          return node.getRouter().getClusterMap().shards().stream()
+              .filter(node::isAssignedGroup)
+              .map(ShardInfo::id)
+              .filter(shardId -> node.getReplicaHost().findStatus(shardId) == null)
+              .toList();
+        });
   }
 
   private InspectReply.Status mergeStatuses(List<LoopStatus> statuses) {

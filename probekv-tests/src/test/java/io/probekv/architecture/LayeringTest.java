@@ -10,6 +10,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 
 final class LayeringTest {
@@ -48,6 +49,42 @@ final class LayeringTest {
   }
 
   @Test
+  void corePackagesUseOnlyTheirListedDependencies() {
+    var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
+    for (String name :
+        List.of(
+            "runtime",
+            "storage",
+            "lock",
+            "deadlock",
+            "replication",
+            "placement",
+            "txn",
+            "shard",
+            "node")) {
+      layers = layers.layer(name).definedBy("io.probekv.core." + name + "..");
+    }
+    layers
+        .whereLayer("runtime")
+        .mayNotAccessAnyLayer()
+        .whereLayer("storage")
+        .mayOnlyAccessLayers("runtime")
+        .whereLayer("lock")
+        .mayOnlyAccessLayers("runtime")
+        .whereLayer("deadlock")
+        .mayOnlyAccessLayers("runtime", "lock")
+        .whereLayer("replication")
+        .mayOnlyAccessLayers("runtime", "storage")
+        .whereLayer("placement")
+        .mayOnlyAccessLayers("runtime", "storage", "replication")
+        .whereLayer("txn")
+        .mayOnlyAccessLayers("runtime", "storage", "deadlock")
+        .whereLayer("shard")
+        .mayOnlyAccessLayers("runtime", "storage", "replication", "lock", "deadlock")
+        .check(CLASSES);
+  }
+
+  @Test
   void onlyStorageUsesRocksDb() {
     noClasses()
         .that()
@@ -69,7 +106,24 @@ final class LayeringTest {
         .orShould()
         .dependOnClassesThat()
         .haveNameMatching(
-            "java\\..*\\.(Thread|ThreadLocalRandom|SecureRandom|File|CompletableFuture|Executors|.*ExecutorService|.*PoolExecutor|ForkJoin.*)")
+            "java\\..*\\.(Thread|ThreadLocalRandom|SecureRandom|File|CompletableFuture|\\w+Executor.*|Executor.+|ForkJoin.*)")
+        .check(CLASSES);
+  }
+
+  /**
+   * The shared log receives each loop as an {@link Executor}, to return completions from the sync
+   * thread.
+   */
+  @Test
+  void onlyTheSharedLogUsesAnExecutor() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .and()
+        .resideOutsideOfPackage("io.probekv.core.storage.log")
+        .should()
+        .dependOnClassesThat()
+        .areAssignableTo(Executor.class)
         .check(CLASSES);
   }
 

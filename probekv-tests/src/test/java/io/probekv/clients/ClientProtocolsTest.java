@@ -17,9 +17,7 @@ class ClientProtocolsTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    sharedCluster =
-        LocalCluster.startTemporary(
-            ClusterSettings.createSmall(6, 12, Integer.getInteger("probekv.test.basePort", 0)));
+    sharedCluster = LocalCluster.startTemporary(ClusterSettings.createSmall(6, 12));
   }
 
   @AfterAll

@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.probekv.cli.Main;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
@@ -22,7 +19,7 @@ class BenchCommandTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(3, 6, 0));
+    cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(3, 6));
   }
 
   @AfterAll
@@ -81,21 +78,15 @@ class BenchCommandTest {
   }
 
   private static JsonNode runBench(String arguments) {
-    StringWriter output = new StringWriter();
-    StringWriter errors = new StringWriter();
+
     String command =
         "bench --json --seconds 2 --warmup-seconds 0 --customers 2000 --merchants 100 --client-threads 1 --machine-timeout-seconds 60 --connect "
             + cluster.getConnectString()
             + " "
             + arguments;
-    int exitCode =
-        Main.createCommandLine()
-            .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(errors))
-            .execute(command.split(" "));
-    assertThat(exitCode).as("exit code after: %s", errors).isZero();
+    String output = CommandResult.runCommand(command.split(" ")).assertExitCode(0).output();
     try {
-      JsonNode report = new ObjectMapper().readTree(output.toString());
+      JsonNode report = new ObjectMapper().readTree(output);
       assertThat(report.get("audit").asText()).isEqualTo("PASS");
       return report;
     } catch (IOException e) {

@@ -15,7 +15,6 @@ import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.WireReader;
-import io.probekv.protocol.wire.WireWriter;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,7 +26,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -42,7 +40,7 @@ final class BinaryPortTest {
 
   @BeforeAll
   static void startServer() throws IOException {
-    cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(1, 2, 15_600));
+    cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(1, 2));
     client = ProbeKvClient.connect(cluster.getConnectString());
   }
 
@@ -82,7 +80,7 @@ final class BinaryPortTest {
   @Test
   void unknownRequestTagIsRefused() throws IOException {
     try (Socket socket = openSession(0)) {
-      sendFrame(
+      RawFrames.sendFrame(
           socket,
           frame -> {
             frame.writeVarLong(1);
@@ -157,13 +155,14 @@ final class BinaryPortTest {
 
   private static Socket openSession(long clusterId) throws IOException {
     Socket socket = openSocket();
-    sendFrame(socket, frame -> Handshake.write(frame, new Handshake.Client(clusterId, 0)));
+    RawFrames.sendFrame(
+        socket, frame -> Handshake.write(frame, new Handshake.Client(clusterId, 0)));
     return socket;
   }
 
   private static void sendRequests(Socket socket, Request request, int requestCount)
       throws IOException {
-    sendFrame(
+    RawFrames.sendFrame(
         socket,
         frame -> {
           for (int requestId = 1; requestId <= requestCount; requestId++) {
@@ -171,15 +170,6 @@ final class BinaryPortTest {
             Request.CODEC.write(frame, request);
           }
         });
-  }
-
-  private static void sendFrame(Socket socket, Consumer<WireWriter> writeContent)
-      throws IOException {
-    WireWriter frame = new WireWriter(64);
-    frame.writeFixedInt(0);
-    writeContent.accept(frame);
-    frame.setFixedInt(0, frame.size() - Integer.BYTES);
-    socket.getOutputStream().write(frame.toByteArray());
   }
 
   private static String readUntilClosed(Socket socket) throws IOException {

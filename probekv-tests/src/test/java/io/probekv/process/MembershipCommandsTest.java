@@ -2,7 +2,6 @@ package io.probekv.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.cli.Main;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.client.ProbeKvClient;
@@ -24,7 +23,7 @@ final class MembershipCommandsTest {
 
   @Test
   void commitsSurviveWipeRepeatedInitSplitRemovalAndJoin() throws IOException {
-    try (LocalCluster cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(4, 4, 0));
+    try (LocalCluster cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(4, 4));
         ProbeKvClient client = ProbeKvClient.connect(cluster.getConnectString())) {
       AtomicBoolean isStopped = new AtomicBoolean();
       CompletableFuture<Long> commitCount =
@@ -74,7 +73,8 @@ final class MembershipCommandsTest {
   }
 
   private static int runCommand(LocalCluster cluster, String command) {
-    return Main.createCommandLine()
-        .execute((command + " --connect " + cluster.getConnectString()).split(" "));
+    return CommandResult.runCommand(
+            (command + " --connect " + cluster.getConnectString()).split(" "))
+        .exitCode();
   }
 }

@@ -15,10 +15,10 @@ import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.wire.Handshake;
-import io.probekv.protocol.wire.WireWriter;
 import io.probekv.server.security.CredentialDirectory;
 import io.probekv.server.security.Role;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
@@ -61,7 +61,7 @@ final class SecureClusterTest {
     Files.writeString(userFile, users);
     cluster =
         LocalCluster.startTemporary(
-            ClusterSettings.createSmall(3, 6, 15_500)
+            ClusterSettings.createSmall(3, 6)
                 .withServerArguments("--tls-dir=" + credentials.getServerDirectory()));
   }
 
@@ -111,21 +111,17 @@ final class SecureClusterTest {
     try (ProbeKvClient writer = connectClient("read-write")) {
       incrementKey(writer, "confidential");
     }
-    try (var input =
-        URI.create("http://" + cluster.getServer(1).httpAddress() + "/metrics")
-            .toURL()
-            .openConnection(Proxy.NO_PROXY)
-            .getInputStream()) {
-      List<String> names =
-          Pattern.compile("probekv_\\w+")
-              .matcher(Files.readString(Path.of("../deploy/alerts.yml")))
-              .results()
-              .map(match -> "\n" + match.group())
-              .toList();
-      assertThat(new String(input.readAllBytes(), StandardCharsets.UTF_8))
-          .contains(names)
-          .doesNotContain("confidential");
-    }
+
+    List<String> names =
+        Pattern.compile("probekv_\\w+")
+            .matcher(Files.readString(Path.of("../deploy/alerts.yml")))
+            .results()
+            .map(match -> "\n" + match.group())
+            .toList();
+    assertThat(fetchHttp(1, "/metrics"))
+        .startsWith("200 ")
+        .contains(names)
+        .doesNotContain("confidential");
   }
 
   @Test
@@ -146,6 +142,27 @@ final class SecureClusterTest {
     } finally {
       cluster.healPartition();
     }
+    waitUntilHealthy();
+  }
+
+  @Test
+  void emptyServerIsNotReadyWhileItsShardsCannotReachIt() throws IOException {
+    waitUntilHealthy();
+    cluster.wipeServer(3);
+    cluster.partitionServers(List.of(3));
+    try {
+      cluster.startServer(3);
+      String readiness =
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(
+                  () -> fetchHttp(3, "/ready"),
+                  response -> response.startsWith("200 ") || response.contains("shard"));
+      assertThat(readiness).isEqualTo("503 shard 1 has no replica on this server yet\n");
+    } finally {
+      cluster.healPartition();
+    }
+    cluster.waitUntilReady();
     waitUntilHealthy();
   }
 
@@ -199,6 +216,19 @@ final class SecureClusterTest {
     }
   }
 
+  /** Returns the status code, a space and the body. */
+  private static String fetchHttp(int serverId, String path) throws IOException {
+    URI uri = URI.create("http://" + cluster.getServer(serverId).httpAddress() + path);
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    int statusCode = connection.getResponseCode();
+    try (var body =
+        statusCode == HttpURLConnection.HTTP_OK
+            ? connection.getInputStream()
+            : connection.getErrorStream()) {
+      return statusCode + " " + new String(body.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
   private static String readPassword(String user) throws IOException {
     return Files.readString(directory.resolve("users/" + user + "/password")).strip();
   }
@@ -232,16 +262,13 @@ final class SecureClusterTest {
 
   private static boolean isPeerAccepted(ClientOptions options, long clusterId, int closeTimeoutMs)
       throws IOException {
-    WireWriter frame = new WireWriter(64);
-    frame.writeFixedInt(0);
-    Handshake.write(
-        frame, new Handshake.Peer(clusterId, 99, 0, "a", 1, cluster.getServer(2).address()));
-    frame.setFixedInt(0, frame.size() - Integer.BYTES);
+    Handshake handshake =
+        new Handshake.Peer(clusterId, 99, 0, "a", 1, cluster.getServer(2).address());
     InetSocketAddress address = Addresses.parseAddress(cluster.getServer(1).address());
     try (Socket socket =
         getSocketFactory(options.sslContext())
             .createSocket(address.getHostString(), address.getPort())) {
-      socket.getOutputStream().write(frame.toByteArray());
+      RawFrames.sendFrame(socket, frame -> Handshake.write(frame, handshake));
       socket.setSoTimeout(closeTimeoutMs);
       return socket.getInputStream().read() >= 0;
     } catch (SocketTimeoutException e) {

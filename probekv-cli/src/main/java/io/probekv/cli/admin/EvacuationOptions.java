@@ -40,8 +40,8 @@ final class EvacuationOptions {
   }
 
   /**
-   * Sets {@code state}, and prints progress until the server has no replicas or, if removed, is
-   * gone.
+   * Sets {@code state}, and prints progress until the server has no replicas or, if removed, is no
+   * longer a member.
    */
   void evacuateServer(ServerState state) throws InterruptedException, TimeoutException {
     setState(state);

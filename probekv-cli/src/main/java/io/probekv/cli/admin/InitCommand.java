@@ -49,8 +49,11 @@ public final class InitCommand implements Callable<Integer> {
             connect.createClientOptions());
     long zoneCount = map.servers().stream().map(ServerInfo::zone).distinct().count();
     System.out.printf(
-        "Cluster %016x was founded with %d servers, %d zones and %d shards.%n",
-        map.clusterId(), map.servers().size(), zoneCount, map.shards().size());
+        "Cluster %s was founded with %d servers, %d zones and %d shards.%n",
+        ClusterMap.formatClusterId(map.clusterId()),
+        map.servers().size(),
+        zoneCount,
+        map.shards().size());
     if (zoneCount < ClusterMap.REPLICATION_FACTOR) {
       System.out.println(
           "With fewer than 3 zones, the loss of one zone can make shards unavailable.");

@@ -1,5 +1,6 @@
 package io.probekv.cli.backup;
 
+import io.probekv.protocol.cluster.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -34,10 +35,10 @@ public final class VerifyBackupCommand implements Callable<Integer> {
         .getOut()
         .printf(
             Locale.ROOT,
-            "%s is intact: %,d keys of cluster %016x at %s%n",
+            "%s is intact: %,d keys of cluster %s at %s%n",
             file,
             trailer.keyCount(),
-            trailer.clusterId(),
+            ClusterMap.formatClusterId(trailer.clusterId()),
             Instant.ofEpochMilli(trailer.startedAtMs()));
     return trailer.keyCount();
   }

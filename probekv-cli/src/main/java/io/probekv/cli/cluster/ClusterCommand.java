@@ -37,14 +37,11 @@ public final class ClusterCommand {
       printServer(cluster.getServer(serverId));
       return;
     }
-    ClusterSettings settings = options.toSettings();
+    ClusterSettings settings = options.toSettings(DEFAULT_BASE_PORT);
     if (LocalCluster.existsIn(directory)) {
       System.out.println("Using the settings saved in " + directory.resolve(ClusterFile.NAME));
     }
-    LocalCluster cluster =
-        LocalCluster.openOrCreateDetached(
-            directory,
-            settings.basePort() == 0 ? settings.withBasePort(DEFAULT_BASE_PORT) : settings);
+    LocalCluster cluster = LocalCluster.openOrCreateDetached(directory, settings);
     cluster.startServers();
     cluster.getServers().forEach(ClusterCommand::printServer);
     System.out.println("Ready. Try: probekv status --connect " + cluster.getServer(1).address());

@@ -2,6 +2,8 @@ package io.probekv.cli.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of every command that starts a local cluster. */
@@ -22,8 +24,8 @@ public final class ClusterOptions {
       names = "--base-port",
       paramLabel = "P",
       description =
-          "Use ports P to P + 10N (default: 7400 for 'cluster start', otherwise any free range).")
-  int basePort;
+          "Use ports P to P + 10N; 0 selects a free range (default: 7400 for 'cluster start', otherwise 0).")
+  @Nullable Integer basePort;
 
   @Option(
       names = "--zone-rtt-ms",
@@ -58,10 +60,14 @@ public final class ClusterOptions {
   List<String> serverOptions = new ArrayList<>();
 
   public ClusterSettings toSettings() {
+    return toSettings(0);
+  }
+
+  ClusterSettings toSettings(int defaultBasePort) {
     return new ClusterSettings(
         serverCount,
         shardCount,
-        basePort,
+        Objects.requireNonNullElse(basePort, defaultBasePort),
         zoneRttMs,
         cpuList,
         loopCount,

@@ -47,15 +47,11 @@ public record ClusterSettings(
   }
 
   /**
-   * Returns settings for a small cluster, as tests use: two loops and a 512 MiB heap per server.
+   * Returns settings for a small cluster, as tests use: free ports, and two loops and a 512 MiB
+   * heap per server.
    */
-  public static ClusterSettings createSmall(int serverCount, int shardCount, int basePort) {
-    return new ClusterSettings(serverCount, shardCount, basePort, 0, "", 2, 512, List.of());
-  }
-
-  public ClusterSettings withBasePort(int port) {
-    return new ClusterSettings(
-        serverCount, shardCount, port, zoneRttMs, cpuList, loopCount, heapMb, serverArguments);
+  public static ClusterSettings createSmall(int serverCount, int shardCount) {
+    return new ClusterSettings(serverCount, shardCount, 0, 0, "", 2, 512, List.of());
   }
 
   public ClusterSettings withServerArguments(String... arguments) {

@@ -3,17 +3,11 @@ package io.probekv.cli.cluster;
 import io.probekv.cli.OptionChecks;
 import io.probekv.server.bootstrap.ClusterFounder;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -24,18 +18,12 @@ import java.util.stream.IntStream;
  * A cluster of server processes on loopback, with its data in one directory. Server ids start at 1.
  */
 public final class LocalCluster implements AutoCloseable {
-  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
 
   /** What happens to the servers and their data when the starting process ends. */
   private enum Lifetime {
     DETACHED,
     ATTACHED,
     TEMPORARY
-  }
-
-  private interface Condition {
-    boolean isMet() throws IOException;
   }
 
   private final Path directory;
@@ -116,10 +104,6 @@ public final class LocalCluster implements AutoCloseable {
     return cluster;
   }
 
-  public Path getDirectory() {
-    return directory;
-  }
-
   public ClusterSettings getSettings() {
     return settings;
   }
@@ -149,7 +133,7 @@ public final class LocalCluster implements AutoCloseable {
       ClusterFounder.foundCluster(
           servers.stream().map(LocalServer::address).toList(),
           settings.shardCount(),
-          START_TIMEOUT,
+          ServerWaits.START_TIMEOUT,
           settings.createClientOptions());
       initialized = true;
       saveFile();
@@ -167,7 +151,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Waits until every server's replicas have recovered and know their leaders. */
   public void waitUntilReady() throws IOException {
     for (LocalServer server : servers) {
-      waitForEndpoint(server, "/ready");
+      ServerWaits.waitForEndpoint(server, "/ready");
     }
   }
 
@@ -202,7 +186,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Kills the server and deletes its data directory. */
   public void wipeServer(int serverId) throws IOException {
     killServer(serverId);
-    deleteTree(Path.of(getServer(serverId).dataDir()));
+    FileTrees.deleteTree(Path.of(getServer(serverId).dataDir()));
   }
 
   /**
@@ -241,7 +225,7 @@ public final class LocalCluster implements AutoCloseable {
         killServers();
       }
       if (lifetime == Lifetime.TEMPORARY) {
-        deleteTree(directory);
+        FileTrees.deleteTree(directory);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -258,7 +242,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private void startProcesses(int... serverIds) throws IOException {
     for (int serverId : serverIds) {
-      requireFreePorts(getServer(serverId));
+      ServerWaits.waitForFreePorts(getServer(serverId));
     }
     for (int serverId : serverIds) {
       long pid =
@@ -268,24 +252,7 @@ public final class LocalCluster implements AutoCloseable {
       saveFile();
     }
     for (int serverId : serverIds) {
-      waitForEndpoint(getServer(serverId), "/health");
-    }
-  }
-
-  private static void requireFreePorts(LocalServer server) throws IOException {
-    int port = server.getPort();
-    // A killed process keeps its sockets until the kernel has released its memory.
-    if (!waitUntil(
-        Duration.ofSeconds(3),
-        () -> IntStream.rangeClosed(port, port + 2).allMatch(LoopbackPorts::isFree))) {
-      throw new IOException(
-          "server "
-              + server.id()
-              + " needs ports "
-              + port
-              + " to "
-              + (port + 2)
-              + ", but one is in use; stop that program or change --base-port");
+      ServerWaits.waitForEndpoint(getServer(serverId), "/health");
     }
   }
 
@@ -295,76 +262,7 @@ public final class LocalCluster implements AutoCloseable {
         Arrays.stream(serverIds).filter(this::isRunning).mapToObj(this::getServer).toList();
     running.forEach(server -> ServerProcesses.findProcess(server).ifPresent(sendSignal));
     for (LocalServer server : running) {
-      Condition hasExited =
-          () ->
-              !isRunning(server.id())
-                  && (ProcessHandle.of(server.pid()).isEmpty()
-                      || LoopbackPorts.isFree(server.getPort()));
-      if (!waitUntil(STOP_TIMEOUT, hasExited)) {
-        ServerProcesses.findProcess(server).ifPresent(ProcessHandle::destroyForcibly);
-      }
-      if (!waitUntil(STOP_TIMEOUT, hasExited)) {
-        throw new IOException("server " + server.id() + " (pid " + server.pid() + ") did not exit");
-      }
-    }
-  }
-
-  private static void waitForEndpoint(LocalServer server, String path) throws IOException {
-    URI uri = URI.create("http://" + server.httpAddress() + path);
-    Condition isServing =
-        () -> {
-          if (ProcessHandle.of(server.pid()).isEmpty()) {
-            throw new IOException(ServerProcesses.describeExit(server));
-          }
-          return returnsOk(uri);
-        };
-    if (!waitUntil(START_TIMEOUT, isServing)) {
-      throw new IOException(
-          uri
-              + " did not return 200 within "
-              + START_TIMEOUT.toSeconds()
-              + " s; see "
-              + server.getLogFile());
-    }
-  }
-
-  private static boolean returnsOk(URI uri) throws IOException {
-    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-    connection.setConnectTimeout(2000);
-    connection.setReadTimeout(2000);
-    try {
-      return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
-    } catch (IOException e) {
-      return false;
-    } finally {
-      connection.disconnect();
-    }
-  }
-
-  private static boolean waitUntil(Duration timeout, Condition condition) throws IOException {
-    long startNanos = System.nanoTime();
-    while (!condition.isMet()) {
-      if (System.nanoTime() - startNanos > timeout.toNanos()) {
-        return false;
-      }
-      try {
-        Thread.sleep(25);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("interrupted while waiting for a server");
-      }
-    }
-    return true;
-  }
-
-  private static void deleteTree(Path root) throws IOException {
-    if (!Files.exists(root)) {
-      return;
-    }
-    try (var paths = Files.walk(root)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
+      ServerWaits.waitForExit(server);
     }
   }
 }

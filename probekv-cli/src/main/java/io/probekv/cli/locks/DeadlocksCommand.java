@@ -1,9 +1,9 @@
 package io.probekv.cli.locks;
 
-import io.probekv.cli.ClusterSurvey;
 import io.probekv.cli.ConnectOptions;
 import io.probekv.cli.JsonOutput;
 import io.probekv.cli.OptionChecks;
+import io.probekv.cli.ServerReplies;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.client.InspectReply;
@@ -45,17 +45,17 @@ public final class DeadlocksCommand implements Callable<Integer> {
     if (isJson && isGraphviz) {
       throw new IllegalArgumentException("--json and --graphviz are mutually exclusive");
     }
-    ClusterSurvey<InspectReply.Deadlocks> survey =
-        ClusterSurvey.queryServers(
+    ServerReplies<InspectReply.Deadlocks> result =
+        ServerReplies.queryServers(
             connect, new InspectRequest.GetDeadlocks(), InspectReply.Deadlocks.class);
     List<DeadlockReport> deadlocks =
-        survey.replies().values().stream()
+        result.replies().values().stream()
             .flatMap(reply -> reply.deadlocks().stream())
             .sorted(Comparator.comparingLong(DeadlockReport::resolvedAtMs).reversed())
             .limit(limit)
             .toList();
     if (isJson) {
-      JsonOutput.printValue(new Listing(deadlocks, survey.errors()));
+      JsonOutput.printValue(new Listing(deadlocks, result.errors()));
     } else if (isGraphviz) {
       System.out.print(
           DeadlockGraph.formatCycles(deadlocks.stream().map(DeadlockReport::cycle).toList()));
@@ -64,7 +64,8 @@ public final class DeadlocksCommand implements Callable<Integer> {
     } else {
       deadlocks.forEach(DeadlocksCommand::printDeadlock);
     }
-    return SurveyWarnings.reportErrors(survey);
+    result.printErrors();
+    return 0;
   }
 
   private static void printDeadlock(DeadlockReport deadlock) {

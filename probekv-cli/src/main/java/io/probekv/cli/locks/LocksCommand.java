@@ -1,9 +1,9 @@
 package io.probekv.cli.locks;
 
-import io.probekv.cli.ClusterSurvey;
 import io.probekv.cli.ConnectOptions;
 import io.probekv.cli.JsonOutput;
 import io.probekv.cli.OptionChecks;
+import io.probekv.cli.ServerReplies;
 import io.probekv.protocol.LockReport;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.InspectReply;
@@ -38,23 +38,24 @@ public final class LocksCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     OptionChecks.requireRange("--limit", limit, 1, InspectRequest.GetLocks.MAX_LIMIT);
-    ClusterSurvey<InspectReply.Locks> survey =
-        ClusterSurvey.queryServers(
+    ServerReplies<InspectReply.Locks> result =
+        ServerReplies.queryServers(
             connect, new InspectRequest.GetLocks(limit), InspectReply.Locks.class);
     List<LockReport> locks =
-        survey.replies().values().stream()
+        result.replies().values().stream()
             .flatMap(reply -> reply.locks().stream())
             .sorted(Comparator.comparingInt(LockReport::waiterCount).reversed())
             .limit(limit)
             .toList();
     if (isJson) {
-      JsonOutput.printValue(new Listing(locks, survey.errors()));
+      JsonOutput.printValue(new Listing(locks, result.errors()));
     } else if (locks.isEmpty()) {
       System.out.println("No locks were reported.");
     } else {
       locks.forEach(LocksCommand::printLock);
     }
-    return SurveyWarnings.reportErrors(survey);
+    result.printErrors();
+    return 0;
   }
 
   private static void printLock(LockReport lock) {

@@ -1,16 +1,18 @@
 package io.probekv.cli.status;
 
-import io.probekv.cli.ClusterSurvey;
+import io.probekv.cli.ServerReplies;
 import io.probekv.client.ClientOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -42,41 +44,51 @@ public record ClusterReport(
 
   public static ClusterReport fetchReport(List<String> addresses, ClientOptions options)
       throws IOException {
-    return fromSurvey(
-        ClusterSurvey.queryServers(
+    return fromReplies(
+        ServerReplies.queryServers(
             addresses, options, new InspectRequest.GetStatus(), InspectReply.Status.class));
   }
 
-  static ClusterReport fromSurvey(ClusterSurvey<InspectReply.Status> survey) {
+  static ClusterReport fromReplies(ServerReplies<InspectReply.Status> result) {
     List<InspectReply.Replica> replicas =
-        survey.replies().values().stream().flatMap(status -> status.replicas().stream()).toList();
+        result.replies().values().stream().flatMap(status -> status.replicas().stream()).toList();
     Map<Integer, List<InspectReply.Replica>> replicasByGroup =
         replicas.stream().collect(Collectors.groupingBy(replica -> replica.status().groupId()));
     List<ServerRow> servers =
-        survey.map().servers().stream().map(server -> describeServer(server, survey)).toList();
+        result.map().servers().stream().map(server -> describeServer(server, result)).toList();
+    Map<Integer, String> causesByServer = diagnoseServers(result);
     List<ShardHealth> shards =
-        survey.map().listGroups().stream()
+        result.map().listGroups().stream()
             .map(
                 group ->
                     ShardHealth.diagnoseGroup(
-                        group,
-                        replicasByGroup.getOrDefault(group.id(), List.of()),
-                        survey.errors().keySet()))
+                        group, replicasByGroup.getOrDefault(group.id(), List.of()), causesByServer))
             .toList();
     boolean healthy =
         servers.stream().allMatch(server -> server.problem().isEmpty())
             && shards.stream().allMatch(shard -> shard.state() == ShardHealth.State.HEALTHY);
     return new ClusterReport(
-        Long.toHexString(survey.map().clusterId()),
+        ClusterMap.formatClusterId(result.map().clusterId()),
         healthy,
         servers,
         shards,
         findHotKeys(replicas));
   }
 
+  private static Map<Integer, String> diagnoseServers(ServerReplies<InspectReply.Status> result) {
+    Map<Integer, String> causesByServer = new HashMap<>();
+    result.errors().keySet().forEach(serverId -> causesByServer.put(serverId, "is unreachable"));
+    for (InspectReply.Status status : result.replies().values()) {
+      if (status.isDiskFull()) {
+        causesByServer.put(status.serverId(), "has a full disk");
+      }
+    }
+    return causesByServer;
+  }
+
   private static ServerRow describeServer(
-      ServerInfo server, ClusterSurvey<InspectReply.Status> survey) {
-    InspectReply.Status status = survey.replies().get(server.id());
+      ServerInfo server, ServerReplies<InspectReply.Status> result) {
+    InspectReply.Status status = result.replies().get(server.id());
     if (status == null) {
       return new ServerRow(
           server.id(),
@@ -88,7 +100,7 @@ public record ClusterReport(
           0,
           0,
           0,
-          survey.errors().getOrDefault(server.id(), "no reply"));
+          result.errors().getOrDefault(server.id(), "no reply"));
     }
     return new ServerRow(
         server.id(),

@@ -7,7 +7,7 @@ import io.probekv.protocol.cluster.ShardInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * The health of one replication group, with the causes of any problem.
@@ -29,8 +29,9 @@ public record ShardHealth(
     UNAVAILABLE
   }
 
+  /** {@code causesByServer} has the problems that affect every replica of a server. */
   static ShardHealth diagnoseGroup(
-      ShardInfo group, List<InspectReply.Replica> replicas, Set<Integer> unreachableIds) {
+      ShardInfo group, List<InspectReply.Replica> replicas, Map<Integer, String> causesByServer) {
     InspectReply.Replica leader =
         replicas.stream()
             .filter(replica -> replica.status().role() == Role.LEADER)
@@ -44,8 +45,8 @@ public record ShardHealth(
     }
     for (int serverId : voters) {
       String cause =
-          unreachableIds.contains(serverId)
-              ? "is unreachable"
+          causesByServer.containsKey(serverId)
+              ? causesByServer.get(serverId)
               : diagnoseReplica(
                   serverId, replicas, leader == null ? List.of() : leader.status().followers());
       if (!cause.isEmpty()) {
@@ -79,19 +80,23 @@ public record ShardHealth(
       return "has no replica yet";
     }
     if (status.role() == Role.RECOVERING) {
-      return "is recovering: " + status.waitReason();
+      return "is " + status.waitReason();
     }
     for (ReplicaStatus.Follower follower : followers) {
       if (follower.serverId() == serverId && !follower.isCaughtUp()) {
-        return follower.isReceivingSnapshot()
-            ? "is receiving a snapshot"
-            : "lags by "
-                + follower.lagEntries()
-                + " entries and last answered the leader "
-                + follower.silenceMs()
-                + " ms ago";
+        return describeFollower(follower);
       }
     }
     return status.waitReason().isEmpty() ? "" : "reports: " + status.waitReason();
+  }
+
+  private static String describeFollower(ReplicaStatus.Follower follower) {
+    if (follower.isReceivingSnapshot()) {
+      return "is receiving a snapshot";
+    }
+    String lastReply = "last answered the leader " + follower.silenceMs() + " ms ago";
+    return follower.lagEntries() > 0
+        ? "lags by " + follower.lagEntries() + " entries and " + lastReply
+        : "is shutting down or slow to answer, sync or apply, and " + lastReply;
   }
 }

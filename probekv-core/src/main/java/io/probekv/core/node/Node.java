@@ -83,8 +83,7 @@ public final class Node {
       return;
     }
     for (ShardInfo group : context.startMap.listGroups()) {
-      if (group.hasMember(loop.getServerId())
-          && group.id() % loop.getLoopCount() == loop.getLoopIndex()) {
+      if (isAssignedGroup(group)) {
         StoreBatch state =
             group.id() == ClusterMap.PLACEMENT_GROUP_ID
                 ? Placement.createInitialState(context.startMap)
@@ -93,6 +92,12 @@ public final class Node {
             group.id(), group.replicas(), group.leaderHint(), state, () -> {});
       }
     }
+  }
+
+  /** Returns whether this server is a member of {@code group}, and this loop hosts it. */
+  public boolean isAssignedGroup(ShardInfo group) {
+    return group.hasMember(loop.getServerId())
+        && group.id() % loop.getLoopCount() == loop.getLoopIndex();
   }
 
   public Coordinator getCoordinator() {

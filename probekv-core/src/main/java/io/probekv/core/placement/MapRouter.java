@@ -11,10 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Routes by the server's map, and by this loop's own guesses of leaders until the map has newer
- * ones.
- */
+/** Routes by the server's map, and by this loop's presumed leaders until the map has newer ones. */
 final class MapRouter implements ShardRouter {
   private static final long REFRESH_INTERVAL_MS = 50;
 
@@ -74,21 +71,12 @@ final class MapRouter implements ShardRouter {
     }
   }
 
-  @Override
-  public void suspectLeader(int shardId, int serverId) {
-    if (getLeader(shardId) != serverId) {
-      return;
-    }
-    ShardInfo shard = map.findGroup(shardId);
-    if (shard == null) {
-      presumedLeaders.remove(shardId);
-    } else {
-      List<Integer> replicas = shard.replicas();
-      presumedLeaders.put(
-          shardId, (int) replicas.get((replicas.indexOf(serverId) + 1) % replicas.size()));
-    }
-    if (shardId != ClusterMap.PLACEMENT_GROUP_ID) {
-      reportStaleMap();
+  /** If {@code serverId} is the presumed placement leader, presumes the next replica instead. */
+  void suspectPlacementLeader(int serverId) {
+    if (getLeader(ClusterMap.PLACEMENT_GROUP_ID) == serverId) {
+      List<Integer> replicas = getClusterMap().placementReplicas();
+      int nextServerId = replicas.get((replicas.indexOf(serverId) + 1) % replicas.size());
+      presumedLeaders.put(ClusterMap.PLACEMENT_GROUP_ID, nextServerId);
     }
   }
 

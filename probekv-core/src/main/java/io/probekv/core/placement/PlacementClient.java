@@ -69,7 +69,7 @@ final class PlacementClient {
   void tick() {
     if (loop.getMonotonicMs() >= nextReportMs || (isReportRequested && unansweredCount == 0)) {
       if (unansweredCount > 0) {
-        router.suspectLeader(PLACEMENT_GROUP_ID, lastRecipientId);
+        router.suspectPlacementLeader(lastRecipientId);
       }
       sendReport();
     }

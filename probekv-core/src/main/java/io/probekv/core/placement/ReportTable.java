@@ -126,7 +126,7 @@ final class ReportTable {
     return server.isActive && server.isUp && server.report != null && !server.report.isStopping();
   }
 
-  /** Returns whether the server may be given load only for the sake of balance. */
+  /** Returns whether the server may receive leaders and replicas for load balancing. */
   boolean isWarmedUp(int serverId) {
     ServerReport report = getServer(serverId).report;
     return canReceiveReplicas(serverId)

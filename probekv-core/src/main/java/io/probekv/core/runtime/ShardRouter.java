@@ -19,12 +19,6 @@ public interface ShardRouter {
   void recordLeader(int shardId, int serverId);
 
   /**
-   * If {@code serverId} is the presumed leader of {@code shardId}, presumes the next replica
-   * instead.
-   */
-  void suspectLeader(int shardId, int serverId);
-
-  /**
    * Reports that {@code serverId} contradicted the map's range or replicas of {@code shardId}.
    * Rate-limited.
    */

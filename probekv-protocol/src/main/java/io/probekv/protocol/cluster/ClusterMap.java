@@ -4,6 +4,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.wire.Fixed;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,11 @@ public record ClusterMap(
             0,
             placementReplicas,
             placementReplicas.isEmpty() ? 0 : placementReplicas.get(0)));
+  }
+
+  /** Returns {@code clusterId} as it appears in messages and file names. */
+  public static String formatClusterId(long clusterId) {
+    return HexFormat.of().toHexDigits(clusterId);
   }
 
   public List<Integer> placementReplicas() {

@@ -108,14 +108,14 @@ public final class ClusterFounder {
 
   private static void checkIdentities(
       List<String> addresses, List<ClusterReply> identities, FoundingPlan plan) throws IOException {
-    String cluster = "cluster " + Long.toHexString(plan.map().clusterId());
+    String cluster = "cluster " + ClusterMap.formatClusterId(plan.map().clusterId());
     for (int i = 0; i < addresses.size(); i++) {
       if (identities.get(i) instanceof ClusterReply.Assigned assigned
           && assigned.plan().map().clusterId() != plan.map().clusterId()) {
         throw new IOException(
             addresses.get(i)
                 + " belongs to cluster "
-                + Long.toHexString(assigned.plan().map().clusterId())
+                + ClusterMap.formatClusterId(assigned.plan().map().clusterId())
                 + ", not "
                 + cluster);
       }

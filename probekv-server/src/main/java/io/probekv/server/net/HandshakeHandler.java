@@ -8,6 +8,7 @@ import io.probekv.client.transport.FrameDecoder;
 import io.probekv.client.transport.FrameWriter;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireReader;
@@ -96,11 +97,16 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
         || peer.serverId() == member.serverId()) {
       ChannelErrors.closeWithWarning(
           channel,
-          peer
-              + " does not match server "
+          "server "
+              + peer.serverId()
+              + " expected server "
+              + peer.targetServerId()
+              + " of cluster "
+              + ClusterMap.formatClusterId(peer.clusterId())
+              + ", but this is server "
               + member.serverId()
               + " of cluster "
-              + member.clusterId());
+              + ClusterMap.formatClusterId(member.clusterId()));
     } else {
       moveToLoop(target, () -> member.transport().acceptConnection(channel, peer));
     }
@@ -117,7 +123,10 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
         && client.clusterId() != 0
         && client.clusterId() != member.clusterId()) {
       refuseClient(
-          "the server belongs to cluster " + member.clusterId() + ", not " + client.clusterId());
+          "the server belongs to cluster "
+              + ClusterMap.formatClusterId(member.clusterId())
+              + ", not "
+              + ClusterMap.formatClusterId(client.clusterId()));
     } else {
       moveToLoop(
           target,

@@ -21,20 +21,20 @@ class DiskRecoveryTest {
 
   /** NuRaft 185. The storage layer turns a damaged disk into an empty one. */
   @Test
-  void replicaWithEmptyDiskCannotElectTheLaggard() {
-    checkLaggardIsNotElected(restarted::restartWithEmptyDisk);
+  void replicaWithEmptyDiskCannotElectTheLaggingReplica() {
+    checkLaggingReplicaIsNotElected(restarted::restartWithEmptyDisk);
   }
 
   @Test
-  void replicaWithOldDiskCannotElectTheLaggard() {
+  void replicaWithOldDiskCannotElectTheLaggingReplica() {
     SimDisk.Image image = restarted.disk.copyImage();
-    checkLaggardIsNotElected(() -> restarted.restartWithImage(image));
+    checkLaggingReplicaIsNotElected(() -> restarted.restartWithImage(image));
   }
 
   @Test
   void secondRestartDoesNotMakeAnOldDiskCurrent() {
     SimDisk.Image image = restarted.disk.copyImage();
-    checkLaggardIsNotElected(
+    checkLaggingReplicaIsNotElected(
         () -> {
           restarted.restartWithImage(image);
           cluster.runForMs(2000);
@@ -43,7 +43,7 @@ class DiskRecoveryTest {
         });
   }
 
-  private void checkLaggardIsNotElected(Runnable loseDisk) {
+  private void checkLaggingReplicaIsNotElected(Runnable loseDisk) {
     cluster.network.isolateServer(3);
     cluster.commitValue();
     leader.killProcess();
@@ -203,7 +203,7 @@ class DiskRecoveryTest {
     restarted.startProcess();
     cluster.runForMs(1000);
     assertThat(oldReplies).isNotEmpty();
-    checkLaggardIsNotElected(
+    checkLaggingReplicaIsNotElected(
         () -> {
           restarted.restartWithImage(image);
           oldReplies.forEach(cluster.network::deliverMessage);

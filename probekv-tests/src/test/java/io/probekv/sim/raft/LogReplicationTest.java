@@ -165,14 +165,14 @@ class LogReplicationTest {
     cluster.network.isolateServer(3);
     cluster.commitValues(0, 10_000, 0);
     cluster.transferLeadership(2);
-    List<Envelope> detours =
+    List<Envelope> rejectionsAndSnapshots =
         cluster.recordMessages(
             sent ->
                 sent.message() instanceof RaftMessage.AppendRejected
                     || sent.message() instanceof RaftMessage.SnapshotOffer);
     cluster.network.healPartitions();
     cluster.awaitConvergence();
-    assertThat(detours).hasSize(1);
+    assertThat(rejectionsAndSnapshots).hasSize(1);
   }
 
   /** Figure 8 of the Raft paper. */

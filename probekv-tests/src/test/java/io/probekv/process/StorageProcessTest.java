@@ -1,4 +1,4 @@
-package io.probekv.storage;
+package io.probekv.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class StorageProcessTest {
   @Test
   void killedServerRejoinsWithoutAbsentPeerAndDamagedLogIsRebuiltFromPeers() throws Exception {
-    try (LocalCluster cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(3, 3, 0));
+    try (LocalCluster cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(3, 3));
         ProbeKvClient client = ProbeKvClient.connect(cluster.getConnectString())) {
       Path dataDirectory = Path.of(cluster.getServer(1).dataDir());
       assertThatThrownBy(() -> DataDirectory.open(dataDirectory))

@@ -1,9 +1,8 @@
-package io.probekv.storage;
+package io.probekv.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.probekv.cli.Main;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.client.ProbeKvClient;
@@ -12,8 +11,6 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +38,7 @@ class BackupProcessTest {
     Path file = directory.resolve("cluster.backup");
     Map<String, ScanEntry> expected;
     int transfersBeforeBackup;
-    try (LocalCluster source = LocalCluster.startTemporary(ClusterSettings.createSmall(3, 6, 0));
+    try (LocalCluster source = LocalCluster.startTemporary(ClusterSettings.createSmall(3, 6));
         ProbeKvClient client = ProbeKvClient.connect(source.getConnectString())) {
       writeStaticKeys(client);
       expected = scanEntries(client, "static:");
@@ -57,7 +54,7 @@ class BackupProcessTest {
       assertThat(runCommand(2, "backup", "--connect", source.getConnectString(), file.toString()))
           .contains("already exists");
     }
-    try (LocalCluster target = LocalCluster.startTemporary(ClusterSettings.createSmall(1, 2, 0));
+    try (LocalCluster target = LocalCluster.startTemporary(ClusterSettings.createSmall(1, 2));
         ProbeKvClient client = ProbeKvClient.connect(target.getConnectString())) {
       byte[] bytes = Files.readAllBytes(file);
       bytes[bytes.length - 100] ^= 1;
@@ -146,14 +143,8 @@ class BackupProcessTest {
         });
   }
 
+  /** Returns the standard error of the command. */
   private static String runCommand(int expectedExitCode, String... arguments) {
-    StringWriter output = new StringWriter();
-    int exitCode =
-        Main.createCommandLine()
-            .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(output))
-            .execute(arguments);
-    assertThat(exitCode).as("%s", output).isEqualTo(expectedExitCode);
-    return output.toString();
+    return CommandResult.runCommand(arguments).assertExitCode(expectedExitCode).errors();
   }
 }

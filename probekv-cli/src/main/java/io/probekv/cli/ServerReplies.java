@@ -24,11 +24,11 @@ import java.util.concurrent.TimeUnit;
  * @param replies by server id
  * @param errors by server id, for each server without a reply
  */
-public record ClusterSurvey<R extends Reply>(
+public record ServerReplies<R extends Reply>(
     ClusterMap map, Map<Integer, R> replies, Map<Integer, String> errors) {
   private static final int TIMEOUT_SECONDS = 5;
 
-  public static <R extends Reply> ClusterSurvey<R> queryServers(
+  public static <R extends Reply> ServerReplies<R> queryServers(
       ConnectOptions connect, Request request, Class<R> replyType) throws IOException {
     return queryServers(connect.getAddresses(), connect.createClientOptions(), request, replyType);
   }
@@ -36,7 +36,7 @@ public record ClusterSurvey<R extends Reply>(
   /**
    * Learns the members from the first of {@code addresses} that answers, and asks them in parallel.
    */
-  public static <R extends Reply> ClusterSurvey<R> queryServers(
+  public static <R extends Reply> ServerReplies<R> queryServers(
       List<String> addresses, ClientOptions options, Request request, Class<R> replyType)
       throws IOException {
     ClusterMap map = fetchMap(addresses, options);
@@ -44,20 +44,27 @@ public record ClusterSurvey<R extends Reply>(
     for (ServerInfo server : map.servers()) {
       pending.put(server.id(), sendRequest(server.address(), options, request));
     }
-    ClusterSurvey<R> survey = new ClusterSurvey<>(map, new TreeMap<>(), new TreeMap<>());
+    ServerReplies<R> result = new ServerReplies<>(map, new TreeMap<>(), new TreeMap<>());
     pending.forEach(
         (serverId, future) -> {
           Reply reply = future.join();
           if (replyType.isInstance(reply)) {
-            survey.replies.put(serverId, replyType.cast(reply));
+            result.replies.put(serverId, replyType.cast(reply));
           } else {
-            survey.errors.put(serverId, describeError(reply));
+            result.errors.put(serverId, describeError(reply));
           }
         });
-    if (survey.replies.isEmpty()) {
-      throw new IOException("no server answered: " + survey.errors.values().iterator().next());
+    if (result.replies.isEmpty()) {
+      throw new IOException("no server answered: " + result.errors.values().iterator().next());
     }
-    return survey;
+    return result;
+  }
+
+  /** Prints the error of each server without a reply to standard error. */
+  public void printErrors() {
+    errors.forEach(
+        (serverId, error) ->
+            System.err.println("probekv: server " + serverId + " is not included: " + error));
   }
 
   private static ClusterMap fetchMap(List<String> addresses, ClientOptions options)

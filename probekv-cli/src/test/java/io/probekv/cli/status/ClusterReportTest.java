@@ -1,0 +1,75 @@
+package io.probekv.cli.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.cli.ServerReplies;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.cluster.ShardInfo;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class ClusterReportTest {
+  private static final List<Integer> VOTERS = List.of(1, 2);
+  private static final Membership MEMBERSHIP = new Membership(1, VOTERS, List.of());
+  private static final ClusterMap MAP =
+      new ClusterMap(
+          0xab,
+          1,
+          List.of(new ServerInfo(1, "a", "db1:7400"), new ServerInfo(2, "b", "db2:7400")),
+          List.of(new ShardInfo(1, 0, Key.SLOT_COUNT, VOTERS, 1)),
+          VOTERS);
+
+  @Test
+  void followerWithAFullDiskIsNotReportedAsLagging() {
+    assertThat(diagnoseFollower(0, true)).containsExactly("server 2 has a full disk");
+  }
+
+  @Test
+  void lagIsReportedOnlyIfEntriesAreMissing() {
+    assertThat(diagnoseFollower(7, false))
+        .containsExactly("server 2 lags by 7 entries and last answered the leader 900 ms ago");
+    assertThat(diagnoseFollower(0, false))
+        .singleElement()
+        .asString()
+        .doesNotContain("lags")
+        .endsWith("900 ms ago");
+  }
+
+  private static List<String> diagnoseFollower(long lagEntries, boolean isDiskFull) {
+    ReplicaStatus.Follower follower =
+        new ReplicaStatus.Follower(2, lagEntries, 900, false, false, false);
+    Map<Integer, InspectReply.Status> replies =
+        Map.of(
+            1,
+            createStatus(1, ReplicaStatus.Role.LEADER, List.of(follower), false),
+            2,
+            createStatus(2, ReplicaStatus.Role.FOLLOWER, List.of(), isDiskFull));
+    return ClusterReport.fromReplies(new ServerReplies<>(MAP, replies, Map.of()))
+        .shards()
+        .get(1)
+        .causes();
+  }
+
+  private static InspectReply.Status createStatus(
+      int serverId,
+      ReplicaStatus.Role role,
+      List<ReplicaStatus.Follower> followers,
+      boolean isDiskFull) {
+    ReplicaStatus replica =
+        new ReplicaStatus(1, serverId, role, 2, 1, MEMBERSHIP, MEMBERSHIP, 9, 9, 9, followers, "");
+    return new InspectReply.Status(
+        serverId,
+        0,
+        0,
+        List.of(),
+        0,
+        isDiskFull,
+        List.of(new InspectReply.Replica(replica, null, 0)));
+  }
+}
