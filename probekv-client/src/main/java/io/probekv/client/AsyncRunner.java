@@ -8,11 +8,18 @@ import org.jspecify.annotations.Nullable;
 /** Runs an asynchronous function on one loop until it commits. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to the result future.
 final class AsyncRunner<T extends @Nullable Object> {
+  /**
+   * About 4 s of backoff. The budget's constant refill alone would let a few transactions retry
+   * until their timeout.
+   */
+  private static final int MAX_OVERLOAD_RETRIES = 16;
+
   private final ClientLoop loop;
   private final TransactionOptions options;
   private final Function<AsyncTransaction, CompletableFuture<T>> function;
   private final RetryState retries;
   private final CompletableFuture<T> result = new CompletableFuture<>();
+  private int overloadRetryCount;
 
   AsyncRunner(
       ClientLoop loop,
@@ -60,6 +67,10 @@ final class AsyncRunner<T extends @Nullable Object> {
     }
   }
 
+  private boolean tryAcquireOverloadRetry() {
+    return ++overloadRetryCount <= MAX_OVERLOAD_RETRIES && loop.getRetryBudget().tryAcquire();
+  }
+
   private void retryOrFail(Throwable cause) {
     if (!(cause instanceof ProbeKvException failure)) {
       result.completeExceptionally(cause);
@@ -69,8 +80,7 @@ final class AsyncRunner<T extends @Nullable Object> {
       long delayMicros = retries.recordFailure(failure);
       boolean needsBudget =
           failure.getCode() == ErrorCode.OVERLOADED && !retries.isOutcomeUnknown();
-      if (delayMicros == RetryState.NO_RETRY
-          || (needsBudget && !loop.getRetryBudget().tryAcquire())) {
+      if (delayMicros == RetryState.NO_RETRY || (needsBudget && !tryAcquireOverloadRetry())) {
         result.completeExceptionally(retries.getFinalFailure(failure));
       } else {
         loop.schedule(delayMicros, this::runAttempt);

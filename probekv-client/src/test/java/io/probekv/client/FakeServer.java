@@ -1,6 +1,5 @@
 package io.probekv.client;
 
-import java.util.concurrent.CompletableFuture;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
@@ -18,6 +17,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -34,7 +34,7 @@ final class FakeServer implements AutoCloseable {
   volatile ClusterMap map;
   volatile boolean paused;
   private final ServerSocket listener;
-private final CompletableFuture<Void> acceptor;
+  private final CompletableFuture<Void> acceptor;
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
@@ -113,8 +113,8 @@ private final CompletableFuture<Void> acceptor;
   @Override
   public void close() throws IOException {
     listener.close();
-// The port accepts connections until a blocked accept() has returned.
-acceptor.join();
+    // The port accepts connections until a blocked accept() has returned.
+    acceptor.join();
     for (Socket socket : sockets) {
       socket.close();
     }

@@ -13,6 +13,7 @@ import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectReply.Replica;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -103,7 +104,7 @@ final class HealthMonitor {
       return "the disk is full";
     }
     if (!missingShardIds.isEmpty()) {
-      return "shard " + missingShardIds.get(0) + " has no replica on this server yet";
+      return "shard " + Collections.min(missingShardIds) + " has no replica on this server yet";
     }
     for (Replica replica : status.replicas()) {
       int groupId = replica.status().groupId();

@@ -10,6 +10,7 @@ import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.server.bootstrap.Assignment;
 import io.probekv.server.bootstrap.Bootstrapper;
 import io.probekv.server.http.HttpEndpoints;
@@ -143,7 +144,7 @@ public final class Server {
     LOG.info(
         "Running as server {} of cluster {}",
         assignment.serverId(),
-        Long.toHexString(assignment.map().clusterId()));
+        ClusterMap.formatClusterId(assignment.map().clusterId()));
   }
 
   /**
@@ -173,7 +174,7 @@ public final class Server {
   private void startNodes(Assignment assignment, ServerStorage openedStorage) {
     ServerContext shared =
         new ServerContext(
-            settings.node(), assignment.map(), assignment.isFounding(), bootstrapper::saveMap);
+            settings.node(), assignment.map(), assignment.isBootstrapping(), bootstrapper::saveMap);
     // All nodes exist before any starts, and all have started before any loop ends its turn.
     Phaser barrier = new Phaser(loops.size() + 1);
     for (LoopContext context : loops) {

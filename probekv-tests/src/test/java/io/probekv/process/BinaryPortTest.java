@@ -15,12 +15,15 @@ import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.WireReader;
+import io.probekv.server.storage.ServerIdentity;
+import io.probekv.server.storage.StorageSettings;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -46,8 +49,12 @@ final class BinaryPortTest {
 
   @AfterAll
   static void stopServer() {
+    Path syncCounter =
+        StorageSettings.resolveSyncCounterFile(
+            new ServerIdentity(client.getClusterMap().clusterId(), 1));
     client.close();
     cluster.close();
+    assertThat(syncCounter).doesNotExist();
   }
 
   @AfterEach

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 
-/** A serial store whose hundredth writing commits suffer a chosen fault. */
+/** A serial store that injects a fault into every hundredth writing commit. */
 final class InMemoryTarget implements Target, Dataset {
   enum Fault {
     NONE,

@@ -4,7 +4,7 @@ import io.probekv.cli.ConnectOptions;
 import io.probekv.cli.OptionChecks;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
-import io.probekv.server.bootstrap.ClusterFounder;
+import io.probekv.server.bootstrap.ClusterInitializer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "init",
     description =
-        "Found a cluster on running, empty servers. List all of them in --connect. Safe to repeat.")
+        "Initialize a cluster on running, empty servers. List all of them in --connect. Safe to repeat.")
 public final class InitCommand implements Callable<Integer> {
   @Mixin ConnectOptions connect = new ConnectOptions();
 
@@ -42,14 +42,14 @@ public final class InitCommand implements Callable<Integer> {
     OptionChecks.requireRange(
         "--connect address count", connect.getAddresses().size(), 1, ClusterMap.MAX_SERVERS);
     ClusterMap map =
-        ClusterFounder.foundCluster(
+        ClusterInitializer.initializeCluster(
             connect.getAddresses(),
             shardCount == null ? 0 : shardCount,
             Duration.ofSeconds(timeoutSeconds),
             connect.createClientOptions());
     long zoneCount = map.servers().stream().map(ServerInfo::zone).distinct().count();
     System.out.printf(
-        "Cluster %s was founded with %d servers, %d zones and %d shards.%n",
+        "Cluster %s was initialized with %d servers, %d zones and %d shards.%n",
         ClusterMap.formatClusterId(map.clusterId()),
         map.servers().size(),
         zoneCount,

@@ -14,7 +14,8 @@ import java.util.List;
 /**
  * The content of {@code cluster.json}.
  *
- * @param initialized whether the cluster was founded; if so, empty servers never found it again
+ * @param initialized whether the cluster was initialized; if so, empty servers never initialize it
+ *     again
  */
 record ClusterFile(List<LocalServer> servers, ClusterSettings settings, boolean initialized) {
   static final String NAME = "cluster.json";

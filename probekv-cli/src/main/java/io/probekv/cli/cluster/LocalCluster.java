@@ -1,7 +1,9 @@
 package io.probekv.cli.cluster;
 
 import io.probekv.cli.OptionChecks;
-import io.probekv.server.bootstrap.ClusterFounder;
+import io.probekv.server.bootstrap.ClusterInitializer;
+import io.probekv.server.storage.ServerIdentity;
+import io.probekv.server.storage.StorageSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,6 +33,9 @@ public final class LocalCluster implements AutoCloseable {
   private final Lifetime lifetime;
   private final List<LocalServer> servers = new CopyOnWriteArrayList<>();
   private boolean initialized;
+
+  /** 0 unless this instance initialized the cluster. */
+  private volatile long clusterId;
 
   private LocalCluster(Path directory, ClusterFile file, Lifetime lifetime) throws IOException {
     this.directory = directory.toRealPath();
@@ -130,11 +135,13 @@ public final class LocalCluster implements AutoCloseable {
   public void startServers() throws IOException {
     startProcesses(getServerIds().filter(id -> !isRunning(id)).toArray());
     if (!initialized) {
-      ClusterFounder.foundCluster(
-          servers.stream().map(LocalServer::address).toList(),
-          settings.shardCount(),
-          ServerWaits.START_TIMEOUT,
-          settings.createClientOptions());
+      clusterId =
+          ClusterInitializer.initializeCluster(
+                  servers.stream().map(LocalServer::address).toList(),
+                  settings.shardCount(),
+                  ServerWaits.START_TIMEOUT,
+                  settings.createClientOptions())
+              .clusterId();
       initialized = true;
       saveFile();
     }
@@ -226,6 +233,10 @@ public final class LocalCluster implements AutoCloseable {
       }
       if (lifetime == Lifetime.TEMPORARY) {
         FileTrees.deleteTree(directory);
+        for (LocalServer server : servers) {
+          Files.deleteIfExists(
+              StorageSettings.resolveSyncCounterFile(new ServerIdentity(clusterId, server.id())));
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

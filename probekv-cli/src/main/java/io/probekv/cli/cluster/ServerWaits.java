@@ -1,12 +1,12 @@
 package io.probekv.cli.cluster;
 
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
+import java.util.stream.IntStream;
 
 /** Polls a local server's process, ports and HTTP endpoints, each with a timeout. */
 final class ServerWaits {

@@ -73,13 +73,13 @@ public final class Node {
   }
 
   /**
-   * Opens this loop's replicas, and creates them if this start founds the cluster. Runs on the
+   * Opens this loop's replicas, and creates them if this start initializes the cluster. Runs on the
    * loop.
    */
   public void start() {
     placement.start(replicaHost, new ShardHostAdapter(shardHost), coordinator::startDraining);
     replicaHost.start();
-    if (!context.isFounding) {
+    if (!context.isBootstrapping) {
       return;
     }
     for (ShardInfo group : context.startMap.listGroups()) {
@@ -151,7 +151,8 @@ public final class Node {
   }
 
   private @Nullable String checkRequest(ClusterRequest request) {
-    if (request instanceof ClusterRequest.GetIdentity || request instanceof ClusterRequest.Found) {
+    if (request instanceof ClusterRequest.GetIdentity
+        || request instanceof ClusterRequest.Initialize) {
       return "server " + loop.getServerId() + " already belongs to a cluster";
     }
     if (request instanceof ClusterRequest.Split split

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 public final class ServerContext {
   final NodeSettings settings;
   final ClusterMap startMap;
-  final boolean isFounding;
+  final boolean isBootstrapping;
   final Consumer<ClusterMap> mapListener;
   final LocalReplicas localReplicas = new LocalReplicas();
   private final Map<Integer, Node> nodesByLoop = new HashMap<>();
@@ -22,18 +22,18 @@ public final class ServerContext {
    * Creates the context of one process.
    *
    * @param startMap any map of the cluster that lists this server, however old
-   * @param isFounding whether to create the groups of {@code startMap}; true at most once per
+   * @param isBootstrapping whether to create the groups of {@code startMap}; true at most once per
    *     server
    * @param mapListener is called on loop 0 with each newer map, which the next start should use
    */
   public ServerContext(
       NodeSettings settings,
       ClusterMap startMap,
-      boolean isFounding,
+      boolean isBootstrapping,
       Consumer<ClusterMap> mapListener) {
     this.settings = settings;
     this.startMap = startMap;
-    this.isFounding = isFounding;
+    this.isBootstrapping = isBootstrapping;
     this.mapListener = mapListener;
   }
 

@@ -34,16 +34,15 @@ final class PlacementGroup implements StateMachine {
   private static final Codec<Command> COMMAND_CODEC = Codec.of(Command.class);
 
   /**
-   * The checkpointed state. The founding counts set the number of shards that a grown cluster
-   * needs.
+   * The checkpointed state. The initial counts set the number of shards that a grown cluster needs.
    */
   record State(
       int formatVersion,
       ClusterMap map,
       int nextServerId,
       int nextShardId,
-      int foundingServerCount,
-      int foundingShardCount) {}
+      int initialServerCount,
+      int initialShardCount) {}
 
   private record Command(int formatVersion, MapDelta delta, int nextShardId) {}
 
@@ -177,8 +176,8 @@ final class PlacementGroup implements StateMachine {
             getMap().applyDeltas(List.of(delta)),
             nextServerId,
             command.nextShardId(),
-            state.foundingServerCount(),
-            state.foundingShardCount());
+            state.initialServerCount(),
+            state.initialShardCount());
     if (recentDeltas.size() == MAX_RETAINED_DELTAS) {
       recentDeltas.removeFirst();
     }

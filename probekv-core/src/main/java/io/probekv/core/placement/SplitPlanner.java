@@ -64,7 +64,7 @@ final class SplitPlanner {
   }
 
   /**
-   * Halves the widest shards until each server has two, or as many as at the founding if that is
+   * Halves the widest shards until each server has two, or as many as at initialization if that is
    * fewer.
    */
   void planGrowthSplits() {
@@ -75,7 +75,7 @@ final class SplitPlanner {
     int targetCount =
         Math.min(
             serverCount * InitialMap.SHARDS_PER_SERVER,
-            serverCount * state.foundingShardCount() / state.foundingServerCount());
+            serverCount * state.initialShardCount() / state.initialServerCount());
     int splitCount =
         Math.min(targetCount - getPlannedShardCount(), MAX_CONCURRENT_SPLITS - splitsBySlot.size());
     if (splitCount <= 0) {

@@ -1,7 +1,7 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.FoundingPlan;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
@@ -12,13 +12,13 @@ public sealed interface ClusterReply extends Reply {
   @Tag(32)
   record CurrentMap(int serverId, ClusterMap map) implements ClusterReply {}
 
-  /** The server belongs to no cluster yet. See {@link FoundingPlan} for {@code nonce}. */
+  /** The server belongs to no cluster yet. See {@link BootstrapPlan} for {@code nonce}. */
   @Tag(33)
   record Unassigned(String zone, String address, @Fixed long nonce) implements ClusterReply {}
 
-  /** The server belongs to the cluster that {@code plan} founded. */
+  /** The server belongs to the cluster that {@code plan} initialized. */
   @Tag(34)
-  record Assigned(FoundingPlan plan) implements ClusterReply {}
+  record Assigned(BootstrapPlan plan) implements ClusterReply {}
 
   /** The joining server is the member {@code serverId} of {@code map}. */
   @Tag(35)

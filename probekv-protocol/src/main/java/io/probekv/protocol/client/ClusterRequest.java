@@ -1,6 +1,6 @@
 package io.probekv.protocol.client;
 
-import io.probekv.protocol.cluster.FoundingPlan;
+import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.wire.Tag;
 
@@ -16,7 +16,7 @@ public sealed interface ClusterRequest extends Request {
 
   /** Gives an unassigned server its identity. The reply is {@link ClusterReply.Assigned}. */
   @Tag(34)
-  record Found(FoundingPlan plan) implements ClusterRequest {}
+  record Initialize(BootstrapPlan plan) implements ClusterRequest {}
 
   /**
    * Adds a server, or finds the member that has {@code address}. The reply is {@link

@@ -5,6 +5,6 @@ import io.probekv.protocol.cluster.ClusterMap;
 /**
  * A server's identity in its cluster.
  *
- * @param isFounding whether this process creates the groups of {@code map}
+ * @param isBootstrapping whether this process creates the groups of {@code map}
  */
-public record Assignment(int serverId, ClusterMap map, boolean isFounding) {}
+public record Assignment(int serverId, ClusterMap map, boolean isBootstrapping) {}

@@ -11,8 +11,8 @@ import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
+import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.FoundingPlan;
 import io.probekv.protocol.cluster.ServerInfo;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -33,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds a server's identity: in its data directory, in a founding plan, or by joining through a
+ * Finds a server's identity: in its data directory, in a bootstrap plan, or by joining through a
  * seed.
  *
  * <p>Only a plan that contains this process's nonce makes it create groups. A server with an empty
@@ -98,12 +98,12 @@ public final class Bootstrapper implements AutoCloseable {
 
   /** Answers a request about the server's identity without blocking. Returns null for any other. */
   public @Nullable Reply handleRequest(Request request) {
-    if (request instanceof ClusterRequest.Found found) {
-      acceptPlan(found.plan());
+    if (request instanceof ClusterRequest.Initialize initialize) {
+      acceptPlan(initialize.plan());
       if (!membership.isDone()) {
         return Reply.Failure.of(
             ErrorCode.ERR,
-            "the founding plan has no server with zone " + zone + " and address " + address);
+            "the bootstrap plan has no server with zone " + zone + " and address " + address);
       }
     } else if (!(request instanceof ClusterRequest.GetIdentity)) {
       return null;
@@ -114,7 +114,7 @@ public final class Bootstrapper implements AutoCloseable {
     return new ClusterReply.Assigned(membership.join().plan());
   }
 
-  private void acceptPlan(FoundingPlan plan) {
+  private void acceptPlan(BootstrapPlan plan) {
     ServerInfo server = plan.map().findServerByAddress(address);
     if (server != null && server.zone().equals(zone)) {
       membership.complete(new MembershipFile(server, plan.map(), plan));
@@ -178,7 +178,7 @@ public final class Bootstrapper implements AutoCloseable {
         instanceof ClusterReply.Assigned seed)) {
       return;
     }
-    FoundingPlan plan = seed.plan();
+    BootstrapPlan plan = seed.plan();
     if (plan.nonces().contains(nonce)) {
       acceptPlan(plan);
     }

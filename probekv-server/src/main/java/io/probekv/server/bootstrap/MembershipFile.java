@@ -1,8 +1,8 @@
 package io.probekv.server.bootstrap;
 
 import io.probekv.protocol.Printable;
+import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.FoundingPlan;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.server.storage.DurableFiles;
@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * The file {@code membership}: the server's identity and its last saved map, so that a restart
  * needs no other server. It holds a 4-byte format version, a CRC-32C, and this record.
  */
-record MembershipFile(ServerInfo server, ClusterMap map, FoundingPlan plan) {
+record MembershipFile(ServerInfo server, ClusterMap map, BootstrapPlan plan) {
   private static final String FILE_NAME = "membership";
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;

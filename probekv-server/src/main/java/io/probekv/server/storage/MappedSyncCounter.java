@@ -1,6 +1,7 @@
 package io.probekv.server.storage;
 
 import io.probekv.core.storage.log.SyncCounter;
+import io.probekv.protocol.cluster.ClusterMap;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -12,7 +13,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Locale;
 import java.util.Set;
 
 /**
@@ -36,10 +36,7 @@ final class MappedSyncCounter implements SyncCounter {
     if (!Files.isDirectory(directory)) {
       return new MappedSyncCounter(ByteBuffer.allocateDirect(SIZE_BYTES));
     }
-    Path file =
-        directory.resolve(
-            String.format(
-                Locale.ROOT, "probekv-%016x-%d.v1", identity.clusterId(), identity.serverId()));
+    Path file = resolveFile(directory, identity);
     try (FileChannel channel =
         FileChannel.open(
             file,
@@ -52,6 +49,15 @@ final class MappedSyncCounter implements SyncCounter {
       requireOwnership(directory, file);
       return new MappedSyncCounter(channel.map(FileChannel.MapMode.READ_WRITE, 0, SIZE_BYTES));
     }
+  }
+
+  static Path resolveFile(Path directory, ServerIdentity identity) {
+    return directory.resolve(
+        "probekv-"
+            + ClusterMap.formatClusterId(identity.clusterId())
+            + "-"
+            + identity.serverId()
+            + ".v1");
   }
 
   /**

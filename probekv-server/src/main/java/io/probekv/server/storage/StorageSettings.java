@@ -16,6 +16,7 @@ import java.nio.file.Path;
 public record StorageSettings(
     long memoryBytes, LogSettings log, long minSyncIntervalMicros, Path syncCounterDirectory) {
   private static final long MIN_MEMORY_BYTES = 16 << 20;
+  private static final Path DEFAULT_SYNC_COUNTER_DIRECTORY = Path.of("/dev/shm");
 
   public StorageSettings {
     if (memoryBytes < MIN_MEMORY_BYTES) {
@@ -26,7 +27,15 @@ public record StorageSettings(
 
   public static StorageSettings forMemory(long memoryBytes) {
     return new StorageSettings(
-        memoryBytes, new LogSettings(16 << 20, 1L << 30, 4_000_000), 1000, Path.of("/dev/shm"));
+        memoryBytes,
+        new LogSettings(16 << 20, 1L << 30, 4_000_000),
+        1000,
+        DEFAULT_SYNC_COUNTER_DIRECTORY);
+  }
+
+  /** Returns the sync counter of a server whose settings come from {@link #forMemory}. */
+  public static Path resolveSyncCounterFile(ServerIdentity identity) {
+    return MappedSyncCounter.resolveFile(DEFAULT_SYNC_COUNTER_DIRECTORY, identity);
   }
 
   LogSettings fitLogToDisk(long diskBytes) {

@@ -8,8 +8,8 @@ import io.probekv.core.placement.InitialMap;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.FoundingPlan;
 import io.probekv.protocol.cluster.MapDelta;
 import io.probekv.protocol.cluster.ServerInfo;
 import java.io.IOException;
@@ -28,18 +28,18 @@ class BootstrapperTest {
     return new Bootstrapper(directory, zone, SERVER.address(), List.of(), ClientOptions.DEFAULT);
   }
 
-  private ClusterRequest.Found foundCluster() throws IOException {
+  private ClusterRequest.Initialize initializeCluster() throws IOException {
     try (Bootstrapper bootstrapper = createBootstrapper("a")) {
       long nonce =
           ((ClusterReply.Unassigned) bootstrapper.handleRequest(new ClusterRequest.GetIdentity()))
               .nonce();
       ClusterMap map = InitialMap.build(7, List.of(SERVER), 2);
-      ClusterRequest.Found request =
-          new ClusterRequest.Found(new FoundingPlan(map, List.of(nonce)));
+      ClusterRequest.Initialize request =
+          new ClusterRequest.Initialize(new BootstrapPlan(map, List.of(nonce)));
       Reply reply = bootstrapper.handleRequest(request);
-      FoundingPlan concurrentPlan =
-          new FoundingPlan(InitialMap.build(8, List.of(SERVER), 2), List.of(nonce));
-      assertThat(bootstrapper.handleRequest(new ClusterRequest.Found(concurrentPlan)))
+      BootstrapPlan concurrentPlan =
+          new BootstrapPlan(InitialMap.build(8, List.of(SERVER), 2), List.of(nonce));
+      assertThat(bootstrapper.handleRequest(new ClusterRequest.Initialize(concurrentPlan)))
           .isEqualTo(reply);
       assertThat(bootstrapper.awaitMembership()).isEqualTo(new Assignment(1, map, true));
       bootstrapper.saveMap(
@@ -50,17 +50,17 @@ class BootstrapperTest {
 
   @Test
   void restartUsesTheSavedMapAndDoesNotFoundAgain() throws IOException {
-    foundCluster();
+    initializeCluster();
     try (Bootstrapper bootstrapper = createBootstrapper("a")) {
       Assignment assignment = bootstrapper.awaitMembership();
-      assertThat(assignment.isFounding()).isFalse();
+      assertThat(assignment.isBootstrapping()).isFalse();
       assertThat(assignment.map().version()).isEqualTo(2);
     }
   }
 
   @Test
   void repeatedInitDoesNotLetAWipedServerFoundAgain() throws IOException {
-    ClusterRequest.Found request = foundCluster();
+    ClusterRequest.Initialize request = initializeCluster();
     Files.delete(directory.resolve("membership"));
     try (Bootstrapper bootstrapper = createBootstrapper("a")) {
       assertThat(bootstrapper.handleRequest(request)).isInstanceOf(ClusterReply.Assigned.class);
@@ -71,7 +71,7 @@ class BootstrapperTest {
 
   @Test
   void damageToAnyByteOfTheFileLeavesTheServerUnassigned() throws IOException {
-    foundCluster();
+    initializeCluster();
     Path file = directory.resolve("membership");
     byte[] original = Files.readAllBytes(file);
     for (int i = 0; i < original.length; i++) {
@@ -84,7 +84,7 @@ class BootstrapperTest {
 
   @Test
   void restartInAnotherZoneIsRefused() throws IOException {
-    foundCluster();
+    initializeCluster();
     assertThatThrownBy(() -> createBootstrapper("b"))
         .hasMessageContaining("server 1 with zone a")
         .hasMessageContaining("not zone b");

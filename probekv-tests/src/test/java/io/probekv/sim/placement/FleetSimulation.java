@@ -63,13 +63,13 @@ public final class FleetSimulation implements Runnable {
 
   @Override
   public void run() {
-    int foundingCount = growSeconds > 0 ? 3 : serverCount;
+    int initialCount = growSeconds > 0 ? 3 : serverCount;
     cluster =
         SimCluster.startCluster(
             seed,
             new SimCluster.Settings(
-                foundingCount,
-                InitialMap.getDefaultShardCount(foundingCount),
+                initialCount,
+                InitialMap.getDefaultShardCount(initialCount),
                 loopCount,
                 NodeSettings.DEFAULT.withCacheBytes(1 << 20)));
     if (growSeconds > 0) {

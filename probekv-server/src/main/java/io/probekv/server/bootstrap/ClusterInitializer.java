@@ -7,8 +7,8 @@ import io.probekv.core.placement.InitialMap;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.FoundingPlan;
 import io.probekv.protocol.cluster.ServerInfo;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -27,9 +27,10 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Founds a cluster on running, unassigned servers. Repeating it completes an interrupted founding.
+ * Initializes a cluster on running, unassigned servers. Repeating it completes an interrupted
+ * initialization.
  */
-public final class ClusterFounder {
+public final class ClusterInitializer {
   private static final int MAX_CONCURRENT_CALLS = 32;
   private static final long RETRY_MS = 100;
 
@@ -37,7 +38,7 @@ public final class ClusterFounder {
   private final ClientOptions options;
   private final long deadlineNanos;
 
-  private ClusterFounder(ExecutorService executor, ClientOptions options, Duration timeout) {
+  private ClusterInitializer(ExecutorService executor, ClientOptions options, Duration timeout) {
     this.executor = executor;
     this.options = options;
     deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -50,12 +51,13 @@ public final class ClusterFounder {
    * @param shardCount the number of shards, or 0 for the default; an existing cluster keeps its own
    * @param timeout how long to wait for servers that do not answer yet
    */
-  public static ClusterMap foundCluster(
+  public static ClusterMap initializeCluster(
       List<String> addresses, int shardCount, Duration timeout, ClientOptions options)
       throws IOException {
     ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_CALLS);
     try {
-      return new ClusterFounder(executor, options, timeout).assignServers(addresses, shardCount);
+      return new ClusterInitializer(executor, options, timeout)
+          .assignServers(addresses, shardCount);
     } finally {
       executor.shutdownNow();
     }
@@ -63,7 +65,7 @@ public final class ClusterFounder {
 
   private ClusterMap assignServers(List<String> addresses, int shardCount) throws IOException {
     List<ClusterReply> identities = callServers(addresses, new ClusterRequest.GetIdentity());
-    FoundingPlan plan = findExistingPlan(identities);
+    BootstrapPlan plan = findExistingPlan(identities);
     if (plan == null) {
       plan =
           createPlan(
@@ -72,14 +74,14 @@ public final class ClusterFounder {
       // Concurrent runs ask the same server first, so that only one of their plans is distributed.
       List<String> arbiter =
           List.of(addresses.get(plan.nonces().indexOf(Collections.min(plan.nonces()))));
-      checkIdentities(arbiter, callServers(arbiter, new ClusterRequest.Found(plan)), plan);
+      checkIdentities(arbiter, callServers(arbiter, new ClusterRequest.Initialize(plan)), plan);
     }
     checkIdentities(addresses, identities, plan);
-    checkIdentities(addresses, callServers(addresses, new ClusterRequest.Found(plan)), plan);
+    checkIdentities(addresses, callServers(addresses, new ClusterRequest.Initialize(plan)), plan);
     return plan.map();
   }
 
-  private static @Nullable FoundingPlan findExistingPlan(List<ClusterReply> identities) {
+  private static @Nullable BootstrapPlan findExistingPlan(List<ClusterReply> identities) {
     for (ClusterReply identity : identities) {
       if (identity instanceof ClusterReply.Assigned assigned) {
         return assigned.plan();
@@ -88,7 +90,7 @@ public final class ClusterFounder {
     return null;
   }
 
-  private static FoundingPlan createPlan(List<ClusterReply> identities, int shardCount) {
+  private static BootstrapPlan createPlan(List<ClusterReply> identities, int shardCount) {
     List<ServerInfo> servers = new ArrayList<>();
     List<Long> nonces = new ArrayList<>();
     Set<String> advertisedAddresses = new HashSet<>();
@@ -101,13 +103,14 @@ public final class ClusterFounder {
       servers.add(new ServerInfo(servers.size() + 1, server.zone(), server.address()));
       nonces.add(server.nonce());
     }
-    return new FoundingPlan(
+    return new BootstrapPlan(
         InitialMap.build(new SecureRandom().nextLong(1, Long.MAX_VALUE), servers, shardCount),
         nonces);
   }
 
   private static void checkIdentities(
-      List<String> addresses, List<ClusterReply> identities, FoundingPlan plan) throws IOException {
+      List<String> addresses, List<ClusterReply> identities, BootstrapPlan plan)
+      throws IOException {
     String cluster = "cluster " + ClusterMap.formatClusterId(plan.map().clusterId());
     for (int i = 0; i < addresses.size(); i++) {
       if (identities.get(i) instanceof ClusterReply.Assigned assigned
@@ -123,7 +126,7 @@ public final class ClusterFounder {
           && plan.map().findServerByAddress(server.address()) == null) {
         throw new IOException(
             cluster
-                + " was founded without "
+                + " was initialized without "
                 + addresses.get(i)
                 + "; start that server with a seed to add it");
       }
@@ -147,7 +150,7 @@ public final class ClusterFounder {
           "cannot initialize " + addresses.get(replies.size()) + ": " + cause.getMessage(), e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while founding the cluster");
+      throw new InterruptedIOException("interrupted while initializing the cluster");
     }
     return replies;
   }
