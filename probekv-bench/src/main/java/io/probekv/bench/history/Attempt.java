@@ -53,7 +53,13 @@ public final class Attempt {
     this.startMicros = startMicros;
     request =
         createRequest(
-            new TxnOptions(plan.kind() == Kind.READ_ONLY, 0, plan.lockTimeoutMs(), "T" + id));
+            new TxnOptions(
+                plan.kind() == Kind.READ_ONLY,
+                0,
+                plan.lockTimeoutMs(),
+                "T" + id,
+                /* idempotent= */ id % 2 == 0,
+                /* readsUncommitted= */ id % 4 != 0));
   }
 
   public int getId() {

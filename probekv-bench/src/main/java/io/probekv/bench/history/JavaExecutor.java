@@ -73,6 +73,7 @@ final class JavaExecutor implements RequestExecutor {
           client.beginTransaction(
               (begin.readOnly() ? TransactionOptions.READ_ONLY : TransactionOptions.DEFAULT)
                   .withLabel(begin.label())
+                  .withIdempotent(begin.idempotent())
                   .withLockTimeout(Duration.ofMillis(begin.lockTimeoutMs())));
     }
     return Objects.requireNonNull(transaction);

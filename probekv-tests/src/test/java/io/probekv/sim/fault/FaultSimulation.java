@@ -1,10 +1,12 @@
 package io.probekv.sim.fault;
 
+import io.micrometer.core.instrument.Counter;
 import io.probekv.bench.history.Attempt;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.PlacementSettings;
 import io.probekv.sim.NetworkConditions;
 import io.probekv.sim.SimCluster;
+import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -49,6 +51,18 @@ final class FaultSimulation {
     schedule
         .listSentMessageTypes()
         .forEach(name -> coverage.addCount("seeds with message " + name, 1));
+    for (SimServer server : cluster.getServers()) {
+      server
+          .getProcess()
+          .getMeters()
+          .forEachMeter(
+              meter -> {
+                if (meter instanceof Counter counter) {
+                  coverage.addCount(
+                      "since last restart " + meter.getId().getName(), (long) counter.count());
+                }
+              });
+    }
     coverage.addCount("virtual seconds", simulator.getNowMs() / 1000);
   }
 
