@@ -5,7 +5,12 @@ package io.probekv.protocol.peer;
  * immutable once sent.
  */
 public sealed interface PeerMessage
-    permits RaftMessage, ShardMessage, CoordinatorMessage, DetectorMessage, PlacementMessage {
+    permits RaftMessage,
+        ShardMessage,
+        CoordinatorMessage,
+        DetectorMessage,
+        PlacementMessage,
+        RelayedMessage {
   /** Returns a group id or a loop index. The receiving loop is this value modulo the loop count. */
   int getRoutingKey();
 }

@@ -19,7 +19,7 @@ import java.util.List;
  * An established connection between two servers, which carries peer messages in both directions.
  */
 final class PeerConnection extends ChannelInboundHandlerAdapter {
-  private static final Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
+  static final Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
 
   /** Above the high mark of unsent bytes, messages are dropped until the low mark is reached. */
   private static final WriteBufferWaterMark UNSENT_BYTES =
@@ -36,13 +36,20 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final ServerLoop loop;
   private final Channel channel;
   private final int peerId;
+  private final ServerLoop.MessageHandler receiver;
   private final long delayNanos;
   private final FrameWriter writer;
   private final Counter droppedMessages;
   private final Runnable flushTask = this::flushTurn;
   private List<PeerMessage> turnMessages = new ArrayList<>();
 
-  PeerConnection(ServerLoop loop, Channel channel, int peerId, long delayNanos) {
+  PeerConnection(
+      ServerLoop loop,
+      Channel channel,
+      int peerId,
+      long delayNanos,
+      ServerLoop.MessageHandler receiver) {
+    this.receiver = receiver;
     this.loop = loop;
     this.channel = channel;
     this.peerId = peerId;
@@ -57,6 +64,14 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   boolean isOpen() {
     return channel.isActive();
+  }
+
+  /**
+   * Lets TCP acknowledgements wait for a reply to carry them. Linux stops doing so whenever one has
+   * waited in vain.
+   */
+  void delayAcknowledgements() {
+    channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
   }
 
   void sendMessage(PeerMessage message) {
@@ -93,7 +108,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     loop.beginTurn();
     WireReader input = (WireReader) frame;
     while (input.hasRemaining()) {
-      loop.deliverMessage(peerId, CODEC.read(input));
+      receiver.handleMessage(peerId, CODEC.read(input));
     }
   }
 

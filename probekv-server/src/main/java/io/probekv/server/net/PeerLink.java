@@ -23,13 +23,20 @@ final class PeerLink {
   private final ServerLoop loop;
   private final NetworkSettings settings;
   private final int peerId;
+  private final ServerLoop.MessageHandler receiver;
   private final Supplier<ClusterMap> clusterMap;
   private final List<PeerMessage> waitingMessages = new ArrayList<>();
   private @Nullable PeerConnection connection;
   private boolean isDialing;
   private long nextDialMs;
 
-  PeerLink(ServerLoop loop, NetworkSettings settings, int peerId, Supplier<ClusterMap> clusterMap) {
+  PeerLink(
+      ServerLoop loop,
+      NetworkSettings settings,
+      int peerId,
+      Supplier<ClusterMap> clusterMap,
+      ServerLoop.MessageHandler receiver) {
+    this.receiver = receiver;
     this.loop = loop;
     this.settings = settings;
     this.peerId = peerId;
@@ -50,13 +57,20 @@ final class PeerLink {
     }
   }
 
+  void delayAcknowledgements() {
+    if (connection != null && connection.isOpen()) {
+      connection.delayAcknowledgements();
+    }
+  }
+
   void attachChannel(Channel channel, String peerZone) {
     connection =
         new PeerConnection(
             loop,
             channel,
             peerId,
-            peerZone.equals(settings.zone()) ? 0 : settings.zoneDelayNanos());
+            peerZone.equals(settings.zone()) ? 0 : settings.zoneDelayNanos(),
+            receiver);
     channel.pipeline().addLast(connection);
     waitingMessages.forEach(connection::sendMessage);
     waitingMessages.clear();

@@ -3,6 +3,7 @@ package io.probekv.server.net;
 import io.netty.channel.Channel;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.server.loop.ServerLoop;
@@ -12,10 +13,13 @@ import java.util.function.Supplier;
 
 /** One loop's links to the other servers, created on demand. */
 public final class PeerTransport {
+  private static final long ACKNOWLEDGEMENT_MODE_PERIOD_MS = 50;
+
   private final ServerLoop loop;
   private final NetworkSettings settings;
   private final Supplier<ClusterMap> clusterMap;
   private final MessageCounters counters;
+  private final RelayRouter relays;
   private final Int2ObjectOpenHashMap<PeerLink> linksByServerId = new Int2ObjectOpenHashMap<>();
 
   public PeerTransport(ServerLoop loop, NetworkSettings settings, Supplier<ClusterMap> clusterMap) {
@@ -23,13 +27,15 @@ public final class PeerTransport {
     this.settings = settings;
     this.clusterMap = clusterMap;
     this.counters = new MessageCounters(loop);
+    relays = new RelayRouter(loop, this::findZone, this::sendDirectly, loop::deliverMessage);
+    loop.schedule(ACKNOWLEDGEMENT_MODE_PERIOD_MS, this::delayAcknowledgements);
   }
 
   /** Sends {@code message} at the end of the turn, or drops it if the peer is unreachable. */
   public void sendMessage(int serverId, PeerMessage message) {
     if (serverId > 0 && !settings.blockedPeers().isBlocked(serverId)) {
       counters.countMessage(message);
-      getLink(serverId).sendMessage(message);
+      relays.sendMessage(serverId, message);
     }
   }
 
@@ -42,10 +48,26 @@ public final class PeerTransport {
     getLink(handshake.serverId()).attachChannel(channel, handshake.zone());
   }
 
+  private void sendDirectly(int serverId, PeerMessage message) {
+    if (!settings.blockedPeers().isBlocked(serverId)) {
+      getLink(serverId).sendMessage(message);
+    }
+  }
+
+  private String findZone(int serverId) {
+    ServerInfo server = clusterMap.get().findServer(serverId);
+    return server == null ? "" : server.zone();
+  }
+
+  private void delayAcknowledgements() {
+    loop.schedule(ACKNOWLEDGEMENT_MODE_PERIOD_MS, this::delayAcknowledgements);
+    linksByServerId.values().forEach(PeerLink::delayAcknowledgements);
+  }
+
   private PeerLink getLink(int serverId) {
     PeerLink link = linksByServerId.get(serverId);
     if (link == null) {
-      link = new PeerLink(loop, settings, serverId, clusterMap);
+      link = new PeerLink(loop, settings, serverId, clusterMap, relays::receiveMessage);
       linksByServerId.put(serverId, link);
     }
     return link;

@@ -1,0 +1,18 @@
+package io.probekv.protocol.peer;
+
+import io.probekv.protocol.wire.Tag;
+
+/**
+ * A message from {@code sourceId} to {@code targetId} on its way through a third server.
+ *
+ * @param payload an encoded {@link PeerMessage}; if empty, it asks the target to send to the source
+ *     through the same server
+ */
+@Tag(200)
+public record RelayedMessage(int sourceId, int targetId, byte[] payload) implements PeerMessage {
+  /** The transport handles it on the loop that receives it. */
+  @Override
+  public int getRoutingKey() {
+    return 0;
+  }
+}

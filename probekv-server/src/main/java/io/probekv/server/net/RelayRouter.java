@@ -1,0 +1,154 @@
+package io.probekv.server.net;
+
+import io.micrometer.core.instrument.Counter;
+import io.probekv.core.runtime.Interval;
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.RelayedMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.server.loop.ServerLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * Routes the commit traffic of a hot server through a few relays, which batch it.
+ *
+ * <p>The leader of a hot key gets a few messages a second from each of hundreds of peers, one per
+ * packet. It therefore leases each peer a relay. A lease travels through that relay, so it lapses
+ * if either half of the path fails, and the peer sends directly again. See journal/fan-in.md.
+ */
+public final class RelayRouter {
+  private static final long TICK_MS = 100;
+  private static final long LEASE_RENEWAL_MS = 1000;
+  private static final long LEASE_MS = 1500;
+
+  /** How long messages between a hot server and a relay are collected into one frame. */
+  private static final long BATCH_DELAY_MS = 2;
+
+  private static final byte[] LEASE = {};
+
+  private record Lease(int relayId, long expiryMs) {}
+
+  private record DelayedMessage(int nextServerId, RelayedMessage message) {}
+
+  private final Loop loop;
+  private final ServerLoop.MessageHandler network;
+  private final ServerLoop.MessageHandler receiver;
+  private final RelaySelector selector;
+  private final Int2ObjectOpenHashMap<Lease> leasesByTargetId = new Int2ObjectOpenHashMap<>();
+  private final List<DelayedMessage> batch = new ArrayList<>();
+  private final Interval renewalInterval = new Interval(LEASE_RENEWAL_MS);
+  private final Counter forwardedCounter;
+
+  public RelayRouter(
+      Loop loop,
+      IntFunction<String> zoneLookup,
+      ServerLoop.MessageHandler network,
+      ServerLoop.MessageHandler receiver) {
+    this.loop = loop;
+    this.network = network;
+    this.receiver = receiver;
+    selector = new RelaySelector(zoneLookup, loop.getRandom());
+    forwardedCounter = loop.getMeters().counter("probekv.messages.relayed");
+    loop.schedule(TICK_MS, this::tick);
+  }
+
+  public void sendMessage(int targetId, PeerMessage message) {
+    if (!isRelayable(message)) {
+      network.handleMessage(targetId, message);
+      return;
+    }
+    if (message instanceof ShardMessage.Prepare) {
+      selector.recordSent(targetId);
+    }
+    int ownRelayId = selector.getRelayId(targetId);
+    Lease lease = leasesByTargetId.get(targetId);
+    if (ownRelayId != 0) {
+      addToBatch(ownRelayId, wrapMessage(targetId, message));
+    } else if (lease != null) {
+      network.handleMessage(lease.relayId(), wrapMessage(targetId, message));
+    } else {
+      network.handleMessage(targetId, message);
+    }
+  }
+
+  /** Takes a message that arrived on the connection with {@code peerId}. */
+  public void receiveMessage(int peerId, PeerMessage message) {
+    if (!(message instanceof RelayedMessage relayed)) {
+      deliverMessage(peerId, message);
+    } else if (relayed.targetId() != loop.getServerId()) {
+      forwardMessage(relayed);
+    } else if (relayed.payload().length == 0) {
+      leasesByTargetId.put(relayed.sourceId(), new Lease(peerId, loop.getMonotonicMs() + LEASE_MS));
+    } else {
+      selector.recordForward(peerId, loop.getMonotonicMs());
+      deliverMessage(relayed.sourceId(), PeerConnection.CODEC.decode(relayed.payload()));
+    }
+  }
+
+  /**
+   * Only the messages that every commit sends. Failure detection and recovery never depend on a
+   * relay.
+   */
+  private static boolean isRelayable(PeerMessage message) {
+    return message instanceof ShardMessage.Prepare
+        || message instanceof ShardMessage.Decide
+        || message instanceof CoordinatorMessage.Voted;
+  }
+
+  private RelayedMessage wrapMessage(int targetId, PeerMessage message) {
+    return new RelayedMessage(loop.getServerId(), targetId, PeerConnection.CODEC.encode(message));
+  }
+
+  private void deliverMessage(int senderId, PeerMessage message) {
+    // Votes do not count: they measure this loop's own transactions, not a hot key.
+    if (isRelayable(message) && message instanceof ShardMessage) {
+      selector.recordReceived(senderId, loop.getMonotonicMs());
+    }
+    receiver.handleMessage(senderId, message);
+  }
+
+  private void forwardMessage(RelayedMessage message) {
+    forwardedCounter.increment();
+    if (message.payload().length == 0) {
+      // A lease that names the hot server itself marks this server as one of its relays.
+      leasesByTargetId.put(
+          message.sourceId(), new Lease(message.sourceId(), loop.getMonotonicMs() + LEASE_MS));
+    }
+    if (leasesByTargetId.containsKey(message.targetId())) {
+      addToBatch(message.targetId(), message);
+    } else {
+      network.handleMessage(message.targetId(), message);
+    }
+  }
+
+  private void addToBatch(int nextServerId, RelayedMessage message) {
+    if (batch.isEmpty()) {
+      loop.schedule(
+          BATCH_DELAY_MS,
+          () -> {
+            batch.forEach(
+                delayed -> network.handleMessage(delayed.nextServerId(), delayed.message()));
+            batch.clear();
+          });
+    }
+    batch.add(new DelayedMessage(nextServerId, message));
+  }
+
+  private void tick() {
+    loop.schedule(TICK_MS, this::tick);
+    long nowMs = loop.getMonotonicMs();
+    leasesByTargetId.values().removeIf(lease -> lease.expiryMs() <= nowMs);
+    if (selector.updateRelays(nowMs, TICK_MS) || renewalInterval.tryStart(nowMs)) {
+      for (int peerId : selector.listPeerIds()) {
+        int relayId = selector.getRelayId(peerId);
+        if (relayId != 0) {
+          network.handleMessage(relayId, new RelayedMessage(loop.getServerId(), peerId, LEASE));
+        }
+      }
+    }
+  }
+}
