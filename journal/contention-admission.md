@@ -60,3 +60,11 @@ could then be deferred behind a permit whose owner waited for it. Now every perm
 
 A first lock is refused with `OVERLOADED` when the exclusive waiters, times the mean handover
 interval, exceed 8 s. One stalled holder barely changes that mean, so it causes no refusals.
+
+## Open: CPU-starved processes
+
+With a load average above 55 on 16 CPUs, `ordered-locking` committed 20 a second while its short lock
+timeouts caused 640,000 retries. Unmarking a key when a deferred request is cancelled within 250 ms
+gave 56 in one run. `thrash` committed 64 a second of 500 offered, with few deadlocks. When every hold
+lasts 200 ms, all keys look stalled, so admission may be too strict there. This has not been separated
+from the lack of CPU.

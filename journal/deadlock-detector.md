@@ -47,3 +47,14 @@ simulator. Current figures are in docs/deadlock-detection.md.
 - A new test of messages per handover failed with `UNAVAILABLE`. The balancer had moved a shard's
   leader, which drops unprepared locks. The test was wrong to assume fixed leaders; it now disables
   balancing and keeps its seed and assertions.
+- On CPU-starved processes with 50 ms links, rings of 200 took a median of 3.1 s and about 20,000
+  detector messages each. Probes of up to 64 edges were repeated at every refresh. They now repeat at
+  every fourth.
+- Limiting probes to 16 edges gave a median of 1.3 s there, but was wrong: thrashing forms longer
+  cycles, and 512 simulated clients on 400 wallets fell from 1,781 to 11 commits a second. The limit is
+  64 again, and 12 for a probe older than 200 ms.
+- In one such run a ring of 200 ended in `LOCK_TIMEOUT`, which fails the benchmark's audit. The cause
+  was not established. Two suspects were changed: validation resent 400 checks every 125 ms, and long
+  segments could expire between irregular refreshes. The same seed afterwards: 13 cycles,
+  at most 1,640 ms, audit passed. That run was less starved (payment p50 365 ms, against 888 ms), as was
+  the run with 16 edges, so neither shows that a change helped. This needs a run with a fixed CPU quota.

@@ -212,7 +212,8 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   }
 
   private ProbeAttachment createProbe(long priority) {
-    return new ProbeAttachment(loop.getRandom().nextLong(), priority);
+    return new ProbeAttachment(
+        loop.getRandom().nextLong(), priority, loop.getWallClockMicros() / 1000);
   }
 
   private void startProbe(TrackedTransaction txn, long priority) {

@@ -151,7 +151,12 @@ final class CycleValidator {
     for (List<Validation> running : validationsByVictim.values()) {
       running.removeIf(validation -> nowMs - validation.startedAtMs >= TIMEOUT_MS);
       for (Validation validation : running) {
-        if (nowMs - validation.sentAtMs >= RESEND_INTERVAL_MS) {
+        // The interval grows with time and with the number of checks, so that resends do not add to
+        // the delay of an overloaded server.
+        long intervalMs =
+            Math.max(RESEND_INTERVAL_MS, (validation.sentAtMs - validation.startedAtMs) / 4);
+        if (nowMs - validation.sentAtMs
+            >= intervalMs + validation.pendingChecks.cardinality() / 2) {
           sendPendingChecks(validation);
         }
       }

@@ -8,8 +8,14 @@ final class DetectorLimits {
    */
   static final long REFRESH_INTERVAL_MS = 200;
 
-  /** The longest path of a probe. Longer cycles are left to shortcuts. */
-  static final int MAX_PROBE_EDGES = 16;
+  /**
+   * The longest path of a probe. Longer cycles are left to shortcuts, which are too slow for the
+   * cycles of 20 or more members that thrashing forms.
+   */
+  static final int MAX_PROBE_EDGES = 64;
+
+  /** The limit for a probe older than one refresh interval, by which time shortcuts are faster. */
+  static final int MAX_SLOW_PROBE_EDGES = 12;
 
   /** The longest path of a shortcut, and so the longest cycle that is detected. */
   static final int MAX_CYCLE_EDGES = 2048;

@@ -154,7 +154,7 @@ public final class ShardDetector {
               List<WaitEdge> extended = WaitPaths.concatenatePaths(path, List.of(edge));
               if (edge.blocker().equals(initiator)) {
                 pathRouter.resolveCycle(Objects.requireNonNull(WaitPaths.findCycle(extended)));
-              } else if (extended.size() < DetectorLimits.MAX_PROBE_EDGES) {
+              } else if (extended.size() < getMaxEdgeCount(header)) {
                 holder.setFlag(Flag.NOTICE_SENT);
                 probeBudget.sendOrDrop(
                     edge.blocker().serverId(),
@@ -180,6 +180,13 @@ public final class ShardDetector {
       }
     }
     return edges;
+  }
+
+  private int getMaxEdgeCount(ProbeAttachment header) {
+    long elapsedMs = loop.getWallClockMicros() / 1000 - header.startedAtMs();
+    return elapsedMs < DetectorLimits.REFRESH_INTERVAL_MS
+        ? DetectorLimits.MAX_PROBE_EDGES
+        : DetectorLimits.MAX_SLOW_PROBE_EDGES;
   }
 
   private DetectorMessage.CheckResult checkEdge(DetectorMessage.CheckEdge check) {
@@ -223,7 +230,8 @@ public final class ShardDetector {
       // The edge has become hard, for example because escrow made the add exclusive.
       extendProbe(
           List.of(waiter),
-          new ProbeAttachment(loop.getRandom().nextLong(), Long.MAX_VALUE),
+          new ProbeAttachment(
+              loop.getRandom().nextLong(), Long.MAX_VALUE, loop.getWallClockMicros() / 1000),
           List.of());
     }
   }

@@ -19,11 +19,17 @@ final class ShortcutJoiner {
   // level.
   private static final long MIN_JOIN_INTERVAL_MS = DetectorLimits.REFRESH_INTERVAL_MS * 3 / 4;
   private static final int MAX_SEGMENTS_PER_DIRECTION = 64;
+  private static final int LONG_SEGMENT_EDGES = 8;
 
   /** Hard paths are kept apart, so that a path with a soft edge never replaces one. */
   private record SegmentKey(TxnId otherEnd, boolean isHard) {}
 
-  private record Segment(List<WaitEdge> path, long receivedAtMs) {}
+  private record Segment(List<WaitEdge> path, long receivedAtMs) {
+    /** A long segment has passed more joins, so its refreshes arrive less regularly. */
+    long getTtlMs() {
+      return path.size() < LONG_SEGMENT_EDGES ? SEGMENT_TTL_MS : 3 * SEGMENT_TTL_MS;
+    }
+  }
 
   /** One transaction's segments, each map in order of arrival. */
   private record Segments(Map<SegmentKey, Segment> incoming, Map<SegmentKey, Segment> outgoing) {}
@@ -56,7 +62,7 @@ final class ShortcutJoiner {
     }
     Collection<Segment> opposite =
         (isOutgoing ? segments.incoming() : segments.outgoing()).values();
-    opposite.removeIf(segment -> nowMs - segment.receivedAtMs() > SEGMENT_TTL_MS);
+    opposite.removeIf(segment -> nowMs - segment.receivedAtMs() > segment.getTtlMs());
     for (Segment other : opposite) {
       routeJoinedPath(
           isOutgoing

@@ -7,5 +7,7 @@ import io.probekv.protocol.wire.Fixed;
  *
  * @param probeId a random number; each transaction forwards a probe once
  * @param priority the probe passes only to holders whose age is at most this value
+ * @param startedAtMs the Unix time of its start; clock skew affects only how soon long cycles are
+ *     found
  */
-public record ProbeAttachment(@Fixed long probeId, @Fixed long priority) {}
+public record ProbeAttachment(@Fixed long probeId, @Fixed long priority, long startedAtMs) {}

@@ -1,0 +1,31 @@
+# Granting first to waiters that block others
+
+With FIFO queues, a free key often goes to a transaction that holds nothing, while one that holds
+other contended keys keeps waiting. Figures are commits a second in the simulator (six servers, 1 ms
+one way, one seed a cell). `MAX_PASS_COUNT = 0` in `WaitQueue` gives FIFO.
+
+## Which waiter goes first
+
+Group transfers on 400 wallets, with an early version of contention admission:
+
+| Rule | 32 clients | 512 clients | Mean recovery from a 1 s stall |
+|---|---|---|---|
+| FIFO | 1,597 | 1,034 | 1,975 ms |
+| The first waiter that blocks another | 1,716 | 1,518 | 1,829 ms |
+| Most lock requests so far, then blockers | 1,734 | 1,573 | 1,608 ms |
+| Blockers, then most lock requests (chosen) | 1,684 | 1,580 | 1,558 ms |
+
+## Gain with the final admission
+
+| Workload | FIFO | Blockers first |
+|---|---|---|
+| 2 of 10 keys, 64 clients | 87 | 378 |
+| 2 of 100 keys, 64 clients | 1,311 | 2,991 |
+| 2 of 100 keys, 256 clients | 52 | 3,403 |
+| 2 of 1,000 keys, 64 clients | 7,141 | 7,151 |
+| 2 of 1,000 Zipf keys, 64 clients | 393 | 650 |
+| 3 of 100 keys, 64 clients | 716 | 799 |
+| 3 of 100 Zipf keys, 256 clients (the largest loss) | 252 | 230 |
+
+It is kept. The cost is fairness: a head can be passed 8 times, by waiters among the first 64. It has
+not been compared on real processes or on `payments-locking`.
