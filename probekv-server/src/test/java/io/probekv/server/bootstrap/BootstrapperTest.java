@@ -49,7 +49,7 @@ class BootstrapperTest {
   }
 
   @Test
-  void restartUsesTheSavedMapAndDoesNotFoundAgain() throws IOException {
+  void restartUsesTheSavedMapAndDoesNotBootstrapAgain() throws IOException {
     initializeCluster();
     try (Bootstrapper bootstrapper = createBootstrapper("a")) {
       Assignment assignment = bootstrapper.awaitMembership();
@@ -59,7 +59,7 @@ class BootstrapperTest {
   }
 
   @Test
-  void repeatedInitDoesNotLetAWipedServerFoundAgain() throws IOException {
+  void repeatedInitDoesNotLetAWipedServerBootstrapAgain() throws IOException {
     ClusterRequest.Initialize request = initializeCluster();
     Files.delete(directory.resolve("membership"));
     try (Bootstrapper bootstrapper = createBootstrapper("a")) {
