@@ -42,6 +42,8 @@ public final class RelayRouter {
   private final List<DelayedMessage> batch = new ArrayList<>();
   private final Interval renewalInterval = new Interval(LEASE_RENEWAL_MS);
   private final Counter forwardedCounter;
+  private int servedServerId;
+  private long servedUntilMs;
 
   public RelayRouter(
       Loop loop,
@@ -112,13 +114,18 @@ public final class RelayRouter {
   }
 
   private void forwardMessage(RelayedMessage message) {
-    forwardedCounter.increment();
+    long nowMs = loop.getMonotonicMs();
     if (message.payload().length == 0) {
-      // A lease that names the hot server itself marks this server as one of its relays.
-      leasesByTargetId.put(
-          message.sourceId(), new Lease(message.sourceId(), loop.getMonotonicMs() + LEASE_MS));
+      // A server relays for at most one other, and not while it is hot itself. Without its leases
+      // the source gets no traffic through this server, and chooses another.
+      if (selector.isActive() || (message.sourceId() != servedServerId && nowMs < servedUntilMs)) {
+        return;
+      }
+      servedServerId = message.sourceId();
+      servedUntilMs = nowMs + LEASE_MS;
     }
-    if (leasesByTargetId.containsKey(message.targetId())) {
+    forwardedCounter.increment();
+    if (message.targetId() == servedServerId) {
       addToBatch(message.targetId(), message);
     } else {
       network.handleMessage(message.targetId(), message);

@@ -15,8 +15,8 @@ final class RelaySelector {
   /** With fewer senders, direct frames batch well enough. */
   private static final int MIN_SENDER_COUNT = 24;
 
-  private static final int START_MESSAGES_PER_SECOND = 5000;
-  private static final int MESSAGES_PER_SECOND_PER_RELAY = 2500;
+  private static final int START_MESSAGES_PER_SECOND = 2400;
+  private static final int MESSAGES_PER_SECOND_PER_RELAY = 2000;
   private static final int MESSAGES_PER_PREPARE = 2;
   private static final int MAX_RELAYS_PER_ZONE = 5;
 
@@ -73,6 +73,10 @@ final class RelaySelector {
   int getRelayId(int peerId) {
     Peer peer = active ? peers.get(peerId) : null;
     return peer == null || peer.relay == null || peer.relay == peer ? 0 : peer.relay.id;
+  }
+
+  boolean isActive() {
+    return active;
   }
 
   int[] listPeerIds() {
