@@ -68,3 +68,9 @@ timeouts caused 640,000 retries. Unmarking a key when a deferred request is canc
 gave 56 in one run. `thrash` committed 64 a second of 500 offered, with few deadlocks. When every hold
 lasts 200 ms, all keys look stalled, so admission may be too strict there. This has not been separated
 from the lack of CPU.
+
+## Bug found by `hot-counter`
+
+A first lock on a key with constant adds timed out: permits were used only on a free lock, and that
+key was never free. A permit is now withheld only behind an exclusive holder, and at most 4 times.
+The figures above predate this fix.

@@ -14,6 +14,7 @@ import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -173,6 +174,25 @@ class LockTableTest {
     LockOwner retry = fixture.createOwner("retry");
     retry.setFirstRequest(true);
     assertThat(table.acquire(retry, 1, KEY, EXCLUSIVE)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void firstLockIsGrantedAlthoughOtherRequestsNeverLeaveACongestedKeyFree() {
+    for (LockMode mode : List.of(SHARED, EXCLUSIVE)) {
+      Key key = Key.of(mode.name());
+      LockOwner holder = fixture.createOwner("holder");
+      table.acquire(holder, 1, key, mode);
+      LockOwner first = fixture.createOwner("first");
+      first.setFirstRequest(true);
+      table.acquire(first, 3, key, EXCLUSIVE);
+      for (int i = 0; i < 20; i++) {
+        LockOwner next = fixture.createOwner("next");
+        table.acquire(next, 4, key, mode);
+        table.releaseAll(holder, null);
+        holder = next;
+      }
+      assertThat(table.getHeldMode(first, key)).isEqualTo(EXCLUSIVE);
+    }
   }
 
   private LockOwner deferFirstRequest() {

@@ -2,6 +2,7 @@ package io.probekv.core.lock;
 
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -52,6 +53,7 @@ final class ContentionAdmission {
   private static final long STALL_RECOVERY_MS = 5000;
   private static final long SHORT_LOCK_TIMEOUT_MS = 250;
   private static final int MAX_CONGESTED_KEYS = 2048;
+  private static final int MAX_MISSED_PERMITS = 4;
 
   /** The longest pause between admissions that a total weight below 1 causes. */
   private static final long MAX_PAUSE_MICROS = 200_000;
@@ -143,7 +145,7 @@ final class ContentionAdmission {
       removeCongestion(lock.key);
       return;
     }
-    boolean hasBacklog = findDeferrableOwner(lock) != null;
+    boolean hasBacklog = findDeferrableWaiter(lock) != null;
     putCongestion(
         lock.key,
         new Congestion(
@@ -187,9 +189,12 @@ final class ContentionAdmission {
     }
     Lock lock = deferredLocks.iterator().next();
     deferredLocks.remove(lock);
-    LockOwner owner = findDeferrableOwner(lock);
-    if (owner != null && lock.firstHold == null) {
-      issuePermit(owner);
+    Waiter waiter = findDeferrableWaiter(lock);
+    // A permit is wasted behind an exclusive holder, but a lock that is never free must not starve
+    // the waiter.
+    boolean isHeldExclusively = lock.firstHold != null && lock.firstHold.mode == LockMode.EXCLUSIVE;
+    if (waiter != null && (!isHeldExclusively || ++waiter.missedPermitCount > MAX_MISSED_PERMITS)) {
+      issuePermit(waiter.owner);
     }
     return lock;
   }
@@ -206,9 +211,9 @@ final class ContentionAdmission {
     deferredLocks.removeIf(lock -> !congestionByKey.containsKey(lock.key));
   }
 
-  private static @Nullable LockOwner findDeferrableOwner(Lock lock) {
+  private static @Nullable Waiter findDeferrableWaiter(Lock lock) {
     List<Waiter> waiters = lock.listWaiters(waiter -> waiter.owner.isDeferrable(), 1);
-    return waiters.isEmpty() ? null : waiters.get(0).owner;
+    return waiters.isEmpty() ? null : waiters.get(0);
   }
 
   private boolean hasFreePermit() {

@@ -69,7 +69,8 @@ final class WaitQueue {
     Waiter selected = first;
     Waiter waiter = first.next;
     for (int i = 1; i < PROMOTION_WINDOW && waiter != null; i++, waiter = waiter.next) {
-      if (BY_URGENCY.compare(waiter, selected) > 0) {
+      // Promoting one shared or add request would split a group that is granted together.
+      if (waiter.wasQueuedExclusive && BY_URGENCY.compare(waiter, selected) > 0) {
         selected = waiter;
       }
     }

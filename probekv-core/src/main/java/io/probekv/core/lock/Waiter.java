@@ -17,6 +17,7 @@ public final class Waiter {
   long floor;
   boolean isUpgrade;
   int passCount;
+  int missedPermitCount;
   @Nullable Waiter previous;
   @Nullable Waiter next;
   @Nullable Waiter previousOfOwner;
