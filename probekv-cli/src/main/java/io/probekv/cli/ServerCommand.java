@@ -98,11 +98,13 @@ final class ServerCommand implements Callable<Integer> {
       description = "RocksDB's memory, outside the Java heap.")
   int storageMemoryMb = Math.max(128, Math.min(1024, HEAP_MB / 2));
 
+  // Off by default: 300 saves a fifth of the CPU below peak, but doubles latency and lock hold
+  // times. Turn it on when CPU costs more than latency. See journal/throughput.md.
   @Option(
       names = "--max-turn-interval-us",
       paramLabel = "US",
       description = "How long a busy loop may collect input into one batch; 0 for never.")
-  int maxTurnIntervalMicros = 1000;
+  int maxTurnIntervalMicros;
 
   @Option(
       names = "--lock-timeout-ms",

@@ -88,6 +88,9 @@ final class Attempt {
   private <T extends @Nullable Object> void handleReply(
       int slot, Reply reply, Function<Reply, T> decoder, CompletableFuture<T> result) {
     if (reply instanceof Reply.Failure failure) {
+      // The coordinator has already ended a refused attempt; a rollback would add to the overload.
+      openOnServer &= failure.code() != ErrorCode.OVERLOADED;
+
       if (firstFailure == null
           && connection != null
           && connection.isResponsive()

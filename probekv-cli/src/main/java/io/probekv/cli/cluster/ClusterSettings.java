@@ -30,6 +30,7 @@ public record ClusterSettings(
     int heapMb,
     List<String> serverArguments) {
   static final int PORTS_PER_SERVER = 10;
+  static final int MAX_DEFAULT_HEAP_MB = 2048;
 
   public ClusterSettings {
     requireRange("--servers", serverCount, 1, 200);
@@ -78,7 +79,9 @@ public record ClusterSettings(
         zoneRttMs,
         cpuList,
         loops,
-        heapMb != 0 ? heapMb : (int) Math.max(256, Math.min(2048, memoryMb / 4 / serverCount)),
+        heapMb != 0
+            ? heapMb
+            : (int) Math.max(256, Math.min(MAX_DEFAULT_HEAP_MB, memoryMb / 4 / serverCount)),
         serverArguments);
   }
 

@@ -106,6 +106,11 @@ final class ServerProcesses {
     if (IS_LINUX) {
       options.add("-XX:+UseTransparentHugePages");
     }
+    if (settings.heapMb() >= ClusterSettings.MAX_DEFAULT_HEAP_MB) {
+      // Page faults triple the first collections. Smaller heaps save memory and start-up time
+      // instead.
+      options.add("-XX:+AlwaysPreTouch");
+    }
     options.add("-Xms" + settings.heapMb() + "m");
     options.add("-Xmx" + settings.heapMb() + "m");
     options.add(

@@ -34,8 +34,19 @@ final class Admission {
    */
   private static final long MAX_BURST_MS = 4000;
 
+  /**
+   * Except after a failover, a queue that exceeds both limits takes no more transactions. A longer
+   * one lengthens the collector's pauses in servers and clients, which lowers throughput.
+   */
+  private static final int MAX_BACKLOG_COUNT = 2048;
+
+  private static final long MAX_BACKLOG_MS = 150;
+
   /** Overload ends after this long without a refusal. */
   private static final long OVERLOAD_HOLD_MS = 250;
+
+  private static final Reply.Failure TOO_BUSY =
+      Reply.Failure.of(ErrorCode.OVERLOADED, "the servers are too busy to start the transaction");
 
   private final Loop loop;
   private final TxnSettings settings;
@@ -46,6 +57,7 @@ final class Admission {
   private long reportExpiryMicros;
   private long lastShortWaitMs;
   private long overloadedUntilMs;
+  private long failoverUntilMs;
   private boolean retryScheduled;
   private boolean starting;
   private boolean draining;
@@ -76,7 +88,20 @@ final class Admission {
               + " has reached maxOpenTransactions "
               + settings.maxOpenTransactions());
     }
-    return null;
+    // A refusal on arrival costs less than one from the queue.
+    if (isOverloaded()) {
+      return queue.size() >= MAX_PERMITS ? recordRefusal() : null;
+    }
+    boolean hasExcessBacklog =
+        queue.size() >= MAX_BACKLOG_COUNT
+            && queue.element().getElapsedMs() >= MAX_BACKLOG_MS
+            && loop.getMonotonicMs() >= failoverUntilMs;
+    return hasExcessBacklog ? TOO_BUSY : null;
+  }
+
+  /** Notes that a shard was silent, which explains a large burst. */
+  void recordFailover() {
+    failoverUntilMs = loop.getMonotonicMs() + MAX_BURST_MS;
   }
 
   /** Takes the queueing delay of a shard's loop. */
@@ -124,11 +149,8 @@ final class Admission {
     long waitMs = transaction.getElapsedMs();
     if (waitMs <= OVERLOAD_WAIT_MS) {
       lastShortWaitMs = nowMs;
-    } else if (nowMs < overloadedUntilMs
-        || waitMs > BURST_WAIT_MS
-        || nowMs - lastShortWaitMs > MAX_BURST_MS) {
-      overloadedUntilMs = nowMs + OVERLOAD_HOLD_MS;
-      transaction.abort(ErrorCode.OVERLOADED, "the servers are too busy to start the transaction");
+    } else if (isOverloaded() || waitMs > BURST_WAIT_MS || nowMs - lastShortWaitMs > MAX_BURST_MS) {
+      transaction.abort(ErrorCode.OVERLOADED, recordRefusal().message());
       return true;
     }
     if (permits < 1) {
@@ -137,6 +159,15 @@ final class Admission {
     permits--;
     transaction.admit();
     return true;
+  }
+
+  private boolean isOverloaded() {
+    return loop.getMonotonicMs() < overloadedUntilMs;
+  }
+
+  private Reply.Failure recordRefusal() {
+    overloadedUntilMs = loop.getMonotonicMs() + OVERLOAD_HOLD_MS;
+    return TOO_BUSY;
   }
 
   private void refillPermits() {

@@ -23,6 +23,13 @@ import org.jspecify.annotations.Nullable;
 public final class Coordinator {
   private static final long TICK_MS = 25;
 
+  /**
+   * With more open transactions, as behind a stalled lock, their timeouts are checked less often.
+   */
+  private static final int TRANSACTIONS_PER_TICK = 1000;
+
+  private static final int MAX_TICKS_PER_CHECK = 8;
+
   final Loop loop;
   final ShardRouter router;
   final TxnSettings settings;
@@ -36,6 +43,7 @@ public final class Coordinator {
       new Long2ObjectLinkedOpenHashMap<>(1024);
   private final long incarnation;
   private long nextSequence = 1;
+  private int uncheckedTickCount;
 
   public Coordinator(Loop loop, ShardRouter router, TxnSettings settings) {
     this.loop = loop;
@@ -69,6 +77,9 @@ public final class Coordinator {
 
   public void handleMessage(int senderId, CoordinatorMessage message) {
     if (message instanceof CoordinatorMessage.ShardLocation location) {
+      if (links.isSuspected(location.shardId())) {
+        admission.recordFailover();
+      }
       if (links.handleLocation(senderId, location)) {
         checkTransactions();
       }
@@ -129,6 +140,11 @@ public final class Coordinator {
    * Most transactions end within one tick, and no timeout is shorter. Admission is in start order.
    */
   private void checkOldTransactions() {
+    if (++uncheckedTickCount
+        < Math.min(MAX_TICKS_PER_CHECK, transactionsBySequence.size() / TRANSACTIONS_PER_TICK)) {
+      return;
+    }
+    uncheckedTickCount = 0;
     transactionsBySequence.values().stream()
         .takeWhile(transaction -> transaction.getElapsedMs() >= TICK_MS)
         .toList()

@@ -8,7 +8,9 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Priority;
 import org.rocksdb.WriteOptions;
 
 /** RocksDB's tuning. journal/rocksdb-tuning.md has the measurements behind it. */
@@ -35,6 +37,8 @@ final class RocksOptions implements AutoCloseable {
         .setAvoidUnnecessaryBlockingIO(true)
         .setMaxLogFileSize(8 << 20)
         .setKeepLogFileNum(3);
+    // Compactions yield their CPU to the event loops.
+    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
     table
         .setBlockSize(8 << 10)
         .setBlockCache(addResource(new LRUCache(memoryBytes / 4)))
