@@ -68,10 +68,10 @@ public final class RelayRouter {
     }
     int ownRelayId = selector.getRelayId(targetId);
     Lease lease = leasesByTargetId.get(targetId);
-    if (ownRelayId != 0) {
-      addToBatch(ownRelayId, wrapMessage(targetId, message));
-    } else if (lease != null) {
+    if (lease != null) {
       network.handleMessage(lease.relayId(), wrapMessage(targetId, message));
+    } else if (ownRelayId != 0) {
+      addToBatch(ownRelayId, wrapMessage(targetId, message));
     } else {
       network.handleMessage(targetId, message);
     }
@@ -123,6 +123,7 @@ public final class RelayRouter {
       }
       servedServerId = message.sourceId();
       servedUntilMs = nowMs + LEASE_MS;
+      leasesByTargetId.remove(servedServerId);
     }
     forwardedCounter.increment();
     if (message.targetId() == servedServerId) {
