@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Paces the first locks of new transactions on congested keys, so that a backlog does not turn into
- * thrashing. It delays requests and refuses none.
+ * thrashing. It refuses requests only while the backlog is old.
  *
  * <p>A key becomes congested when a deep request, a transaction's third or later, waits for it
  * exclusively, or when its holder is stalled and itself waiting. Its weight is the share of time
@@ -57,6 +57,9 @@ final class ContentionAdmission {
 
   /** The longest pause between admissions that a total weight below 1 causes. */
   private static final long MAX_PAUSE_MICROS = 200_000;
+
+  /** Bounds the backlog that lasting overload leaves, and so the time to recover from it. */
+  private static final long MAX_BACKLOG_MS = 1000;
 
   private record Permit(long issuedAtMs, long timeoutMs) {}
 
@@ -104,6 +107,17 @@ final class ContentionAdmission {
 
   List<Lock> listDeferredLocks() {
     return List.copyOf(deferredLocks);
+  }
+
+  /**
+   * Returns whether {@code lock} is paced, and its first waiter has waited {@code MAX_BACKLOG_MS}.
+   */
+  boolean hasExcessBacklog(Lock lock) {
+    Waiter head = lock.getHead();
+    return head != null
+        && congestionByKey.size() > 1
+        && loop.getMonotonicMs() - head.queuedAtMs >= MAX_BACKLOG_MS
+        && congestionByKey.containsKey(lock.key);
   }
 
   boolean isDeferred(Lock lock) {

@@ -111,7 +111,9 @@ public final class LockTable<O extends LockOwner> {
   /** Returns whether a transaction that holds no lock yet may request {@code key}. */
   public boolean admitsFirstLock(Key key) {
     Lock lock = scheduler.contendedLocks.isEmpty() ? null : findLock(key);
-    return lock == null || lock.queue == null || !lock.queue.isOverloaded();
+    return lock == null
+        || lock.queue == null
+        || !(lock.queue.isOverloaded() || scheduler.admission.hasExcessBacklog(lock));
   }
 
   /**
