@@ -18,6 +18,9 @@ final class CommandLog {
   /** An entry is proposed before the turn ends once its commands reach this size. */
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
 
+  private static final int INITIAL_BUFFER_BYTES = 1 << 10;
+  private static final int MAX_RETAINED_BUFFER_BYTES = 256 << 10;
+
   /** Commands in log order, each with the callback that follows its application. */
   static final class Proposal {
     final List<ShardCommand> commands = new ArrayList<>();
@@ -30,6 +33,7 @@ final class CommandLog {
   private final ReplicatedLog replica;
   private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
   private Proposal open = new Proposal();
+  private WireWriter output = new WireWriter(INITIAL_BUFFER_BYTES);
   private boolean flushScheduled;
   private boolean closed;
 
@@ -74,9 +78,15 @@ final class CommandLog {
     }
     Proposal proposal = open;
     open = new Proposal();
-    WireWriter output = new WireWriter(proposal.payloadBytes + 96 * proposal.commands.size());
+
     ShardCommand.Batch.CODEC.write(output, new ShardCommand.Batch(proposal.commands));
-    proposal.index = replica.propose(output.toByteArray());
+    byte[] entry = output.toByteArray();
+    if (output.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {
+      output = new WireWriter(INITIAL_BUFFER_BYTES);
+    } else {
+      output.truncate(0);
+    }
+    proposal.index = replica.propose(entry);
     unapplied.add(proposal);
   }
 

@@ -7,6 +7,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -35,26 +36,41 @@ final class SnapshotReader {
 
   private static final long READ_TIMEOUT_MS = 3000;
 
-  /** A read that waits for the outcome of prepared writers. */
+  /**
+   * A read that waits for the outcome of prepared writers. It registers with one writer at a time,
+   * the newest first, because a hot counter has thousands.
+   */
   final class BlockedRead {
     private final ShardMessage.Call call;
-    private final Set<ShardTransaction> writers;
+    private final ArrayDeque<ShardTransaction> writers;
     private final Runnable continuation;
     private final long deadlineMs = leadership.loop.getMonotonicMs() + READ_TIMEOUT_MS;
-    private int releasedWriterCount;
 
     private BlockedRead(
-        ShardMessage.Call call, Set<ShardTransaction> writers, Runnable continuation) {
+        ShardMessage.Call call, ArrayDeque<ShardTransaction> writers, Runnable continuation) {
       this.call = call;
       this.writers = writers;
       this.continuation = continuation;
     }
 
     void onWriterReleased() {
-      if (++releasedWriterCount == writers.size()) {
+      while (!writers.isEmpty() && writers.getLast().released) {
+        writers.removeLast();
+      }
+      if (writers.isEmpty()) {
         blockedReads.remove(this);
         continuation.run();
+      } else {
+        awaitLastWriter();
       }
+    }
+
+    private void awaitLastWriter() {
+      ShardTransaction writer = writers.getLast();
+      if (writer.blockedReads == null) {
+        writer.blockedReads = new LinkedHashSet<>();
+      }
+      writer.blockedReads.add(this);
     }
   }
 
@@ -160,7 +176,7 @@ final class SnapshotReader {
     }
     awaitOutcomes(
         call,
-        new LinkedHashSet<>(transaction.dependencies),
+        new ArrayDeque<>(transaction.dependencies),
         () -> completeCall(call, leadership.clock.nextTimestamp(), List.of()));
   }
 
@@ -171,7 +187,7 @@ final class SnapshotReader {
         return;
       }
       iterator.remove();
-      read.writers.forEach(writer -> Objects.requireNonNull(writer.blockedReads).remove(read));
+      Objects.requireNonNull(read.writers.getLast().blockedReads).remove(read);
       environment.rejectCall(
           read.call,
           ErrorCode.UNAVAILABLE,
@@ -235,7 +251,7 @@ final class SnapshotReader {
    */
   private void awaitWriters(
       ShardMessage.Call call, List<Key> keys, long timestamp, Runnable continuation) {
-    Set<ShardTransaction> writers = new LinkedHashSet<>();
+    ArrayDeque<ShardTransaction> writers = new ArrayDeque<>(0);
     Consumer<ShardTransaction> addIfPrepared =
         transaction -> {
           if (transaction.prepare != null && transaction.prepare.timestamp() <= timestamp) {
@@ -261,19 +277,14 @@ final class SnapshotReader {
   }
 
   private void awaitOutcomes(
-      ShardMessage.Call call, Set<ShardTransaction> writers, Runnable continuation) {
+      ShardMessage.Call call, ArrayDeque<ShardTransaction> writers, Runnable continuation) {
     if (writers.isEmpty()) {
       continuation.run();
       return;
     }
     BlockedRead read = new BlockedRead(call, writers, continuation);
     blockedReads.add(read);
-    for (ShardTransaction writer : writers) {
-      if (writer.blockedReads == null) {
-        writer.blockedReads = new LinkedHashSet<>();
-      }
-      writer.blockedReads.add(read);
-    }
+    read.awaitLastWriter();
   }
 
   private void awaitCeiling(long timestamp, Runnable continuation) {

@@ -16,6 +16,9 @@ final class Splitter {
   /** Bounds the delay of deferred calls, whose wait the deadlock detector cannot see. */
   private static final long DRAIN_TIMEOUT_MS = 400;
 
+  /** The attempt is given up at the first tick with this many deferred calls. */
+  private static final int MAX_DEFERRED_CALLS = 50_000;
+
   private final Leadership leadership;
   private final LockService locks;
   private final Consumer<ShardMessage.LockingCall> callHandler;
@@ -62,7 +65,8 @@ final class Splitter {
         .allMatch(transaction -> transaction.maxSlot < split.splitSlot())) {
       leadership.endSlot = split.splitSlot();
       leadership.log.appendCommand(split, CommandLog.NO_CALLBACK);
-    } else if (leadership.loop.getMonotonicMs() < deadlineMs) {
+    } else if (leadership.loop.getMonotonicMs() < deadlineMs
+        && deferredCalls.size() < MAX_DEFERRED_CALLS) {
       return;
     }
     pendingSplit = null;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -126,6 +127,17 @@ final class CommitRecoveryTest extends TwoShardFixture {
     simulator.runForMs(FORGET_MS);
     assertThat(getStats(1).retainedOutcomeCount()).isZero();
     assertDelayedPrepareIsRefused();
+  }
+
+  @Test
+  void fenceFromCoordinatorWithFastClockIsCollected() {
+    coordinator.setClockSkewMs(3_600_000);
+    assertThat(awaitErrorCode(beginTransaction(coordinator).commit(new Write.Add(firstKey, -1, 0))))
+        .isEqualTo(ErrorCode.CONDITION_FAILED);
+    assertThat(getStats(1).retainedOutcomeCount()).isEqualTo(1);
+    simulator.runForMs(FORGET_MS);
+
+    assertThat(getStats(1).retainedOutcomeCount()).isZero();
   }
 
   @Test

@@ -238,6 +238,8 @@ public final class ShardState {
     } else if (command instanceof ShardCommand.Outcome outcome) {
       decideTransaction(prepared.remove(outcome.txnId()), outcome.commitTimestamp());
     } else if (command instanceof ShardCommand.Fence fence) {
+      // The floor follows the clock, and only the floor removes a fence.
+      observeTimestamp(fence.startTimestamp());
       fences.putIfAbsent(fence.txnId(), fence);
     } else if (command instanceof ShardCommand.RaiseFloor raise) {
       floor = Math.max(floor, raise.timestamp());
