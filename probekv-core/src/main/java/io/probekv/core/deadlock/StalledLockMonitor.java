@@ -2,6 +2,7 @@ package io.probekv.core.deadlock;
 
 import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockOwner.Flag;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
@@ -9,22 +10,28 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.DetectorMessage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
  * The periodic part of detection, which covers lost messages, long cycles and queue-order cycles.
- * Every lock on a cycle keeps a holder, so a lock whose holders keep changing sends nothing.
+ * Every lock on a cycle of holder edges keeps a holder, so a lock whose holders keep changing sends
+ * only queue-order edges.
  */
 final class StalledLockMonitor {
   /** Only this many waiters of a queue get queue-order edges. */
   private static final int MAX_QUEUE_ORDER_WAITERS = 32;
 
+  /** Bounds the quadratic cost of one sort. */
+  private static final int MAX_SORTED_WAITERS = 256;
+
   /**
    * Holds whose serial is at most {@code lastSerial} are stalled if they remain at {@code dueAtMs}.
    */
-  private record Refresh(Lock lock, long dueAtMs, long lastSerial) {}
+  private record Refresh(
+      Lock lock, long dueAtMs, long lastSerial, List<Waiter> previousCandidates) {}
 
   private final Loop loop;
   private final int shardId;
@@ -45,12 +52,17 @@ final class StalledLockMonitor {
 
   /** Monitors {@code lock} until it has no waiters. */
   void monitorLock(Lock lock) {
+    scheduleRefresh(lock, List.of());
+  }
+
+  private void scheduleRefresh(Lock lock, List<Waiter> candidates) {
     if (monitoredLocks.add(lock)) {
       refreshQueue.add(
           new Refresh(
               lock,
               loop.getMonotonicMs() + DetectorLimits.REFRESH_INTERVAL_MS,
-              table.getLastSerial()));
+              table.getLastSerial(),
+              candidates));
     }
   }
 
@@ -60,8 +72,8 @@ final class StalledLockMonitor {
       Refresh refresh = refreshQueue.removeFirst();
       monitoredLocks.remove(refresh.lock());
       if (refresh.lock().getWaiterCount() > 0) {
-        refreshLock(refresh.lock(), refresh.lastSerial());
-        monitorLock(refresh.lock());
+        sortParallelWaiters(refresh.lock());
+        refreshLock(refresh);
       }
     }
   }
@@ -92,12 +104,10 @@ final class StalledLockMonitor {
     }
   }
 
-  private void refreshLock(Lock lock, long lastStalledSerial) {
+  private void refreshLock(Refresh refresh) {
+    Lock lock = refresh.lock();
     List<Hold> stalledHolds = lock.listHolds();
-    stalledHolds.removeIf(hold -> hold.getSerial() > lastStalledSerial);
-    if (stalledHolds.isEmpty()) {
-      return;
-    }
+    stalledHolds.removeIf(hold -> hold.getSerial() > refresh.lastSerial());
     List<Waiter> candidates =
         lock.listWaiters(StalledLockMonitor::mayBeOnCycle, MAX_QUEUE_ORDER_WAITERS);
     for (Hold hold : stalledHolds) {
@@ -111,7 +121,15 @@ final class StalledLockMonitor {
             new DetectorMessage.HolderQuery(holder, shardId, lock.getKey(), !candidates.isEmpty()));
       }
     }
-    sendQueueOrderEdges(candidates);
+    // In a queue that advances quickly, edges end before shortcuts can join them.
+    long departedCount =
+        refresh.previousCandidates().stream()
+            .filter(waiter -> !candidates.contains(waiter))
+            .count();
+    if (!stalledHolds.isEmpty() || departedCount < MAX_QUEUE_ORDER_WAITERS / 2) {
+      sendQueueOrderEdges(candidates);
+    }
+    scheduleRefresh(lock, candidates);
   }
 
   /**
@@ -129,6 +147,36 @@ final class StalledLockMonitor {
         earlier = waiter;
       }
     }
+  }
+
+  /**
+   * Sorts the waiters with parallel waits by age, so that all queues agree on their order without
+   * any message. The first is not passed, or retried victims would keep joining its blockers. Nor
+   * is a waiter that blocks others, which a reorder may have moved. See journal/deadlock-oracle.md.
+   */
+  private void sortParallelWaiters(Lock lock) {
+    int waiterCount = lock.getWaiterCount();
+    List<Waiter> sorted = new ArrayList<>();
+    for (Waiter waiter :
+        lock.listWaiters(
+            next -> next.getOwner().hasParallelWaits() && !next.isUpgrade(), MAX_SORTED_WAITERS)) {
+      int index = sorted.size();
+      while (index > 1 && mayPass(waiter.getOwner(), sorted.get(index - 1).getOwner())) {
+        index--;
+      }
+      if (index < sorted.size()) {
+        table.moveBefore(waiter, sorted.get(index).getSerial());
+      }
+      if (lock.getWaiterCount() != waiterCount) {
+        // The move caused a grant, so the listed waiters may no longer be queued.
+        return;
+      }
+      sorted.add(index, waiter);
+    }
+  }
+
+  private static boolean mayPass(LockOwner owner, LockOwner earlier) {
+    return owner.getAge() < earlier.getAge() && !earlier.hasFlag(Flag.BLOCKS_OTHERS);
   }
 
   /** Returns whether any edge can point to the owner of {@code waiter}. */

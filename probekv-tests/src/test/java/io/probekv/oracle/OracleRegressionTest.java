@@ -1,0 +1,86 @@
+package io.probekv.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.Envelope;
+import io.probekv.sim.SimCluster;
+import io.probekv.sim.SimTransaction;
+import io.probekv.sim.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Scripted forms of the failures that the oracle has found. */
+final class OracleRegressionTest {
+  private static final long MAX_CYCLE_AGE_MS = 2000;
+
+  private final SimCluster cluster = SimCluster.startCluster(1, new SimCluster.Settings(3, 2));
+  private final Simulator simulator = cluster.getSimulator();
+  private final Key firstKey = cluster.findKey(1, "first");
+  private final Key secondKey = cluster.findKey(2, "second");
+
+  @Test
+  void lostCancellationOfAVictimsQueuedPrepareIsResent() {
+    SimTransaction survivor = beginTransaction(1, 1);
+    SimTransaction victim = beginTransaction(2, 2);
+    cluster.awaitReply(survivor.readForUpdate(firstKey));
+    cluster.awaitReply(victim.readForUpdate(secondKey));
+    List<Envelope> cancellations = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addFilter(
+            envelope -> {
+              if (envelope.message() instanceof ShardMessage.Cancel) {
+                cancellations.add(envelope);
+                return cancellations.size() > 1;
+              }
+              return true;
+            });
+    CompletableFuture<Reply> commit =
+        victim.commit(
+            SimTransaction.createPut(firstKey, "1"), SimTransaction.createPut(secondKey, "1"));
+    simulator.runForMs(50);
+
+    CompletableFuture<Reply> read = survivor.readForUpdate(secondKey);
+    simulator.runUntil("the cycle to break", MAX_CYCLE_AGE_MS, read::isDone);
+
+    assertThat(read.join()).isInstanceOf(TxnReply.Values.class);
+    assertThat(SimTransaction.getErrorCode(cluster.awaitReply(commit)))
+        .isEqualTo(ErrorCode.DEADLOCK);
+    assertThat(cancellations).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void longQueuesWithOppositeOrdersAreReorderedWithoutAVictim() {
+    SimTransaction holder = beginTransaction(1, 1);
+    cluster.awaitReply(holder.readForUpdate(firstKey, secondKey));
+    ClusterObserver observer = new ClusterObserver(cluster);
+    List<CompletableFuture<Reply>> reads = new ArrayList<>();
+    for (int age = 2; age < 102; age++) {
+      // Each request reaches its coordinator's own shard first.
+      reads.add(
+          beginTransaction(cluster.getLeaderId(1 + age % 2), age)
+              .readForUpdate(firstKey, secondKey));
+    }
+    simulator.runForMs(100);
+    assertThat(observer.captureAllEdges().findCyclicEdges()).isNotEmpty();
+
+    simulator.runForMs(MAX_CYCLE_AGE_MS - 100);
+
+    assertThat(observer.captureAllEdges().findCyclicEdges().size()).isZero();
+    assertThat(reads).noneMatch(CompletableFuture::isDone);
+  }
+
+  private SimTransaction beginTransaction(int serverId, long age) {
+    return cluster
+        .openConnection(serverId)
+        .beginTransaction(new TxnOptions(false, age, LockPlan.LONG_LOCK_TIMEOUT_MS, "age " + age));
+  }
+}

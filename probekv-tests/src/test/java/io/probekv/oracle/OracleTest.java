@@ -1,0 +1,47 @@
+package io.probekv.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.sim.SimNetwork;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class OracleTest {
+  private static final int SEED_COUNT = 20;
+
+  @Test
+  void victimsAreOnRealCyclesAndEveryTransactionFinishesUnderFaults() {
+    Findings total = new Findings();
+    for (long seed = 0; seed < SEED_COUNT; seed++) {
+      total.addAll(assertNoViolation(seed));
+    }
+    assertThat(total.getCount(Findings.Count.VICTIMS)).isGreaterThan(500);
+    assertThat(
+            List.of(
+                Findings.Count.ROLLBACKS,
+                Findings.Count.LOCK_TIMEOUTS,
+                Findings.Count.TERM_CHANGES,
+                Findings.Count.QUEUE_REORDERS,
+                Findings.Count.FAILED_VALIDATIONS))
+        .allMatch(count -> total.getCount(count) > 0);
+  }
+
+  @Test
+  void bypassedValidationCausesPhantoms() {
+    long phantomCount = 0;
+    for (long seed = 0; seed < SEED_COUNT && phantomCount == 0; seed++) {
+      OracleSimulation simulation = new OracleSimulation(seed);
+      SimNetwork network = simulation.getCluster().getNetwork();
+      network.addFilter(new ValidationBypass(network));
+      phantomCount = simulation.runChecks().getCount(Findings.Count.PHANTOMS);
+    }
+    assertThat(phantomCount).isPositive();
+  }
+
+  private static Findings assertNoViolation(long seed) {
+    OracleSimulation simulation = new OracleSimulation(seed);
+    Findings findings = simulation.runChecks();
+    assertThat(findings.getViolations()).as("%s", simulation).isEmpty();
+    return findings;
+  }
+}
