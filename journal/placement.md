@@ -43,8 +43,8 @@ only in its memory.
    a hot shard. Rates now fall 25 times more slowly than they rise.
 
 The first version of the `vouch` test expected a leader to step down when its only reachable follower
-is recovering. It stays leader and commits nothing. The test now asserts that no payment commits and
-that every replica is still recovering before the command.
+is recovering. It stayed leader and committed nothing, so the test was changed to assert that no payment
+commits and that every replica is still recovering. Leaders now do step down, and the test asserts all three.
 
 ## On server processes
 

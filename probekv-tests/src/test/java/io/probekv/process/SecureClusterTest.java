@@ -125,6 +125,21 @@ final class SecureClusterTest {
   }
 
   @Test
+  void historyCheckPassesWithBothClientsOverTls() {
+    waitUntilHealthy();
+    CommandResult result =
+        CommandResult.runCommand(
+            "check",
+            "--connect=" + cluster.getConnectString(),
+            "--tls-dir=" + directory.resolve("users/read-write"),
+            "--seconds=3",
+            "--rate=100",
+            "--clients=4",
+            "--seed=1");
+    assertThat(result.assertExitCode(0).output()).endsWith("PASS\n");
+  }
+
+  @Test
   void statusNamesPartitionedServer() throws IOException {
     cluster.partitionServers(List.of(3));
     try {

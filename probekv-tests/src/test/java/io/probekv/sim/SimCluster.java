@@ -37,7 +37,7 @@ public final class SimCluster {
   private final Settings settings;
   private final Map<Integer, SimServer> servers = new TreeMap<>();
 
-  /** Founds a cluster. Its groups elect leaders once the simulator runs. */
+  /** Initializes a cluster. Its groups elect leaders once the simulator runs. */
   public SimCluster(Simulator simulator, Settings settings) {
     this.simulator = simulator;
     this.settings = settings;
@@ -57,7 +57,7 @@ public final class SimCluster {
     }
   }
 
-  /** Founds a cluster and runs it until it is healthy. */
+  /** Initializes a cluster and runs it until it is healthy. */
   public static SimCluster startCluster(long seed, Settings settings) {
     SimCluster cluster = new SimCluster(new Simulator(seed), settings);
     cluster.waitUntilHealthy();

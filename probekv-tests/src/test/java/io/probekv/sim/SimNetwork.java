@@ -58,10 +58,6 @@ public final class SimNetwork {
     this.conditions = conditions;
   }
 
-  public long getRemoteMessageCount() {
-    return remoteMessageCount;
-  }
-
   /** Drops what {@code from} sends to {@code to}, until a matching {@link #unblockLink}. */
   public void blockLink(int from, int to) {
     getLink(from, to).blockCount++;
@@ -105,6 +101,18 @@ public final class SimNetwork {
       filters = new ArrayList<>(filters);
       filters.remove(filter);
     };
+  }
+
+  /** Returns a list that collects the future messages that match {@code selector}. */
+  public List<Envelope> recordMessages(Predicate<Envelope> selector) {
+    List<Envelope> recorded = new ArrayList<>();
+    addFilter(envelope -> !selector.test(envelope) || recorded.add(envelope));
+    return recorded;
+  }
+
+  /** Moves matching messages into {@code withheld} until the returned task runs. */
+  public Runnable withholdMessages(List<Envelope> withheld, Predicate<Envelope> selector) {
+    return addFilter(envelope -> !(selector.test(envelope) && withheld.add(envelope)));
   }
 
   /** Hands a message to its receiver now, regardless of filters and partitions. */

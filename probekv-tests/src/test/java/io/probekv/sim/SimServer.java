@@ -126,11 +126,12 @@ public final class SimServer {
     return connection;
   }
 
-  void startProcess(boolean isFounding) {
+  void startProcess(boolean isBootstrapping) {
     process = network.startProcess(getId(), loopCount);
     process.setClockSkewMs(clockSkewMs);
     disk.open(process);
-    ServerContext context = new ServerContext(settings, map, isFounding, newMap -> map = newMap);
+    ServerContext context =
+        new ServerContext(settings, map, isBootstrapping, newMap -> map = newMap);
     nodes =
         process.getLoops().stream()
             .map(

@@ -78,11 +78,6 @@ public final class Attempt {
     return startMicros;
   }
 
-  /** Returns when the last reply arrived, or {@code Long.MAX_VALUE} if it has not. */
-  public long getEndMicros() {
-    return endMicros;
-  }
-
   public Reply.@Nullable Failure getFailure() {
     return failure;
   }

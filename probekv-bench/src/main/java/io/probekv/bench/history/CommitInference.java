@@ -26,8 +26,8 @@ final class CommitInference {
   }
 
   /**
-   * Throws if a committed attempt read a value that nobody wrote or whose writer was reported as
-   * aborted.
+   * Throws if a committed attempt read a value that no attempt wrote or whose writer was reported
+   * as aborted.
    */
   static Set<Attempt> findCommitted(List<Attempt> attempts) {
     return new CommitInference(attempts).visitReads();

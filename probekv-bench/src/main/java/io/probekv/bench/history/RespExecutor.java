@@ -33,7 +33,9 @@ import redis.clients.jedis.util.IOUtils;
 
 /** Runs requests as pipelined RESP commands through Jedis. It reconnects to a random server. */
 final class RespExecutor implements RequestExecutor {
-  /** Shorter than some injected pauses, so that clients also vanish in the middle of a commit. */
+  /**
+   * Shorter than some injected pauses, so that clients also disconnect in the middle of a commit.
+   */
   private static final int TIMEOUT_MS = 3000;
 
   private static final String NO_CURSOR = "0";

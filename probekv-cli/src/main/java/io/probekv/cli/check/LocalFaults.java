@@ -1,5 +1,6 @@
 package io.probekv.cli.check;
 
+import io.probekv.cli.cluster.FileTrees;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.cli.cluster.LocalServer;
 import io.probekv.client.ServerConnection;
@@ -77,13 +78,13 @@ final class LocalFaults {
     long durationMs = random.nextLong(200, 4000);
     int id = target.id();
     log.accept(fault + " at server " + id + " for " + durationMs + " ms");
+    List<LocalServer> stoppedServers =
+        cluster.getServers().stream().filter(server -> isStoppedBy(fault, target, server)).toList();
     switch (fault) {
       case KILL -> cluster.killServer(id);
       case KILL_ZONE -> {
-        for (LocalServer server : cluster.getServers()) {
-          if (server.zone().equals(target.zone())) {
-            cluster.killServer(server.id());
-          }
+        for (LocalServer server : stoppedServers) {
+          cluster.killServer(server.id());
         }
       }
       case KILL_ALL -> cluster.killServers();
@@ -98,8 +99,7 @@ final class LocalFaults {
       case OLD_DISK -> revertDisk(target, durationMs);
       case SPLIT -> splitShard(target);
     }
-    List<LocalServer> stoppedServers =
-        cluster.getServers().stream().filter(server -> isStoppedBy(fault, target, server)).toList();
+
     Thread.sleep(durationMs);
     if (fault == Fault.PAUSE) {
       cluster.resumeServer(id);
@@ -141,11 +141,7 @@ final class LocalFaults {
     Path directory = Path.of(target.dataDir());
     Path copy = Path.of(target.dataDir() + ".old");
     cluster.killServer(target.id());
-    try (var paths = Files.walk(directory)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, copy.resolve(directory.relativize(path)));
-      }
-    }
+    FileTrees.copyTree(directory, copy);
     cluster.startServer(target.id());
     cluster.waitUntilReady();
     Thread.sleep(ageMs);
@@ -154,7 +150,8 @@ final class LocalFaults {
   }
 
   private void splitShard(LocalServer target) {
-    try (ServerConnection connection = ServerConnection.open(target.address())) {
+    try (ServerConnection connection =
+        ServerConnection.open(target.address(), cluster.getSettings().createClientOptions())) {
       log.accept(
           "SPLIT returned "
               + connection

@@ -14,6 +14,11 @@ import java.util.Optional;
 final class ServerProcesses {
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
+  private static final String ERROR_PREFIX = "probekv: ";
+
+  /** An error, suggested options and a reference to {@code --help}. */
+  private static final int MAX_ERROR_LINES = 3;
+
   private ServerProcesses() {}
 
   /**
@@ -80,15 +85,27 @@ final class ServerProcesses {
     }
   }
 
+  /**
+   * Quotes the error that {@code probekv server} printed as it exited, or else its last log line.
+   */
   static String describeExit(LocalServer server) throws IOException {
-    try (var lines = Files.lines(server.getLogFile())) {
-      return "server "
-          + server.id()
-          + " exited; the last line of "
-          + server.getLogFile()
-          + " is: "
-          + lines.filter(line -> !line.startsWith("See '")).reduce("", (previous, next) -> next);
-    }
+    List<String> lines = Files.readAllLines(server.getLogFile());
+    List<String> lastLines =
+        lines.subList(Math.max(0, lines.size() - MAX_ERROR_LINES), lines.size());
+    String cause =
+        lastLines.stream()
+            .reduce(
+                "",
+                (previous, next) ->
+                    previous.startsWith(ERROR_PREFIX) && !next.startsWith(ERROR_PREFIX)
+                        ? previous
+                        : next);
+    return "server "
+        + server.id()
+        + " exited (see "
+        + server.getLogFile()
+        + "): "
+        + cause.replace(ERROR_PREFIX, "");
   }
 
   private static String getDataArgument(LocalServer server) {

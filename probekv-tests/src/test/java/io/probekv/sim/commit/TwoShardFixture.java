@@ -26,7 +26,7 @@ import java.util.function.Predicate;
  * fails independently of both leaders.
  */
 abstract class TwoShardFixture {
-  /** Longer than shards retain outcomes and fences that nobody needs. */
+  /** Longer than shards retain resolved outcomes and fences. */
   static final long FORGET_MS = 90_000;
 
   static final Reply OK = new Reply.Ok();
@@ -79,8 +79,7 @@ abstract class TwoShardFixture {
 
   /** Moves matching messages to {@link #heldMessages} until the returned task runs. */
   final Runnable holdMessages(Predicate<PeerMessage> isHeld) {
-    return network.addFilter(
-        envelope -> !(isHeld.test(envelope.message()) && heldMessages.add(envelope)));
+    return network.withholdMessages(heldMessages, envelope -> isHeld.test(envelope.message()));
   }
 
   final void waitUntilPrepared(int... shardIds) {

@@ -119,7 +119,7 @@ final class FaultSequences {
     }
   }
 
-  /** The shard hears nothing for longer than the others keep outcomes that nobody needs. */
+  /** The shard receives no message for longer than the others retain resolved outcomes. */
   private void leaveTransactionsInDoubt(int shardId) {
     runLoad(random.nextLong(40));
     Runnable removeFilter =

@@ -145,6 +145,7 @@ class RebuildTest {
     long commitCount = fixture.payments.getCommitCount();
     fixture.simulator.runForMs(4_990);
     assertThat(fixture.payments.getCommitCount()).isEqualTo(commitCount);
+    assertThat(List.of(0, 1, 2)).map(fixture.cluster::getLeaderId).containsOnly(0);
     assertThat(fixture.cluster.getServer(2).getStatuses())
         .extracting(ReplicaStatus::role)
         .containsOnly(ReplicaStatus.Role.RECOVERING);

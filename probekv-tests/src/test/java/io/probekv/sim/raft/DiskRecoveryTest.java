@@ -129,7 +129,8 @@ class DiskRecoveryTest {
     SimDisk.Image image = restarted.disk.copyImage();
     List<Envelope> oldReplies = new ArrayList<>();
     cluster.network.isolateServer(3);
-    Runnable stopWithholding = cluster.withholdMessages(oldReplies, sent -> sent.from() == 2);
+    Runnable stopWithholding =
+        cluster.network.withholdMessages(oldReplies, sent -> sent.from() == 2);
     long value = leader.proposeValue();
     cluster.runForMs(20);
     stopWithholding.run();
@@ -159,7 +160,8 @@ class DiskRecoveryTest {
   @Test
   void voteFromALostDiskElectsNobody() {
     List<Envelope> oldVotes = new ArrayList<>();
-    cluster.withholdMessages(oldVotes, sent -> sent.message() instanceof RaftMessage.VoteReply);
+    cluster.network.withholdMessages(
+        oldVotes, sent -> sent.message() instanceof RaftMessage.VoteReply);
     assertThat(leader.getHost().transferLeadership(1, 3)).isTrue();
     cluster.runForMs(20);
     Envelope vote = oldVotes.stream().filter(sent -> sent.from() == 2).findFirst().orElseThrow();
@@ -176,7 +178,7 @@ class DiskRecoveryTest {
     cluster.awaitConvergence();
     ReplicaStatus status = restarted.findStatus();
     List<Envelope> replies =
-        cluster.recordMessages(sent -> sent.message() instanceof RaftMessage.VoteReply);
+        cluster.network.recordMessages(sent -> sent.message() instanceof RaftMessage.VoteReply);
     cluster.network.deliverMessage(
         new Envelope(
             3,
@@ -197,7 +199,7 @@ class DiskRecoveryTest {
   @Test
   void repliesToAnEarlierRecoveryAreIgnored() {
     List<Envelope> oldReplies =
-        cluster.recordMessages(sent -> sent.message() instanceof RaftMessage.RecoveryReply);
+        cluster.network.recordMessages(sent -> sent.message() instanceof RaftMessage.RecoveryReply);
     SimDisk.Image image = restarted.disk.copyImage();
     restarted.losePower();
     restarted.startProcess();

@@ -70,7 +70,7 @@ class ElectionTest {
   @Test
   void candidateRequestsNoVoteBeforeItsTermIsDurable() {
     List<Envelope> requests =
-        cluster.recordMessages(
+        cluster.network.recordMessages(
             sent ->
                 sent.message() instanceof RaftMessage.VoteRequest request && !request.isPreVote());
     long term = leader.findStatus().term();

@@ -61,7 +61,7 @@ class LogReplicationTest {
     cluster.awaitSuccessor(leader);
     delayDisks(800, 1);
     List<Envelope> replies =
-        cluster.recordMessages(
+        cluster.network.recordMessages(
             sent -> sent.from() == 1 && sent.message() instanceof RaftMessage.AppendAccepted);
     cluster.network.healPartitions();
     cluster.runForMs(700);
@@ -75,7 +75,7 @@ class LogReplicationTest {
   @Test
   void commitIndexRidesOnTheNextAppend() {
     cluster.commitValue();
-    List<Envelope> appends = cluster.recordMessages(sent -> sent.to() == 2);
+    List<Envelope> appends = cluster.network.recordMessages(sent -> sent.to() == 2);
     long startedAtMs = cluster.simulator.getNowMs();
     cluster.commitValues(0, 1000, 0);
     int heartbeatCount = 1 + (int) (cluster.simulator.getNowMs() - startedAtMs) / 100;
@@ -85,7 +85,7 @@ class LogReplicationTest {
   /** MicroRaft 72 and 73. */
   @Test
   void repliesToEarlierHeartbeatsDoNotConfirmALaterRead() {
-    cluster.withholdMessages(withheld, sent -> sent.to() == 1);
+    cluster.network.withholdMessages(withheld, sent -> sent.to() == 1);
     cluster.runForMs(250);
     CompletableFuture<Integer> read = leader.readLength(0);
     assertThat(withheld).isNotEmpty();
@@ -144,7 +144,7 @@ class LogReplicationTest {
   /** SOFAJRaft 1279 and MicroRaft 69. */
   @Test
   void replayOfAllMessagesInReverseNeitherTruncatesNorStallsFollowers() {
-    List<Envelope> recorded = cluster.recordMessages(sent -> true);
+    List<Envelope> recorded = cluster.network.recordMessages(sent -> true);
     cluster.network.isolateServer(3);
     cluster.commitValues(0, 20, 0);
     cluster.network.healPartitions();
@@ -166,7 +166,7 @@ class LogReplicationTest {
     cluster.commitValues(0, 10_000, 0);
     cluster.transferLeadership(2);
     List<Envelope> rejectionsAndSnapshots =
-        cluster.recordMessages(
+        cluster.network.recordMessages(
             sent ->
                 sent.message() instanceof RaftMessage.AppendRejected
                     || sent.message() instanceof RaftMessage.SnapshotOffer);
@@ -184,7 +184,7 @@ class LogReplicationTest {
     long value = leader.proposeValue(0, 300 << 10);
     cluster.runForMs(2000);
     Runnable stopWithholding =
-        cluster.withholdMessages(
+        cluster.network.withholdMessages(
             withheld,
             sent ->
                 sent.message() instanceof RaftMessage.Append append

@@ -95,7 +95,7 @@ class MembershipTest {
   @Test
   void delayedAppendDoesNotReviveRemovedReplica() {
     List<Envelope> delayed =
-        cluster.recordMessages(
+        cluster.network.recordMessages(
             sent -> sent.to() == 3 && sent.message() instanceof RaftMessage.Append);
     cluster.addVoter(4);
     cluster.removeMember(3);
@@ -117,7 +117,7 @@ class MembershipTest {
     leader.restartWithImage(firstImage);
     cluster.getServer(2).restartWithImage(secondImage);
     List<Envelope> voteRequests =
-        cluster.recordMessages(sent -> sent.message() instanceof RaftMessage.VoteRequest);
+        cluster.network.recordMessages(sent -> sent.message() instanceof RaftMessage.VoteRequest);
     cluster.runForMs(5000);
     assertThat(voteRequests).isEmpty();
     assertThat(leader.findStatus()).isNull();

@@ -3,7 +3,6 @@ package io.probekv.sim.raft;
 import io.probekv.core.replication.ReplicaHost;
 import io.probekv.core.storage.log.LogSettings;
 import io.probekv.protocol.cluster.ReplicaStatus;
-import io.probekv.sim.Envelope;
 import io.probekv.sim.RaftMessageInvariants;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
@@ -198,17 +197,5 @@ final class RaftCluster {
     waitUntil(
         "an accepted transfer", () -> leader.getHost().transferLeadership(GROUP_ID, targetId));
     waitUntil("the end of the transfer", () -> getServer(targetId).leadsSlot(0));
-  }
-
-  /** Returns a list that collects the future messages that match {@code selector}. */
-  List<Envelope> recordMessages(Predicate<Envelope> selector) {
-    List<Envelope> recorded = new ArrayList<>();
-    network.addFilter(envelope -> !selector.test(envelope) || recorded.add(envelope));
-    return recorded;
-  }
-
-  /** Moves matching messages into {@code withheld} until the returned task runs. */
-  Runnable withholdMessages(List<Envelope> withheld, Predicate<Envelope> selector) {
-    return network.addFilter(envelope -> !(selector.test(envelope) && withheld.add(envelope)));
   }
 }

@@ -16,7 +16,7 @@ class SnapshotAndForkTest {
   private final RaftCluster cluster = RaftCluster.startScenario();
   private final RaftServer lagging = cluster.getServer(3);
   private final List<Envelope> chunks =
-      cluster.recordMessages(sent -> sent.message() instanceof RaftMessage.SnapshotChunk);
+      cluster.network.recordMessages(sent -> sent.message() instanceof RaftMessage.SnapshotChunk);
 
   private void runUntilSnapshotIsPartlyInstalled() {
     lagging.killProcess();
@@ -74,7 +74,7 @@ class SnapshotAndForkTest {
 
   @Test
   void replayedSnapshotDoesNotRollBackTheState() {
-    List<Envelope> recorded = cluster.recordMessages(sent -> sent.to() == 3);
+    List<Envelope> recorded = cluster.network.recordMessages(sent -> sent.to() == 3);
     runUntilSnapshotIsPartlyInstalled();
     cluster.commitValues(0, 10, 0);
     cluster.awaitConvergence();
@@ -96,7 +96,7 @@ class SnapshotAndForkTest {
   @Test
   void childRefusesSnapshotWhileLaggingParentOwnsItsRange() {
     Runnable stopWithholding =
-        cluster.withholdMessages(
+        cluster.network.withholdMessages(
             new ArrayList<>(), sent -> sent.to() == 3 && sent.message().getRoutingKey() == 1);
     splitGroup(CHILD_SLOT, 2);
     cluster.commitValues(CHILD_SLOT, 10, 0);
@@ -124,7 +124,7 @@ class SnapshotAndForkTest {
     SimDisk.Image image = lagging.disk.copyImage();
     splitGroup(CHILD_SLOT, 2);
     cluster.commitValues(CHILD_SLOT, 10, 0);
-    cluster.withholdMessages(
+    cluster.network.withholdMessages(
         new ArrayList<>(), sent -> sent.to() == 3 && sent.message().getRoutingKey() == 2);
     cluster.runForMs(10);
     lagging.restartWithImage(image);

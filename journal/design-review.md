@@ -1,0 +1,54 @@
+# Design review
+
+The code was written in parallel, one area at a time. This review was made by a model that had written
+none of it. It read `core` (except `lock`, `deadlock` and `storage`), `server` (except `loop` and most of
+`storage`), the client, the CLI and most of `bench`. The whole tree was searched for unused methods, long
+methods, duplicated lines and everyday words.
+
+## Against the style examples
+
+| Example | Finding |
+|---|---|
+| No I/O in the core | Holds, and `LayeringTest` checks it. |
+| One seed, one workload | Holds. The simulator and real processes share `PaymentWorkload` and `CheckWorkload`. Rare paths have no markers of their own: coverage comes from message types and counters. |
+| Bounded queues, short functions | No file had more than 400 lines, and two methods had 50 or more. `Splitter`'s deferred calls and `SnapshotReader`'s ceiling waiters are bounded only by a timeout and by admission control. |
+| One class per role, checked dependencies | The build checked modules and cycles, but not which core package may use which. It now does. |
+| Time as an argument, process tests apart | Holds in the core. The process tests share a module with the simulator. |
+
+## Bugs found
+
+| Bug | Found by | Fix |
+|---|---|---|
+| `/ready` returned 200 on a wiped or just initialized server, because it had no replica that could be unready. A script that replaces disks in turn could wipe a second server too early, and `cluster start` could return before the elections. | Reading | After a start, readiness needs a replica of every shard that the map assigns. |
+| Under lasting overload, a few asynchronous transactions retried for their whole 30 s. The budget's constant refill of 50 tokens a second feeds about 18 transactions at the longest backoff. | `overloadRetriesStayWithinTheBudget` timed out in both of the first two full test runs | At most 16 such retries per transaction. The test is unchanged. |
+| With TLS, `probekv check` sent its splits in plaintext, so it split nothing and still passed. | Running it | It uses the cluster's credentials. |
+| A mistyped `--server-option` was reported by the suggestion that followed the error, without its name. | Running it | The error line is quoted. |
+| `--base-port 0` meant 7400, so the examples' check used fixed ports. | Reading | 0 selects a free range. |
+| `status` said "lags by 0 entries" for a follower with a full disk, and "recovering: recovering:". | Reported; reading | It names the disk. |
+| Temporary clusters left their sync counters in `/dev/shm`. | Reported | They delete them. |
+| A cluster id was printed in three formats. | Reading | One function formats it. |
+
+## Structure
+
+- `LocalCluster` also polled processes and walked directories. Those are now `ServerWaits` and `FileTrees`.
+- Merged: three ways to run a command in tests, two frame writers, two message filters.
+- Deleted: `ShardRouter.suspectLeader`, whose only caller needed the placement group alone; an exit
+  code that could not occur; unused accessors.
+- Left: the `with` methods of the option records, and the three accessors that `LockOwner` and
+  `TrackedTransaction` have in common. A shared base class would couple coordinator and lock table.
+- "Found a cluster" read as the past tense of "find", and is now "initialize".
+
+## Changed tests
+
+Each was checked for being as strict as what it replaced.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `repliesToAnEarlierRecoveryAreIgnored` | The first restart is a power loss, and the recorded replies must exist. | Stricter. With the nonce check removed, the new test fails and the old one passes. |
+| `deposedLeaderServesNoStaleReadAfterPause` | It raises the ceiling and sets the clock back first. | Stricter. With the quorum round removed, the new test fails and the old one passes. |
+| `vouchResumesAServerThatLostPowerWhileAnotherIsDown` | "No leader" became "no commit, and every replica is recovering". | As strict for safety, but it no longer checked that a leader without a quorum steps down. That was a defect of the product, fixed later. The assertion is restored beside the new ones, and passes. |
+| `messagesPerHandoverDoNotGrowWithAQueueOfBlockersOnTwoShards` | Balancing is off, because a leader transfer had aborted waiters with `UNAVAILABLE`. | Accepted. It counts detector messages and injects no fault; aborted waiters would lower the count. It also passes with balancing on today, where no transfer happens. The limit that it showed remains: a transfer for balance aborts the shard's unprepared lock holders. |
+| `LayeringTest` | It allowed `Executor` in the core. | Weaker than necessary: only the shared log needs one, to reach its loops. The rule is restored for every other package. |
+
+The first versions of the third and fourth were never committed, so they were judged from their
+authors' descriptions.
