@@ -38,6 +38,11 @@ final class OracleTest {
     assertThat(phantomCount).isPositive();
   }
 
+  @Test
+  void longerShortcutsDoNotHideAQueueOrderCycleOnSlowLinks() {
+    assertNoViolation(29);
+  }
+
   private static Findings assertNoViolation(long seed) {
     OracleSimulation simulation = new OracleSimulation(seed);
     Findings findings = simulation.runChecks();

@@ -6,15 +6,22 @@ import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.WaitEdge;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Sends a path to where it is used next: a segment to its lower-ranked end, a cycle to its
  * resolver.
  */
 final class PathRouter {
+  private static final long REORDER_INTERVAL_MS = DetectorLimits.REFRESH_INTERVAL_MS / 2;
+  private static final int MAX_RECENT_REORDERS = 1024;
+
   private final Loop loop;
   private final MessageBudget shortcutBudget;
+  private final Set<WaitEdge> recentReorders = new HashSet<>();
+  private long recentReordersExpireAtMs;
 
   PathRouter(Loop loop) {
     this.loop = loop;
@@ -37,7 +44,18 @@ final class PathRouter {
       TxnId victim = Collections.max(cycle, WaitPaths.BY_WAITER_AGE).waiter();
       loop.send(victim.serverId(), new DetectorMessage.Nomination(victim, cycle));
     } else {
-      WaitEdge edge = selectEdgeToReorder(WaitPaths.rotateToYoungest(cycle));
+      sendReorder(selectEdgeToReorder(WaitPaths.rotateToYoungest(cycle)));
+    }
+  }
+
+  /** Overlapping cycles select the same edge many times, so it is sent once per interval. */
+  private void sendReorder(WaitEdge edge) {
+    long nowMs = loop.getMonotonicMs();
+    if (nowMs >= recentReordersExpireAtMs || recentReorders.size() == MAX_RECENT_REORDERS) {
+      recentReorders.clear();
+      recentReordersExpireAtMs = nowMs + REORDER_INTERVAL_MS;
+    }
+    if (recentReorders.add(edge)) {
       loop.send(edge.serverId(), new DetectorMessage.Reorder(edge));
     }
   }
