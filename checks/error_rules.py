@@ -1,0 +1,91 @@
+"""Checks that every error in the history is truthful, above all DEADLOCK."""
+
+import math
+import re
+
+from .history import DISCONNECTED, UNKNOWN_CODES, Attempt, Step
+from .report import Report, Rule
+
+ACYCLIC_KINDS = ("ordered", "chain", "outsider")
+GENERAL_CODES = (
+    "DEADLOCK",
+    "LOCK_TIMEOUT",
+    "TXN_TIMEOUT",
+    "UNAVAILABLE",
+    "OVERLOADED",
+    DISCONNECTED,
+)
+COMMAND_CODES = {
+    "TXN.BEGIN": ("DUPLICATE",),
+    "TXN.ADD": ("CONDITION_FAILED",),
+    "TXN.COMMIT": ("CONDITION_FAILED", "OUTCOME_UNKNOWN"),
+    "SET": ("OUTCOME_UNKNOWN",),
+}
+DEFAULT_LOCK_TIMEOUT_MS = 10_000
+TIMER_RESOLUTION_MS = 25
+MEMBER_PATTERN = re.compile(
+    r'\((?P<label>[^()]*)\) waits for (?P<mode>\w+) on "?(?P<key>[^\s"]+)"? '
+    r"at shard \d+, held (?P<held_mode>\w+) by"
+)
+
+
+def check_errors(history: list[Attempt], report: Report) -> None:
+    attempts_by_label = {attempt.label: attempt for attempt in history}
+    for attempt in history:
+        if attempt.kind in ACYCLIC_KINDS:
+            report.add_case(Rule.NO_FALSE_DEADLOCK, attempt.code != "DEADLOCK", attempt.label)
+        step = attempt.failed_step
+        if not step:
+            continue
+        description = f"{attempt.label} at {step.sent_s} s: {step.name}: {step.error[:600]}"
+        is_documented = step.code in GENERAL_CODES + COMMAND_CODES.get(step.name, ())
+        later_steps = attempt.steps[attempt.steps.index(step) :]
+        is_repeated = all(
+            later.code in ("" if later.name == "TXN.ROLLBACK" else step.code, DISCONNECTED)
+            for later in later_steps
+        )
+        report.add_case(Rule.ERROR_CODE, is_documented and is_repeated, description)
+        if step.code == "LOCK_TIMEOUT":
+            limit_ms = attempt.parameters.get("lock_timeout_ms", DEFAULT_LOCK_TIMEOUT_MS)
+            waited_ms = (step.received_s - step.sent_s) * 1000
+            is_due = waited_ms >= limit_ms - TIMER_RESOLUTION_MS
+            report.add_case(Rule.LOCK_TIMEOUT, is_due, f"{description} after {waited_ms:.0f} ms")
+        # A cycle through a key of another application has members that are not in the history.
+        if step.code == "DEADLOCK" and not attempt.parameters.get("is_shared_key"):
+            is_true = is_true_cycle(attempt, step, attempts_by_label)
+            report.add_case(Rule.TRUE_CYCLE, is_true, description)
+
+
+def list_lock_steps(attempt: Attempt, key: str, mode: str) -> list[Step]:
+    """Returns the steps during which `attempt` can have requested `key` in `mode`."""
+    steps = []
+    for step in attempt.steps:
+        if key not in step.command[1:]:
+            continue
+        if step.name in ("TXN.GET", "TXN.MGET"):
+            modes = ["SHARED"]
+        else:
+            modes = ["ADD", "EXCLUSIVE"] if step.name == "TXN.ADD" else ["EXCLUSIVE"]
+        if mode in modes:
+            steps.append(attempt.steps[-1] if step.name in ("TXN.SET", "TXN.ADD") else step)
+    return steps
+
+
+def is_true_cycle(victim: Attempt, failure: Step, attempts_by_label: dict[str, Attempt]) -> bool:
+    """Returns whether all reported holds and waits can have existed at one instant."""
+    members = list(MEMBER_PATTERN.finditer(failure.error))
+    labels = [member["label"] for member in members]
+    if len(labels) < 2 or labels[0] != victim.label or not set(labels) <= attempts_by_label.keys():
+        return False
+    earliest_s, latest_s = failure.sent_s, failure.received_s
+    for member, holder_label in zip(members, labels[1:] + labels[:1], strict=True):
+        key, mode, held_mode = member["key"], member["mode"], member["held_mode"]
+        waits = list_lock_steps(attempts_by_label[member["label"]], key, mode)
+        holds = list_lock_steps(attempts_by_label[holder_label], key, held_mode)
+        is_compatible = mode == held_mode != "EXCLUSIVE"
+        if not waits or not holds or is_compatible or member["label"] == holder_label:
+            return False
+        wait = waits[0]
+        earliest_s = max(earliest_s, wait.sent_s, holds[0].sent_s)
+        latest_s = min(latest_s, math.inf if wait.code in UNKNOWN_CODES else wait.received_s)
+    return earliest_s <= latest_s

@@ -1,0 +1,55 @@
+"""Counts, for each rule, the cases checked and the violations."""
+
+from collections import Counter, defaultdict
+from enum import Enum
+
+MAX_PRINTED_VIOLATIONS = 5
+
+
+class Rule(Enum):
+    DURABLE = "an acknowledged commit is in the final state"
+    ABORTED = "an aborted attempt is not in the final state"
+    ATOMIC = "a snapshot's balances equal its payment records and respect the floor"
+    ORDERED = "snapshots are totally ordered and contain only committed records"
+    CURRENT = "a snapshot has every commit acknowledged before it began"
+    EXACTLY_ONCE = "a resent payment commits at most once"
+    DUPLICATE = "DUPLICATE follows a commit"
+    DECLINE = "a declined debit could have crossed its floor"
+    NO_DIRTY_READ = "no read returns an uncommitted value"
+    BREAK_TIME = "a ring among reachable servers breaks within 2 s"
+    ONE_VICTIM = "a ring has one victim, or at most one if a member fails otherwise"
+    TRUE_CYCLE = "the cycle in a DEADLOCK error matches concurrent recorded waits"
+    NO_FALSE_DEADLOCK = "no DEADLOCK for ordered locking, chains or waiters outside a ring"
+    LOCK_TIMEOUT = "LOCK_TIMEOUT comes only after the limit"
+    ERROR_CODE = "a failed attempt has one documented code, repeated until it ends"
+    NOT_EXPIRED = "a key exists until its expiry"
+    EXPIRED = "a key is absent after its expiry"
+    STAYS_EXPIRED = "an expired key does not reappear"
+    RECOVERED = "the final read succeeds"
+
+
+class Report:
+    def __init__(self) -> None:
+        self.case_counts: Counter[Rule] = Counter()
+        self.violations: defaultdict[Rule, list[str]] = defaultdict(list)
+        self.notes: list[str] = []
+
+    def add_case(self, rule: Rule, is_satisfied: bool, description: str) -> None:
+        self.case_counts[rule] += 1
+        if not is_satisfied:
+            self.violations[rule].append(description)
+
+    def get_verdict(self) -> str:
+        """Returns FAIL after any violation, and INCONCLUSIVE if a rule had no case."""
+        if any(self.violations.values()):
+            return "FAIL"
+        return "PASS" if all(self.case_counts[rule] for rule in Rule) else "INCONCLUSIVE"
+
+    def format_text(self) -> str:
+        lines = [*self.notes, "   cases violations rule"]
+        for rule in Rule:
+            violations = self.violations[rule]
+            counts = f"{self.case_counts[rule]:8} {len(violations):10}"
+            lines.append(f"{counts} {rule.name}: {rule.value}")
+            lines += [f"{'':22}{text}" for text in violations[:MAX_PRINTED_VIOLATIONS]]
+        return "\n".join([*lines, self.get_verdict()])
