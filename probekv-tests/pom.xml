@@ -30,4 +30,18 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <environmentVariables>
+            <!-- Test servers run too briefly to repay the optimizing compiler's CPU time. -->
+            <PROBEKV_JAVA_OPTS>-XX:TieredStopAtLevel=1</PROBEKV_JAVA_OPTS>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

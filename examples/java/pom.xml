@@ -15,5 +15,11 @@
       <artifactId>jedis</artifactId>
       <version>8.0.2</version>
     </dependency>
+    <!-- Jedis logs through SLF4J, which warns without a binding. -->
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <version>1.7.36</version>
+    </dependency>
   </dependencies>
 </project>
