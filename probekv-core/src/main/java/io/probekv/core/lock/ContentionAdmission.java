@@ -59,7 +59,7 @@ final class ContentionAdmission {
   private static final long MAX_PAUSE_MICROS = 200_000;
 
   /** Bounds the backlog that lasting overload leaves, and so the time to recover from it. */
-  private static final long MAX_BACKLOG_MS = 1000;
+  private static final long MAX_BACKLOG_MS = 2000;
 
   private record Permit(long issuedAtMs, long timeoutMs) {}
 

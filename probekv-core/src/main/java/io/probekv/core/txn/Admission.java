@@ -26,7 +26,7 @@ final class Admission {
   private static final int REPORT_LIFETIME_FACTOR = 4;
 
   private static final long MAX_DELAY_MICROS = 50_000;
-  private static final long BURST_WAIT_MS = 1000;
+  private static final long BURST_WAIT_MS = 1500;
   private static final long OVERLOAD_WAIT_MS = 15;
 
   /**
@@ -40,7 +40,7 @@ final class Admission {
    */
   private static final int MAX_BACKLOG_COUNT = 2048;
 
-  private static final long MAX_BACKLOG_MS = 150;
+  private static final long MAX_BACKLOG_MS = 250;
 
   /** Overload ends after this long without a refusal. */
   private static final long OVERLOAD_HOLD_MS = 250;
@@ -149,8 +149,11 @@ final class Admission {
     long waitMs = transaction.getElapsedMs();
     if (waitMs <= OVERLOAD_WAIT_MS) {
       lastShortWaitMs = nowMs;
-    } else if (isOverloaded() || waitMs > BURST_WAIT_MS || nowMs - lastShortWaitMs > MAX_BURST_MS) {
+    } else if (isOverloaded() || nowMs - lastShortWaitMs > MAX_BURST_MS) {
       transaction.abort(ErrorCode.OVERLOADED, recordRefusal().message());
+      return true;
+    } else if (waitMs > BURST_WAIT_MS) {
+      transaction.abort(ErrorCode.OVERLOADED, TOO_BUSY.message());
       return true;
     }
     if (permits < 1) {

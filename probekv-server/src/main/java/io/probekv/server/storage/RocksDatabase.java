@@ -36,12 +36,14 @@ final class RocksDatabase implements AutoCloseable {
   private final RocksOptions options;
   private final Consumer<Throwable> onReadFailure;
   private final RocksDB database;
+  private final BackgroundWriteLimiter limiter;
   private final ColumnFamilyHandle metadataFamily;
   private final ColumnFamilyHandle dataFamily;
   private final ReadOptions latestReadOptions = new ReadOptions();
 
   RocksDatabase(Path directory, RocksOptions options, Consumer<Throwable> onReadFailure) {
     this.options = options;
+    this.limiter = new BackgroundWriteLimiter(options.rateLimiter);
     this.onReadFailure = onReadFailure;
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
@@ -101,6 +103,8 @@ final class RocksDatabase implements AutoCloseable {
   boolean writeBatch(byte[] encodedBatch) {
     try (WriteBatch batch = new WriteBatch(encodedBatch)) {
       database.write(options.write, batch);
+      limiter.recordWrite(
+          encodedBatch.length, () -> readProperty("rocksdb.estimate-pending-compaction-bytes"));
       return true;
     } catch (RocksDBException e) {
       rethrowUnlessFull(e);
@@ -110,6 +114,7 @@ final class RocksDatabase implements AutoCloseable {
 
   /** Makes all applied batches durable. Returns false if the disk is full. */
   boolean flushBatches() {
+    limiter.setSuspended(true);
     try (FlushOptions flushOptions =
         new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       database.flush(flushOptions, List.of(metadataFamily, dataFamily));
@@ -117,6 +122,8 @@ final class RocksDatabase implements AutoCloseable {
     } catch (RocksDBException e) {
       rethrowUnlessFull(e);
       return false;
+    } finally {
+      limiter.setSuspended(false);
     }
   }
 

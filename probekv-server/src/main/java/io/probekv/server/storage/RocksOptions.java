@@ -11,6 +11,7 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.WriteOptions;
 
 /** RocksDB's tuning. journal/rocksdb-tuning.md has the measurements behind it. */
@@ -21,6 +22,7 @@ final class RocksOptions implements AutoCloseable {
   final ColumnFamilyOptions metadata = addResource(new ColumnFamilyOptions());
   final ColumnFamilyOptions data = addResource(new ColumnFamilyOptions());
   final WriteOptions write = addResource(new WriteOptions());
+  final RateLimiter rateLimiter = addResource(BackgroundWriteLimiter.createRateLimiter());
   final BlockBasedTableConfig table = new BlockBasedTableConfig();
 
   RocksOptions(long memoryBytes) {
@@ -33,6 +35,7 @@ final class RocksOptions implements AutoCloseable {
         .setCreateIfMissing(true)
         .setCreateMissingColumnFamilies(true)
         .setMaxBackgroundJobs(3)
+        .setRateLimiter(rateLimiter)
         .setBytesPerSync(1 << 20)
         .setAvoidUnnecessaryBlockingIO(true)
         .setMaxLogFileSize(8 << 20)
