@@ -1,16 +1,19 @@
 package io.probekv.core.shard;
 
 import io.micrometer.core.instrument.Counter;
-import io.probekv.core.runtime.ShardBroadcast;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides prepared transactions without their coordinator, from the votes of the other
@@ -32,10 +35,13 @@ final class InDoubtResolver {
   private final Participant participant;
   private final LockService locks;
   private final Counter recoveredCounter;
+  private final VoteQueries queries;
+  private Map<Integer, List<ShardTransaction>> inDoubtByMissingVote = new HashMap<>();
   private int inDoubtCount;
 
   InDoubtResolver(Leadership leadership, Participant participant) {
     this.leadership = leadership;
+    this.queries = new VoteQueries(leadership);
     this.participant = participant;
     this.locks = participant.getLocks();
     this.recoveredCounter = leadership.loop.getMeters().counter("probekv.transactions.recovered");
@@ -50,30 +56,32 @@ final class InDoubtResolver {
       // A chain of dependencies must not take one check period per member.
       transaction.addVoteListener(vote -> queryVotes(transaction));
     }
-    forEachMissingVote(
-        transaction,
-        shardId ->
-            ShardBroadcast.sendToReplicas(
-                leadership.loop,
-                leadership.environment.router,
-                new ShardMessage.QueryVote(
-                    shardId,
-                    leadership.shardId,
-                    transaction.getTxnId(),
-                    Objects.requireNonNull(transaction.prepare).startTimestamp())));
+    forEachMissingVote(transaction, shardId -> sendQuery(transaction, shardId));
+  }
+
+  private void sendQuery(ShardTransaction transaction, int shardId) {
+    queries.sendQuery(
+        new ShardMessage.QueryVote(
+            shardId,
+            leadership.shardId,
+            transaction.getTxnId(),
+            Objects.requireNonNull(transaction.prepare).startTimestamp()));
   }
 
   /** Takes note of all transactions whose coordinator is currently gone. */
   void recordInDoubt(List<ShardTransaction> transactions) {
     inDoubtCount = 0;
-    Int2LongOpenHashMap missingVoteCounts = new Int2LongOpenHashMap();
+    inDoubtByMissingVote = new HashMap<>();
     IntOpenHashSet unresolvedShardIds = new IntOpenHashSet();
     for (ShardTransaction transaction : transactions) {
       inDoubtCount += transaction.released ? 0 : 1;
       forEachMissingVote(
           transaction,
           shardId -> {
-            if (missingVoteCounts.addTo(shardId, 1) + 1 >= MAX_IN_DOUBT_PER_SHARD) {
+            List<ShardTransaction> waiting =
+                inDoubtByMissingVote.computeIfAbsent(shardId, unused -> new ArrayList<>());
+            waiting.add(transaction);
+            if (waiting.size() >= MAX_IN_DOUBT_PER_SHARD) {
               unresolvedShardIds.add(shardId);
             }
           });
@@ -83,6 +91,7 @@ final class InDoubtResolver {
 
   void answerQuery(int senderId, ShardMessage.QueryVote query) {
     ShardTransaction transaction = locks.findTransaction(query.txnId());
+
     // A queued prepare keeps waiting while its coordinator answers this shard. The sender asks
     // again.
     if (transaction == null || transaction.phase != ShardTransaction.Phase.PREPARING) {
@@ -91,15 +100,31 @@ final class InDoubtResolver {
           .forceVote(
               new ShardCommand.Fence(query.txnId(), query.startTimestamp(), FENCED),
               null,
-              vote ->
-                  leadership.loop.send(
-                      senderId,
-                      new ShardMessage.VoteReport(
-                          query.senderShardId(), leadership.shardId, query.txnId(), vote)));
+              vote -> sendReport(senderId, query, vote));
+    }
+    if (transaction != null && !transaction.released) {
+      // The vote may take long, and the sender withholds its other queries until it has an answer.
+      sendReport(senderId, query, null);
     }
   }
 
-  void handleReport(ShardMessage.VoteReport report) {
+  private void sendReport(int serverId, ShardMessage.QueryVote query, @Nullable Vote vote) {
+    leadership.loop.send(
+        serverId,
+        new ShardMessage.VoteReport(
+            query.senderShardId(), leadership.shardId, query.txnId(), vote));
+  }
+
+  void handleReport(int senderId, ShardMessage.VoteReport report) {
+    if (queries.recordAnswer(report.senderShardId(), senderId)) {
+      for (ShardTransaction waiting :
+          inDoubtByMissingVote.getOrDefault(report.senderShardId(), List.of())) {
+        sendQuery(waiting, report.senderShardId());
+      }
+    }
+    if (report.vote() == null) {
+      return;
+    }
     ShardTransaction transaction = locks.findTransaction(report.txnId());
     if (transaction == null || transaction.phase != ShardTransaction.Phase.PREPARED) {
       return;

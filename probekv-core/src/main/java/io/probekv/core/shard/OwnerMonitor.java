@@ -50,6 +50,10 @@ final class OwnerMonitor {
         expired.add(transaction);
         continue;
       }
+      if (!restored && transaction.prepare != null && transaction.unansweredCheckCount == 1) {
+        // Under load, a hot shard has a decision pending from every coordinator, and few are lost.
+        continue;
+      }
       TxnId txnId = transaction.getTxnId();
       int[] queuedWaitIds =
           transaction.waits.stream().mapToInt(wait -> wait.call.waitId()).toArray();

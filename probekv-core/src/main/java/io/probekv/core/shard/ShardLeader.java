@@ -75,7 +75,7 @@ final class ShardLeader {
     } else if (message instanceof ShardMessage.QueryVote query) {
       resolver.answerQuery(senderId, query);
     } else if (message instanceof ShardMessage.VoteReport report) {
-      resolver.handleReport(report);
+      resolver.handleReport(senderId, report);
     } else if (message instanceof ShardMessage.QueryUnresolved query) {
       collector.answerQuery(senderId, query);
     } else {

@@ -18,7 +18,12 @@ final class ShardLinks {
   private static final long SUSPECT_AFTER_MS = 300;
 
   private static final long SEARCH_PERIOD_MS = 50;
-  private static final long UNAVAILABLE_SEARCH_PERIOD_MS = 250;
+
+  /**
+   * Searches back off, because every coordinator searches at once for a hot shard that is merely
+   * slow.
+   */
+  private static final long MAX_SEARCH_PERIOD_MS = 500;
 
   /** Calls to a shard that is silent for this long fail. It exceeds the duration of an election. */
   private static final long UNAVAILABLE_AFTER_MS = 2000;
@@ -145,7 +150,7 @@ final class ShardLinks {
 
   private void sendSearch(int shardId, Silence silence) {
     silence.nextSearchMs =
-        runningMs + (isUnavailable(shardId) ? UNAVAILABLE_SEARCH_PERIOD_MS : SEARCH_PERIOD_MS);
+        runningMs + Math.min(MAX_SEARCH_PERIOD_MS, SEARCH_PERIOD_MS + getSilentMs(shardId) / 3);
     ShardBroadcast.sendToReplicas(
         loop, router, new ShardMessage.FindLeader(shardId, loop.getLoopIndex()));
   }

@@ -179,9 +179,9 @@ public sealed interface ShardMessage extends PeerMessage {
   record QueryVote(int shardId, int senderShardId, TxnId txnId, @Fixed long startTimestamp)
       implements Query {}
 
-  /** Answers {@link QueryVote}. */
+  /** Answers {@link QueryVote}; {@code vote} is null while the participant has none yet. */
   @Tag(52)
-  record VoteReport(int shardId, int senderShardId, TxnId txnId, Vote vote)
+  record VoteReport(int shardId, int senderShardId, TxnId txnId, @Nullable Vote vote)
       implements ShardMessage {}
 
   /** Asks a participant to accept no new prepare that started before {@code timestamp}. */

@@ -66,12 +66,13 @@ public final class RelayRouter {
     if (message instanceof ShardMessage.Prepare) {
       selector.recordSent(targetId);
     }
-    int ownRelayId = selector.getRelayId(targetId);
-    Lease lease = leasesByTargetId.get(targetId);
+    int replyHopId =
+        message instanceof CoordinatorMessage ? selector.getReplyHopId(targetId) : targetId;
+    Lease lease = message instanceof ShardMessage ? leasesByTargetId.get(targetId) : null;
     if (lease != null) {
       network.handleMessage(lease.relayId(), wrapMessage(targetId, message));
-    } else if (ownRelayId != 0) {
-      addToBatch(ownRelayId, wrapMessage(targetId, message));
+    } else if (replyHopId != targetId) {
+      addToBatch(replyHopId, wrapMessage(targetId, message));
     } else {
       network.handleMessage(targetId, message);
     }
@@ -80,14 +81,13 @@ public final class RelayRouter {
   /** Takes a message that arrived on the connection with {@code peerId}. */
   public void receiveMessage(int peerId, PeerMessage message) {
     if (!(message instanceof RelayedMessage relayed)) {
-      deliverMessage(peerId, message);
+      deliverMessage(peerId, peerId, message);
     } else if (relayed.targetId() != loop.getServerId()) {
       forwardMessage(relayed);
     } else if (relayed.payload().length == 0) {
       leasesByTargetId.put(relayed.sourceId(), new Lease(peerId, loop.getMonotonicMs() + LEASE_MS));
     } else {
-      selector.recordForward(peerId, loop.getMonotonicMs());
-      deliverMessage(relayed.sourceId(), PeerConnection.CODEC.decode(relayed.payload()));
+      deliverMessage(relayed.sourceId(), peerId, PeerConnection.CODEC.decode(relayed.payload()));
     }
   }
 
@@ -105,10 +105,10 @@ public final class RelayRouter {
     return new RelayedMessage(loop.getServerId(), targetId, PeerConnection.CODEC.encode(message));
   }
 
-  private void deliverMessage(int senderId, PeerMessage message) {
+  private void deliverMessage(int senderId, int lastHopId, PeerMessage message) {
     // Votes do not count: they measure this loop's own transactions, not a hot key.
     if (isRelayable(message) && message instanceof ShardMessage) {
-      selector.recordReceived(senderId, loop.getMonotonicMs());
+      selector.recordReceived(senderId, lastHopId, loop.getMonotonicMs());
     }
     receiver.handleMessage(senderId, message);
   }

@@ -23,7 +23,10 @@ final class RelaySelector {
   /** A relay forwards many frames in this time, so one that forwards none has failed. */
   private static final long RELAY_TIMEOUT_MS = 300;
 
-  private static final long SENDER_TIMEOUT_MS = 2000;
+  /** Unless this many messages arrived otherwise meanwhile, it is this server that has stalled. */
+  private static final long RELAY_TIMEOUT_MESSAGES = 600;
+
+  private static final long SENDER_TIMEOUT_MS = 10_000;
   private static final long FAILED_RELAY_PAUSE_MS = 10_000;
 
   private static final class Peer {
@@ -31,6 +34,8 @@ final class RelaySelector {
     final String zone;
     long lastMessageMs;
     long lastForwardMs;
+    long receivedCountAtLastForward;
+    int lastHopId;
     long eligibleFromMs;
     long sentCount;
     @Nullable Peer relay;
@@ -45,6 +50,7 @@ final class RelaySelector {
   private final Int2ObjectOpenHashMap<Peer> peers = new Int2ObjectOpenHashMap<>();
   private final RandomGenerator random;
   private long receivedCount;
+  private long totalReceivedCount;
   private double messagesPerSecond;
   private boolean active;
 
@@ -53,9 +59,15 @@ final class RelaySelector {
     this.zoneLookup = zoneLookup;
   }
 
-  void recordReceived(int senderId, long nowMs) {
+  void recordReceived(int senderId, int lastHopId, long nowMs) {
     receivedCount++;
-    getPeer(senderId).lastMessageMs = nowMs;
+    totalReceivedCount++;
+    Peer sender = getPeer(senderId);
+    sender.lastMessageMs = nowMs;
+    sender.lastHopId = lastHopId;
+    if (lastHopId != senderId) {
+      recordForward(getPeer(lastHopId), nowMs);
+    }
   }
 
   void recordSent(
@@ -65,8 +77,18 @@ final class RelaySelector {
     getPeer(targetId).sentCount++;
   }
 
-  void recordForward(int relayId, long nowMs) {
-    getPeer(relayId).lastForwardMs = nowMs;
+  /**
+   * Returns the server from which the last message of {@code peerId} arrived. Replies take the same
+   * path.
+   */
+  int getReplyHopId(int peerId) {
+    int hopId = getPeer(peerId).lastHopId;
+    return hopId == 0 ? peerId : hopId;
+  }
+
+  private void recordForward(Peer relay, long nowMs) {
+    relay.lastForwardMs = nowMs;
+    relay.receivedCountAtLastForward = totalReceivedCount;
   }
 
   /** Returns the relay assigned to {@code peerId}, or 0 if it sends directly. */
@@ -88,7 +110,10 @@ final class RelaySelector {
    * relays changed.
    */
   boolean updateRelays(long nowMs, long elapsedMs) {
-    messagesPerSecond += (receivedCount * 1000.0 / elapsedMs - messagesPerSecond) / 10;
+    double change = receivedCount * 1000.0 / elapsedMs - messagesPerSecond;
+    // The estimate falls slowly, so that the relays are still there when traffic resumes after a
+    // stall.
+    messagesPerSecond += change / (change > 0 ? 10 : 100);
     receivedCount = 0;
     boolean wasActive = active;
     active =
@@ -125,7 +150,9 @@ final class RelaySelector {
   private boolean assignRelays(List<Peer> senders, int relayCount, long nowMs) {
     List<Peer> relays = new ArrayList<>();
     for (Peer peer : senders) {
-      if (peer.relay == peer && nowMs - peer.lastForwardMs < RELAY_TIMEOUT_MS) {
+      if (peer.relay == peer
+          && (nowMs - peer.lastForwardMs < RELAY_TIMEOUT_MS
+              || totalReceivedCount - peer.receivedCountAtLastForward < RELAY_TIMEOUT_MESSAGES)) {
         relays.add(peer);
       } else if (peer.relay == peer) {
         peer.eligibleFromMs = nowMs + FAILED_RELAY_PAUSE_MS;
@@ -144,7 +171,7 @@ final class RelaySelector {
                   .toList());
       while (relays.size() < relayCount && !candidates.isEmpty()) {
         Peer relay = candidates.remove(random.nextInt(candidates.size()));
-        relay.lastForwardMs = nowMs;
+        recordForward(relay, nowMs);
         relays.add(relay);
       }
     }

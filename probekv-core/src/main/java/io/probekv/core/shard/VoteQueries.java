@@ -1,0 +1,65 @@
+package io.probekv.core.shard;
+
+import io.probekv.core.runtime.ShardBroadcast;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Sends a shard's recovery queries. A participant that has not answered lately gets one query at a
+ * time, with backoff, however many transactions wait for it: it may be silent because of its load.
+ */
+final class VoteQueries {
+  /**
+   * Exceeds one period of the owner check, so that an answer lets the next period's queries
+   * through.
+   */
+  private static final long ANSWER_LIFETIME_MS = 400;
+
+  private static final long MIN_BACKOFF_MS = 200;
+  private static final long MAX_BACKOFF_MS = 1000;
+
+  private static final class Target {
+    int leaderId;
+    long answerExpiryMs;
+    long nextSearchMs;
+    int searchCount;
+  }
+
+  private final Leadership leadership;
+  private final Map<Integer, Target> targetsByShardId = new HashMap<>();
+
+  VoteQueries(Leadership leadership) {
+    this.leadership = leadership;
+  }
+
+  void sendQuery(ShardMessage.QueryVote query) {
+    long nowMs = leadership.loop.getMonotonicMs();
+    Target target = getTarget(query.shardId());
+    if (nowMs < target.answerExpiryMs) {
+      leadership.loop.send(target.leaderId, query);
+    } else if (nowMs >= target.nextSearchMs) {
+      target.nextSearchMs = nowMs + Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * ++target.searchCount);
+      ShardBroadcast.sendToReplicas(leadership.loop, leadership.environment.router, query);
+    }
+  }
+
+  /**
+   * Records an answer from the leader of {@code shardId}, and returns whether queries to it were
+   * withheld.
+   */
+  boolean recordAnswer(int shardId, int leaderId) {
+    long nowMs = leadership.loop.getMonotonicMs();
+    Target target = getTarget(shardId);
+    boolean wasSilent = nowMs >= target.answerExpiryMs;
+    target.leaderId = leaderId;
+    target.answerExpiryMs = nowMs + ANSWER_LIFETIME_MS;
+    target.nextSearchMs = 0;
+    target.searchCount = 0;
+    return wasSilent;
+  }
+
+  private Target getTarget(int shardId) {
+    return targetsByShardId.computeIfAbsent(shardId, unused -> new Target());
+  }
+}
