@@ -10,7 +10,12 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from .backups import run_backups
-from .dirty_reads import check_dirty_reads, run_aborting_writes, run_concurrent_reads
+from .dirty_reads import (
+    check_dirty_reads,
+    run_aborting_writes,
+    run_concurrent_reads,
+    run_locked_writes,
+)
 from .error_rules import check_errors
 from .expiry import check_expiry, run_expiry
 from .history import Attempt, read_history
@@ -69,6 +74,7 @@ def parse_arguments() -> argparse.Namespace:
 
 async def record_history(recorder: Recorder, arguments: argparse.Namespace) -> None:
     ledger = LedgerWorkload(recorder)
+    contended_key = f"{recorder.prefix}contended"
     async with asyncio.TaskGroup() as tasks:
         for _ in range(CLIENTS_PER_WORKLOAD):
             tasks.create_task(ledger.run_payments())
@@ -76,8 +82,9 @@ async def record_history(recorder: Recorder, arguments: argparse.Namespace) -> N
             tasks.create_task(run_rings(recorder))
             tasks.create_task(run_ordered_locking(recorder))
             tasks.create_task(run_expiry(recorder))
+            tasks.create_task(run_locked_writes(recorder, contended_key))
         tasks.create_task(ledger.run_scans())
-        for key in [f"{recorder.prefix}dirty", *arguments.shared_key]:
+        for key in [contended_key, *arguments.shared_key]:
             tasks.create_task(run_aborting_writes(recorder, key))
             tasks.create_task(run_concurrent_reads(recorder, key))
             tasks.create_task(run_concurrent_reads(recorder, key))

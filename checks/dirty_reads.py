@@ -1,4 +1,4 @@
-"""Prepares writes that must abort, and checks that no kind of read returns them."""
+"""Prepares writes that abort, and checks that no kind of read returns them."""
 
 import asyncio
 import random
@@ -9,6 +9,7 @@ from .report import Report, Rule
 
 # Far above any real balance, so that a value which another client derived from it is recognized.
 ABORTED_VALUE = 10**17
+PRIVATE_KEY_COUNT = 16
 
 
 async def run_aborting_writes(recorder: Recorder, key: str) -> None:
@@ -33,6 +34,25 @@ async def run_aborting_writes(recorder: Recorder, key: str) -> None:
         await asyncio.sleep(0.25)
 
 
+async def run_locked_writes(recorder: Recorder, key: str) -> None:
+    """Writes its label to `key` with every lock held, which allows early lock release.
+
+    Such a commit aborts only if it has lost a lock. So it first holds locks on many shards for
+    long enough that a leader change or a split is likely to take one.
+    """
+    while recorder.is_running():
+        async with recorder.open_session("locked_write") as writer:
+            label = writer.attempt.label
+            private_keys = [f"{recorder.prefix}{label}:{i}" for i in range(PRIVATE_KEY_COUNT)]
+            await writer.begin_transaction()
+            await writer.send_commands(["TXN.MGETFORUPDATE", *private_keys])
+            await asyncio.sleep(random.uniform(0, 2))
+            await writer.send_commands(["TXN.GETFORUPDATE", key])
+            # Readers queue for the lock meanwhile.
+            await asyncio.sleep(0.03)
+            await writer.send_commands(["TXN.SET", key, label], ["TXN.COMMIT"])
+
+
 async def run_concurrent_reads(recorder: Recorder, key: str) -> None:
     is_shared_key = not key.startswith(recorder.prefix)
     while recorder.is_running():
@@ -47,13 +67,20 @@ async def run_concurrent_reads(recorder: Recorder, key: str) -> None:
         await asyncio.sleep(0.02)
 
 
+def is_aborted_value(value: str, aborted_labels: set[str]) -> bool:
+    return int(value) >= ABORTED_VALUE // 1000 if value.isdigit() else value in aborted_labels
+
+
 def check_dirty_reads(history: list[Attempt], report: Report) -> None:
+    aborted_labels = {
+        a.label for a in history if a.kind == "locked_write" and not a.may_have_committed
+    }
     for attempt in history:
         if attempt.kind == "aborting_write":
             report.add_case(Rule.ABORTED, not attempt.is_acknowledged, attempt.label)
         elif attempt.kind == "concurrent_read":
             for step in attempt.steps:
                 if "GET" in step.name and not step.error:
-                    is_committed = int(step.reply or 0) < ABORTED_VALUE // 1000
+                    is_committed = not is_aborted_value(step.reply or "", aborted_labels)
                     description = f"{attempt.label}: {step.command} returned {step.reply}"
                     report.add_case(Rule.NO_DIRTY_READ, is_committed, description)
