@@ -60,6 +60,12 @@ prepare must present it.
 Only the shard knows that a request is queued. A coordinator that timed it would report a slow
 network as `LOCK_TIMEOUT`.
 
+### Idempotent attempts time out sooner
+
+A coordinator that is cut off cannot tell that from a slow participant, and kept its commits for 10 s.
+A client that may retry gains nothing from that wait. Its attempt now fails once a call has been unanswered
+for 1 s and the shard is silent; a lock wait is reported every 250 ms and does not count.
+
 ## Bugs found
 
 - **A transaction without writes did not order later writers** (found in review). R reads x on shard
@@ -69,3 +75,8 @@ network as `LOCK_TIMEOUT`.
 - **Followers retained outcomes for ever** (simulator, 0.8% of seeds, first seed 78). The record listed
   the shards that had reported. Each replica groups outcomes by its own checkpoints, so a follower's group
   could include a shard that the leader had stopped asking. The record now lists the shards that did not report.
+- **A lost cancellation was never resent** (deadlock oracle). Each report that the prepare was still queued
+  postponed the resend, so a victim kept its locks until the lock timeout. That report now triggers the resend.
+- **A fence from a fast clock stayed until the shard's clock caught up** (simulator, 3 of 5,000 seeds: 2333,
+  4286, 4972). Only the floor removes a fence, and a refused prepare did not move the clock that the floor
+  follows. Applying a fence now does.
