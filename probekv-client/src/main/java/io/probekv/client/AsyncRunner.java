@@ -1,6 +1,7 @@
 package io.probekv.client;
 
 import io.probekv.protocol.ErrorCode;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,9 @@ final class AsyncRunner<T extends @Nullable Object> {
       result.complete(value);
       return;
     }
-    Throwable failure = ClientThreads.unwrapFailure(wrappedFailure);
+    Throwable cause = ClientThreads.unwrapFailure(wrappedFailure);
+    Throwable failure =
+        Objects.requireNonNullElse(retries.replaceUnconfirmedFailure(transaction, cause), cause);
     if (retries.isOutcomeUnknown() && !(failure instanceof ProbeKvException)) {
       CompletableFuture.completedFuture(transaction)
           .thenCompose(AsyncTransaction::validateReads)

@@ -31,6 +31,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   private @Nullable ProbeKvException localFailure;
   private boolean hasRead;
   private boolean ended;
+  private volatile boolean hasReadUncommitted;
 
   AsyncTransaction(ClientLoop loop, TxnOptions options, boolean idempotent) {
     this.attempt = new Attempt(loop, options, idempotent);
@@ -164,6 +165,10 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     rollback();
   }
 
+  boolean hasReadUncommitted() {
+    return hasReadUncommitted;
+  }
+
   /** Commits without the writes, which proves that the reads were current. */
   synchronized CompletableFuture<@Nullable Void> validateReads() {
     buffer = new WriteBuffer();
@@ -196,7 +201,13 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
         view.keys(),
         (handle, begin) ->
             new TxnRequest.Read(handle, begin, exclusive || view.hasPendingAdd(), view.keys()),
-        reply -> decoder.apply(view.applyWrites(((TxnReply.Values) reply).values())));
+        reply -> {
+          TxnReply.Values values = (TxnReply.Values) reply;
+          if (values.hasUncommitted()) {
+            hasReadUncommitted = true;
+          }
+          return decoder.apply(view.applyWrites(values.values()));
+        });
   }
 
   private synchronized <T extends @Nullable Object> CompletableFuture<T> sendRead(

@@ -18,9 +18,7 @@ final class BlockingRunner {
     while (true) {
       try (AsyncTransaction transaction =
           new AsyncTransaction(loop, retries.getAttemptOptions(), options.idempotent())) {
-        T result = applyFunction(transaction, retries, function);
-        ClientThreads.awaitResult(transaction::commit);
-        return result;
+        return runAttempt(transaction, retries, function);
       } catch (ProbeKvException e) {
         long delayMicros = retries.recordFailure(e);
         if (delayMicros == RetryState.NO_RETRY || !sleepUnlessInterrupted(delayMicros)) {
@@ -30,11 +28,17 @@ final class BlockingRunner {
     }
   }
 
-  private static <T extends @Nullable Object> T applyFunction(
+  private static <T extends @Nullable Object> T runAttempt(
       AsyncTransaction transaction, RetryState retries, Function<Transaction, T> function) {
     try {
-      return function.apply(new Transaction(transaction));
+      T result = function.apply(new Transaction(transaction));
+      ClientThreads.awaitResult(transaction::commit);
+      return result;
     } catch (RuntimeException e) {
+      ProbeKvException replacement = retries.replaceUnconfirmedFailure(transaction, e);
+      if (replacement != null) {
+        throw replacement;
+      }
       if (retries.isOutcomeUnknown() && !(e instanceof ProbeKvException)) {
         ClientThreads.awaitResult(transaction::validateReads);
       }

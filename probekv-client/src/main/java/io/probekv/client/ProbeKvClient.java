@@ -182,7 +182,9 @@ public final class ProbeKvClient implements AutoCloseable {
   /** Starts one asynchronous attempt without retries. The caller commits or closes it. */
   public AsyncTransaction beginAsyncTransaction(TransactionOptions options) {
     return new AsyncTransaction(
-        selectLoop(), options.toAttemptOptions(options.age()), options.idempotent());
+        selectLoop(),
+        options.toAttemptOptions(options.age(), /* readsUncommitted= */ false),
+        options.idempotent());
   }
 
   /** Returns the latest committed value of {@code key}, or null. It takes no lock. */

@@ -4,6 +4,7 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether and when one transaction is retried, and what it reports when it is not. */
 final class RetryState {
@@ -17,6 +18,7 @@ final class RetryState {
   private long age;
   private int failureCount;
   private boolean outcomeUnknown;
+  private boolean requiresCommittedReads;
 
   RetryState(TransactionOptions options) {
     this.options = options;
@@ -24,7 +26,26 @@ final class RetryState {
   }
 
   TxnOptions getAttemptOptions() {
-    return options.toAttemptOptions(age);
+    boolean allowsRetry =
+        failureCount + 1 < options.maxAttempts() && !options.retryTimeout().isZero();
+    return options.toAttemptOptions(age, allowsRetry && !requiresCommittedReads);
+  }
+
+  /**
+   * Returns a retryable replacement for {@code failure} if it may follow from a write that never
+   * commits, or null. The remaining attempts then read only committed values.
+   */
+  @Nullable ProbeKvException replaceUnconfirmedFailure(
+      AsyncTransaction transaction, Throwable failure) {
+    if (!transaction.hasReadUncommitted()
+        || (failure instanceof ProbeKvException error
+            && (error.isRetryable() || error.getCode() == ErrorCode.OUTCOME_UNKNOWN))) {
+      return null;
+    }
+    requiresCommittedReads = true;
+    return new ProbeKvException(
+        ErrorCode.UNAVAILABLE,
+        "the attempt failed after reading a write that was still committing");
   }
 
   /**

@@ -154,8 +154,8 @@ public record TransactionOptions(
         readOnly, label, lockTimeout, age, retryTimeout, maxAttempts, idempotent, recordTtl, value);
   }
 
-  TxnOptions toAttemptOptions(long attemptAge) {
+  TxnOptions toAttemptOptions(long attemptAge, boolean readsUncommitted) {
     return new TxnOptions(
-        readOnly, attemptAge, (int) lockTimeout.toMillis(), label, idempotent, false);
+        readOnly, attemptAge, (int) lockTimeout.toMillis(), label, idempotent, readsUncommitted);
   }
 }

@@ -245,6 +245,47 @@ class ProbeKvClientTest {
   }
 
   @Test
+  void exceptionAfterUncommittedReadIsRetriedOnCommittedValues() {
+    scriptUncommittedRead();
+    long value =
+        client.runTransaction(
+            transaction -> {
+              if (transaction.getLongForUpdate("k") < 0) {
+                throw new IllegalStateException("declined");
+              }
+              return 7L;
+            });
+    assertThat(value).isEqualTo(7);
+    assertThat(leader.findRequests(TxnRequest.Read.class))
+        .extracting(read -> read.begin().readsUncommitted())
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void floorThatFailsOnUncommittedValueIsRetriedOnCommittedValues() {
+    scriptUncommittedRead();
+    CompletableFuture<Long> result =
+        client.runTransactionAsync(
+            transaction -> {
+              transaction.write(new Write.Add(Key.of("k"), 1, 0));
+              return transaction.getLongForUpdate("k");
+            });
+    assertThat(result.join()).isEqualTo(1);
+  }
+
+  @Test
+  void transactionWithoutRetriesReadsOnlyCommittedValues() {
+    try (Transaction transaction = client.beginTransaction()) {
+      transaction.get("k");
+    }
+    client.runTransaction(
+        TransactionOptions.DEFAULT.withMaxAttempts(1), ProbeKvClientTest::incrementCounter);
+    assertThat(leader.findRequests(TxnRequest.Read.class))
+        .extracting(read -> read.begin().readsUncommitted())
+        .containsExactly(false, false);
+  }
+
+  @Test
   void ignoredFailureStillPreventsTheCommit() {
     scriptReplies(request -> Reply.Failure.of(ErrorCode.LOCK_TIMEOUT, "k"));
     Transaction failedRead = client.beginTransaction();
@@ -292,6 +333,14 @@ class ProbeKvClientTest {
     }
     assertThatThrownBy(() -> IdempotencyRecord.decodeResult(Key.of("id"), Decimals.formatLong(500)))
         .hasMessageContaining("not an idempotency record");
+  }
+
+  private void scriptUncommittedRead() {
+    leader.handler =
+        request ->
+            request instanceof TxnRequest.Read read && read.begin().readsUncommitted()
+                ? new TxnReply.Values(List.of(Decimals.formatLong(-5)), 1, true)
+                : SUCCEED.handleRequest(request);
   }
 
   private static long incrementCounter(Transaction transaction) {

@@ -79,6 +79,7 @@ abstract class KeyRead extends Operation {
   }
 
   final Reply createReply() {
-    return new TxnReply.Values(Arrays.asList(values), firstKeyServerId);
+    return new TxnReply.Values(
+        Arrays.asList(values), firstKeyServerId, transaction.hasDependencies);
   }
 }

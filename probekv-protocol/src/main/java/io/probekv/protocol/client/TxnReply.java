@@ -11,9 +11,16 @@ public sealed interface TxnReply extends Reply {
    * One value per requested key, null if the key is missing.
    *
    * @param leaderId the server that served the first key, which corrects the client's routing
+   * @param hasUncommitted whether the attempt has read a write that may still abort; see {@link
+   *     TxnOptions#readsUncommitted()}
    */
   @Tag(2)
-  record Values(List<byte @Nullable []> values, int leaderId) implements TxnReply {}
+  record Values(List<byte @Nullable []> values, int leaderId, boolean hasUncommitted)
+      implements TxnReply {
+    public Values(List<byte @Nullable []> values, int leaderId) {
+      this(values, leaderId, false);
+    }
+  }
 
   /**
    * One page of a scan. It may be short or empty; the scan has ended when {@code nextCursor} is
