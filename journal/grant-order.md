@@ -29,3 +29,19 @@ Group transfers on 400 wallets, with an early version of contention admission:
 
 It is kept. The cost is fairness: a head can be passed 8 times, by waiters among the first 64. It has
 not been compared on real processes or on `payments-locking`.
+
+## Blockers beyond the first 64 waiters
+
+`payments-locking` collapsed just above its peak: offered 13,000/s, it committed under 9,000/s. A holder of
+one merchant waited at the tail of another's long queue, where no promotion saw it, so its own merchant's
+queue grew long too. Each queue now lists its blockers, and the first is always a candidate.
+
+Simulated checkouts at 6,000/s with one second at twice that rate, two seeds:
+
+| Rule | Commits in the ninth second after the burst | Aborts | p99 back under 50 ms |
+|---|---|---|---|
+| The first 64 waiters | 3,563 and 3,547 | 2,273 and 742 | not within the run |
+| Any blocker | 5,916 and 5,919 | 6 and 4 | in the fourth second |
+
+On real processes, 14,000/s offered then gave 13,695 to 14,029/s in three runs. Other changes landed
+between the two real-process builds.

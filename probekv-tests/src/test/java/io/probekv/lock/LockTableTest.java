@@ -138,6 +138,17 @@ class LockTableTest {
   }
 
   @Test
+  void waiterThatBlocksOthersIsPromotedFromTheTailOfALongQueue() {
+    LockOwner holder = requestLock("holder", EXCLUSIVE, GRANTED);
+    for (int i = 0; i < 500; i++) {
+      requestLock("waiter", EXCLUSIVE, QUEUED);
+    }
+    requestLock("blocker", EXCLUSIVE, QUEUED).setFlag(LockOwner.Flag.BLOCKS_OTHERS);
+    table.releaseAll(holder, null);
+    assertThat(fixture.endedWaits).containsExactly("blocker GRANTED");
+  }
+
+  @Test
   void waitersThatBlockOthersPassTheHeadAtMostEightTimes() {
     LockOwner holder = requestLock("holder", EXCLUSIVE, GRANTED);
     requestLock("head", EXCLUSIVE, QUEUED);

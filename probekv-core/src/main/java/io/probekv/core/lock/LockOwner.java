@@ -65,6 +65,11 @@ public class LockOwner {
   public final boolean setFlag(Flag flag) {
     boolean wasClear = !hasFlag(flag);
     flags |= flag.mask;
+    if (wasClear && flag == Flag.BLOCKS_OTHERS) {
+      for (Waiter waiter = firstWaiter; waiter != null; waiter = waiter.nextOfOwner) {
+        waiter.lock.requireQueue().addBlocker(waiter);
+      }
+    }
     return wasClear;
   }
 

@@ -1,6 +1,8 @@
 package io.probekv.core.lock;
 
 import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The waiters of one contended lock: upgrades first, then FIFO apart from bounded promotions. */
@@ -28,6 +30,13 @@ final class WaitQueue {
   @Nullable Waiter tail;
   int length;
   private int exclusiveCount;
+
+  /**
+   * The exclusive waiters that block others. The first is a candidate even outside the promotion
+   * window.
+   */
+  private final Set<Waiter> blockers = new LinkedHashSet<>();
+
   // The head after the last grant pass, and the time and table serial at which it became the head.
   @Nullable Waiter blockedHead;
   long blockedSinceMs;
@@ -60,6 +69,12 @@ final class WaitQueue {
     return exclusiveCount * meanHandoverIntervalMicros > MAX_EXPECTED_WAIT_MICROS;
   }
 
+  void addBlocker(Waiter waiter) {
+    if (waiter.wasQueuedExclusive) {
+      blockers.add(waiter);
+    }
+  }
+
   /** Moves the waiter whose grant frees the most other transactions to the front. */
   void promoteMostUrgentWaiter() {
     Waiter first = head;
@@ -73,6 +88,9 @@ final class WaitQueue {
       if (waiter.wasQueuedExclusive && BY_URGENCY.compare(waiter, selected) > 0) {
         selected = waiter;
       }
+    }
+    if (!blockers.isEmpty() && !blockers.contains(selected)) {
+      selected = blockers.iterator().next();
     }
     if (selected != first) {
       first.passCount++;
@@ -94,6 +112,9 @@ final class WaitQueue {
       tail = waiter;
     } else {
       successor.previous = waiter;
+    }
+    if (waiter.owner.hasFlag(LockOwner.Flag.BLOCKS_OTHERS)) {
+      addBlocker(waiter);
     }
     length++;
     exclusiveCount += waiter.wasQueuedExclusive ? 1 : 0;
@@ -127,6 +148,7 @@ final class WaitQueue {
     } else {
       waiter.next.previous = waiter.previous;
     }
+    blockers.remove(waiter);
     length--;
     exclusiveCount -= waiter.wasQueuedExclusive ? 1 : 0;
   }
