@@ -50,6 +50,9 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
   private final ArrayDeque<EndedWait> endedWaits = new ArrayDeque<>();
   private long nextLockToken;
 
+  /** No wait times out before this time. */
+  private long earliestDeadlineMs = Long.MAX_VALUE;
+
   LockService(Leadership leadership, Listener listener) {
     this.leadership = leadership;
     this.listener = listener;
@@ -153,11 +156,9 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
       listener.onCallGranted(transaction, call);
       return;
     }
-    transaction.waits.add(
-        new ShardTransaction.Wait(
-            call,
-            leadership.loop.getMonotonicMs() + call.options().timeoutMs(),
-            Math.max(1, queuedKeyCount)));
+    long deadlineMs = leadership.loop.getMonotonicMs() + call.options().timeoutMs();
+    earliestDeadlineMs = Math.min(earliestDeadlineMs, deadlineMs);
+    transaction.waits.add(new ShardTransaction.Wait(call, deadlineMs, Math.max(1, queuedKeyCount)));
     waiters.add(transaction);
     if (queuedKeyCount > 0) {
       detector.onRequestQueued(transaction, call.waitId(), call.options().probes());
@@ -215,9 +216,10 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
     hotKeys.tick(nowMs);
     detector.tick();
     processEndedWaits();
-    if (waiters.isEmpty()) {
+    if (nowMs < earliestDeadlineMs) {
       return;
     }
+    earliestDeadlineMs = Long.MAX_VALUE;
     for (ShardTransaction transaction : List.copyOf(waiters)) {
       for (ShardTransaction.Wait wait : transaction.waits) {
         if (wait.deadlineMs <= nowMs) {
@@ -228,6 +230,7 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
               "did not grant a lock within " + wait.call.options().timeoutMs() + " ms");
           break;
         }
+        earliestDeadlineMs = Math.min(earliestDeadlineMs, wait.deadlineMs);
       }
     }
   }
