@@ -1,0 +1,118 @@
+# Checking the detector against the true wait-for graph
+
+All figures are simulated, except in the last section.
+
+## Problem
+
+The detector's argument against phantoms is short, but published algorithms of this family had
+arguments too. The 2 s bound has no argument at all. Both need a check that shares no code with the
+detector and that can fail.
+
+## Method
+
+The oracle runs production nodes, with Raft and the commit protocol, instead of a model around the
+detector. That is slower, but the worst bug was outside the detector. It reads holders and queues
+from the lock tables, and learns from the commit protocol's messages which transactions are active.
+
+A seed draws 3 or 6 servers, 2 to 6 shards, 4 to 48 clients on 3 to 51 keys, and links of 1, 5 or
+50 ms with up to 1% loss, 1% duplication and 30% reordering. Transactions use all three modes,
+upgrades, several keys in one request, blind writes, floors, rollbacks and short lock timeouts. In 70%
+of seeds, leaders are transferred, killed, paused or isolated. Each feature is off in some seeds,
+because frequent rollbacks would end the cycles that the detector misses.
+
+| Run | Victims | Phantoms | Late victims | Failed seeds |
+|---|---|---|---|---|
+| First run, seeds 0 to 899 | 121,995 | 0 | 4,229 | 17 |
+| After the fixes below, seeds 0 to 7,499 | 1,204,916 | 0 | 42,526 | 0 |
+| The same code with `--bypass-validation`, seeds 0 to 299 | 48,289 | 900 | 1,883 | 159 |
+| A later commit, new seeds 10,000 to 12,499 | 404,450 | 0 | 14,462 | 0 |
+
+The second row had 751,053 rollbacks, 249,467 lock timeouts, 27,792 term changes and 212,594 failed
+validations. The fixes were developed on seeds below 3,000. The bypass is a network filter; it leaves
+the shard's check in place for prepares and for requests with several keys.
+
+Late victims are 3.5% here, with up to 40% of transactions scheduled to roll back and heavily
+overlapping cycles. The transfer workloads of deadlock-comparison.md had none to one decimal place
+per 1,000 commits, so pins would save nothing there.
+
+For 20 victims, one edge was in the table of a leader that a newer term had already deposed. The
+waiter was really waiting there, and those locks were already lost. Excluding this would add a quorum
+round to each validation, so it is a documented limit.
+
+## Bug 1: a lost cancellation left the cycle in place
+
+Ten of the first 900 seeds never finished. The victim of the one that was traced waited in a prepare,
+and its `Cancel` was lost. The shard kept reporting the prepare as queued, and each report postponed
+the resend. Such a report now triggers the resend, and all ten seeds finish.
+
+The oracle itself was too lenient: it ended a cycle when the victim started to abort, so only the
+check that every transaction finishes caught this. A cycle now lasts until the lock tables break it.
+
+## Bug 2: queue-order cycles lasted up to 5.7 s
+
+They appeared when many clients requested several of few keys at once. The first guess was that the
+only cause was queues that still advance, which sent no edges. These variants ran on 117 such seeds:
+
+| Variant | Seeds with a cycle of 2 s | Unfinished | Longest, ms | Detector messages |
+|---|---|---|---|---|
+| None | 13 | 0 | 5,720 | 8.0M |
+| A: advancing queues send queue-order edges too | 9 | 0 | 3,160 | 8.8M |
+| B: waiters with parallel waits are sorted by age; blockers are not passed | 1 | 1 | 3,140 | 11.1M |
+| A and B | 0 | 1 | 1,840 | 11.1M |
+| A only for waits over 400 ms, and B | 2 | 1 | 2,880 | 13.1M |
+| A and B, and blockers pass the others | 2 | 1 | 2,400 | 16.4M |
+| A and B, by moving the younger waiter back | 3 | 1 | 2,980 | 10.6M |
+| A for 64 waiters, and B passing all but reordered waiters | 4 | 1 | 7,740 | 13.8M |
+| A and B, and the first waiter is not passed (kept) | 3 | 0 | 3,680 | 8.5M |
+
+In the unfinished seed, retried victims kept joining the shared holders that blocked the oldest
+transaction, at about 100 aborts a commit. A also raised the messages per handover on a hot key from
+about 15 to 20.3, which failed that test. So a queue that loses 16 of its first 32 candidates in one
+period sends no edges.
+
+Too many variants were tried before a trace was read. It showed both edges of a two-member cycle
+arriving at one coordinator every 200 ms, with no join. The joiner ignored a segment for 150 ms after
+any other with the same ends, and longer paths always came first. The trace also had 22,000 `Reorder`
+messages in 2 s, outside any budget. Now a shorter path is always joined, and a reorder is sent once
+in 100 ms. On 54 seeds with 50 ms links, 32 or 48 clients and mostly parallel requests:
+
+| | Failed seeds | Longest, ms | Victims | Detector messages |
+|---|---|---|---|---|
+| Before these two changes | 5 | 3,280 | 13,339 | 21.8M |
+| After | 0 | 1,540 | 9,632 | 9.6M |
+
+Admission began to refuse first locks behind an old backlog after this measurement and before the run
+of 7,500 seeds. That shortens queues too, but the fix does not depend on it: with that refusal disabled,
+seeds 0 to 1,299 pass, with a longest cycle of 1,680 ms. With its threshold at 2 s instead of 1 s, seeds
+0 to 2,999 pass, with 1,900 ms. The margin is small.
+deadlock-comparison.md has each change's gain on that code.
+
+## Exhaustive exploration
+
+The explorer runs `LockTable`, `ShardDetector` and `CoordinatorDetector` inside small model hosts.
+Production objects cannot be copied, and replaying a whole execution for each state is too slow. So
+each component's state is encoded by reflection and numbered, each of its steps runs once, and a
+global state is an array of those numbers. States are compared whole, not by hash.
+
+It found no violation; docs/deadlock-detection.md lists what was exhausted. With one forged check
+after a rollback it reports a phantom. Some states need the timers even without a fault (184 of
+314,130 for three transactions), so the periodic refresh is not only for lost messages.
+Three transactions on two keys with shared locks and upgrades were not exhausted: 39 of 500 scenarios
+reached a limit of 1,000,000 states, with no fault and no violation.
+
+## Real processes
+
+Three servers with one loop each and the load generator shared 16 CPUs with other jobs, at a load
+average of 35 to 75. Transactions include the 20% that roll back, and exclude retries.
+
+| `probekv bench --workload` | Transactions or cycles | Result |
+|---|---|---|
+| `ordered-locking --wallets 12000`, four runs at up to 5,200 a second | 10,109,911 | No `DEADLOCK`; 228,460 lock timeouts |
+| `ordered-locking` on its default 64 wallets, at up to 500 a second | 63,980 | No `DEADLOCK`; 693,699 lock timeouts; overloaded, p99 14 s |
+| `cycles --rate 500 --cycle-rate 100 --near-cycle-rate 100 --seconds 120` | 11,839 cycles and 11,888 near-cycles | One victim a cycle, none outside; p99 16 ms, at most 53 ms |
+
+Every audit passed. The first 7,565,714 transactions ran before the fixes above.
+
+Two earlier attempts, with 1,000 and 3,000 wallets at 5,000 a second, collapsed into lock timeouts
+(20,000 to 90,000 a second) and were stopped without an audit. So the long runs have far less
+contention than the workload's default of 64 wallets.
