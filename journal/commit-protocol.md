@@ -80,3 +80,6 @@ for 1 s and the shard is silent; a lock wait is reported every 250 ms and does n
 - **A fence from a fast clock stayed until the shard's clock caught up** (simulator, 3 of 5,000 seeds: 2333,
   4286, 4972). Only the floor removes a fence, and a refused prepare did not move the clock that the floor
   follows. Applying a fence now does.
+- **A leadership transfer or split expired keys up to 1 s early** (check on real processes). The new leader's
+  clock starts at the snapshot ceiling, which led the wall clock by 1 s. It now leads by 150 ms. A shard that
+  serves snapshot reads logs a ceiling every 75 ms, and reads can wait for it if replication takes longer.

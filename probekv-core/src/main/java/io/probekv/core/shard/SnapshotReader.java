@@ -25,8 +25,11 @@ import org.jspecify.annotations.Nullable;
  * of the writers that were prepared at or before it.
  */
 final class SnapshotReader {
-  /** How far the ceiling leads the wall clock. A new leader's clock may jump by this much. */
-  private static final long CEILING_LEAD_MICROS = 1_000_000;
+  /**
+   * How far the ceiling leads the wall clock. A new leader's clock may jump by this much, and keys
+   * then expire that much early.
+   */
+  private static final long CEILING_LEAD_MICROS = 150_000;
 
   /**
    * Its lead over a clock that is already ahead of the wall clock, where repeated jumps would add
