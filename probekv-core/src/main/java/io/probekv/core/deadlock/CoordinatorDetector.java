@@ -95,7 +95,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   }
 
   /**
-   * Removes {@code txn} from the wait-for graph for good, as soon as it ends or starts to abort.
+   * Removes {@code txn} from the wait-for graph permanently, as soon as it ends or starts to abort.
    */
   public void onTransactionEnded(TrackedTransaction txn) {
     txn.isDetectionEnded = true;

@@ -100,7 +100,8 @@ final class CycleValidator {
     }
     long nowMs = loop.getMonotonicMs();
     if (running.size() == MAX_VALIDATIONS_PER_VICTIM) {
-      // Only the newest is replaced: validations stuck on a paused server then block no other, and
+      // Only the newest is replaced: validations that wait for a paused server then block no other,
+      // and
       // the older ones can finish on a slow link.
       int lastIndex = running.size() - 1;
       if (nowMs - running.get(lastIndex).startedAtMs < DetectorLimits.REFRESH_INTERVAL_MS) {

@@ -8,7 +8,6 @@ import io.probekv.core.lock.LockOwner.Flag;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
 import io.probekv.core.runtime.Loop;
-import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.DetectorMessage;
@@ -35,8 +34,7 @@ public final class ShardDetector {
   private final Counter reorderCounter;
   private final List<LockOwner> newHolders = new ArrayList<>();
 
-  @SuppressWarnings("UnusedVariable")
-  public ShardDetector(Loop loop, ShardRouter router, int shardId, LockTable<?> table) {
+  public ShardDetector(Loop loop, int shardId, LockTable<?> table) {
     this.loop = loop;
     this.table = table;
     this.graph = new LocalWaitGraph(loop.getServerId(), shardId, table);

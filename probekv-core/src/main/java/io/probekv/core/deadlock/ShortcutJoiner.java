@@ -84,8 +84,8 @@ final class ShortcutJoiner {
   private static boolean storeSegment(
       Map<SegmentKey, Segment> stored, SegmentKey key, Segment segment) {
     Segment previous = stored.get(key);
-    // A shorter path is always joined, or a stream of longer ones could hide a short cycle for
-    // good.
+    // A shorter path is always joined, or a stream of longer ones could hide a short cycle
+    // indefinitely.
     if (previous != null
         && segment.path().size() >= previous.path().size()
         && segment.receivedAtMs() - previous.receivedAtMs() < MIN_JOIN_INTERVAL_MS) {

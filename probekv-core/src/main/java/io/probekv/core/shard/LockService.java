@@ -58,9 +58,7 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
     this.listener = listener;
     table = new LockTable<>(leadership.loop, this);
     earlyRelease = new EarlyRelease(leadership, table);
-    detector =
-        new ShardDetector(
-            leadership.loop, leadership.environment.router, leadership.shardId, table);
+    detector = new ShardDetector(leadership.loop, leadership.shardId, table);
     nextLockToken = (leadership.loop.getRandom().nextLong() >>> 2) + 1;
   }
 

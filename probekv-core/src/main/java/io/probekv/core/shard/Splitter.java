@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes a split once nothing is locked in the slots that move. Until then it defers the calls
- * that would take a transaction's first lock there, and it gives up if holders stay too long.
+ * that would take a transaction's first lock there, and it times out if the locks there are not
+ * released.
  */
 final class Splitter {
   /** Bounds the delay of deferred calls, whose wait the deadlock detector cannot see. */

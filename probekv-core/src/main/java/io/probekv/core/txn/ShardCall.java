@@ -107,7 +107,7 @@ final class ShardCall {
     }
   }
 
-  /** Resends the call if that is due, and returns whether it should now be given up. */
+  /** Resends the call if that is due, and returns whether it has failed. */
   boolean checkProgress() {
     boolean isDue = links.getRunningMs() >= resendAtMs;
     if (fixedServerId != 0

@@ -30,7 +30,7 @@ final class ModelShard extends Component implements LockTable.Listener<LockOwner
   ModelShard(int index, MeterRegistry meters) {
     super(index, meters);
     table = new LockTable<>(this, this);
-    detector = new ShardDetector(this, new FixedRouter(), getServerId(), table);
+    detector = new ShardDetector(this, getServerId(), table);
   }
 
   @Override

@@ -257,7 +257,7 @@ public final class ShardState {
     decideTransaction(prepared.get(txnId), commitTimestamp);
   }
 
-  /** Gives up the slots that {@code split} moves, and returns the new shard's stored state. */
+  /** Removes the slots that {@code split} moves, and returns the new shard's stored state. */
   public StoreBatch applySplit(ShardCommand.Split split) {
     ShardMetadata child =
         ShardMetadata.createInitial(
