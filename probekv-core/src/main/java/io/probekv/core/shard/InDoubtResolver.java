@@ -26,6 +26,9 @@ final class InDoubtResolver {
    */
   private static final int MAX_IN_DOUBT_PER_SHARD = 1000;
 
+  /** A participant that is slow to answer must not get the same query at every owner check. */
+  private static final int CHECKS_PER_QUERY = 3;
+
   private static final Vote.Refused FENCED =
       new Vote.Refused(
           ErrorCode.UNAVAILABLE,
@@ -52,6 +55,9 @@ final class InDoubtResolver {
   }
 
   void queryVotes(ShardTransaction transaction) {
+    if (transaction.inDoubtCheckCount++ % CHECKS_PER_QUERY != 0) {
+      return;
+    }
     if (transaction.phase == ShardTransaction.Phase.DEPENDENT) {
       // A chain of dependencies must not take one check period per member.
       transaction.addVoteListener(vote -> queryVotes(transaction));

@@ -17,10 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * long a slow coordinator can learn an outcome, not safety.
  */
 final class OutcomeCollector {
-  private static final int FLOOR_AGE_SECONDS = 11;
-
-  /** Older than a floor, so that one raise of the floor answers the queries of 2 seconds. */
-  private static final int FORGET_AGE_SECONDS = 13;
+  static final int FORGET_AGE_SECONDS = 13;
 
   private static final long ROUND_PERIOD_MS = 20_000;
   private static final int MAX_ROUND_ATTEMPTS = 3;
@@ -29,10 +26,9 @@ final class OutcomeCollector {
   private static final long URGENT_OUTCOME_COUNT = 200_000;
 
   private static final long URGENT_ROUND_PERIOD_MS = 4_000;
-  private static final int MAX_REPORTED_TRANSACTIONS = 10_000;
 
   private final Leadership leadership;
-  private final LockService locks;
+
   private final Interval attemptInterval = new Interval(1000);
   private final IntOpenHashSet pendingShardIds = new IntOpenHashSet();
   private final IntArrayList reportedShardIds = new IntArrayList();
@@ -44,9 +40,9 @@ final class OutcomeCollector {
   private long roundStartMs;
   private int attemptCount;
 
-  OutcomeCollector(Leadership leadership, LockService locks) {
+  OutcomeCollector(Leadership leadership) {
     this.leadership = leadership;
-    this.locks = locks;
+
     // Leaders that were elected together must not query together.
     this.roundStartMs =
         leadership.loop.getMonotonicMs() - leadership.loop.getRandom().nextLong(ROUND_PERIOD_MS);
@@ -70,41 +66,6 @@ final class OutcomeCollector {
     }
   }
 
-  void answerQuery(int senderId, ShardMessage.QueryUnresolved query) {
-    if (leadership.state.getFloor() < query.timestamp()) {
-      long floor =
-          Math.max(
-              query.timestamp(),
-              leadership.environment.clockHistory.getTimestamp(FLOOR_AGE_SECONDS));
-      leadership.log.appendCommand(
-          new ShardCommand.RaiseFloor(floor), () -> answerQuery(senderId, query));
-      return;
-    }
-    LongArrayList unresolved = new LongArrayList();
-    for (ShardCommand.Prepare prepare : leadership.state.listPrepares()) {
-      addIfQueried(query, prepare.startTimestamp(), prepare.participants(), unresolved);
-    }
-    // A prepare that was queued before the floor rose may still be logged, but only by this leader.
-    for (ShardTransaction transaction : locks.getTransactions()) {
-      if (transaction.request != null && transaction.phase != ShardTransaction.Phase.PREPARED) {
-        addIfQueried(
-            query,
-            transaction.request.startTimestamp(),
-            transaction.request.participants(),
-            unresolved);
-      }
-    }
-    if (unresolved.size() <= MAX_REPORTED_TRANSACTIONS) {
-      leadership.loop.send(
-          senderId,
-          new ShardMessage.UnresolvedReport(
-              query.senderShardId(),
-              leadership.shardId,
-              query.timestamp(),
-              unresolved.toLongArray()));
-    }
-  }
-
   void handleReport(ShardMessage.UnresolvedReport report) {
     if (report.timestamp() == roundTimestamp && pendingShardIds.remove(report.senderShardId())) {
       reportedShardIds.add(report.senderShardId());
@@ -112,17 +73,6 @@ final class OutcomeCollector {
       if (pendingShardIds.isEmpty()) {
         finishRound();
       }
-    }
-  }
-
-  private static void addIfQueried(
-      ShardMessage.QueryUnresolved query,
-      long startTimestamp,
-      int[] participants,
-      LongArrayList output) {
-    if (startTimestamp < query.timestamp()
-        && IntArrayList.wrap(participants).contains(query.senderShardId())) {
-      output.add(startTimestamp);
     }
   }
 

@@ -12,6 +12,7 @@ final class ShardLeader {
   private final InDoubtResolver resolver;
   private final OwnerMonitor owners;
   private final OutcomeCollector collector;
+  private final UnresolvedReporter reporter;
   private final Splitter splitter;
 
   ShardLeader(Leadership leadership) {
@@ -21,7 +22,8 @@ final class ShardLeader {
     snapshots = new SnapshotReader(leadership, locks);
     resolver = new InDoubtResolver(leadership, participant);
     owners = new OwnerMonitor(leadership, locks, resolver);
-    collector = new OutcomeCollector(leadership, locks);
+    collector = new OutcomeCollector(leadership);
+    reporter = new UnresolvedReporter(leadership, locks);
     splitter = new Splitter(leadership, locks, participant::handleLockingCall);
     participant.restorePrepares();
   }
@@ -77,7 +79,7 @@ final class ShardLeader {
     } else if (message instanceof ShardMessage.VoteReport report) {
       resolver.handleReport(senderId, report);
     } else if (message instanceof ShardMessage.QueryUnresolved query) {
-      collector.answerQuery(senderId, query);
+      reporter.answerQuery(senderId, query);
     } else {
       collector.handleReport((ShardMessage.UnresolvedReport) message);
     }

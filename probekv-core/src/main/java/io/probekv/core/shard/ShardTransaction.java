@@ -57,6 +57,7 @@ final class ShardTransaction extends LockOwner {
   boolean released;
   int maxSlot;
   int unansweredCheckCount;
+  int inDoubtCheckCount;
   final long createdMs;
 
   /** Set from {@code PREPARING} on, unless the transaction was restored from the log. */

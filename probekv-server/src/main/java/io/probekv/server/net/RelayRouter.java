@@ -5,6 +5,8 @@ import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.PlacementMessage;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.RelayedMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.server.loop.ServerLoop;
@@ -66,9 +68,12 @@ public final class RelayRouter {
     if (message instanceof ShardMessage.Prepare) {
       selector.recordSent(targetId);
     }
-    int replyHopId =
-        message instanceof CoordinatorMessage ? selector.getReplyHopId(targetId) : targetId;
-    Lease lease = message instanceof ShardMessage ? leasesByTargetId.get(targetId) : null;
+    // A hot server's own transactions take the direct path, which has less latency.
+    boolean isRequest =
+        message instanceof ShardMessage.LockingCall || message instanceof ShardMessage.Decide;
+    int replyHopId = isRequest ? targetId : selector.getReplyHopId(targetId, loop.getMonotonicMs());
+    Lease lease =
+        message instanceof CoordinatorMessage.Response ? null : leasesByTargetId.get(targetId);
     if (lease != null) {
       network.handleMessage(lease.relayId(), wrapMessage(targetId, message));
     } else if (replyHopId != targetId) {
@@ -91,14 +96,9 @@ public final class RelayRouter {
     }
   }
 
-  /**
-   * Only the messages that every commit sends. Failure detection and recovery never depend on a
-   * relay.
-   */
+  /** Elections and placement never depend on a relay. */
   private static boolean isRelayable(PeerMessage message) {
-    return message instanceof ShardMessage.Prepare
-        || message instanceof ShardMessage.Decide
-        || message instanceof CoordinatorMessage.Voted;
+    return !(message instanceof RaftMessage || message instanceof PlacementMessage);
   }
 
   private RelayedMessage wrapMessage(int targetId, PeerMessage message) {
@@ -106,8 +106,11 @@ public final class RelayRouter {
   }
 
   private void deliverMessage(int senderId, int lastHopId, PeerMessage message) {
-    // Votes do not count: they measure this loop's own transactions, not a hot key.
-    if (isRelayable(message) && message instanceof ShardMessage) {
+    if (message instanceof ShardMessage.Prepare || message instanceof ShardMessage.Decide) {
+      selector.countCommitMessage();
+    }
+    // A response takes the direct path even from a server that has a lease.
+    if (isRelayable(message) && !(message instanceof CoordinatorMessage.Response)) {
       selector.recordReceived(senderId, lastHopId, loop.getMonotonicMs());
     }
     receiver.handleMessage(senderId, message);

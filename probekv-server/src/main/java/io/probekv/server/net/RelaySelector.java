@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -26,6 +27,7 @@ final class RelaySelector {
   /** Unless this many messages arrived otherwise meanwhile, it is this server that has stalled. */
   private static final long RELAY_TIMEOUT_MESSAGES = 600;
 
+  private static final long PATH_LIFETIME_MS = 1500;
   private static final long SENDER_TIMEOUT_MS = 10_000;
   private static final long FAILED_RELAY_PAUSE_MS = 10_000;
 
@@ -59,9 +61,12 @@ final class RelaySelector {
     this.zoneLookup = zoneLookup;
   }
 
-  void recordReceived(int senderId, int lastHopId, long nowMs) {
+  void countCommitMessage() {
     receivedCount++;
     totalReceivedCount++;
+  }
+
+  void recordReceived(int senderId, int lastHopId, long nowMs) {
     Peer sender = getPeer(senderId);
     sender.lastMessageMs = nowMs;
     sender.lastHopId = lastHopId;
@@ -78,12 +83,17 @@ final class RelaySelector {
   }
 
   /**
-   * Returns the server from which the last message of {@code peerId} arrived. Replies take the same
-   * path.
+   * Returns the relay of {@code peerId} if its last message has just proved that path, and
+   * otherwise {@code peerId}.
    */
-  int getReplyHopId(int peerId) {
-    int hopId = getPeer(peerId).lastHopId;
-    return hopId == 0 ? peerId : hopId;
+  int getReplyHopId(int peerId, long nowMs) {
+    Peer peer = active ? peers.get(peerId) : null;
+    boolean isRelayed =
+        peer != null
+            && peer.relay != null
+            && peer.lastHopId == peer.relay.id
+            && nowMs - peer.lastMessageMs < PATH_LIFETIME_MS;
+    return isRelayed ? Objects.requireNonNull(peer).lastHopId : peerId;
   }
 
   private void recordForward(Peer relay, long nowMs) {
@@ -175,6 +185,7 @@ final class RelaySelector {
         relays.add(relay);
       }
     }
+    relays.sort(Comparator.comparingInt(relay -> relay.id));
     for (int i = 0; i < senders.size(); i++) {
       senders.get(i).relay = relays.isEmpty() ? null : relays.get(i % relays.size());
     }

@@ -6,29 +6,33 @@ import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.wire.Codec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * The commits that another participant or a coordinator may still ask about.
  *
- * <p>Commits are kept in arrays, one per checkpoint, which are stored and forgotten whole. There is
- * no index: only a resent prepare or a recovery query searches them.
+ * <p>Commits are kept in arrays, one per checkpoint, which are stored and forgotten whole. One is
+ * indexed only when a resent prepare or a recovery query searches it.
  */
 final class OutcomeLedger {
   static final long NOT_FOUND = 0;
 
   private static final String DIRECTORY = ShardMetadata.DIRECTORY + "/outcomes";
   private static final int FIELDS_PER_COMMIT = 3;
+  private static final int MAX_UNINDEXED_COMMITS = 1000;
   private static final Codec<Chunk> CODEC = Codec.of(Chunk.class);
 
   /**
@@ -52,6 +56,12 @@ final class OutcomeLedger {
    * By incarnation. A coordinator's start timestamps increase, so a new prepare needs no search.
    */
   private final Long2LongOpenHashMap newestStartTimestamps = new Long2LongOpenHashMap();
+
+  /**
+   * By chunk number, for the chunks that were searched: the offsets of its commits, sorted by start
+   * timestamp.
+   */
+  private final Map<Long, int[]> sortedOffsets = new HashMap<>();
 
   private long forgottenTimestamp;
   private long nextChunkNumber;
@@ -100,13 +110,16 @@ final class OutcomeLedger {
         && startTimestamp > newestStartTimestamps.get(incarnation)) {
       return NOT_FOUND;
     }
+    if (openCommits.size() > MAX_UNINDEXED_COMMITS * FIELDS_PER_COMMIT) {
+      sealChunk();
+    }
     long found =
         searchCommits(openCommits.elements(), openCommits.size(), incarnation, startTimestamp);
     for (Chunk chunk : chunks) {
       if (found == NOT_FOUND
           && startTimestamp >= chunk.minStartTimestamp()
           && startTimestamp <= chunk.maxStartTimestamp()) {
-        found = searchCommits(chunk.commits(), chunk.commits().length, incarnation, startTimestamp);
+        found = searchChunk(chunk, incarnation, startTimestamp);
       }
     }
     return found;
@@ -139,6 +152,7 @@ final class OutcomeLedger {
           && (unresolved.isEmpty()
               || streamStartTimestamps(chunk.commits()).noneMatch(unresolved::contains))) {
         iterator.remove();
+        sortedOffsets.remove(chunk.number());
         forgottenChunkNumbers.add(chunk.number());
       }
     }
@@ -156,6 +170,31 @@ final class OutcomeLedger {
       added.forEach(chunk -> writer.put(getStoreKey(chunk.number()), CODEC.encode(chunk)));
       Arrays.stream(removed).forEach(number -> writer.delete(getStoreKey(number)));
     };
+  }
+
+  private long searchChunk(Chunk chunk, long incarnation, long startTimestamp) {
+    long[] commits = chunk.commits();
+    int[] offsets = sortedOffsets.computeIfAbsent(chunk.number(), unused -> sortOffsets(commits));
+    // The comparator never reports a match, so the result encodes the first offset that is not
+    // earlier.
+    int first =
+        -1
+            - IntArrays.binarySearch(
+                offsets, 0, (offset, unused) -> commits[offset + 1] < startTimestamp ? -1 : 1);
+    for (int i = first; i < offsets.length && commits[offsets[i] + 1] == startTimestamp; i++) {
+      if (commits[offsets[i]] == incarnation) {
+        return startTimestamp + commits[offsets[i] + 2];
+      }
+    }
+    return NOT_FOUND;
+  }
+
+  private static int[] sortOffsets(long[] commits) {
+    int[] offsets = new int[commits.length / FIELDS_PER_COMMIT];
+    Arrays.setAll(offsets, i -> i * FIELDS_PER_COMMIT);
+    IntArrays.quickSort(
+        offsets, (left, right) -> Long.compare(commits[left + 1], commits[right + 1]));
+    return offsets;
   }
 
   private void sealChunk() {
