@@ -38,6 +38,10 @@ methods, duplicated lines and everyday words.
   `TrackedTransaction` have in common. A shared base class would couple coordinator and lock table.
 - "Found a cluster" read as the past tense of "find", and is now "initialize".
 
+`StalledLockMonitor`'s sort of parallel waiters was read separately. It only reorders a queue, so it cannot
+cause a phantom, and it stops after any grant. A moved waiter also passes the single-key waiters in
+between, even those that block others; only fairness suffers.
+
 ## Changed tests
 
 Each was checked for being as strict as what it replaced.

@@ -152,7 +152,8 @@ final class StalledLockMonitor {
   /**
    * Sorts the waiters with parallel waits by age, so that all queues agree on their order without
    * any message. The first is not passed, or retried victims would keep joining its blockers. Nor
-   * is a waiter that blocks others, which a reorder may have moved. See journal/deadlock-oracle.md.
+   * is one of them that blocks others, which a reorder may have moved. See
+   * journal/deadlock-oracle.md.
    */
   private void sortParallelWaiters(Lock lock) {
     int waiterCount = lock.getWaiterCount();
