@@ -28,6 +28,7 @@ final class PeerLink {
   private final List<PeerMessage> waitingMessages = new ArrayList<>();
   private @Nullable PeerConnection connection;
   private boolean isDialing;
+  private boolean hasDialFailed;
   private long nextDialMs;
 
   PeerLink(
@@ -51,6 +52,22 @@ final class PeerLink {
     if (waitingMessages.size() < MAX_MESSAGES_WHILE_DIALING) {
       waitingMessages.add(message);
     }
+    startDialing();
+  }
+
+  /** Returns whether the last attempt to connect failed, and if so starts another. */
+  boolean checkUnreachable() {
+    if (hasDialFailed) {
+      startDialing();
+    }
+    return hasDialFailed;
+  }
+
+  boolean isOpen() {
+    return connection != null && connection.isOpen();
+  }
+
+  private void startDialing() {
     if (!isDialing) {
       isDialing = true;
       loop.schedule(Math.max(0, nextDialMs - loop.getMonotonicMs()), this::dialPeer);
@@ -72,6 +89,7 @@ final class PeerLink {
             peerZone.equals(settings.zone()) ? 0 : settings.zoneDelayNanos(),
             receiver);
     channel.pipeline().addLast(connection);
+    hasDialFailed = false;
     waitingMessages.forEach(connection::sendMessage);
     waitingMessages.clear();
   }
@@ -79,7 +97,7 @@ final class PeerLink {
   private void dialPeer() {
     nextDialMs = loop.getMonotonicMs() + REDIAL_DELAY_MS;
     ServerInfo peer = clusterMap.get().findServer(peerId);
-    if (peer == null || waitingMessages.isEmpty()) {
+    if (peer == null || isOpen()) {
       endDialing();
       return;
     }
@@ -104,6 +122,7 @@ final class PeerLink {
   }
 
   private void endDialing() {
+    hasDialFailed = !isOpen();
     isDialing = false;
     waitingMessages.clear();
   }

@@ -5,6 +5,7 @@ import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.RelayedMessage;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.server.loop.ServerLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -27,13 +28,13 @@ public final class PeerTransport {
     this.settings = settings;
     this.clusterMap = clusterMap;
     this.counters = new MessageCounters(loop);
-    relays = new RelayRouter(loop, this::findZone, this::sendDirectly, loop::deliverMessage);
+    relays = new RelayRouter(loop, this::findZone, this::sendOnLink, loop::deliverMessage);
     loop.schedule(ACKNOWLEDGEMENT_MODE_PERIOD_MS, this::delayAcknowledgements);
   }
 
   /** Sends {@code message} at the end of the turn, or drops it if the peer is unreachable. */
   public void sendMessage(int serverId, PeerMessage message) {
-    if (serverId > 0 && !settings.blockedPeers().isBlocked(serverId)) {
+    if (serverId > 0) {
       counters.countMessage(message);
       relays.sendMessage(serverId, message);
     }
@@ -48,9 +49,28 @@ public final class PeerTransport {
     getLink(handshake.serverId()).attachChannel(channel, handshake.zone());
   }
 
-  private void sendDirectly(int serverId, PeerMessage message) {
-    if (!settings.blockedPeers().isBlocked(serverId)) {
+  private void sendOnLink(int serverId, PeerMessage message) {
+    if (!settings.blockedPeers().isBlocked(serverId) && !getLink(serverId).checkUnreachable()) {
       getLink(serverId).sendMessage(message);
+    } else if (RelayRouter.isRelayable(message) && !(message instanceof RelayedMessage)) {
+      sendThroughThirdServer(serverId, message);
+    }
+  }
+
+  /**
+   * Without this, one broken link between two shard leaders could leave a transaction in doubt for
+   * good.
+   */
+  private void sendThroughThirdServer(int targetId, PeerMessage message) {
+    List<ServerInfo> servers = clusterMap.get().servers();
+    int offset = loop.getRandom().nextInt(servers.size());
+    for (int i = 0; i < servers.size(); i++) {
+      int serverId = servers.get((offset + i) % servers.size()).id();
+      PeerLink link = linksByServerId.get(serverId);
+      if (link != null && link.isOpen() && !settings.blockedPeers().isBlocked(serverId)) {
+        link.sendMessage(relays.wrapMessage(targetId, message));
+        return;
+      }
     }
   }
 

@@ -97,11 +97,11 @@ public final class RelayRouter {
   }
 
   /** Elections and placement never depend on a relay. */
-  private static boolean isRelayable(PeerMessage message) {
+  static boolean isRelayable(PeerMessage message) {
     return !(message instanceof RaftMessage || message instanceof PlacementMessage);
   }
 
-  private RelayedMessage wrapMessage(int targetId, PeerMessage message) {
+  RelayedMessage wrapMessage(int targetId, PeerMessage message) {
     return new RelayedMessage(loop.getServerId(), targetId, PeerConnection.CODEC.encode(message));
   }
 
