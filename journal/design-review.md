@@ -1,8 +1,7 @@
 # Design review
 
 The code was written in parallel, one area at a time. This review was made by a model that had written
-none of it. It read `core` (except `lock`, `deadlock` and `storage`), `server` (except `loop` and most of
-`storage`), the client, the CLI and most of `bench`. The whole tree was searched for unused methods, long
+none of it. It read `core`, the client, the CLI, and most of `server` and `bench`. The whole tree was searched for unused methods, long
 methods, duplicated lines and everyday words.
 
 ## Against the style examples
@@ -26,14 +25,16 @@ methods, duplicated lines and everyday words.
 | `--base-port 0` meant 7400, so the examples' check used fixed ports. | Reading | 0 selects a free range. |
 | `status` said "lags by 0 entries" for a follower with a full disk, and "recovering: recovering:". | Reported; reading | It names the disk. |
 | Temporary clusters left their sync counters in `/dev/shm`. | Reported | They delete them. |
+| A client without TLS was told only "connection closed" by a server with TLS. | Running it | The message suggests TLS. |
 | A cluster id was printed in three formats. | Reading | One function formats it. |
 
 ## Structure
 
 - `LocalCluster` also polled processes and walked directories. Those are now `ServerWaits` and `FileTrees`.
-- Merged: three ways to run a command in tests, two frame writers, two message filters.
+- Merged: three ways to run a command in tests, two frame writers, two message filters,
+  two parsers of RESP error codes, two copies of the payment shares, five range checks.
 - Deleted: `ShardRouter.suspectLeader`, whose only caller needed the placement group alone; an exit
-  code that could not occur; unused accessors.
+  code that could not occur; `ShardDetector`'s router argument; the client's SLF4J dependency; unused accessors.
 - Left: the `with` methods of the option records, and the three accessors that `LockOwner` and
   `TrackedTransaction` have in common. A shared base class would couple coordinator and lock table.
 - "Found a cluster" read as the past tense of "find", and is now "initialize".

@@ -275,7 +275,12 @@ final class Connection {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      close(createUnavailable("connection closed"));
+      boolean mayNeedTls = !established && options.sslContext() == null;
+      close(
+          createUnavailable(
+              mayNeedTls
+                  ? "connection closed before the first reply; the server may require TLS"
+                  : "connection closed"));
     }
 
     @Override

@@ -45,9 +45,7 @@ public final class Limits {
       if (put.value().length > MAX_VALUE_BYTES) {
         return describeExcess("value length", put.value().length, MAX_VALUE_BYTES);
       }
-      if (put.ttlMs() < 0 || put.ttlMs() > MAX_TTL_MS) {
-        return "ttlMs " + put.ttlMs() + " is outside 0 to " + MAX_TTL_MS;
-      }
+      return checkRange("ttlMs", put.ttlMs(), 0, MAX_TTL_MS);
     }
     return null;
   }
@@ -59,6 +57,14 @@ public final class Limits {
     }
     return totalBytes > MAX_TRANSACTION_BYTES
         ? describeExcess("transaction size in bytes", totalBytes, MAX_TRANSACTION_BYTES)
+        : null;
+  }
+
+  /** Returns a message unless {@code value} is from {@code minimum} to {@code maximum}, or null. */
+  public static @Nullable String checkRange(
+      String quantity, long value, long minimum, long maximum) {
+    return value < minimum || value > maximum
+        ? quantity + " " + value + " is outside " + minimum + " to " + maximum
         : null;
   }
 

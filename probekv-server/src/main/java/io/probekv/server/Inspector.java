@@ -113,11 +113,9 @@ final class Inspector {
   }
 
   private CompletableFuture<Reply> collectLocks(int limit) {
-    if (limit < 1 || limit > InspectRequest.GetLocks.MAX_LIMIT) {
-      return CompletableFuture.completedFuture(
-          Reply.Failure.of(
-              ErrorCode.ERR,
-              "limit " + limit + " is outside 1 to " + InspectRequest.GetLocks.MAX_LIMIT));
+    String error = Limits.checkRange("limit", limit, 1, InspectRequest.GetLocks.MAX_LIMIT);
+    if (error != null) {
+      return CompletableFuture.completedFuture(Reply.Failure.of(ErrorCode.ERR, error));
     }
     return queryLoops((loop, member) -> listLocks(loop, nodes.get(loop.getLoopIndex()), limit))
         .thenApply(

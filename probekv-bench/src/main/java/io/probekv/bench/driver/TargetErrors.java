@@ -2,6 +2,7 @@ package io.probekv.bench.driver;
 
 import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.ErrorCode;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -18,6 +19,14 @@ public final class TargetErrors {
 
   public static CompletionException wrapError(Throwable error) {
     return error instanceof CompletionException wrapped ? wrapped : new CompletionException(error);
+  }
+
+  /** Returns the code that starts the RESP error {@code reply}, or {@code ERR} if there is none. */
+  public static ErrorCode parseRespCode(String reply) {
+    return Arrays.stream(ErrorCode.values())
+        .filter(code -> reply.startsWith(code + " "))
+        .findFirst()
+        .orElse(ErrorCode.ERR);
   }
 
   /** Returns the error code of {@code error}, or null if the target did not cause it. */

@@ -1,6 +1,7 @@
 package io.probekv.bench.history;
 
 import io.netty.handler.ssl.JdkSslContext;
+import io.probekv.bench.driver.TargetErrors;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.Decimals;
@@ -17,7 +18,6 @@ import io.probekv.protocol.cluster.ServerInfo;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -172,12 +172,7 @@ final class RespExecutor implements RequestExecutor {
   private static Reply convertReply(@Nullable Object last, TxnRequest request) {
     if (last instanceof JedisDataException error) {
       String message = String.valueOf(error.getMessage());
-      return Reply.Failure.of(
-          Arrays.stream(ErrorCode.values())
-              .filter(code -> message.startsWith(code + " "))
-              .findFirst()
-              .orElse(ErrorCode.ERR),
-          message);
+      return Reply.Failure.of(TargetErrors.parseRespCode(message), message);
     }
     if (!(last instanceof List<?> list)) {
       return new Reply.Ok();

@@ -15,6 +15,22 @@ public record PaymentMix(
     Map<PaymentType, Double> shares,
     double merchantSkew,
     boolean locksAllAccounts) {
+  /** The shares of the {@code payments} workload. */
+  public static final Map<PaymentType, Double> DEFAULT_SHARES =
+      Map.of(
+          PaymentType.CHECKOUT,
+          80.0,
+          PaymentType.TRANSFER,
+          9.0,
+          PaymentType.REFUND,
+          3.0,
+          PaymentType.GROUP_TRANSFER,
+          1.0,
+          PaymentType.SETTLEMENT,
+          1.0,
+          PaymentType.BALANCE_READ,
+          6.0);
+
   public double getShare(PaymentType type) {
     return shares.getOrDefault(type, 0.0);
   }

@@ -9,12 +9,12 @@ import io.netty.handler.codec.redis.ArrayHeaderRedisMessage;
 import io.netty.handler.codec.redis.ErrorRedisMessage;
 import io.netty.handler.codec.redis.FullBulkStringRedisMessage;
 import io.netty.handler.codec.redis.RedisMessage;
+import io.probekv.bench.driver.TargetErrors;
 import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +43,6 @@ final class RespConnection extends SimpleChannelInboundHandler<RedisMessage> {
 
   RespConnection(Channel channel) {
     this.channel = channel;
-  }
-
-  Channel getChannel() {
-    return channel;
   }
 
   /**
@@ -99,11 +95,7 @@ final class RespConnection extends SimpleChannelInboundHandler<RedisMessage> {
     if (error == null) {
       pipeline.result.complete(pipeline.values);
     } else {
-      ErrorCode code =
-          Arrays.stream(ErrorCode.values())
-              .filter(candidate -> error.startsWith(candidate.name()))
-              .findFirst()
-              .orElse(ErrorCode.ERR);
+      ErrorCode code = TargetErrors.parseRespCode(error);
       pipeline.result.completeExceptionally(new ProbeKvException(code, error));
     }
   }

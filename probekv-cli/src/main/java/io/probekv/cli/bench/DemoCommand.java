@@ -18,7 +18,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** A short tour on a temporary cluster. */
+/** {@code probekv demo}. */
 @Command(
     name = "demo",
     description =

@@ -58,6 +58,17 @@ final class DemoDeadlock {
       output.accept("Expected exactly one DEADLOCK, but the errors were " + errors);
       return false;
     }
+    printCycle(cycle, output);
+    output.accept(
+        "DEADLOCK aborted '"
+            + cycle.members().get(0).label()
+            + "'; the other two had committed after "
+            + (System.nanoTime() - startNanos) / 1_000_000
+            + " ms.\n");
+    return true;
+  }
+
+  private static void printCycle(DeadlockCycle cycle, Consumer<String> output) {
     for (int i = 0; i < cycle.members().size(); i++) {
       DeadlockCycle.Member member = cycle.members().get(i);
       output.accept(
@@ -69,13 +80,6 @@ final class DemoDeadlock {
               member.shardId(),
               cycle.members().get((i + 1) % cycle.members().size()).label()));
     }
-    output.accept(
-        "DEADLOCK aborted '"
-            + cycle.members().get(0).label()
-            + "'; the other two had committed after "
-            + (System.nanoTime() - startNanos) / 1_000_000
-            + " ms.\n");
-    return true;
   }
 
   private static CompletableFuture<?> finishTransfer(AsyncTransaction transfer, int index) {

@@ -19,20 +19,7 @@ enum Workload {
   INTERFACES;
 
   PaymentMix createDefaultMix() {
-    Map<PaymentType, Double> shares =
-        Map.of(
-            PaymentType.CHECKOUT,
-            80.0,
-            PaymentType.TRANSFER,
-            9.0,
-            PaymentType.REFUND,
-            3.0,
-            PaymentType.GROUP_TRANSFER,
-            1.0,
-            PaymentType.SETTLEMENT,
-            1.0,
-            PaymentType.BALANCE_READ,
-            6.0);
+    Map<PaymentType, Double> shares = PaymentMix.DEFAULT_SHARES;
     return switch (this) {
       case PAYMENTS_UNIFORM ->
           new PaymentMix(new Accounts(1_000_000, 1_000_000, 100_000, 100_000), shares, 0, false);

@@ -14,6 +14,7 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
@@ -155,9 +156,8 @@ public final class Node {
         || request instanceof ClusterRequest.Initialize) {
       return "server " + loop.getServerId() + " already belongs to a cluster";
     }
-    if (request instanceof ClusterRequest.Split split
-        && (split.slot() < 1 || split.slot() >= Key.SLOT_COUNT)) {
-      return "slot " + split.slot() + " is outside 1 to " + (Key.SLOT_COUNT - 1);
+    if (request instanceof ClusterRequest.Split split) {
+      return Limits.checkRange("slot", split.slot(), 1, Key.SLOT_COUNT - 1);
     }
     if (request instanceof ClusterRequest.Vouch vouch && vouch.serverId() != loop.getServerId()) {
       return "this is server " + loop.getServerId() + ", not server " + vouch.serverId();

@@ -1,6 +1,7 @@
 package io.probekv.core.placement;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
@@ -77,8 +78,9 @@ public final class InitialMap {
   }
 
   private static void checkRange(String quantity, int value, int limit) {
-    if (value < 1 || value > limit) {
-      throw new IllegalArgumentException(quantity + " " + value + " is outside 1 to " + limit);
+    String error = Limits.checkRange(quantity, value, 1, limit);
+    if (error != null) {
+      throw new IllegalArgumentException(error);
     }
   }
 

@@ -12,8 +12,8 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
  */
 final class Elector {
   /**
-   * Each fruitless term lengthens the timeout, up to this factor, so that slow disks and links
-   * still elect.
+   * Each term without a leader lengthens the timeout, up to this factor, so that slow disks and
+   * links still elect.
    */
   private static final int MAX_BACKOFF_FACTOR = 8;
 
@@ -42,7 +42,7 @@ final class Elector {
   private long leaderContactAtMs;
   private int roundTripMs;
   private int jitterMs;
-  private int fruitlessTermCount;
+  private int leaderlessTermCount;
   private boolean hasYielded;
 
   Elector(Replica replica) {
@@ -66,7 +66,7 @@ final class Elector {
 
   void recordLeaderContact() {
     leaderContactAtMs = context.nowMs;
-    fruitlessTermCount = 0;
+    leaderlessTermCount = 0;
     hasYielded = false;
     phase = Phase.IDLE;
     restartTimer();
@@ -81,7 +81,7 @@ final class Elector {
   }
 
   private void restartTimer() {
-    int backoffFactor = Math.min(Math.max(1, fruitlessTermCount - 1), MAX_BACKOFF_FACTOR);
+    int backoffFactor = Math.min(Math.max(1, leaderlessTermCount - 1), MAX_BACKOFF_FACTOR);
     deadlineMs =
         context.nowMs + (Timeouts.ELECTION_MS + 2L * roundTripMs + jitterMs) * backoffFactor;
   }
@@ -131,7 +131,7 @@ final class Elector {
       return;
     }
     context.metrics.elections.increment();
-    fruitlessTermCount++;
+    leaderlessTermCount++;
     replica.saveVote(replica.getTerm() + 1, context.serverId);
     replica.becomeFollower();
     enterPhase(Phase.SAVING_TERM);
@@ -226,8 +226,8 @@ final class Elector {
     if (hasLiveLeader || request.term() <= replica.getTerm()) {
       return false;
     }
-    // Yielding avoids a split vote. It happens once, so a candidate that hears no replies blocks
-    // nobody.
+    // Yielding avoids a split vote. It happens once, so a candidate that hears no replies blocks no
+    // other candidate.
     boolean isPreferred =
         candidateId < context.serverId || log.getLastPosition().isBefore(request.lastPosition());
     if (!hasYielded && (phase == Phase.IDLE || (phase == Phase.PRE_VOTING && isPreferred))) {
@@ -243,7 +243,7 @@ final class Elector {
     }
     if (replica.getVotedFor() == 0) {
       replica.saveVote(request.term(), candidateId);
-      fruitlessTermCount++;
+      leaderlessTermCount++;
       stopCampaign();
     }
     return replica.getVotedFor() == candidateId;

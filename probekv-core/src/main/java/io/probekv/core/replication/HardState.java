@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A replica's small durable state in the log.
  *
- * @param votedFor a server id, 0 for nobody yet, or {@link #NO_VOTE_LEFT}
+ * @param votedFor a server id, 0 before the first vote, or {@link #NO_VOTE_LEFT}
  * @param continuityId the disk's continuity id when the replica last finished recovery
  * @param hasLostData whether the replica must recover whatever the continuity id says
  * @param recoveredIndex the last log index when recovery finished; a lost disk may have applied

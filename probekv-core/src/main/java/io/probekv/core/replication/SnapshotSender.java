@@ -25,7 +25,7 @@ final class SnapshotSender {
 
   /**
    * If the log outran a snapshot, the next has chunks twice as large. Otherwise they could repeat
-   * for ever.
+   * indefinitely.
    */
   private static final int MAX_CHUNK_DOUBLINGS = 3;
 

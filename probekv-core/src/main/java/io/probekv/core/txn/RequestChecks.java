@@ -60,8 +60,9 @@ final class RequestChecks {
     if (!transaction.options.readOnly()) {
       return "a scan requires a read-only transaction";
     }
-    if (scan.limit() < 1 || scan.limit() > Limits.MAX_SCAN_PAGE_KEYS) {
-      return "scan limit " + scan.limit() + " is outside 1 to " + Limits.MAX_SCAN_PAGE_KEYS;
+    String problem = Limits.checkRange("scan limit", scan.limit(), 1, Limits.MAX_SCAN_PAGE_KEYS);
+    if (problem != null) {
+      return problem;
     }
     byte[] cursor = scan.cursor();
     if (cursor.length > 0

@@ -1,5 +1,6 @@
 package io.probekv.server.storage;
 
+import io.probekv.protocol.cluster.ClusterMap;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,7 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.HexFormat;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,7 @@ public final class DataDirectory implements Closeable {
         String.join(
             "\n",
             "format_version=" + FORMAT_VERSION,
-            "cluster_id=" + HexFormat.of().toHexDigits(identity.clusterId()),
+            "cluster_id=" + ClusterMap.formatClusterId(identity.clusterId()),
             "server_id=" + identity.serverId(),
             "");
     writeFile(IDENTITY_FILE, text.getBytes(StandardCharsets.UTF_8));

@@ -20,7 +20,7 @@ import java.util.concurrent.Executors;
 final class SpareSegments implements AutoCloseable {
   private static final int MAX_SPARE_COUNT = 2;
 
-  /** Zeros are synced in pieces of this size, so that they do not delay the log's own syncs. */
+  /** Zeros are synced in chunks of this size, so that they do not delay the log's own syncs. */
   private static final int FILL_CHUNK_BYTES = 1 << 20;
 
   private final ExecutorService executor =

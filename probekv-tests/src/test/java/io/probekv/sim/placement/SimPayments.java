@@ -8,7 +8,6 @@ import io.probekv.bench.measure.Schedule;
 import io.probekv.bench.payments.Ledger;
 import io.probekv.bench.payments.PaymentFactory;
 import io.probekv.bench.payments.PaymentMix;
-import io.probekv.bench.payments.PaymentType;
 import io.probekv.bench.payments.PaymentWorkload;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
@@ -18,26 +17,11 @@ import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The benchmark's payments mix as Poisson arrivals on the virtual clock, with a per-account audit.
  */
 final class SimPayments {
-  private static final Map<PaymentType, Double> SHARES =
-      Map.of(
-          PaymentType.CHECKOUT,
-          80.0,
-          PaymentType.TRANSFER,
-          9.0,
-          PaymentType.REFUND,
-          3.0,
-          PaymentType.GROUP_TRANSFER,
-          1.0,
-          PaymentType.SETTLEMENT,
-          1.0,
-          PaymentType.BALANCE_READ,
-          6.0);
 
   private final SimCluster cluster;
   private final Simulator simulator;
@@ -58,7 +42,7 @@ final class SimPayments {
   SimPayments(SimCluster cluster, Accounts accounts) {
     this.cluster = cluster;
     simulator = cluster.getSimulator();
-    mix = new PaymentMix(accounts, SHARES, 0.99, false);
+    mix = new PaymentMix(accounts, PaymentMix.DEFAULT_SHARES, 0.99, false);
     target = new SimTarget(cluster, accounts);
     ledger = new Ledger(accounts);
     workload = new PaymentWorkload(target, new PaymentFactory(mix, 1), ledger, false);
