@@ -61,6 +61,9 @@ final class ContentionAdmission {
   /** Bounds the backlog that lasting overload leaves, and so the time to recover from it. */
   private static final long MAX_BACKLOG_MS = 2000;
 
+  /** On slow links a few waiters reach {@code MAX_BACKLOG_MS} without any overload. */
+  private static final int MAX_BACKLOG_OWNER_COUNT = 128;
+
   private record Permit(long issuedAtMs, long timeoutMs) {}
 
   private record Congestion(double weight, long expiresAtMs) {}
@@ -110,11 +113,13 @@ final class ContentionAdmission {
   }
 
   /**
-   * Returns whether {@code lock} is paced, and its first waiter has waited {@code MAX_BACKLOG_MS}.
+   * Returns whether the table has many waiting owners, and the first waiter of the paced {@code
+   * lock} has waited {@code MAX_BACKLOG_MS}.
    */
-  boolean hasExcessBacklog(Lock lock) {
+  boolean hasExcessBacklog(Lock lock, int waitingOwnerCount) {
     Waiter head = lock.getHead();
     return head != null
+        && waitingOwnerCount > MAX_BACKLOG_OWNER_COUNT
         && congestionByKey.size() > 1
         && loop.getMonotonicMs() - head.queuedAtMs >= MAX_BACKLOG_MS
         && congestionByKey.containsKey(lock.key);

@@ -113,7 +113,8 @@ public final class LockTable<O extends LockOwner> {
     Lock lock = scheduler.contendedLocks.isEmpty() ? null : findLock(key);
     return lock == null
         || lock.queue == null
-        || !(lock.queue.isOverloaded() || scheduler.admission.hasExcessBacklog(lock));
+        || !(lock.queue.isOverloaded()
+            || scheduler.admission.hasExcessBacklog(lock, scheduler.waitingOwners.size()));
   }
 
   /**
