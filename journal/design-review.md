@@ -20,6 +20,7 @@ methods, duplicated lines and everyday words.
 |---|---|---|
 | `/ready` returned 200 on a wiped or just initialized server, because it had no replica that could be unready. A script that replaces disks in turn could wipe a second server too early, and `cluster start` could return before the elections. | Reading | After a start, readiness needs a replica of every shard that the map assigns. |
 | Under lasting overload, a few asynchronous transactions retried for their whole 30 s. The budget's constant refill of 50 tokens a second feeds about 18 transactions at the longest backoff. | `overloadRetriesStayWithinTheBudget` timed out in both of the first two full test runs | At most 16 such retries per transaction. The test is unchanged. |
+| On 50 ms links, admission refused first locks behind a queue that was old but short. | Two cases of `ResolutionTimeTest` | It also requires more than 128 waiting transactions. The tests are unchanged. |
 | With TLS, `probekv check` sent its splits in plaintext, so it split nothing and still passed. | Running it | It uses the cluster's credentials. |
 | A mistyped `--server-option` was reported by the suggestion that followed the error, without its name. | Running it | The error line is quoted. |
 | `--base-port 0` meant 7400, so the examples' check used fixed ports. | Reading | 0 selects a free range. |
@@ -57,3 +58,20 @@ Each was checked for being as strict as what it replaced.
 
 The first versions of the third and fourth were never committed, so they were judged from their
 authors' descriptions.
+
+## Operations, tried as a user
+
+These ran from the distribution archive on one busy machine, so they show behaviour, not speed.
+
+| Part | Result |
+|---|---|
+| Demo outside the checkout | Passed on JDK 17 and 25. |
+| Security | Certificates, a new user, a renewal and a revocation worked. Plaintext clients and insufficient roles were refused. A marker key and value appeared in neither `/metrics` nor the logs. |
+| `probekv check` with TLS | Passed 75 s with all ten faults and 24,063 commits. |
+| Scans | Paged and ordered within a hash tag over RESP; the Java example and `backup` scanned too. |
+| Backup | Taken under 800 payments/s with the read-only role and restored into one server. The balances summed to their initial total. A truncated file was refused. |
+| Expiry | 12 keys survived a `kill -9` before their time, and were absent after it and after a full restart. |
+| Rolling restart | All three servers under 800 payments/s: 0 failed, and the audit passed. |
+| Alerts | A real Prometheus evaluated all 13 rules. With two servers stopped, `ProbeKvServerDown` and `ProbeKvShardWithoutLeader` fired. Most metrics have no `HELP` text. |
+| Client artifact | The guide's `mvn install` into an empty repository produced the Javadoc jar, and the separate example project built and ran against it. |
+| systemd unit | `systemd-analyze verify` accepts it. It was not run under systemd. |
