@@ -75,3 +75,10 @@ These ran from the distribution archive on one busy machine, so they show behavi
 | Alerts | A real Prometheus evaluated all 13 rules. With two servers stopped, `ProbeKvServerDown` and `ProbeKvShardWithoutLeader` fired. Most metrics have no `HELP` text. |
 | Client artifact | The guide's `mvn install` into an empty repository produced the Javadoc jar, and the separate example project built and ran against it. |
 | systemd unit | `systemd-analyze verify` accepts it. It was not run under systemd. |
+
+## Time of the whole check
+
+On two CPUs shared with other work, `.ci/run` first took 11 min 11 s. With only the client compiler in
+the test servers it took 8 min 42 s, with more tests but less background load, so the gain is not
+isolated. Both runs had a warm Maven repository. In Maven's own JVM, the client compiler and the serial
+collector cut compiling protocol and core from 53 s to 26 s of CPU (one run each).
