@@ -31,9 +31,9 @@ The rate formula needed no change. The long queue was the fault: it lengthened s
 237 ms and kept the client collecting while its transactions held locks. Refusing on arrival, and
 sending no rollback after `OVERLOADED`, were not measured alone.
 
-The last row did not repeat on the busy machine: two later runs kept 58,000 and 50,000/s, and in the
-second the generator reached its in-flight limit. Three runs on an idle machine, with 16 CPUs for the
-generator, kept over 110,000/s.
+The last row did not repeat on the busy machine: a later run kept 58,000/s and took 9 s to
+recover. Another kept 50,000/s and did not recover, but a simulation was running on its CPUs. Of nine
+runs on an idle machine, with 16 CPUs for the generator, eight kept over 110,000/s and one 80,640/s.
 
 ## Wrong limits
 
