@@ -6,7 +6,7 @@ The history check was written together with the product. It also does not judge 
 
 ## Design
 
-`checks/` was written from the documents alone, apart from the text format of a cycle. It is Python on RESP, so it shares neither the codec nor the client. The record holds raw commands and replies, and the rules run afterwards, so a corrected rule judges the same record again.
+`checks/` was written from the documents alone, apart from the text format of a cycle and the condition for early release. It is Python on RESP, so it shares neither the codec nor the client. The record holds raw commands and replies, and the rules run afterwards, so a corrected rule judges the same record again.
 
 - **Ledgers** have 8 accounts and 100 payments each. One read then covers a whole ledger, and every snapshot can be compared with its own payment records. With one growing ledger the record would be quadratic.
 - **Reachability.** Promise 3 holds only among reachable servers. Exempting every interval with a fault would leave out the interesting case, a failed bystander. So each waiting ring is accompanied by lock-free reads of its keys through its members' servers.
@@ -48,3 +48,14 @@ Six servers on 16 oversubscribed CPUs. `probekv check` injected the faults, and 
 | `be6a36c` | 90 | splits, pauses, partitions | `payments-locking` | 19,254 | Expiry violations |
 | `066adf1` | 90 | the same | `payments-locking` | 31,286 | Pass |
 | `066adf1` | 180 | default mix | `payments` | 68,758 | Pass |
+
+Without the benchmark, `65655a5` passed 49,979 attempts with two partitions between single pairs of servers.
+
+## Nine machines
+
+docs/testing.md has the faults and counts of the run on `b62f64a`. The sync counter was deleted after each power loss, as a reboot would.
+
+- **One `BREAK_TIME` violation.** The ring closed as its two coordinators were cut off from each other, and lasted 4.35 s. The route through a third server starts after a 3 s TCP timeout and a failed 0.9 s dial. Another ring took 4.24 s at the other such cut, but its reachability reads exempted it. The local run missed this, because a blocked peer is known at once. The two coordinators were arguably not "reachable", but the rule was not relaxed.
+- `payments-locking` committed 315 of 1,500 payments a second. 98,405 failed with `LOCK_TIMEOUT` and only 54,455 with `OVERLOADED`, so this overload was not refused quickly.
+- All three splits of the second half failed with `UNAVAILABLE` after 10 s. They were issued around partitions and restarts, and the cause was not isolated. So no split ran under both load and clock skew. One succeeded once the load had ended.
+- Two backups failed with an error, at the power losses of all machines.
