@@ -10,7 +10,8 @@ public sealed interface PeerMessage
         CoordinatorMessage,
         DetectorMessage,
         PlacementMessage,
-        RelayedMessage {
+        RelayedMessage,
+        LinkPing {
   /** Returns a group id or a loop index. The receiving loop is this value modulo the loop count. */
   int getRoutingKey();
 }

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.probekv.client.transport.FrameWriter;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.peer.LinkPing;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.server.loop.ServerLoop;
@@ -27,6 +28,7 @@ final class PeerLink {
   private final Supplier<ClusterMap> clusterMap;
   private final List<PeerMessage> waitingMessages = new ArrayList<>();
   private @Nullable PeerConnection connection;
+  private final LinkMonitor monitor = new LinkMonitor();
   private boolean isDialing;
   private boolean hasDialFailed;
   private long nextDialMs;
@@ -63,6 +65,31 @@ final class PeerLink {
     return hasDialFailed;
   }
 
+  /**
+   * Returns whether the open connection has stopped answering, after sending any ping that {@code
+   * message} calls for.
+   */
+  boolean checkSilent(PeerMessage message) {
+    long nowMs = loop.getMonotonicMs();
+    if (isOpen() && monitor.tryStartPing(message, nowMs)) {
+      sendMessage(new LinkPing(false));
+    }
+    if (monitor.isSilent(nowMs) && !isOpen()) {
+      startDialing();
+    }
+    return monitor.isSilent(nowMs);
+  }
+
+  private void receiveMessage(int senderId, PeerMessage message) {
+    if (!(message instanceof LinkPing ping)) {
+      receiver.handleMessage(senderId, message);
+    } else if (ping.isReply()) {
+      monitor.recordReply();
+    } else {
+      sendMessage(new LinkPing(true));
+    }
+  }
+
   boolean isOpen() {
     return connection != null && connection.isOpen();
   }
@@ -87,7 +114,8 @@ final class PeerLink {
             channel,
             peerId,
             peerZone.equals(settings.zone()) ? 0 : settings.zoneDelayNanos(),
-            receiver);
+            this::receiveMessage);
+    monitor.recordReply();
     channel.pipeline().addLast(connection);
     hasDialFailed = false;
     waitingMessages.forEach(connection::sendMessage);

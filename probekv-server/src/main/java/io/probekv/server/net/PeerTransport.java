@@ -50,10 +50,14 @@ public final class PeerTransport {
   }
 
   private void sendOnLink(int serverId, PeerMessage message) {
-    if (!settings.blockedPeers().isBlocked(serverId) && !getLink(serverId).checkUnreachable()) {
-      getLink(serverId).sendMessage(message);
-    } else if (RelayRouter.isRelayable(message) && !(message instanceof RelayedMessage)) {
-      sendThroughThirdServer(serverId, message);
+    PeerLink link = getLink(serverId);
+    boolean isBroken = settings.blockedPeers().isBlocked(serverId) || link.checkUnreachable();
+    boolean needsThirdServer =
+        RelayRouter.isRelayable(message)
+            && !(message instanceof RelayedMessage)
+            && (isBroken || link.checkSilent(message));
+    if (!(needsThirdServer && trySendThroughThirdServer(serverId, message)) && !isBroken) {
+      link.sendMessage(message);
     }
   }
 
@@ -61,17 +65,21 @@ public final class PeerTransport {
    * Without this, one broken link between two shard leaders could leave a transaction in doubt for
    * good.
    */
-  private void sendThroughThirdServer(int targetId, PeerMessage message) {
+  private boolean trySendThroughThirdServer(int targetId, PeerMessage message) {
     List<ServerInfo> servers = clusterMap.get().servers();
     int offset = loop.getRandom().nextInt(servers.size());
     for (int i = 0; i < servers.size(); i++) {
       int serverId = servers.get((offset + i) % servers.size()).id();
       PeerLink link = linksByServerId.get(serverId);
-      if (link != null && link.isOpen() && !settings.blockedPeers().isBlocked(serverId)) {
+      if (link != null
+          && link.isOpen()
+          && !settings.blockedPeers().isBlocked(serverId)
+          && !link.checkSilent(message)) {
         link.sendMessage(relays.wrapMessage(targetId, message));
-        return;
+        return true;
       }
     }
+    return false;
   }
 
   private String findZone(int serverId) {

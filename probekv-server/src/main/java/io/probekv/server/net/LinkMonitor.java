@@ -1,0 +1,46 @@
+package io.probekv.server.net;
+
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.ShardMessage;
+
+/**
+ * Detects a connection that delivers nothing, seconds before TCP does. Pings ride only on messages
+ * that a delay causes, so ordinary commits pay for none.
+ */
+final class LinkMonitor {
+  private static final long REPLY_TIMEOUT_MS = 200;
+  private static final long NOT_WAITING = Long.MAX_VALUE;
+
+  private long firstPingMs = NOT_WAITING;
+  private long nextPingMs;
+
+  /** Returns whether a ping must accompany {@code message}, and if so records it as sent. */
+  boolean tryStartPing(PeerMessage message, long nowMs) {
+    if (nowMs < nextPingMs || (firstPingMs == NOT_WAITING && !indicatesDelay(message))) {
+      return false;
+    }
+    firstPingMs = Math.min(firstPingMs, nowMs);
+    nextPingMs = nowMs + REPLY_TIMEOUT_MS / 2;
+    return true;
+  }
+
+  void recordReply() {
+    firstPingMs = NOT_WAITING;
+  }
+
+  boolean isSilent(long nowMs) {
+    return nowMs - firstPingMs >= REPLY_TIMEOUT_MS;
+  }
+
+  private static boolean indicatesDelay(PeerMessage message) {
+    return message instanceof DetectorMessage
+        || message instanceof ShardMessage.FindLeader
+        || message instanceof CoordinatorMessage.ShardLocation
+        || message instanceof CoordinatorMessage.CheckOwners
+        || message instanceof ShardMessage.OwnerReport
+        || message instanceof ShardMessage.QueryVote
+        || message instanceof ShardMessage.VoteReport;
+  }
+}

@@ -1,0 +1,33 @@
+package io.probekv.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import org.junit.jupiter.api.Test;
+
+class LinkMonitorTest {
+  private static final PeerMessage SEARCH = new ShardMessage.FindLeader(1, 0);
+  private static final PeerMessage DECISION =
+      new ShardMessage.Decide(1, new TxnId(1, 0, 1, 1), 1, null);
+
+  private final LinkMonitor monitor = new LinkMonitor();
+
+  @Test
+  void ordinaryCommitTrafficSendsNoPing() {
+    assertThat(monitor.tryStartPing(DECISION, 1000)).isFalse();
+    assertThat(monitor.isSilent(9000)).isFalse();
+  }
+
+  @Test
+  void unansweredPingsMakeTheLinkSilentUntilOneIsAnswered() {
+    assertThat(monitor.tryStartPing(SEARCH, 1000)).isTrue();
+    assertThat(monitor.tryStartPing(SEARCH, 1050)).isFalse();
+    assertThat(monitor.tryStartPing(DECISION, 1100)).isTrue();
+    assertThat(monitor.isSilent(1199)).isFalse();
+    assertThat(monitor.isSilent(1200)).isTrue();
+    monitor.recordReply();
+    assertThat(monitor.isSilent(1300)).isFalse();
+  }
+}
