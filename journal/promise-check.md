@@ -29,7 +29,9 @@ The history check was written together with the product. It also does not judge 
 
 ## Mistakes in the checker
 
-- `ERROR_CODE` first expected `TXN.ROLLBACK` to repeat an error, and reported 87 violations. The documented reply is `+OK`. The rule now requires that reply, and the same record passes.
+- `ERROR_CODE` first expected `TXN.ROLLBACK` to repeat an error, and reported 87 violations. The documented reply is `+OK`. The rule now requires a reply without an error, and the same record passes.
+  - A second model, which wrote neither the product nor the checker, reviewed this against the interface specification. **The correction is right.** The specification gives `+OK` for `TXN.ROLLBACK`, and repeats an error "until `TXN.COMMIT` (which gets it too) or `TXN.ROLLBACK`". Only the commit gets the error.
+  - Editing one rollback in a record to repeat its error adds one violation. Editing its reply to another string adds none, because the rule does not compare the text with `OK`. In the first run on nine machines, 4,422 rollbacks after an error got `+OK`, and the other 3 were disconnected.
 - The planted uncommitted read first went unnoticed. The aborting writer waited for another lock, and such a writer never releases early. Writers that hold every lock, and have lost one to a leader change, were added.
 
 ## Findings in the product
@@ -53,9 +55,49 @@ Without the benchmark, `65655a5` passed 49,979 attempts with two partitions betw
 
 ## Nine machines
 
-docs/testing.md has the faults and counts of the run on `b62f64a`. The sync counter was deleted after each power loss, as a reboot would.
+### First run: `b62f64a` fails
 
-- **One `BREAK_TIME` violation.** The ring closed as its two coordinators were cut off from each other, and lasted 4.35 s. The route through a third server starts after a 3 s TCP timeout and a failed 0.9 s dial. Another ring took 4.24 s at the other such cut, but its reachability reads exempted it. The local run missed this, because a blocked peer is known at once. The two coordinators were arguably not "reachable", but the rule was not relaxed.
+Commit `b62f64a` ran once for 355 s on nine two-core virtual machines in three zones, with two client machines. `probekv check --connect` ran throughout. `probekv bench` offered `payments` at 5,000 a second, and then `payments-locking` at 1,500, which overloaded its hot keys.
+
+Each half had power loss of one machine, one zone and all; a pause; full, one-way and two-server partitions; an old and an empty disk; and a drain. The first half had three splits. In the second, clocks were set between 600 s behind and 300 s ahead.
+
+| Check | Cases | Violations |
+|---|---|---|
+| `DURABLE`, `ABORTED` | 5,390 commits, 6,764 aborts | 0 |
+| `ATOMIC`, `ORDERED`, `CURRENT` | 5,254 snapshots, including those of 45 scans and 8 backups | 0 |
+| `EXACTLY_ONCE`, `DUPLICATE` | 3,175 resent payments, 2,070 refusals | 0 |
+| `DECLINE` | 2,589 | 0 |
+| `NO_DIRTY_READ` | 4,776 | 0 |
+| `BREAK_TIME` | 1,758 rings; p50 93 ms, p99 728 ms | **1** |
+| `ONE_VICTIM`, `TRUE_CYCLE` | 1,770 rings, 2,092 victims | 0 |
+| `NO_FALSE_DEADLOCK` | 17,403 | 0 |
+| `LOCK_TIMEOUT`, `ERROR_CODE` | 1,894 and 20,956 | 0 |
+| `NOT_EXPIRED`, `EXPIRED`, `STAYS_EXPIRED` | 3,175, 2,651 and 5,164 | 0 |
+| `RECOVERED` | 81 final reads | 0 |
+| History check | 50,450 attempts | 0 |
+| Benchmark audits | 774,716 and 71,355 payments | 0 |
+
+**The independent check's verdict was `FAIL`.** One ring took 4.35 s to break. It formed as the link between its two coordinators was cut, while both still reached its shards. Messages went through a third server only after such a link had been silent for about 4 s.
+
+The sync counter was deleted after each power loss, as a reboot would.
+
+- **One `BREAK_TIME` violation.** The ring closed as its two coordinators were cut off from each other, and lasted 4.35 s. The route through a third server started after a 3 s TCP timeout and a failed 0.9 s dial. Another ring took 4.24 s at the other such cut, but its reachability reads exempted it. The local run missed this, because a blocked peer is known at once. The two coordinators were arguably not "reachable", but the rule was not relaxed.
 - `payments-locking` committed 315 of 1,500 payments a second. 98,405 failed with `LOCK_TIMEOUT` and only 54,455 with `OVERLOADED`, so this overload was not refused quickly.
 - All three splits of the second half failed with `UNAVAILABLE` after 10 s. They were issued around partitions and restarts, and the cause was not isolated. So no split ran under both load and clock skew. One succeeded once the load had ended.
 - Two backups failed with an error, at the power losses of all machines.
+
+### Fix
+
+Commit `2863f53` sends messages through a third server once a ping is 200 ms overdue, without waiting for TCP to time out.
+
+### Second run: `2863f53` passes
+
+The second model ran the check once, with `checks/` unchanged. docs/testing.md has the counts.
+
+The first run's fault schedule was not saved, so it was reconstructed from the documentation and that run's logs. Machine sizes, duration, benchmark rates and seeds, kinds of fault and the start of clock skew are the same. Fault times, durations, some targets and the smaller clock offsets are estimates, and `probekv check` used its default rate. There were four partitions between two servers instead of two, of 7 s each. One cut the same pair at the same second as in the violation.
+
+- **No violation.** At those four partitions, 39 rings had members on both servers, and the slowest lasted 0.63 s. Only one had members on just those two servers, like the ring that failed, and it closed over 1 s after the cut. So the exact timing of the violation did not recur.
+- **All three splits of the second half failed again** with `UNAVAILABLE`, and the cause is still not isolated. One reported the placement group's 10 s timeout, and two a connection error. The first two commands ran for over 40 s.
+- `payments-locking` committed 282 of 1,500 payments a second. 93,473 failed with `LOCK_TIMEOUT` and 68,097 with `OVERLOADED`.
+- One backup failed with an error.
+- One server found an empty SST file after the first power loss of all machines, and rebuilt its replicas. The probable cause is the test: it had restored that server's old directory a minute earlier without an fsync.
