@@ -10,3 +10,12 @@ The first 14,000 seeds found no wrong answer and two bugs.
 One more came from working out the checker's graph, before any seed ran. A locking transaction without writes did not advance the clocks of the shards that it had read. Under clock skew, the next writer could commit below a write that the transaction had seen, and a snapshot could order the two the other way. The lock confirmation now carries a timestamp. Planted again, it passes 300 seeds and fails `snapshotRespectsOrderThatTransactionWithoutWritesObservedUnderClockSkew`.
 
 A kept seed stops reproducing its bug as soon as messages or timers change, so a scripted test is the lasting guard.
+
+## A new leader aborted an acknowledged commit
+
+Seed -4026880, the only failure in 206,000 seeds on `b62f64a` and `2863f53`. Two single-shard
+transactions formed the end of a chain of early releases. Both were acknowledged, and the leader was cut off
+before it logged their outcomes. The new leader restored prepares from a list taken beforehand. It committed
+the first at once, then read the second's stale dependency on it, found no such transaction, and took that
+for an abort. The old leader's check for conflicting outcomes caught it. Each prepare is now read again
+when it is restored.

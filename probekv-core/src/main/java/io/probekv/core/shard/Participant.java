@@ -69,7 +69,9 @@ final class Participant implements LockService.Listener {
     }
     for (ShardCommand.Prepare prepare : state.listPrepares()) {
       if (!decided.contains(prepare.txnId())) {
-        voter.restoreVote(restoreLocks(prepare), prepare);
+        // Restoring an earlier prepare may have committed it, which resolves this one's dependency.
+        ShardCommand.Prepare current = state.getPrepare(prepare.txnId());
+        voter.restoreVote(restoreLocks(current), current);
       }
     }
   }
