@@ -116,3 +116,10 @@ Every audit passed. The first 7,565,714 transactions ran before the fixes above.
 Two earlier attempts, with 1,000 and 3,000 wallets at 5,000 a second, collapsed into lock timeouts
 (20,000 to 90,000 a second) and were stopped without an audit. So the long runs have far less
 contention than the workload's default of 64 wallets.
+
+## Open: starvation under dense shared locking
+
+On `2863f53`, `bin/simulate deadlocks oracle --seed 104` and `--seed 1366` end with unfinished transactions,
+although no single cycle lasts 2 s. The other 3,198 seeds of that run pass. In seed 104 a writer holds two keys
+and waits for a third, which two other transactions hold while they wait for it. The suspected cause, not
+verified, is that each retried victim regains its shared lock ahead of the writer through a soft-edge reorder.
