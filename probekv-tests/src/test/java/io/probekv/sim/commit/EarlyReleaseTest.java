@@ -160,6 +160,32 @@ final class EarlyReleaseTest extends TwoShardFixture {
   }
 
   @Test
+  void acknowledgedSingleShardChainSurvivesWhenOnlyTheWritersOutcomeIsLogged() {
+    Runnable resumeAcknowledgements =
+        holdMessages(
+            message ->
+                message instanceof RaftMessage.AppendAccepted accepted && accepted.groupId() == 1);
+    List<CompletableFuture<Reply>> commits =
+        List.of(
+            readUncommitted("1").commit(createPut(firstKey, "2")),
+            readUncommitted("2").commit(createPut(firstKey, "3")));
+    simulator.runForMs(10);
+    commitWriter();
+    simulator.runForMs(50);
+    int leaderId = getLeader(1).getId();
+    network.addFilter(
+        envelope -> !(envelope.message() instanceof RaftMessage && envelope.from() == leaderId));
+    resumeAcknowledgements.run();
+    heldMessages.stream()
+        .filter(envelope -> envelope.message() instanceof RaftMessage)
+        .toList()
+        .forEach(network::deliverMessage);
+    assertThat(commits).map(cluster::awaitReply).containsOnly(OK);
+    replaceLeader(1);
+    assertThat(readBothKeys()).containsExactly("3", "1");
+  }
+
+  @Test
   void writerInDoubtLeavesNoDependentInDoubt() {
     List<CompletableFuture<Reply>> commits = startChain();
     simulator.runForMs(1200);
