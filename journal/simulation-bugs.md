@@ -19,3 +19,5 @@ before it logged their outcomes. The new leader restored prepares from a list ta
 the first at once, then read the second's stale dependency on it, found no such transaction, and took that
 for an abort. The old leader's check for conflicting outcomes caught it. Each prepare is now read again
 when it is restored.
+
+After the fix, 100,000 new seeds passed on `52d1ebf`: 50,000 from 5000000 and 50,000 from -6050000.
