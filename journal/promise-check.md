@@ -92,7 +92,33 @@ Commit `2863f53` sends messages through a third server once a ping is 200 ms ove
 
 ### Second run: `2863f53` passes
 
-The second model ran the check once, with `checks/` unchanged. docs/testing.md has the counts.
+The second model ran the check once, with `checks/` unchanged.
+
+Commit `2863f53` ran once for 355 s on nine two-core virtual machines in three zones, with two four-core client machines. Their network is tunneled and their processors vary, so times are approximate. `probekv check --connect` ran throughout. `probekv bench` offered `payments` at 5,000 a second, and then `payments-locking` at 1,500, which overloaded its hot keys.
+
+Each half had power loss of one machine, one zone and all; a pause; a full and a one-way partition; two partitions between two servers; an old and an empty disk; and a drain. The first half had three splits. From second 200, clocks were set between 600 s behind and 300 s ahead, so `verify` ran with `--clock-skew-from-s 200`.
+
+| Check | Cases | Violations |
+|---|---|---|
+| `DURABLE`, `ABORTED` | 4,412 commits, 5,413 aborts | 0 |
+| `ATOMIC`, `CURRENT`, `ORDERED` | 4,313 snapshots, including those of 33 scans and 8 backups; 4,248 for `ORDERED` | 0 |
+| `EXACTLY_ONCE`, `DUPLICATE` | 2,622 resent payments, 1,727 refusals | 0 |
+| `DECLINE` | 1,899 | 0 |
+| `NO_DIRTY_READ` | 3,411 | 0 |
+| `BREAK_TIME` | 1,508 rings; p50 113 ms, p99 694 ms | 0 |
+| `ONE_VICTIM`, `TRUE_CYCLE` | 1,521 rings, 1,721 victims | 0 |
+| `NO_FALSE_DEADLOCK` | 14,235 | 0 |
+| `LOCK_TIMEOUT`, `ERROR_CODE` | 1,546 and 19,511 | 0 |
+| `NOT_EXPIRED`, `EXPIRED`, `STAYS_EXPIRED` | 3,008, 2,457 and 4,213 | 0 |
+| `RECOVERED` | 65 final reads | 0 |
+| History check | 59,439 attempts | 0 |
+| Benchmark audits | 732,929 and 66,016 payments | 0 |
+
+**The independent check's verdict was `PASS`.**
+
+- At the partitions between two servers, 39 rings had members on both. The slowest broke in 0.63 s.
+- Two rings lasted over 2 s and ended with `UNAVAILABLE`: 2.14 s around a restart and a pause, and 2.10 s at a one-way partition. Their lock-free reads failed or were slow, so `BREAK_TIME` restarted its 2 s.
+- Three more splits, requested in the second half, failed with `UNAVAILABLE`. The run therefore does not cover a split under clock skew.
 
 The first run's fault schedule was not saved, so it was reconstructed from the documentation and that run's logs. Machine sizes, duration, benchmark rates and seeds, kinds of fault and the start of clock skew are the same. Fault times, durations, some targets and the smaller clock offsets are estimates, and `probekv check` used its default rate. There were four partitions between two servers instead of two, of 7 s each. One cut the same pair at the same second as in the violation.
 
@@ -101,3 +127,26 @@ The first run's fault schedule was not saved, so it was reconstructed from the d
 - `payments-locking` committed 282 of 1,500 payments a second. 93,473 failed with `LOCK_TIMEOUT` and 68,097 with `OVERLOADED`.
 - One backup failed with an error.
 - One server found an empty SST file after the first power loss of all machines, and rebuilt its replicas. The probable cause is the test: it had restored that server's old directory a minute earlier without an fsync.
+
+### Third run: `2cde061` fails
+
+A model that wrote none of the code ran the check once after the fix in `52d1ebf`, with `checks/` unchanged. docs/testing.md has the counts. The run was not repeated, and the record was not verified with other options.
+
+The second run's schedule was not found either, and was reconstructed from its logs. Fault times, some targets, the smaller clock offsets and the method of copying the old directory are estimates.
+
+| Fault | Seconds, and server ids or zones |
+|---|---|
+| Power loss | 20-27 (1), 120-130 (c), 142-149 (all), 204-210 (3), 298-308 (b), 320-327 (all) |
+| Pause | 32-37 (5), 214-219 (8) |
+| Full partition | 45-53 (a), 225-233 (b) |
+| One-way partition | 59-66 (c), 239-246 (a) |
+| Two-server partition, 7 s | 74 (1, 4), 108 (3, 8), 256 (6, 7), 288 (2, 5) |
+| Power loss, then the directory copied at second 27 | 85-89 (1), 269-273 (1) |
+| Power loss, then an empty disk | 95-99 (2), 279-283 (3) |
+| Drain | 107-162 (5), 285 (9) |
+| Split | 48, 57, 68, 226, 242, 292 |
+| Clock step | 200 (1: +300 s, 3: +45 s, 5: -600 s, 7: +3 s), 265 (3: -90 s) |
+
+- **Two mistakes in the test** probably explain the violations. The copy at second 27 had no fsync, and the clock step preceded second 200 of the record.
+- **In the product,** a damaged `identity.properties` is refused as an unknown version, and the server is not rebuilt. After power loss of the other replicas, its shards stay unavailable while it is down.
+- The fix in `52d1ebf` remains unconfirmed on nine machines.
