@@ -38,7 +38,7 @@ The history check was written together with the product. It also does not judge 
 
 **Keys expired up to 1 s early or late, with synchronized clocks.** A key with `PX 970` was gone 560 ms after its `SET` was sent. A new leader's clock starts at the timestamp ceiling, which led the wall clock by 1 s. An election uses up most of that lead, but a transfer or a split does not, and the jump spreads to other shards. Commit `be6a36c` had 11 violations in 90 s of splits, pauses and partitions. The lead is now 150 ms and documented. With the same fault seed and tolerance, `066adf1` had none.
 
-**Buffered RESP writes do not reset the idle timeout.** With a limit of 1 s, a transaction that sent `TXN.SET` every 250 ms for 2 s got `TXN_TIMEOUT` at its commit. The abort is safe.
+**Buffered RESP writes did not reset the idle timeout.** With a limit of 1 s, a transaction that sent `TXN.SET` every 250 ms for 2 s got `TXN_TIMEOUT` at its commit. The abort was safe. The adapter buffered the writes without telling the coordinator; it now restarts the timeout (`RespIdleTimeoutTest`).
 
 ## Local runs
 

@@ -115,7 +115,7 @@ final class ServerCommand implements Callable<Integer> {
   @Option(
       names = "--idle-timeout-ms",
       paramLabel = "MS",
-      description = "Limit between two reads of a transaction, or from a read to its commit.")
+      description = "Limit between two requests of a transaction.")
   int idleTimeoutMs = TxnSettings.DEFAULT.idleTimeoutMs();
 
   @Option(

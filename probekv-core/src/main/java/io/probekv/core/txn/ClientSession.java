@@ -65,6 +65,14 @@ public final class ClientSession {
     }
   }
 
+  /** Restarts the idle timeout of the transaction {@code handle}, if it is still open. */
+  public void recordActivity(long handle) {
+    Transaction transaction = transactionsByHandle.get(handle);
+    if (transaction != null) {
+      transaction.recordActivity();
+    }
+  }
+
   /** Rolls back the open transactions. Commits in progress run to their end. */
   public void close() {
     closed = true;

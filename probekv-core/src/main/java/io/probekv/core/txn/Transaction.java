@@ -147,8 +147,13 @@ final class Transaction extends TrackedTransaction {
   /** Replies to {@code operation}, and leaves the transaction open. */
   void completeOperation(Operation operation, Reply reply) {
     operations.remove(operation);
-    idleSinceMs = coordinator.loop.getMonotonicMs();
+    recordActivity();
     session.sendReply(operation.requestId, reply);
+  }
+
+  /** Restarts the idle timeout. */
+  void recordActivity() {
+    idleSinceMs = coordinator.loop.getMonotonicMs();
   }
 
   void handleResponse(int senderId, CoordinatorMessage.Response response) {

@@ -17,6 +17,9 @@ interface CoordinatorAccess {
   /** Ends an attempt without waiting for a reply. */
   void sendRollback(long handle);
 
+  /** Restarts the idle timeout of an attempt, after a command that needed no request. */
+  void recordActivity(long handle);
+
   void schedule(long delayMs, Runnable task);
 
   long getMonotonicMs();

@@ -48,6 +48,9 @@ final class RespTransaction {
     if (writes && options.readOnly()) {
       abort(new ProbeKvException(ErrorCode.ERR, "a READONLY transaction cannot write or lock"));
     } else if (keys.isEmpty()) {
+      if (begun) {
+        coordinator.recordActivity(handle);
+      }
       completeStep(() -> evaluateCommands(commands, List.of()), callback);
     } else {
       sendRequest(

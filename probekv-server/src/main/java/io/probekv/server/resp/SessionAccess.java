@@ -63,6 +63,13 @@ final class SessionAccess implements CoordinatorAccess {
   }
 
   @Override
+  public void recordActivity(long handle) {
+    if (session != null) {
+      session.recordActivity(handle);
+    }
+  }
+
+  @Override
   public void schedule(long delayMs, Runnable task) {
     context.getLoop().schedule(delayMs, () -> runCallback(task));
   }

@@ -192,6 +192,11 @@ public class RespFuzzTest {
     }
 
     @Override
+    public void recordActivity(long handle) {
+      assertThat(openHandles).contains(handle);
+    }
+
+    @Override
     public void schedule(long delayMs, Runnable task) {
       assertThat(callbacks).isEmpty();
       callbacks.add(task);
