@@ -94,6 +94,18 @@ abstract class RespLockingScenarios extends ClusterScenarios {
   }
 
   @Test
+  void commitReplyArrivesWhileTheNextPipelinedTransactionWaitsForALock() throws IOException {
+    first.runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE chained2");
+    second.runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE chained1");
+    second.sendCommands(
+        "TXN.SET chained1 1", "TXN.COMMIT", "TXN.BEGIN", "TXN.GETFORUPDATE chained2");
+    assertThat(second.readReplies(3)).containsOnly("+OK");
+    assertThat(first.runPipeline("TXN.GET chained1", "TXN.SET chained2 2", "TXN.COMMIT"))
+        .containsExactly("1", "+OK", "+OK");
+    assertThat(second.readReply()).isEqualTo("2");
+  }
+
+  @Test
   void transactionAfterARetryableAbortInheritsItsAge() throws IOException {
     openConnection().runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE age0");
     assertThat(

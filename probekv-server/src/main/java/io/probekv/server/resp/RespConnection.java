@@ -16,7 +16,7 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The socket side of one RESP connection: one write per turn, and back pressure. Unsent replies
+ * The socket side of one RESP connection: one write per pipeline, and back pressure. Unsent replies
  * stop the commands, queued commands stop the reads, and all buffers count toward the loop's
  * budget.
  */
@@ -31,6 +31,9 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static final long WRITE_TIMEOUT_MS = 10_000;
 
+  /** The longest time that a reply waits for the later replies of its pipeline. */
+  private static final long MAX_REPLY_DELAY_MS = 20;
+
   private final LoopContext context;
   private final Channel channel;
   private final RespParser parser = new RespParser();
@@ -41,6 +44,11 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private @Nullable RespValue protocolError;
   private long unsentBytes;
   private long sentBytes;
+
+  /** Until this time, replies wait for the rest of their pipeline. */
+  private long replyDeadlineMs;
+
+  private boolean replyTimerScheduled;
   private boolean flushScheduled;
   private boolean writeTimerScheduled;
   private boolean closing;
@@ -64,6 +72,12 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
     context.beginTurn();
     if (connectionCommands.getRole() == null) {
       connectionCommands.setRole(context.getAuthenticator().findRole(channel));
+    }
+    // A client that sends while commands are pending is not waiting for the end of one pipeline.
+    replyDeadlineMs =
+        interpreter.isIdle() ? context.getLoop().getMonotonicMs() + MAX_REPLY_DELAY_MS : 0;
+    if (output.size() > 0) {
+      scheduleFlush();
     }
     try {
       parser.parseInput(input, interpreter::enqueueCommand);
@@ -127,6 +141,10 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
       writeOutput();
       recordBufferUsage();
     }
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
     if (!flushScheduled) {
       flushScheduled = true;
       context.runAtFlush(this::flushTurn);
@@ -135,9 +153,30 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void flushTurn() {
     flushScheduled = false;
+    long remainingMs = replyDeadlineMs - context.getLoop().getMonotonicMs();
+    if (remainingMs > 0 && unsentBytes == 0 && !interpreter.isIdle()) {
+      startReplyTimer(remainingMs);
+      return;
+    }
     writeOutput();
     channel.flush();
     recordBufferUsage();
+  }
+
+  private void startReplyTimer(long delayMs) {
+    if (!replyTimerScheduled) {
+      replyTimerScheduled = true;
+      context
+          .getLoop()
+          .schedule(
+              delayMs,
+              () -> {
+                replyTimerScheduled = false;
+                if (output.size() > 0 && !closing) {
+                  scheduleFlush();
+                }
+              });
+    }
   }
 
   private void writeOutput() {
