@@ -58,6 +58,14 @@ class BenchCommandTest {
   }
 
   @Test
+  void chainedRespPaymentsPassTheAudit() {
+    // Arrivals queue for the four connections, so most commits share a pipeline with the next
+    // payment.
+    JsonNode report = runBench("--seed 5 --rate 500 --wallets 8 --target resp --connections 4");
+    assertThat(report.get("committed").asLong()).isPositive();
+  }
+
+  @Test
   void orderedLockingWithRollbacksAndTimeoutsHasNoDeadlock() {
     JsonNode report = runBench("--seed 3 --rate 100 --workload ordered-locking --wallets 16");
     assertThat(report.at("/counters/rolled_back").asLong()).isPositive();

@@ -13,17 +13,19 @@ import io.probekv.bench.driver.TargetErrors;
 import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Sends pipelines of commands. Thread-safe. */
+/** Sends pipelines of commands. Only the channel's event loop may call it. */
 final class RespConnection extends SimpleChannelInboundHandler<RedisMessage> {
   private static final int CRLF = '\r' << 8 | '\n';
   private final Channel channel;
   private final ArrayDeque<Pipeline> pending = new ArrayDeque<>();
+  private @Nullable ByteBuf output;
 
   /** Commands that are sent in one write. */
   static final class Pipeline {
@@ -39,34 +41,36 @@ final class RespConnection extends SimpleChannelInboundHandler<RedisMessage> {
       remainingMessages++;
       return this;
     }
+
+    /** Returns the bulk replies in order, or the first error. */
+    CompletableFuture<List<byte @Nullable []>> getResult() {
+      return result;
+    }
   }
 
   RespConnection(Channel channel) {
     this.channel = channel;
   }
 
-  /**
-   * Returns the bulk replies in order. Fails with the first error reply, or with {@code
-   * disconnectCode}.
-   */
-  CompletableFuture<List<byte @Nullable []>> sendPipeline(
-      Pipeline pipeline, ErrorCode disconnectCode) {
-    pipeline.disconnectCode = disconnectCode;
-    channel.eventLoop().execute(() -> writePipeline(pipeline));
-    return pipeline.result;
+  static byte[] encodeWord(String word) {
+    return word.getBytes(StandardCharsets.US_ASCII);
   }
 
-  private void writePipeline(Pipeline pipeline) {
+  /** Buffers {@code pipeline}, which fails with {@code disconnectCode} if the connection closes. */
+  void writePipeline(Pipeline pipeline, ErrorCode disconnectCode) {
+    pipeline.disconnectCode = disconnectCode;
     pending.add(pipeline);
     if (!channel.isActive()) {
       failPending();
       return;
     }
-    ByteBuf buffer = channel.alloc().ioBuffer(1024);
+    if (output == null) {
+      output = channel.alloc().ioBuffer(1024);
+    }
     for (byte[][] command : pipeline.commands) {
-      buffer.writeByte('*').writeBytes(Decimals.formatLong(command.length)).writeShort(CRLF);
+      output.writeByte('*').writeBytes(Decimals.formatLong(command.length)).writeShort(CRLF);
       for (byte[] argument : command) {
-        buffer
+        output
             .writeByte('$')
             .writeBytes(Decimals.formatLong(argument.length))
             .writeShort(CRLF)
@@ -74,7 +78,14 @@ final class RespConnection extends SimpleChannelInboundHandler<RedisMessage> {
             .writeShort(CRLF);
       }
     }
-    var unused = channel.writeAndFlush(buffer, channel.voidPromise());
+  }
+
+  void flushOutput() {
+    ByteBuf buffer = output;
+    output = null;
+    if (buffer != null) {
+      var unused = channel.writeAndFlush(buffer, channel.voidPromise());
+    }
   }
 
   @Override

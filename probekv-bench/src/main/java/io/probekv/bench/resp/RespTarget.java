@@ -1,5 +1,7 @@
 package io.probekv.bench.resp;
 
+import static io.probekv.bench.resp.RespConnection.encodeWord;
+
 import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.driver.Dataset;
 import io.probekv.bench.driver.RecordId;
@@ -10,7 +12,6 @@ import io.probekv.bench.resp.RespConnection.Pipeline;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Write;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -60,8 +61,7 @@ public final class RespTarget implements Target {
                       .thenCompose(
                           result ->
                               connection
-                                  .sendPipeline(
-                                      attempt.unsent.addCommand(COMMIT), ErrorCode.OUTCOME_UNKNOWN)
+                                  .sendCommit(attempt.unsent.addCommand(COMMIT))
                                   .thenApply(values -> result));
                 }));
   }
@@ -88,15 +88,11 @@ public final class RespTarget implements Target {
     return accounts.getBalanceKey(accountId).getBytes();
   }
 
-  private static byte[] encodeWord(String word) {
-    return word.getBytes(StandardCharsets.US_ASCII);
-  }
-
   private final class Attempt implements TargetTransaction {
-    private final RespConnection connection;
+    private final RespPool.Lease connection;
     private Pipeline unsent = new Pipeline();
 
-    Attempt(RespConnection connection, int lockTimeoutMs) {
+    Attempt(RespPool.Lease connection, int lockTimeoutMs) {
       this.connection = connection;
       if (lockTimeoutMs == 0) {
         unsent.addCommand(BEGIN);

@@ -1,12 +1,13 @@
 package io.probekv.bench.run;
 
+import io.probekv.bench.driver.KeyValueTarget;
 import io.probekv.bench.generator.ClosedLoopGenerator;
 import io.probekv.bench.generator.WeightedSampler;
 import io.probekv.bench.measure.LatencySummary;
 import io.probekv.bench.measure.Metrics;
 import io.probekv.bench.measure.RunRecorder;
 import io.probekv.bench.measure.Schedule;
-import io.probekv.client.ProbeKvClient;
+import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.Write;
@@ -25,32 +26,46 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Times single operations of the Java client in a closed loop, and checks every value that is read.
+ * Times single operations of one client protocol in a closed loop, and checks every value that is
+ * read.
  */
 public final class InterfaceBenchmark {
   private static final int BATCH_KEYS = 1_000;
   private static final int BATCH_COUNT = 128;
   private static final int SMALL_VALUE_BYTES = 100;
   private static final int LARGE_KEY_COUNT = 16;
-  private final ProbeKvClient client;
+  private static final int PIPELINE_LENGTH = 64;
+  private static final int PIPELINE_CLIENTS = 16;
+
+  private final KeyValueTarget target;
   private final long seed;
   private final int seconds;
   private final Consumer<String> progress;
   private final KeySet smallValues =
       new KeySet("small", SMALL_VALUE_BYTES, BATCH_KEYS * BATCH_COUNT);
   private final KeySet largeValues = new KeySet("large", Limits.MAX_VALUE_BYTES, LARGE_KEY_COUNT);
+  private final KeySet counters = new KeySet("counter", 0, BATCH_KEYS * BATCH_COUNT);
+  private final AtomicLong sentIncrementCount = new AtomicLong();
+  private final AtomicLong acknowledgedIncrementCount = new AtomicLong();
   private final AtomicLong wrongValueCount = new AtomicLong();
 
   /** The result of one operation at one concurrency. */
   public record Result(
       String operation, int clients, double operationsPerS, LatencySummary latency, long failed) {}
 
-  /** {@code audit} is {@code PASS} if every read returned the value that was written. */
+  /**
+   * {@code audit} is {@code PASS} if every read returned the value that was written, and the
+   * counters match the increments.
+   */
   public record Report(long seed, List<Result> operations, long wrongValues, String audit) {}
 
   private record KeySet(String name, int valueBytes, int keyCount) {
     Key getKey(int index) {
       return Key.of("interfaces:" + name + ":" + index);
+    }
+
+    List<Key> getKeys(int[] indexes) {
+      return Arrays.stream(indexes).mapToObj(this::getKey).toList();
     }
   }
 
@@ -58,8 +73,8 @@ public final class InterfaceBenchmark {
       String name, int concurrentClients, Function<RandomGenerator, CompletableFuture<?>> action) {}
 
   public InterfaceBenchmark(
-      ProbeKvClient client, long seed, int seconds, Consumer<String> progress) {
-    this.client = client;
+      KeyValueTarget target, long seed, int seconds, Consumer<String> progress) {
+    this.target = target;
     this.seed = seed;
     this.seconds = seconds;
     this.progress = progress;
@@ -73,10 +88,16 @@ public final class InterfaceBenchmark {
     for (int i = 0; i < LARGE_KEY_COUNT; i++) {
       writeKeys(largeValues, i, 1).join();
     }
+    long initialSum = sumCounters();
     List<Result> results = new ArrayList<>();
     for (Operation operation : listOperations()) {
       results.add(measureOperation(operation, operation.concurrentClients()));
       results.add(measureOperation(operation, 1));
+    }
+    long incrementCount = sumCounters() - initialSum;
+    if (incrementCount < acknowledgedIncrementCount.get()
+        || incrementCount > sentIncrementCount.get()) {
+      wrongValueCount.incrementAndGet();
     }
     return new Report(
         seed, results, wrongValueCount.get(), wrongValueCount.get() == 0 ? "PASS" : "FAIL");
@@ -91,6 +112,31 @@ public final class InterfaceBenchmark {
             random -> writeKeys(smallValues, random.nextInt(smallValues.keyCount()), 1)),
         new Operation(
             "point_read", 512, random -> readKeys(smallValues, zipf.sampleIndex(random), 1, false)),
+        new Operation(
+            "pipeline_64_sets",
+            PIPELINE_CLIENTS,
+            random ->
+                target.writePipelined(
+                    createPuts(
+                        smallValues,
+                        random.ints(PIPELINE_LENGTH, 0, smallValues.keyCount()).toArray()))),
+        new Operation(
+            "pipeline_64_gets",
+            PIPELINE_CLIENTS,
+            random -> readPipelined(sampleIndexes(zipf, random))),
+        new Operation(
+            "pipeline_64_incrs",
+            PIPELINE_CLIENTS,
+            random ->
+                incrementCounters(random.ints(PIPELINE_LENGTH, 0, counters.keyCount()).toArray())),
+        new Operation(
+            "pipeline_64_hot_sets",
+            PIPELINE_CLIENTS,
+            random -> target.writePipelined(createPuts(smallValues, sampleIndexes(zipf, random)))),
+        new Operation(
+            "pipeline_64_hot_incrs",
+            PIPELINE_CLIENTS,
+            random -> incrementCounters(sampleIndexes(zipf, random))),
         new Operation(
             "write_1000_keys",
             8,
@@ -143,7 +189,7 @@ public final class InterfaceBenchmark {
     progress.accept(
         String.format(
             Locale.ROOT,
-            "%-16s %4d clients %,10.0f/s  p50 %8.2f ms  p99 %8.2f ms  failed %d",
+            "%-21s %4d clients %,10.0f/s  p50 %8.2f ms  p99 %8.2f ms  failed %d",
             operation.name(),
             clientCount,
             result.operationsPerS(),
@@ -153,27 +199,60 @@ public final class InterfaceBenchmark {
     return result;
   }
 
+  private static int[] sampleIndexes(WeightedSampler sampler, RandomGenerator random) {
+    return IntStream.generate(() -> sampler.sampleIndex(random)).limit(PIPELINE_LENGTH).toArray();
+  }
+
   private CompletableFuture<?> writeKeys(KeySet keySet, int firstIndex, int count) {
-    return client.writeAsync(
-        IntStream.range(firstIndex, firstIndex + count)
-            .mapToObj(i -> new Write.Put(keySet.getKey(i), createValue(keySet, i), 0))
-            .toList());
+    return target.writeAtomically(
+        createPuts(keySet, IntStream.range(firstIndex, firstIndex + count).toArray()));
   }
 
   private CompletableFuture<?> readKeys(
       KeySet keySet, int firstIndex, int count, boolean takesSharedLocks) {
-    List<Key> keys =
-        IntStream.range(firstIndex, firstIndex + count).mapToObj(keySet::getKey).toList();
-    Consumer<List<byte @Nullable []>> checkValues =
-        values ->
-            wrongValueCount.addAndGet(
-                IntStream.range(0, count)
-                    .filter(i -> !Arrays.equals(values.get(i), createValue(keySet, firstIndex + i)))
-                    .count());
-    return takesSharedLocks
-        ? client.runTransactionAsync(
-            transaction -> transaction.getAll(keys).thenAccept(checkValues))
-        : client.getAllAsync(keys).thenAccept(checkValues);
+    int[] indexes = IntStream.range(firstIndex, firstIndex + count).toArray();
+    List<Key> keys = keySet.getKeys(indexes);
+    return (takesSharedLocks ? target.lockAndRead(keys) : target.readAtomically(keys))
+        .thenAccept(values -> checkValues(keySet, indexes, values));
+  }
+
+  private CompletableFuture<?> readPipelined(int[] indexes) {
+    return target
+        .readPipelined(smallValues.getKeys(indexes))
+        .thenAccept(values -> checkValues(smallValues, indexes, values));
+  }
+
+  private CompletableFuture<?> incrementCounters(int[] indexes) {
+    sentIncrementCount.addAndGet(indexes.length);
+    return target
+        .incrementPipelined(counters.getKeys(indexes))
+        .thenRun(() -> acknowledgedIncrementCount.addAndGet(indexes.length));
+  }
+
+  private long sumCounters() {
+    long sum = 0;
+    for (int firstIndex = 0; firstIndex < counters.keyCount(); firstIndex += BATCH_KEYS) {
+      List<Key> keys =
+          counters.getKeys(IntStream.range(firstIndex, firstIndex + BATCH_KEYS).toArray());
+      for (byte[] value : target.readAtomically(keys).join()) {
+        sum += Decimals.parseLong(value).orElseThrow();
+      }
+    }
+    return sum;
+  }
+
+  private void checkValues(KeySet keySet, int[] indexes, List<byte @Nullable []> values) {
+    for (int i = 0; i < indexes.length; i++) {
+      if (!Arrays.equals(values.get(i), createValue(keySet, indexes[i]))) {
+        wrongValueCount.incrementAndGet();
+      }
+    }
+  }
+
+  private List<Write.Put> createPuts(KeySet keySet, int[] indexes) {
+    return Arrays.stream(indexes)
+        .mapToObj(i -> new Write.Put(keySet.getKey(i), createValue(keySet, i), 0))
+        .toList();
   }
 
   private byte[] createValue(KeySet keySet, int index) {

@@ -116,12 +116,15 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private int runInterfaces(BenchSettings settings, TargetResources resources) {
-    if (targetOptions.kind != TargetOptions.Kind.PROBEKV) {
-      throw new IllegalArgumentException("--workload interfaces needs --target probekv");
+    if (targetOptions.kind == TargetOptions.Kind.POSTGRES) {
+      throw new IllegalArgumentException("--workload interfaces needs --target probekv or resp");
     }
     InterfaceBenchmark.Report report =
         new InterfaceBenchmark(
-                resources.getClient(), settings.seed(), settings.seconds(), this::printProgress)
+                resources.createKeyValueTarget(),
+                settings.seed(),
+                settings.seconds(),
+                this::printProgress)
             .runBenchmark();
     printReport(
         "Audit: " + report.audit() + " (" + report.wrongValues() + " wrong values)",

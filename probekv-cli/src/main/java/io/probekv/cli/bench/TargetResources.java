@@ -2,13 +2,16 @@ package io.probekv.cli.bench;
 
 import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.driver.ClusterUsageSampler;
+import io.probekv.bench.driver.KeyValueTarget;
 import io.probekv.bench.driver.ProbeKvDataset;
+import io.probekv.bench.driver.ProbeKvKeyValueTarget;
 import io.probekv.bench.driver.ProbeKvTarget;
 import io.probekv.bench.driver.ProcessUsageSampler;
 import io.probekv.bench.driver.Target;
 import io.probekv.bench.fleet.Fleet;
 import io.probekv.bench.postgres.PostgresDataset;
 import io.probekv.bench.postgres.PostgresTarget;
+import io.probekv.bench.resp.RespKeyValueTarget;
 import io.probekv.bench.resp.RespPool;
 import io.probekv.bench.resp.RespTarget;
 import io.probekv.bench.run.Environment;
@@ -56,13 +59,7 @@ final class TargetResources implements AutoCloseable {
     Target target =
         switch (options.kind) {
           case PROBEKV -> new ProbeKvTarget(getClient(), accounts);
-          case RESP ->
-              new RespTarget(
-                  new RespPool(
-                      getClient().getClusterMap(),
-                      options.threadCount,
-                      options.resolveConnectionCount()),
-                  accounts);
+          case RESP -> new RespTarget(createRespPool(!options.disablesChaining), accounts);
           case POSTGRES ->
               new PostgresTarget(
                   new PostgresTarget.Settings(
@@ -83,6 +80,23 @@ final class TargetResources implements AutoCloseable {
     closeActions.push(sampler::close);
     return new Environment(
         target, new ProbeKvDataset(getClient(), accounts), sampler, fleet, progress);
+  }
+
+  KeyValueTarget createKeyValueTarget() {
+    if (options.kind != TargetOptions.Kind.RESP) {
+      return new ProbeKvKeyValueTarget(getClient());
+    }
+    RespPool pool = createRespPool(false);
+    closeActions.push(pool::close);
+    return new RespKeyValueTarget(pool);
+  }
+
+  private RespPool createRespPool(boolean chainsTransactions) {
+    return new RespPool(
+        getClient().getClusterMap(),
+        options.threadCount,
+        options.resolveConnectionCount(),
+        chainsTransactions);
   }
 
   @Override
