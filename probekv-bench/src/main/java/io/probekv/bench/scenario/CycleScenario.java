@@ -49,6 +49,10 @@ public final class CycleScenario implements ArrivalHandler {
         .whenComplete((result, error) -> cycle.transactions.forEach(AsyncTransaction::close));
   }
 
+  static String getBreakCounter(long breakNanos) {
+    return breakNanos <= DEADLINE_NANOS ? "broken_within_2s" : "broken_late";
+  }
+
   /** Transaction {@code i} holds key {@code i}. The one at index {@code length} is the outsider. */
   private final class Cycle {
     private final int length;
@@ -142,7 +146,7 @@ public final class CycleScenario implements ArrivalHandler {
       } else if (victimCount == 1 && firstGrantNanos.isDone()) {
         long breakNanos = firstGrantNanos.join() - closingNanos;
         recorder.recordDuration("cycle_break", arrivalNanos, breakNanos);
-        countEvent(breakNanos <= DEADLINE_NANOS ? "broken_within_2s" : "broken_late");
+        countEvent(getBreakCounter(breakNanos));
       } else if (errors.containsValue(ErrorCode.LOCK_TIMEOUT) && !disturbed) {
         recordViolation("timed_out", "ended in a lock timeout");
       } else {

@@ -1,10 +1,14 @@
 package io.probekv.bench.scenario;
 
 import io.probekv.bench.generator.ArrivalHandler;
+import io.probekv.bench.generator.ClosedLoopGenerator;
 import io.probekv.bench.generator.OpenLoopGenerator;
 import io.probekv.bench.generator.TrafficSource;
+import io.probekv.bench.measure.Metrics;
 import io.probekv.bench.measure.RunRecorder;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Traffic that runs beside the main workload. It has its own counters and does not count toward the
@@ -12,6 +16,23 @@ import java.util.SplittableRandom;
  */
 public interface Scenario {
   TrafficSource startTraffic(RunRecorder recorder, SplittableRandom random);
+
+  /**
+   * Returns a scenario with {@code clientCount} clients that each run one arrival after another.
+   */
+  static Scenario createClosedLoop(int clientCount, ArrivalHandler handler) {
+    return (recorder, random) -> {
+      List<SplittableRandom> clientRandoms =
+          Stream.generate(random::split).limit(clientCount).toList();
+      ClosedLoopGenerator generator =
+          new ClosedLoopGenerator(
+              recorder.getEndNanos(),
+              index -> handler.handleArrival(clientRandoms.get(index), System.nanoTime(), recorder),
+              code -> recorder.countEvent(Metrics.ABORTS_PREFIX + code, System.nanoTime()));
+      generator.startClients(clientCount);
+      return generator;
+    };
+  }
 
   /** Returns a scenario with Poisson arrivals at {@code rate} a second. */
   static Scenario createOpenLoop(double rate, ArrivalHandler handler) {

@@ -4,6 +4,7 @@ import io.probekv.bench.payments.PaymentWorkload;
 import io.probekv.bench.run.BenchSettings;
 import io.probekv.bench.run.Benchmark;
 import io.probekv.bench.scenario.CycleScenario;
+import io.probekv.bench.scenario.DenseCycleScenario;
 import io.probekv.bench.scenario.HotCounterScenarios;
 import io.probekv.bench.scenario.HotKeyScenario;
 import io.probekv.bench.scenario.Scenario;
@@ -43,6 +44,26 @@ final class ScenarioOptions {
       paramLabel = "MS",
       description = "Delay before a cycle's closing request (default: 20). Raise it on slow links.")
   int cycleSettleMs = 20;
+
+  @Option(
+      names = "--dense-cycle-rate",
+      paramLabel = "N",
+      description =
+          "Graphs of overlapping cycles a second, timed until their last victim (default: 0).")
+  double denseCycleRate;
+
+  @Option(
+      names = "--dense-cycle-members",
+      paramLabel = "N",
+      description = "Members of such a graph, with three waits each (default: 30).")
+  int denseCycleMemberCount = 30;
+
+  @Option(
+      names = "--closed-loop-clients",
+      paramLabel = "N",
+      description =
+          "Clients that run the workload's transactions back to back, in addition to --rate (default: 0).")
+  int closedLoopClientCount;
 
   @Option(
       names = "--hot-key-waiters",
@@ -85,6 +106,9 @@ final class ScenarioOptions {
     double nearCycles = Objects.requireNonNullElse(nearCycleRate, cycles / 4);
     OptionChecks.requireRange("--cycle-rate", cycles, 0, 100_000);
     OptionChecks.requireRange("--near-cycle-rate", nearCycles, 0, 100_000);
+    OptionChecks.requireRange("--dense-cycle-rate", denseCycleRate, 0, 10_000);
+    OptionChecks.requireRange("--dense-cycle-members", denseCycleMemberCount, 2, 1_000);
+    OptionChecks.requireRange("--closed-loop-clients", closedLoopClientCount, 0, 50_000);
     CycleScenario.Settings cycleSettings = createCycleSettings();
     HotKeyScenario.Settings hotKey = createHotKeySettings(workload);
     int holdMs =
@@ -95,7 +119,7 @@ final class ScenarioOptions {
       RateOptions.requireWithinSteps("--stall-ms", stallSecond, settings);
     }
     if (!targetsProbeKv
-        && (cycles + nearCycles > 0
+        && (cycles + nearCycles + denseCycleRate > 0
             || hotKey.waiterCount() > 0
             || workload == Workload.HOT_COUNTER
             || workload == Workload.INTERFACES)) {
@@ -117,6 +141,16 @@ final class ScenarioOptions {
                 nearCycles,
                 new CycleScenario(
                     resources.getClient(), benchmark.getLedger(), cycleSettings, true)));
+      }
+      if (denseCycleRate > 0) {
+        benchmark.addScenario(
+            Scenario.createOpenLoop(
+                denseCycleRate,
+                new DenseCycleScenario(
+                    resources.getClient(), benchmark.getLedger(), denseCycleMemberCount)));
+      }
+      if (closedLoopClientCount > 0) {
+        benchmark.addScenario(Scenario.createClosedLoop(closedLoopClientCount, payments));
       }
       if (hotKey.waiterCount() > 0) {
         benchmark.addScenario(
