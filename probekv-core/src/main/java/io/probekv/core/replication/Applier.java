@@ -125,7 +125,7 @@ final class Applier implements ReplicatedLog {
   }
 
   void startServing() {
-    isServing = true;
+    isServing = true; replica.endTransfer();
     stateMachine.onLeadershipGained();
   }
 
@@ -148,8 +148,9 @@ final class Applier implements ReplicatedLog {
     return replica.getLeaderId();
   }
 
-  @Override
-  public long propose(byte[] command) {
+  @Override public boolean isTransferring() { return replica.isTransferring(); }
+
+@Override public long propose(byte[] command) {
     Leadership leadership = replica.getLeadership();
     if (leadership == null || !isServing) {
       throw new IllegalStateException(

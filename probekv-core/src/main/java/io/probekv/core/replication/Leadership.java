@@ -42,7 +42,7 @@ final class Leadership {
   private boolean isConfirmationScheduled;
   private int removedServerId;
   private @Nullable LogSender transferTarget;
-  private long transferDeadlineMs;
+  
   private long transferAllowedAtMs;
 
   Leadership(Replica replica, Applier applier) {
@@ -104,7 +104,7 @@ final class Leadership {
       return;
     }
     senders.forEach(LogSender::tick);
-    if (transferTarget != null && context.nowMs >= transferDeadlineMs) {
+    if (transferTarget != null && !applier.isServing() && !replica.isTransferring()) {
       transferTarget = null;
       transferAllowedAtMs = context.nowMs + Timeouts.TRANSFER_RETRY_MS;
     }
@@ -220,7 +220,7 @@ final class Leadership {
    * unsafe.
    */
   private boolean canChangeMembership() {
-    return applier.isServing() && !isMembershipChanging();
+    return applier.isServing() && transferTarget == null && !isMembershipChanging();
   }
 
   boolean addLearner(int serverId) {
@@ -314,14 +314,12 @@ final class Leadership {
     if (transferTarget == null) {
       return false;
     }
-    transferDeadlineMs = context.nowMs + Timeouts.TRANSFER_MS;
-    stopServing();
-    continueTransfer();
-    return true;
-  }
+    replica.restartTransferTimer();
+applier.getStateMachine().drainLeadership(() -> { replica.restartTransferTimer(); stopServing(); continueTransfer(); });
+return true; }
 
   private void continueTransfer() {
-    if (transferTarget != null && transferTarget.getMatchIndex() == log.getLastIndex()) {
+    if (transferTarget != null && !applier.isServing() && transferTarget.getMatchIndex() == log.getLastIndex()) {
       context.loop.send(
           transferTarget.peerId, new RaftMessage.TimeoutNow(replica.groupId, replica.getTerm()));
     }

@@ -46,7 +46,7 @@ final class Replica {
   private @Nullable Recovery recovery;
   private @Nullable Leadership leadership;
   private int leaderId;
-  private long sequence;
+  private long sequence; private long transferDeadlineMs;
 
   /** The newest membership that, according to a peer, includes this server. */
   private long reportedMembershipIndex;
@@ -118,7 +118,14 @@ final class Replica {
     return recovery != null;
   }
 
-  long drawSequence() {
+  /** Returns whether a transfer from or to this replica has started, and has neither produced a leader nor timed out. */
+boolean isTransferring() { return context.nowMs < transferDeadlineMs; }
+
+void restartTransferTimer() { transferDeadlineMs = context.nowMs + Timeouts.TRANSFER_MS; }
+
+void endTransfer() { transferDeadlineMs = 0; }
+
+long drawSequence() {
     return ++sequence;
   }
 
@@ -198,7 +205,7 @@ final class Replica {
     } else if (message instanceof RaftMessage.CatchUpRequest request) {
       donor.handleCatchUpRequest(from, request);
     } else if (message instanceof RaftMessage.TimeoutNow request && request.term() == getTerm()) {
-      elector.startElection();
+      restartTransferTimer(); elector.startElection();
     }
   }
 
@@ -334,7 +341,7 @@ final class Replica {
 
   private void setLeaderId(int newLeaderId) {
     if (newLeaderId != leaderId) {
-      leaderId = newLeaderId;
+      leaderId = newLeaderId; if (newLeaderId != 0 && newLeaderId != context.serverId) { endTransfer(); }
       long term = getTerm();
       context.notifyListener(listener -> listener.onLeaderChanged(groupId, newLeaderId, term));
     }

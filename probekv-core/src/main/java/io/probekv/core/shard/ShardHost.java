@@ -75,12 +75,7 @@ public final class ShardHost {
       environment.pins.handleOwnerReport(report);
     }
     Shard shard = shards.get(message.shardId());
-    ShardLeader leader = shard == null ? null : shard.getLeader();
-    if (leader != null) {
-      leader.handleMessage(senderId, message);
-    } else {
-      redirectSender(senderId, message, shard);
-    }
+    if (shard != null) { shard.handleMessage(senderId, message); } else { environment.redirectSender(senderId, message, CoordinatorMessage.Location.MOVED, 0); }
   }
 
   public void handleDetectorMessage(int senderId, DetectorMessage.ToShard message) {
@@ -88,21 +83,6 @@ public final class ShardHost {
     ShardLeader leader = shard == null ? null : shard.getLeader();
     if (leader != null) {
       leader.getLocks().getDetector().handleMessage(senderId, message);
-    }
-  }
-
-  private void redirectSender(int senderId, ShardMessage message, @Nullable Shard shard) {
-    int leaderId = shard == null ? 0 : shard.getLeaderId();
-    CoordinatorMessage.Location location =
-        shard == null ? CoordinatorMessage.Location.MOVED : CoordinatorMessage.Location.FOLLOWER;
-    if (message instanceof ShardMessage.Call call) {
-      environment.sendResponse(
-          new CoordinatorMessage.Redirect(call.txnId(), call.waitId(), leaderId));
-    } else if (message instanceof ShardMessage.FindLeader find) {
-      environment.sendLocation(senderId, find.loopIndex(), find.shardId(), location, leaderId);
-    } else if (message instanceof ShardMessage.Query query) {
-      environment.sendLocation(
-          senderId, query.senderShardId(), query.shardId(), location, leaderId);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.probekv.core.shard;
 
+import org.jspecify.annotations.Nullable;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 
@@ -13,7 +14,7 @@ final class ShardLeader {
   private final OwnerMonitor owners;
   private final OutcomeCollector collector;
   private final UnresolvedReporter reporter;
-  private final Splitter splitter;
+  private final Splitter splitter; private @Nullable TransferDrain drain;
 
   ShardLeader(Leadership leadership) {
     this.leadership = leadership;
@@ -44,7 +45,12 @@ final class ShardLeader {
     return resolver.getInDoubtCount();
   }
 
-  void handleMessage(int senderId, ShardMessage message) {
+  void drainTransactions(Runnable onDrained) { drain = new TransferDrain(leadership, locks, onDrained); drain.pollTransactions(); }
+
+/** Returns whether {@code message} should be left to the next leader. */
+boolean shouldDefer(ShardMessage message) { return drain != null && drain.shouldDefer(message); }
+
+void handleMessage(int senderId, ShardMessage message) {
     if (message instanceof ShardMessage.Decide decide) {
       participant
           .getVoter()
