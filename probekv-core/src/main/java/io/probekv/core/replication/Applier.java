@@ -125,7 +125,8 @@ final class Applier implements ReplicatedLog {
   }
 
   void startServing() {
-    isServing = true; replica.endTransfer();
+    isServing = true;
+    replica.endTransfer();
     stateMachine.onLeadershipGained();
   }
 
@@ -148,9 +149,13 @@ final class Applier implements ReplicatedLog {
     return replica.getLeaderId();
   }
 
-  @Override public boolean isTransferring() { return replica.isTransferring(); }
+  @Override
+  public boolean isTransferring() {
+    return replica.isTransferring();
+  }
 
-@Override public long propose(byte[] command) {
+  @Override
+  public long propose(byte[] command) {
     Leadership leadership = replica.getLeadership();
     if (leadership == null || !isServing) {
       throw new IllegalStateException(

@@ -42,7 +42,7 @@ final class Leadership {
   private boolean isConfirmationScheduled;
   private int removedServerId;
   private @Nullable LogSender transferTarget;
-  
+
   private long transferAllowedAtMs;
 
   Leadership(Replica replica, Applier applier) {
@@ -315,11 +315,21 @@ final class Leadership {
       return false;
     }
     replica.restartTransferTimer();
-applier.getStateMachine().drainLeadership(() -> { replica.restartTransferTimer(); stopServing(); continueTransfer(); });
-return true; }
+    applier
+        .getStateMachine()
+        .drainLeadership(
+            () -> {
+              replica.restartTransferTimer();
+              stopServing();
+              continueTransfer();
+            });
+    return true;
+  }
 
   private void continueTransfer() {
-    if (transferTarget != null && !applier.isServing() && transferTarget.getMatchIndex() == log.getLastIndex()) {
+    if (transferTarget != null
+        && !applier.isServing()
+        && transferTarget.getMatchIndex() == log.getLastIndex()) {
       context.loop.send(
           transferTarget.peerId, new RaftMessage.TimeoutNow(replica.groupId, replica.getTerm()));
     }

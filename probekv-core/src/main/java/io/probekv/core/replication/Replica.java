@@ -46,7 +46,8 @@ final class Replica {
   private @Nullable Recovery recovery;
   private @Nullable Leadership leadership;
   private int leaderId;
-  private long sequence; private long transferDeadlineMs;
+  private long sequence;
+  private long transferDeadlineMs;
 
   /** The newest membership that, according to a peer, includes this server. */
   private long reportedMembershipIndex;
@@ -118,14 +119,23 @@ final class Replica {
     return recovery != null;
   }
 
-  /** Returns whether a transfer from or to this replica has started, and has neither produced a leader nor timed out. */
-boolean isTransferring() { return context.nowMs < transferDeadlineMs; }
+  /**
+   * Returns whether a transfer from or to this replica has started, and has neither produced a
+   * leader nor timed out.
+   */
+  boolean isTransferring() {
+    return context.nowMs < transferDeadlineMs;
+  }
 
-void restartTransferTimer() { transferDeadlineMs = context.nowMs + Timeouts.TRANSFER_MS; }
+  void restartTransferTimer() {
+    transferDeadlineMs = context.nowMs + Timeouts.TRANSFER_MS;
+  }
 
-void endTransfer() { transferDeadlineMs = 0; }
+  void endTransfer() {
+    transferDeadlineMs = 0;
+  }
 
-long drawSequence() {
+  long drawSequence() {
     return ++sequence;
   }
 
@@ -205,7 +215,8 @@ long drawSequence() {
     } else if (message instanceof RaftMessage.CatchUpRequest request) {
       donor.handleCatchUpRequest(from, request);
     } else if (message instanceof RaftMessage.TimeoutNow request && request.term() == getTerm()) {
-      restartTransferTimer(); elector.startElection();
+      restartTransferTimer();
+      elector.startElection();
     }
   }
 
@@ -341,7 +352,10 @@ long drawSequence() {
 
   private void setLeaderId(int newLeaderId) {
     if (newLeaderId != leaderId) {
-      leaderId = newLeaderId; if (newLeaderId != 0 && newLeaderId != context.serverId) { endTransfer(); }
+      leaderId = newLeaderId;
+      if (newLeaderId != 0 && newLeaderId != context.serverId) {
+        endTransfer();
+      }
       long term = getTerm();
       context.notifyListener(listener -> listener.onLeaderChanged(groupId, newLeaderId, term));
     }

@@ -7,8 +7,11 @@ public interface ReplicatedLog {
   /** Returns the server that is believed to lead the group, or 0. */
   int getLeaderId();
 
-/** Returns whether this replica is the source or target of a leadership transfer that is expected to end soon. */
-boolean isTransferring();
+  /**
+   * Returns whether this replica is the source or target of a leadership transfer that is expected
+   * to end soon.
+   */
+  boolean isTransferring();
 
   /** Appends {@code command} and returns its index. Only a leader may call it. */
   long propose(byte[] command);

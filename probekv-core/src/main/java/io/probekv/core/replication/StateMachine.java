@@ -29,8 +29,13 @@ public interface StateMachine {
    */
   void onLeadershipLost();
 
-/** Precedes a transfer, which starts when {@code onDrained} runs. That must be within a fraction of a second, and never after the leadership is lost. */
-default void drainLeadership(Runnable onDrained) { onDrained.run(); }
+  /**
+   * Precedes a transfer, which starts when {@code onDrained} runs. That must be within a fraction
+   * of a second, and never after the leadership is lost.
+   */
+  default void drainLeadership(Runnable onDrained) {
+    onDrained.run();
+  }
 
   /** Returns the changes since the previous checkpoint. At most one checkpoint is in progress. */
   StoreBatch takeCheckpoint();

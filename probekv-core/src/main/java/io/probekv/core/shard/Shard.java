@@ -1,8 +1,5 @@
 package io.probekv.core.shard;
 
-import io.probekv.protocol.peer.CoordinatorMessage;
-import java.util.Objects;
-import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
@@ -14,7 +11,10 @@ import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.cluster.ShardStats;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,9 @@ public final class Shard implements StateMachine {
   private final ReplicatedLog log;
   private final Runnable onClosed;
   private final Interval sweepInterval = new Interval(100);
-  private final DeferredMessages deferredMessages; private final LeaderSearches searches; private @Nullable ShardLeader leader;
+  private final DeferredMessages deferredMessages;
+  private final LeaderSearches searches;
+  private @Nullable ShardLeader leader;
 
   Shard(
       int id,
@@ -46,8 +48,12 @@ public final class Shard implements StateMachine {
     this.state = state;
     this.log = log;
     this.onClosed = onClosed;
-deferredMessages = new DeferredMessages(environment.loop, log::isTransferring, entry -> deliverMessage(entry.senderId(), entry.message()));
-searches = new LeaderSearches(id, environment);
+    deferredMessages =
+        new DeferredMessages(
+            environment.loop,
+            log::isTransferring,
+            entry -> deliverMessage(entry.senderId(), entry.message()));
+    searches = new LeaderSearches(id, environment);
   }
 
   public int getId() {
@@ -118,9 +124,14 @@ searches = new LeaderSearches(id, environment);
   public void onLeadershipGained() {
     environment.clock.observeTimestamp(state.getCeiling());
     state.setKeepsHistory(true);
-    leader = new ShardLeader(new Leadership(id, environment, state, log)); searches.announceLeadership(); }
+    leader = new ShardLeader(new Leadership(id, environment, state, log));
+    searches.announceLeadership();
+  }
 
-@Override public void drainLeadership(Runnable onDrained) { Objects.requireNonNull(leader).drainTransactions(onDrained); }
+  @Override
+  public void drainLeadership(Runnable onDrained) {
+    Objects.requireNonNull(leader).drainTransactions(onDrained);
+  }
 
   @Override
   public void onLeadershipLost() {
@@ -165,24 +176,38 @@ searches = new LeaderSearches(id, environment);
   }
 
   void handleMessage(int senderId, ShardMessage message) {
-deferredMessages.deliverIfTransferEnded();
-boolean shouldDefer = leader == null ? log.isTransferring() : leader.shouldDefer(message);
-if (!shouldDefer || !deferredMessages.tryDefer(senderId, message)) { deliverMessage(senderId, message); }
-}
+    deferredMessages.deliverIfTransferEnded();
+    boolean shouldDefer = leader == null ? log.isTransferring() : leader.shouldDefer(message);
+    if (!shouldDefer || !deferredMessages.tryDefer(senderId, message)) {
+      deliverMessage(senderId, message);
+    }
+  }
 
-private void deliverMessage(int senderId, ShardMessage message) {
-if (leader != null) { leader.handleMessage(senderId, message); return; }
-int leaderId = log.getLeaderId();
-if (message instanceof ShardMessage.FindLeader find) { searches.recordSearch(senderId, find.loopIndex()); }
-else if (leaderId != 0 && leaderId != environment.loop.getServerId() && isForwardable(senderId, message)) { environment.loop.send(leaderId, message); }
-environment.redirectSender(senderId, message, CoordinatorMessage.Location.FOLLOWER, leaderId);
-}
+  private void deliverMessage(int senderId, ShardMessage message) {
+    if (leader != null) {
+      leader.handleMessage(senderId, message);
+      return;
+    }
+    int leaderId = log.getLeaderId();
+    if (message instanceof ShardMessage.FindLeader find) {
+      searches.recordSearch(senderId, find.loopIndex());
+    } else if (leaderId != 0
+        && leaderId != environment.loop.getServerId()
+        && isForwardable(senderId, message)) {
+      environment.loop.send(leaderId, message);
+    }
+    environment.redirectSender(senderId, message, CoordinatorMessage.Location.FOLLOWER, leaderId);
+  }
 
-/** These messages free locks and are sent only once. Requiring the coordinator as sender prevents forwarding loops. */
-private static boolean isForwardable(int senderId, ShardMessage message) {
-return (message instanceof ShardMessage.Decide decide && decide.txnId().serverId() == senderId)
- || (message instanceof ShardMessage.Release release && release.txnId().serverId() == senderId);
-}
+  /**
+   * These messages free locks and are sent only once. Requiring the coordinator as sender prevents
+   * forwarding loops.
+   */
+  private static boolean isForwardable(int senderId, ShardMessage message) {
+    return (message instanceof ShardMessage.Decide decide && decide.txnId().serverId() == senderId)
+        || (message instanceof ShardMessage.Release release
+            && release.txnId().serverId() == senderId);
+  }
 
   void tick() {
     if (leader != null) {

@@ -85,14 +85,23 @@ final class ShardEnvironment {
         loop.getServerId());
   }
 
-  /** Answers {@code message} on a server that does not serve its shard. {@code leaderId} is 0 if unknown. */
-void redirectSender(int senderId, ShardMessage message, CoordinatorMessage.Location location, int leaderId) {
-if (message instanceof ShardMessage.Call call) { sendResponse(new CoordinatorMessage.Redirect(call.txnId(), call.waitId(), leaderId)); }
-else if (message instanceof ShardMessage.FindLeader find) { sendLocation(senderId, find.loopIndex(), find.shardId(), location, leaderId); }
-else if (message instanceof ShardMessage.Query query) { sendLocation(senderId, query.senderShardId(), query.shardId(), location, leaderId); }
-}
+  /**
+   * Answers {@code message} on a server that does not serve its shard. {@code leaderId} is 0 if
+   * unknown.
+   */
+  void redirectSender(
+      int senderId, ShardMessage message, CoordinatorMessage.Location location, int leaderId) {
+    if (message instanceof ShardMessage.Call call) {
+      sendResponse(new CoordinatorMessage.Redirect(call.txnId(), call.waitId(), leaderId));
+    } else if (message instanceof ShardMessage.FindLeader find) {
+      sendLocation(senderId, find.loopIndex(), find.shardId(), location, leaderId);
+    } else if (message instanceof ShardMessage.Query query) {
+      sendLocation(senderId, query.senderShardId(), query.shardId(), location, leaderId);
+    }
+  }
 
-void sendLocation(int serverId,
+  void sendLocation(
+      int serverId,
       int routingKey,
       int shardId,
       CoordinatorMessage.Location location,

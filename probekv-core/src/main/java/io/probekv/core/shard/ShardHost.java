@@ -75,7 +75,11 @@ public final class ShardHost {
       environment.pins.handleOwnerReport(report);
     }
     Shard shard = shards.get(message.shardId());
-    if (shard != null) { shard.handleMessage(senderId, message); } else { environment.redirectSender(senderId, message, CoordinatorMessage.Location.MOVED, 0); }
+    if (shard != null) {
+      shard.handleMessage(senderId, message);
+    } else {
+      environment.redirectSender(senderId, message, CoordinatorMessage.Location.MOVED, 0);
+    }
   }
 
   public void handleDetectorMessage(int senderId, DetectorMessage.ToShard message) {

@@ -1,8 +1,8 @@
 package io.probekv.core.shard;
 
-import org.jspecify.annotations.Nullable;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the parts of a shard's leader, and delivers each message to the part that handles it. */
 final class ShardLeader {
@@ -14,7 +14,8 @@ final class ShardLeader {
   private final OwnerMonitor owners;
   private final OutcomeCollector collector;
   private final UnresolvedReporter reporter;
-  private final Splitter splitter; private @Nullable TransferDrain drain;
+  private final Splitter splitter;
+  private @Nullable TransferDrain drain;
 
   ShardLeader(Leadership leadership) {
     this.leadership = leadership;
@@ -45,12 +46,17 @@ final class ShardLeader {
     return resolver.getInDoubtCount();
   }
 
-  void drainTransactions(Runnable onDrained) { drain = new TransferDrain(leadership, locks, onDrained); drain.pollTransactions(); }
+  void drainTransactions(Runnable onDrained) {
+    drain = new TransferDrain(leadership, locks, onDrained);
+    drain.pollTransactions();
+  }
 
-/** Returns whether {@code message} should be left to the next leader. */
-boolean shouldDefer(ShardMessage message) { return drain != null && drain.shouldDefer(message); }
+  /** Returns whether {@code message} should be left to the next leader. */
+  boolean shouldDefer(ShardMessage message) {
+    return drain != null && drain.shouldDefer(message);
+  }
 
-void handleMessage(int senderId, ShardMessage message) {
+  void handleMessage(int senderId, ShardMessage message) {
     if (message instanceof ShardMessage.Decide decide) {
       participant
           .getVoter()

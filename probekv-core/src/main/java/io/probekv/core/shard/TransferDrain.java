@@ -1,12 +1,19 @@
 package io.probekv.core.shard;
 
 import io.probekv.protocol.peer.ShardMessage;
-/** Delays a leadership transfer until the transactions that would lose locks in it have prepared or ended. See journal/failure-at-peak.md. */
+
+/**
+ * Delays a leadership transfer until the transactions that would lose locks in it have prepared or
+ * ended. See journal/failure-at-peak.md.
+ */
 final class TransferDrain {
   /** Bounds the delay of deferred calls. A transaction that is already this old is not awaited. */
   private static final long TIMEOUT_MS = 100;
 
-  /** Transactions with locks on other shards are admitted for this long, because the deadlock detector cannot see a deferred call. */
+  /**
+   * Transactions with locks on other shards are admitted for this long, because the deadlock
+   * detector cannot see a deferred call.
+   */
   private static final long LOCK_HOLDER_ADMISSION_MS = 20;
 
   private final Leadership leadership;
@@ -15,11 +22,16 @@ final class TransferDrain {
   private final long startMs;
 
   TransferDrain(Leadership leadership, LockService locks, Runnable onDrained) {
-    this.leadership = leadership; this.locks = locks; this.onDrained = onDrained;
+    this.leadership = leadership;
+    this.locks = locks;
+    this.onDrained = onDrained;
     startMs = leadership.loop.getMonotonicMs();
   }
 
-  /** Returns whether {@code message} would start a transaction that the transfer aborts. Prepares survive a transfer. */
+  /**
+   * Returns whether {@code message} would start a transaction that the transfer aborts. Prepares
+   * survive a transfer.
+   */
   boolean shouldDefer(ShardMessage message) {
     return message instanceof ShardMessage.Acquire acquire
         && locks.findTransaction(acquire.txnId()) == null
@@ -28,7 +40,9 @@ final class TransferDrain {
 
   /** Runs {@code onDrained} now or later, unless the leadership ends first. */
   void pollTransactions() {
-    if (leadership.log.isClosed()) { return; }
+    if (leadership.log.isClosed()) {
+      return;
+    }
     if (getElapsedMs() < TIMEOUT_MS && locks.getTransactions().stream().anyMatch(this::isAwaited)) {
       leadership.loop.schedule(1, this::pollTransactions);
     } else {
@@ -43,5 +57,7 @@ final class TransferDrain {
         && (transaction.request == null || transaction.request.lockToken() != 0);
   }
 
-  private long getElapsedMs() { return leadership.loop.getMonotonicMs() - startMs; }
+  private long getElapsedMs() {
+    return leadership.loop.getMonotonicMs() - startMs;
+  }
 }

@@ -1,16 +1,18 @@
 package io.probekv.sim.commit;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
-import java.util.List;
-import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.SimConnection;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.SimTransaction;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class LeaderTransferTest extends TwoShardFixture {
   private final List<Reply> failures = new ArrayList<>();
   private int commitCount;
@@ -41,7 +43,8 @@ class LeaderTransferTest extends TwoShardFixture {
     awaitValues(holder.readForUpdate(firstKey));
     int targetId = startTransfer();
     simulator.runUntil("the transfer", 200, () -> cluster.getLeaderId(1) == targetId);
-    assertThat(awaitErrorCode(holder.commit(createAdd(firstKey, 1)))).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(awaitErrorCode(holder.commit(createAdd(firstKey, 1))))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test
@@ -51,7 +54,8 @@ class LeaderTransferTest extends TwoShardFixture {
     holdMessages(message -> message instanceof RaftMessage.TimeoutNow);
     startTransfer();
     simulator.runForMs(10);
-    assertThat(awaitValues(beginTransaction(coordinator).readForUpdate(firstKey))).containsExactly("1");
+    assertThat(awaitValues(beginTransaction(coordinator).readForUpdate(firstKey)))
+        .containsExactly("1");
     assertThat(heldMessages).isNotEmpty();
     assertThat(cluster.getLeaderId(1)).isEqualTo(leaderId);
   }
@@ -59,18 +63,34 @@ class LeaderTransferTest extends TwoShardFixture {
   private int startTransfer() {
     SimServer leader = getLeader(1);
     int targetId = listFollowers(1).get(0).getId();
-    leader.getProcess().getLoop(0).submitTask(() -> assertThat(leader.getNode(1).getReplicaHost().transferLeadership(1, targetId)).isTrue());
+    leader
+        .getProcess()
+        .getLoop(0)
+        .submitTask(
+            () ->
+                assertThat(leader.getNode(1).getReplicaHost().transferLeadership(1, targetId))
+                    .isTrue());
     return targetId;
   }
 
   private void runPayment(SimConnection connection, Key key) {
     long startMs = simulator.getNowMs();
     SimTransaction transaction = connection.beginTransaction();
-    var unused = transaction.readForUpdate(key)
-        .thenCompose(values -> transaction.commit(SimTransaction.createPut(key, "paid"), createAdd(secondKey, 1)))
-        .thenAccept(reply -> {
-          maxLatencyMs = Math.max(maxLatencyMs, simulator.getNowMs() - startMs);
-          if (reply.equals(OK)) { commitCount++; } else { failures.add(reply); }
-        });
+    var unused =
+        transaction
+            .readForUpdate(key)
+            .thenCompose(
+                values ->
+                    transaction.commit(
+                        SimTransaction.createPut(key, "paid"), createAdd(secondKey, 1)))
+            .thenAccept(
+                reply -> {
+                  maxLatencyMs = Math.max(maxLatencyMs, simulator.getNowMs() - startMs);
+                  if (reply.equals(OK)) {
+                    commitCount++;
+                  } else {
+                    failures.add(reply);
+                  }
+                });
   }
 }
