@@ -26,7 +26,6 @@ import io.probekv.server.net.PeerTransport;
 import io.probekv.server.resp.RespPipeline;
 import io.probekv.server.security.Authenticator;
 import io.probekv.server.storage.DataDirectory;
-import io.probekv.server.storage.ServerIdentity;
 import io.probekv.server.storage.ServerStorage;
 import io.probekv.server.storage.StorageSettings;
 import java.io.IOException;
@@ -91,7 +90,7 @@ public final class Server {
     directory = DataDirectory.open(settings.dataDirectory());
     bootstrapper =
         new Bootstrapper(
-            directory.getPath(),
+            directory,
             settings.zone(),
             settings.advertisedAddress(),
             settings.seeds(),
@@ -127,8 +126,7 @@ public final class Server {
         settings.tlsDirectory() == null ? "without" : "with");
 
     Assignment assignment = bootstrapper.awaitMembership();
-    directory.writeIdentity(
-        new ServerIdentity(assignment.map().clusterId(), assignment.serverId()));
+
     monitor.markUnready("reading the data directory");
     ServerStorage openedStorage =
         ServerStorage.open(

@@ -46,7 +46,7 @@ class StorageProcessTest {
   }
 
   /** Checks that every counter is {@code value - 1}, then sets it to {@code value}. */
-  private static void advanceCounters(ProbeKvClient client, long value) {
+  static void advanceCounters(ProbeKvClient client, long value) {
     List<Write> writes = new ArrayList<>();
     for (int i = 0; i < 30; i++) {
       assertThat(client.getLong("counter:" + i)).isEqualTo(value - 1);

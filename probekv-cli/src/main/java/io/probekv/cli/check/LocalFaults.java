@@ -30,6 +30,7 @@ final class LocalFaults {
     ONE_WAY_PARTITION,
     EMPTY_DISK,
     OLD_DISK,
+    DAMAGED_DISK,
     SPLIT
   }
 
@@ -97,6 +98,7 @@ final class LocalFaults {
         cluster.wipeServer(id);
       }
       case OLD_DISK -> revertDisk(target, durationMs);
+      case DAMAGED_DISK -> damageDisk(target);
       case SPLIT -> splitShard(target);
     }
 
@@ -115,7 +117,7 @@ final class LocalFaults {
 
   private static boolean isStoppedBy(Fault fault, LocalServer target, LocalServer server) {
     return switch (fault) {
-      case KILL, TERMINATE, EMPTY_DISK, OLD_DISK -> server.id() == target.id();
+      case KILL, TERMINATE, EMPTY_DISK, OLD_DISK, DAMAGED_DISK -> server.id() == target.id();
       case KILL_ZONE -> server.zone().equals(target.zone());
       default -> false;
     };
@@ -147,6 +149,38 @@ final class LocalFaults {
     Thread.sleep(ageMs);
     cluster.wipeServer(target.id());
     Files.move(copy, directory);
+  }
+
+  /** Leaves the server stopped with one, some or all of its files damaged. */
+  private void damageDisk(LocalServer target) throws IOException {
+    cluster.waitUntilReady();
+    cluster.killServer(target.id());
+    Path directory = Path.of(target.dataDir());
+    List<Path> files;
+    try (var paths = Files.walk(directory)) {
+      files =
+          new ArrayList<>(
+              paths
+                  .filter(Files::isRegularFile)
+                  .map(directory::relativize)
+                  .filter(file -> !file.toString().startsWith("damaged-"))
+                  .sorted()
+                  .toList());
+    }
+    Collections.shuffle(files, random);
+    int fileCount =
+        switch (random.nextInt(3)) {
+          case 0 -> 1;
+          case 1 -> 1 + random.nextInt(files.size());
+          default -> files.size();
+        };
+    List<FileDamage> damages = List.of(FileDamage.values());
+    FileDamage damage = damages.get(random.nextInt(damages.size()));
+    log.accept(
+        damage + " " + (fileCount == files.size() ? "every file" : files.subList(0, fileCount)));
+    for (Path file : files.subList(0, fileCount)) {
+      damage.damageFile(directory.resolve(file), random);
+    }
   }
 
   private void splitShard(LocalServer target) {

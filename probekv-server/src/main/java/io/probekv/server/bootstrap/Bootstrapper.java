@@ -14,9 +14,10 @@ import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.server.storage.DataDirectory;
+import io.probekv.server.storage.ServerIdentity;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +47,11 @@ public final class Bootstrapper implements AutoCloseable {
   private static final long SAVE_INTERVAL_MS = 1000;
   private static final long CLOSE_TIMEOUT_MS = 5000;
 
-  private final Path dataDirectory;
+  private final DataDirectory directory;
+
+  /** The identity that the directory had at the start, if any. */
+  private final @Nullable ServerIdentity storedIdentity;
+
   private final String zone;
   private final String address;
   private final List<String> seeds;
@@ -57,30 +62,38 @@ public final class Bootstrapper implements AutoCloseable {
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("probekv-bootstrap", true));
+  private final boolean hasSavedMembership;
   private volatile boolean hasSaveFailed;
+  private volatile boolean isCopySaved;
   // Used only on the executor.
   private final Map<String, String> lastErrorsBySeed = new HashMap<>();
   private int nextSeedIndex;
 
-  /** Reads the saved identity, if any. The caller holds the lock of {@code dataDirectory}. */
+  /** Reads the saved identity, if any. */
   public Bootstrapper(
-      Path dataDirectory, String zone, String address, List<String> seeds, ClientOptions options)
+      DataDirectory directory,
+      String zone,
+      String address,
+      List<String> seeds,
+      ClientOptions options)
       throws IOException {
     String error = MembershipRules.checkServer(zone, address);
     if (error != null) {
       throw new IllegalArgumentException(error);
     }
-    this.dataDirectory = dataDirectory;
+    this.directory = directory;
+    storedIdentity = directory.readIdentity();
     this.zone = zone;
     this.address = address;
     this.seeds = seeds.stream().filter(seed -> !seed.equals(address)).toList();
     this.options = options;
-    MembershipFile saved = MembershipFile.readFrom(dataDirectory);
+    MembershipFile saved = MembershipFile.readFrom(directory.getPath());
+    hasSavedMembership = saved != null;
     if (saved != null) {
       ServerInfo server = saved.server();
       if (!server.zone().equals(zone) || !server.address().equals(address)) {
         throw new IllegalArgumentException(
-            dataDirectory
+            directory.getPath()
                 + " belongs to server "
                 + server.id()
                 + " with zone "
@@ -92,6 +105,7 @@ public final class Bootstrapper implements AutoCloseable {
                 + " and address "
                 + address);
       }
+      directory.checkSavedIdentity(saved.getIdentity());
       membership.complete(saved);
     }
   }
@@ -99,6 +113,10 @@ public final class Bootstrapper implements AutoCloseable {
   /** Answers a request about the server's identity without blocking. Returns null for any other. */
   public @Nullable Reply handleRequest(Request request) {
     if (request instanceof ClusterRequest.Initialize initialize) {
+      String conflict = membership.isDone() ? null : findClusterConflict(initialize.plan());
+      if (conflict != null) {
+        return Reply.Failure.of(ErrorCode.ERR, conflict);
+      }
       acceptPlan(initialize.plan());
       if (!membership.isDone()) {
         return Reply.Failure.of(
@@ -112,6 +130,16 @@ public final class Bootstrapper implements AutoCloseable {
       return new ClusterReply.Unassigned(zone, address, nonce);
     }
     return new ClusterReply.Assigned(membership.join().plan());
+  }
+
+  /** Returns why the data directory cannot be used in the cluster of {@code plan}, or null. */
+  private @Nullable String findClusterConflict(BootstrapPlan plan) {
+    return storedIdentity == null || storedIdentity.clusterId() == plan.map().clusterId()
+        ? null
+        : "the data directory belongs to "
+            + storedIdentity
+            + ", not to cluster "
+            + ClusterMap.formatClusterId(plan.map().clusterId());
   }
 
   private void acceptPlan(BootstrapPlan plan) {
@@ -128,7 +156,10 @@ public final class Bootstrapper implements AutoCloseable {
   public Assignment awaitMembership() throws IOException {
     if (!membership.isDone()) {
       LOG.info(
-          "This server belongs to no cluster. Waiting for 'probekv init' or for one of {} seeds",
+          "{}. Waiting for 'probekv init' or for one of {} seeds",
+          storedIdentity == null
+              ? "This server belongs to no cluster"
+              : "The map of " + storedIdentity + " is missing or damaged",
           seeds.size());
       executor.execute(this::pollSeeds);
     }
@@ -143,7 +174,12 @@ public final class Bootstrapper implements AutoCloseable {
           "cannot join the cluster: " + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
           e);
     }
+    if (!hasSavedMembership) {
+      directory.acceptAssignedIdentity(file.getIdentity());
+    }
+    MembershipFile.quarantineDamagedFiles(directory.getPath());
     saveFile(file);
+    directory.writeIdentity(file.getIdentity());
     executor.scheduleWithFixedDelay(
         this::savePendingMap, SAVE_INTERVAL_MS, SAVE_INTERVAL_MS, TimeUnit.MILLISECONDS);
 
@@ -179,6 +215,10 @@ public final class Bootstrapper implements AutoCloseable {
       return;
     }
     BootstrapPlan plan = seed.plan();
+    String conflict = findClusterConflict(plan);
+    if (conflict != null) {
+      throw new IllegalStateException(conflict);
+    }
     if (plan.nonces().contains(nonce)) {
       acceptPlan(plan);
     }
@@ -206,7 +246,8 @@ public final class Bootstrapper implements AutoCloseable {
 
   private void saveFile(MembershipFile file) {
     try {
-      file.writeTo(dataDirectory);
+      file.writeTo(directory.getPath(), !isCopySaved);
+      isCopySaved = true;
       hasSaveFailed = false;
     } catch (IOException e) {
       // A full disk must not stop the server; the next interval tries again.

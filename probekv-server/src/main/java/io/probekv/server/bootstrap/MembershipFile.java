@@ -6,11 +6,13 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.server.storage.DurableFiles;
+import io.probekv.server.storage.ServerIdentity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,20 +24,45 @@ import org.slf4j.LoggerFactory;
  */
 record MembershipFile(ServerInfo server, ClusterMap map, BootstrapPlan plan) {
   private static final String FILE_NAME = "membership";
+
+  /** Written once per start, for a server that has no seed to ask. */
+  private static final String COPY_NAME = "membership.copy";
+
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final Codec<MembershipFile> CODEC = Codec.of(MembershipFile.class);
   private static final Logger LOG = LoggerFactory.getLogger(MembershipFile.class);
 
-  /** Returns null if the file is missing or damaged; the server then asks its seeds. */
+  /**
+   * Returns null if the file and its copy are both missing or damaged; the server then asks its
+   * seeds.
+   */
   static @Nullable MembershipFile readFrom(Path dataDirectory) throws IOException {
-    Path path = dataDirectory.resolve(FILE_NAME);
+    MembershipFile file = readFile(dataDirectory.resolve(FILE_NAME));
+    return file != null ? file : readFile(dataDirectory.resolve(COPY_NAME));
+  }
+
+  /** Renames the files that are damaged, so that the next write destroys nothing. */
+  static void quarantineDamagedFiles(Path dataDirectory) throws IOException {
+    for (String name : List.of(FILE_NAME, COPY_NAME)) {
+      Path path = dataDirectory.resolve(name);
+      if (Files.exists(path) && !hasValidChecksum(Files.readAllBytes(path))) {
+        DurableFiles.quarantinePath(path);
+      }
+    }
+  }
+
+  ServerIdentity getIdentity() {
+    return new ServerIdentity(map.clusterId(), server.id());
+  }
+
+  private static @Nullable MembershipFile readFile(Path path) throws IOException {
     if (Files.notExists(path)) {
       return null;
     }
     byte[] bytes = Files.readAllBytes(path);
     ByteBuffer header = ByteBuffer.wrap(bytes);
-    if (bytes.length < HEADER_BYTES || header.getInt(Integer.BYTES) != computeChecksum(bytes)) {
+    if (!hasValidChecksum(bytes)) {
       LOG.warn("Ignoring {}: its checksum does not match", Printable.escapeText(path.toString()));
       return null;
     }
@@ -51,13 +78,20 @@ record MembershipFile(ServerInfo server, ClusterMap map, BootstrapPlan plan) {
   }
 
   /** Replaces the file atomically and durably. */
-  void writeTo(Path dataDirectory) throws IOException {
+  void writeTo(Path dataDirectory, boolean includesCopy) throws IOException {
     byte[] body = CODEC.encode(this);
     ByteBuffer buffer =
         ByteBuffer.allocate(HEADER_BYTES + body.length).putInt(FORMAT_VERSION).putInt(0).put(body);
     buffer.putInt(Integer.BYTES, computeChecksum(buffer.array()));
-    Path temporaryPath = Files.write(dataDirectory.resolve(FILE_NAME + ".tmp"), buffer.array());
-    DurableFiles.moveAtomically(temporaryPath, dataDirectory.resolve(FILE_NAME));
+    DurableFiles.replaceFile(dataDirectory.resolve(FILE_NAME), buffer.array());
+    if (includesCopy) {
+      DurableFiles.replaceFile(dataDirectory.resolve(COPY_NAME), buffer.array());
+    }
+  }
+
+  private static boolean hasValidChecksum(byte[] bytes) {
+    return bytes.length >= HEADER_BYTES
+        && ByteBuffer.wrap(bytes).getInt(Integer.BYTES) == computeChecksum(bytes);
   }
 
   private static int computeChecksum(byte[] bytes) {

@@ -1,7 +1,5 @@
 package io.probekv.server.storage;
 
-import io.probekv.protocol.cluster.ClusterMap;
-import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,13 +8,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Properties;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A server's data directory, locked against other processes while it is open. */
 public final class DataDirectory implements Closeable {
-  private static final String FORMAT_VERSION = "1";
-  private static final String IDENTITY_FILE = "identity.properties";
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+  private static final int MAX_IDENTITY_BYTES = 64 << 10;
   private final Path path;
   private final FileChannel lockChannel;
 
@@ -45,63 +44,106 @@ public final class DataDirectory implements Closeable {
     return path;
   }
 
-  /** Returns the identity, or null if the directory belongs to no cluster yet. */
+  /**
+   * Returns the identity, or null if the directory has none or every record of it is damaged.
+   * Throws for another format version and for another program's files.
+   */
   public @Nullable ServerIdentity readIdentity() throws IOException {
-    Path file = path.resolve(IDENTITY_FILE);
-    byte[] bytes = readFile(IDENTITY_FILE);
-    if (bytes == null) {
-      if (Files.exists(getStatePath())) {
-        throw new IOException(
-            file
-                + " is missing, but "
-                + getStatePath()
-                + " exists; move the data directory away to rejoin as an empty server");
-      }
-      return null;
-    }
-    try {
-      Properties properties = new Properties();
-      properties.load(new ByteArrayInputStream(bytes));
-      String version = properties.getProperty("format_version");
-      if (!FORMAT_VERSION.equals(version)) {
-        throw new IOException(
-            file + " has format_version " + version + "; this release reads " + FORMAT_VERSION);
-      }
-      return new ServerIdentity(
-          Long.parseUnsignedLong(properties.getProperty("cluster_id", ""), 16),
-          Integer.parseInt(properties.getProperty("server_id", "")));
-    } catch (IllegalArgumentException e) {
-      throw new IOException(file + " has no valid cluster_id and server_id", e);
-    }
+    ServerIdentity verified = readVerifiedIdentity();
+    IdentityFile file = IdentityFile.parseText(readIdentityText());
+    return verified == null && file != null ? file.identity() : verified;
   }
 
-  /** Binds the directory to {@code identity}. It is an error if it is bound to another. */
-  public void writeIdentity(ServerIdentity identity) throws IOException {
+  /**
+   * Throws unless the directory can belong to {@code identity}, which its own membership file
+   * names.
+   */
+  public void checkSavedIdentity(ServerIdentity identity) throws IOException {
     ServerIdentity existing = readIdentity();
-    if (existing != null && !existing.equals(identity)) {
-      throw new IOException(
-          "data directory " + path + " belongs to " + existing + ", not to " + identity);
+    // A file without a checksum may have one damaged digit.
+    if (existing == null
+        || readVerifiedIdentity() != null
+        || !existing.differsInOneDigit(identity)) {
+      requireMatch(existing, identity);
     }
-    String text =
-        String.join(
-            "\n",
-            "format_version=" + FORMAT_VERSION,
-            "cluster_id=" + ClusterMap.formatClusterId(identity.clusterId()),
-            "server_id=" + identity.serverId(),
-            "");
-    writeFile(IDENTITY_FILE, text.getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Returns the contents of the file {@code name}, or null if it does not exist. */
-  public byte @Nullable [] readFile(String name) throws IOException {
-    Path file = path.resolve(name);
-    return Files.notExists(file) ? null : Files.readAllBytes(file);
+  /**
+   * Throws unless the directory can belong to {@code identity}, which the cluster has assigned.
+   * State without any record of its owner may be another server's, so it is quarantined.
+   */
+  public void acceptAssignedIdentity(ServerIdentity identity) throws IOException {
+    ServerIdentity existing = readIdentity();
+    requireMatch(existing, identity);
+    if (existing == null && Files.exists(getStatePath())) {
+      LOGGER.error(
+          "No file names the owner of {}. It was moved to {}; the replicas will recover from their peers.",
+          getStatePath(),
+          new StateDirectory(this).quarantineDirectory());
+    }
   }
 
-  /** Replaces the file {@code name} atomically and durably. */
-  public void writeFile(String name, byte[] contents) throws IOException {
-    DurableFiles.moveAtomically(
-        Files.write(path.resolve(name + ".tmp"), contents), path.resolve(name));
+  /**
+   * Binds the directory to {@code identity}, and replaces a damaged file. It is an error if it is
+   * bound to another.
+   */
+  public void writeIdentity(ServerIdentity identity) throws IOException {
+    checkSavedIdentity(identity);
+    String oldText = readIdentityText();
+    String text = IdentityFile.formatText(identity);
+    if (text.equals(oldText)) {
+      return;
+    }
+    Path file = path.resolve(IdentityFile.NAME);
+    IdentityFile oldFile = IdentityFile.parseText(oldText);
+    if (Files.exists(file) && (oldFile == null || !oldFile.identity().equals(identity))) {
+      LOGGER.warn("{} is damaged and was moved to {}", file, DurableFiles.quarantinePath(file));
+    }
+    DurableFiles.replaceFile(file, text.getBytes(StandardCharsets.ISO_8859_1));
+  }
+
+  /** Returns the identity from the state's marker or from a file with a checksum, or null. */
+  private @Nullable ServerIdentity readVerifiedIdentity() throws IOException {
+    String text = readIdentityText();
+    IdentityFile.checkVersion(path.resolve(IdentityFile.NAME), text);
+    IdentityFile file = IdentityFile.parseText(text);
+    StateDirectory state = new StateDirectory(this);
+    ServerIdentity owner = state.readOwner();
+    if (file != null && file.hasChecksum()) {
+      requireMatch(owner, file.identity());
+      return file.identity();
+    }
+    if (file == null
+        && owner == null
+        && !(Files.exists(getStatePath())
+            ? state.hasOnlyKnownFiles()
+            : IdentityFile.isRecognizable(text))) {
+      throw new IOException(
+          path
+              + " is not a probekv data directory: it has an unknown "
+              + IdentityFile.NAME
+              + " or unknown files in state; choose another --data-dir");
+    }
+    return owner;
+  }
+
+  /** Returns the empty string for a missing file. */
+  private String readIdentityText() throws IOException {
+    Path file = path.resolve(IdentityFile.NAME);
+    if (Files.notExists(file)) {
+      return "";
+    }
+    try (java.io.InputStream input = Files.newInputStream(file)) {
+      return new String(input.readNBytes(MAX_IDENTITY_BYTES), StandardCharsets.ISO_8859_1);
+    }
+  }
+
+  private void requireMatch(@Nullable ServerIdentity existing, ServerIdentity expected)
+      throws IOException {
+    if (existing != null && !existing.equals(expected)) {
+      throw new IOException(
+          "data directory " + path + " belongs to " + existing + ", not to " + expected);
+    }
   }
 
   /** Returns the directory that holds the log and the store. */

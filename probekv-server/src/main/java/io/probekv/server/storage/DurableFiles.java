@@ -19,6 +19,26 @@ public final class DurableFiles {
     syncPath(getParentDirectory(target));
   }
 
+  /** Replaces the contents of {@code file} atomically. */
+  public static void replaceFile(Path file, byte[] contents) throws IOException {
+    moveAtomically(Files.write(file.resolveSibling(file.getFileName() + ".tmp"), contents), file);
+  }
+
+  /**
+   * Renames a directory to {@code damaged-N} or a file to {@code damaged-N.NAME}, and returns the
+   * new path. Nothing deletes it automatically.
+   */
+  public static Path quarantinePath(Path path) throws IOException {
+    String suffix = Files.isDirectory(path) ? "" : "." + path.getFileName();
+    for (int number = 1; ; number++) {
+      Path target = path.resolveSibling("damaged-" + number + suffix);
+      if (!Files.exists(target)) {
+        moveAtomically(path, target);
+        return target;
+      }
+    }
+  }
+
   static void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       createDirectories(getParentDirectory(directory));

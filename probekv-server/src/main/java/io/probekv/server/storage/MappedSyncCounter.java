@@ -16,16 +16,22 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 
 /**
- * A {@link SyncCounter} in a shared memory file, so that an update is one store instruction. The
- * file is named after the server, not the directory: every copy of the directory meets the same
- * counter.
+ * A {@link SyncCounter} in a shared memory file, so that an update needs no system call. The file
+ * is named after the server, not the directory: every copy of the directory meets the same counter.
  */
 final class MappedSyncCounter implements SyncCounter {
   private static final VarHandle LONG =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int EPOCH_OFFSET = 0;
   private static final int SEQUENCE_OFFSET = 8;
-  private static final int SIZE_BYTES = 16;
+
+  /**
+   * An inverted copy. The higher of the two counts, so that damage never lowers the sequence to
+   * that of an old disk.
+   */
+  private static final int INVERTED_SEQUENCE_OFFSET = 16;
+
+  private static final int SIZE_BYTES = 24;
   private final ByteBuffer memory;
 
   private MappedSyncCounter(ByteBuffer memory) {
@@ -86,11 +92,14 @@ final class MappedSyncCounter implements SyncCounter {
 
   @Override
   public long getSequence() {
-    return (long) LONG.getVolatile(memory, SEQUENCE_OFFSET);
+    return Math.max(
+        (long) LONG.getVolatile(memory, SEQUENCE_OFFSET),
+        ~(long) LONG.getVolatile(memory, INVERTED_SEQUENCE_OFFSET) & Long.MAX_VALUE);
   }
 
   @Override
   public void setSequence(long sequence) {
     LONG.setVolatile(memory, SEQUENCE_OFFSET, sequence);
+    LONG.setVolatile(memory, INVERTED_SEQUENCE_OFFSET, ~sequence);
   }
 }

@@ -127,6 +127,10 @@ final class RocksDatabase implements AutoCloseable {
     }
   }
 
+  List<LiveFileMetaData> listTableFiles() {
+    return database.getLiveFilesMetaData();
+  }
+
   long getLatestSequence() {
     return database.getLatestSequenceNumber();
   }
@@ -181,7 +185,7 @@ final class RocksDatabase implements AutoCloseable {
     }
   }
 
-  private static RuntimeException convertError(RocksDBException error) {
+  static RuntimeException convertError(RocksDBException error) {
     String message = "RocksDB: " + error.getMessage();
     // RocksDB reports a missing manifest as an I/O error, with no subcode in Java.
     if ((error.getStatus() != null && error.getStatus().getCode() == Status.Code.Corruption)

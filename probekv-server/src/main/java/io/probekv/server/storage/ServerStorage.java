@@ -40,18 +40,21 @@ public final class ServerStorage implements Closeable {
       throws IOException {
     this.onFatalError = onFatalError;
     state = new StateDirectory(directory);
-    counter =
-        MappedSyncCounter.open(
-            settings.syncCounterDirectory(),
-            Objects.requireNonNull(directory.readIdentity(), "the data directory has no identity"));
+    ServerIdentity identity =
+        Objects.requireNonNull(directory.readIdentity(), "the data directory has no identity");
+    counter = MappedSyncCounter.open(settings.syncCounterDirectory(), identity);
     DiskSpace diskSpace = new DiskSpace(directory.getPath());
-    state.prepareDirectories();
+    state.prepareDirectories(identity);
     RocksDatabase database;
     try {
       SegmentFiles files =
           new SegmentFiles(state.getLogPath(), settings.log().segmentBytes(), diskSpace);
       resources.push(files::close);
-      database = openDatabase(settings, files.listSegments().length > 0);
+      boolean logExists = files.listSegments().length > 0;
+      StoreScrubber scrubber =
+          new StoreScrubber(checkStore(logExists).tableFiles(), this::reportFailure);
+      // An existing store is opened last, so that damaged state is quarantined unchanged.
+      RocksDatabase newDatabase = logExists ? null : openDatabase(settings);
       log =
           new SharedLog(
               files,
@@ -62,6 +65,9 @@ public final class ServerStorage implements Closeable {
       if (files.listSegments().length == 0) {
         throw new IOException("no space for a log segment in " + state.getLogPath());
       }
+      database = newDatabase != null ? newDatabase : openDatabase(settings);
+      scrubber.start(database);
+      resources.push(scrubber::close);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -146,19 +152,24 @@ public final class ServerStorage implements Closeable {
    * The store is created before the log and written after it, so any other combination means that
    * files are lost.
    */
-  private RocksDatabase openDatabase(StorageSettings settings, boolean logExists)
-      throws IOException {
+  private StoreFiles.Manifest checkStore(boolean logExists) throws IOException {
     if (logExists && !RocksDatabase.existsIn(state.getStorePath())) {
       throw new DamagedStorageException("the log exists but the store is missing");
     }
+    StoreFiles.Manifest manifest = StoreFiles.readManifest(state.getStorePath());
+    if (!logExists && manifest.sequence() > 0) {
+      throw new DamagedStorageException("the store has data but the log is missing");
+    }
+    state.checkStoreSequence(manifest.sequence());
+    return manifest;
+  }
+
+  private RocksDatabase openDatabase(StorageSettings settings) {
     RocksOptions options = new RocksOptions(settings.memoryBytes());
     resources.push(options::close);
     RocksDatabase database = new RocksDatabase(state.getStorePath(), options, this::reportFailure);
     resources.push(database::close);
-    if (!logExists && database.getLatestSequence() > 0) {
-      throw new DamagedStorageException("the store has data but the log is missing");
-    }
-    state.checkStoreSequence(database.getLatestSequence());
+
     return database;
   }
 

@@ -1,17 +1,28 @@
 package io.probekv.server.storage;
 
 import io.probekv.core.storage.DamagedStorageException;
+import io.probekv.protocol.cluster.ClusterMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of the data directory that holds the log and the store. They are only valid together.
  */
 final class StateDirectory {
   private static final String SEQUENCE_PREFIX = "store-sequence-";
+  private static final String SEQUENCE_PATTERN = SEQUENCE_PREFIX + "[0-9]{1,18}";
+
+  /** The owner is in a file's name, which survives the loss of every file's contents. */
+  private static final Pattern OWNER_NAME =
+      Pattern.compile("owner-v1-([0-9a-f]{1,16})-([0-9]{1,9})");
+
   private final Path path;
   private long storeSequence;
 
@@ -31,12 +42,42 @@ final class StateDirectory {
    * Creates missing directories, and throws {@link DamagedStorageException} if an earlier run found
    * damage.
    */
-  void prepareDirectories() throws IOException {
+  void prepareDirectories(ServerIdentity owner) throws IOException {
     if (Files.exists(getMarkerPath())) {
       throw new DamagedStorageException("the previous run found damaged data");
     }
     DurableFiles.createDirectories(getLogPath());
     DurableFiles.createDirectories(getStorePath());
+    if (readOwner() == null) {
+      Files.createFile(
+          path.resolve(
+              "owner-v1-"
+                  + ClusterMap.formatClusterId(owner.clusterId())
+                  + "-"
+                  + owner.serverId()));
+      DurableFiles.syncPath(path);
+    }
+  }
+
+  /** Returns the server that wrote this state, or null if its marker is missing. */
+  @Nullable ServerIdentity readOwner() throws IOException {
+    List<ServerIdentity> owners =
+        listNames().stream()
+            .map(OWNER_NAME::matcher)
+            .filter(Matcher::matches)
+            .map(name -> ServerIdentity.parseIds(name.group(1), name.group(2)))
+            .toList();
+    if (owners.size() > 1) {
+      throw new IOException(path + " mixes the files of " + owners);
+    }
+    return owners.isEmpty() ? null : owners.get(0);
+  }
+
+  /** Returns whether a directory without an owner marker has the layout of this format version. */
+  boolean hasOnlyKnownFiles() throws IOException {
+    return Files.isDirectory(path)
+        && listNames().stream()
+            .allMatch(name -> name.matches("log|store|DAMAGED|" + SEQUENCE_PATTERN));
   }
 
   /**
@@ -60,15 +101,12 @@ final class StateDirectory {
    * Throws if the store is older than it was saved as. RocksDB itself accepts a truncated manifest.
    */
   void checkStoreSequence(long sequence) throws IOException {
-    try (Stream<Path> files = Files.list(path)) {
-      storeSequence =
-          files
-              .map(file -> file.getFileName().toString())
-              .filter(name -> name.matches(SEQUENCE_PREFIX + "[0-9]{1,18}"))
-              .mapToLong(name -> Long.parseLong(name.substring(SEQUENCE_PREFIX.length())))
-              .max()
-              .orElse(0);
-    }
+    storeSequence =
+        listNames().stream()
+            .filter(name -> name.matches(SEQUENCE_PATTERN))
+            .mapToLong(name -> Long.parseLong(name.substring(SEQUENCE_PREFIX.length())))
+            .max()
+            .orElse(0);
     if (sequence < storeSequence) {
       throw new DamagedStorageException(
           "the store is at sequence " + sequence + ", but was durable up to " + storeSequence);
@@ -85,12 +123,15 @@ final class StateDirectory {
    * Renames the directory in one step, and returns its new path. Nothing deletes it automatically.
    */
   Path quarantineDirectory() throws IOException {
-    for (int number = 1; ; number++) {
-      Path target = path.resolveSibling("damaged-" + number);
-      if (!Files.exists(target)) {
-        DurableFiles.moveAtomically(path, target);
-        return target;
-      }
+    return DurableFiles.quarantinePath(path);
+  }
+
+  private List<String> listNames() throws IOException {
+    if (!Files.isDirectory(path)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(path)) {
+      return files.map(file -> file.getFileName().toString()).toList();
     }
   }
 

@@ -12,6 +12,8 @@ import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.server.storage.DataDirectory;
+import io.probekv.server.storage.ServerIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,9 +25,21 @@ class BootstrapperTest {
   private static final ServerInfo SERVER = new ServerInfo(1, "a", "127.0.0.1:7400");
 
   @TempDir Path directory;
+  private DataDirectory dataDirectory;
+
+  @org.junit.jupiter.api.BeforeEach
+  void openDirectory() throws IOException {
+    dataDirectory = DataDirectory.open(directory);
+  }
+
+  @org.junit.jupiter.api.AfterEach
+  void closeDirectory() throws IOException {
+    dataDirectory.close();
+  }
 
   private Bootstrapper createBootstrapper(String zone) throws IOException {
-    return new Bootstrapper(directory, zone, SERVER.address(), List.of(), ClientOptions.DEFAULT);
+    return new Bootstrapper(
+        dataDirectory, zone, SERVER.address(), List.of(), ClientOptions.DEFAULT);
   }
 
   private ClusterRequest.Initialize initializeCluster() throws IOException {
@@ -61,7 +75,9 @@ class BootstrapperTest {
   @Test
   void repeatedInitDoesNotLetAWipedServerBootstrapAgain() throws IOException {
     ClusterRequest.Initialize request = initializeCluster();
-    Files.delete(directory.resolve("membership"));
+    for (String name : List.of("membership", "membership.copy", "identity.properties")) {
+      Files.delete(directory.resolve(name));
+    }
     try (Bootstrapper bootstrapper = createBootstrapper("a")) {
       assertThat(bootstrapper.handleRequest(request)).isInstanceOf(ClusterReply.Assigned.class);
       assertThat(bootstrapper.awaitMembership())
@@ -72,6 +88,7 @@ class BootstrapperTest {
   @Test
   void damageToAnyByteOfTheFileLeavesTheServerUnassigned() throws IOException {
     initializeCluster();
+    Files.delete(directory.resolve("membership.copy"));
     Path file = directory.resolve("membership");
     byte[] original = Files.readAllBytes(file);
     for (int i = 0; i < original.length; i++) {
@@ -80,6 +97,18 @@ class BootstrapperTest {
       Files.write(file, damaged);
       assertThat(MembershipFile.readFrom(directory)).isNull();
     }
+  }
+
+  @Test
+  void serverWithoutSeedsRestartsFromTheCopyOfADamagedFile() throws IOException {
+    initializeCluster();
+    Files.writeString(directory.resolve("membership"), "damaged");
+    Files.writeString(directory.resolve("identity.properties"), "");
+    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
+      assertThat(bootstrapper.awaitMembership().isBootstrapping()).isFalse();
+    }
+    assertThat(dataDirectory.readIdentity()).isEqualTo(new ServerIdentity(7, 1));
+    assertThat(directory.resolve("damaged-1.membership")).hasContent("damaged");
   }
 
   @Test

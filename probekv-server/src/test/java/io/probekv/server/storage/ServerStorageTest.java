@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,7 +109,7 @@ class ServerStorageTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"log/.*\\.log", "store/MANIFEST.*"})
+  @ValueSource(strings = {"log/.*\\.log", "store/MANIFEST.*", "store/.*\\.sst"})
   void bitFlipQuarantinesLogAndStore(String pattern) throws Exception {
     long continuityId = writeSampleData();
     flipBits(pattern);
@@ -118,8 +119,8 @@ class ServerStorageTest {
   @Test
   void damagedDataBlockIsFatalAndTheNextStartIsEmpty() throws Exception {
     long continuityId = writeSampleData();
-    flipBits("store/.*\\.sst");
     try (StorageFixture fixture = openFixture()) {
+      flipBits("store/.*\\.sst");
       assertThatThrownBy(() -> fixture.store.get(DATA_KEY))
           .isInstanceOf(DamagedStorageException.class);
       assertThat(fixture.fatalErrors).hasSize(1);
@@ -142,6 +143,23 @@ class ServerStorageTest {
       Files.write(file.getKey(), file.getValue());
     }
     assertStartsEmpty(continuityId);
+  }
+
+  @Test
+  void noBitFlipOrTruncationLowersTheSyncCounter() throws IOException {
+    ServerIdentity identity = new ServerIdentity(1, 1);
+    MappedSyncCounter.open(root, identity).setSequence(1_000_000);
+    Path file = MappedSyncCounter.resolveFile(root, identity);
+    byte[] original = Files.readAllBytes(file);
+    for (int bit = 0; bit < original.length * Byte.SIZE; bit++) {
+      byte[] flipped = original.clone();
+      flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(original, bit / Byte.SIZE))) {
+        Files.write(file, damaged);
+        assertThat(MappedSyncCounter.open(root, identity).getSequence())
+            .isGreaterThanOrEqualTo(1_000_000);
+      }
+    }
   }
 
   @Test
