@@ -78,3 +78,20 @@ Traps:
 with at least 38,000 early releases and 360 aborts of dependents. On real processes `payments-locking` passed
 its audit through a partition and a kill. `probekv check` uses single attempts, which read only committed
 values, so it does not reach this path.
+
+## Second review: a refusal could turn into a vote to commit
+
+A review after the lost commit of seed -4026880 traced each vote through leader changes, splits, snapshots, checkpoints
+and the forgetting of outcomes. It found no fault in the fix `52d1ebf`, and one other bug with two paths.
+
+Before early release, a logged prepare was a vote to commit, so `findVote` could always answer `Prepared` for it. A
+dependent's prepare is logged and may still be refused. The shard could then tell the coordinator `Refused`, and
+a recovering participant `Prepared`. That participant committed its part of a transaction whose client had a definite error.
+
+| Path | Window |
+|---|---|
+| The refusal's fence is created ahead of the log. An earlier `RaiseFloor` entry then removes it, before the outcome entry removes the prepare. | One replication round, for a dependent that is over 11 s old |
+| A deposed leader learns of the abort before it applies the prepare, and so records no fence. | Until it steps down |
+
+Two new tests in `EarlyReleaseTest` read the aborted write before the fix. `findVote` now refuses a prepare that is
+aborted or still has dependencies.

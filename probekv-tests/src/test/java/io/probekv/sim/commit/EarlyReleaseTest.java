@@ -32,6 +32,7 @@ final class EarlyReleaseTest extends TwoShardFixture {
   /** Ends the loss of shard 2's prepares, which keeps the writer undecided. */
   private Runnable resumePrepares;
 
+  private Runnable resumeQueries;
   private CompletableFuture<Reply> writerCommit;
 
   /** Leaves a writer that changes both keys from 0 to 1 prepared on shard 1 only. */
@@ -176,13 +177,51 @@ final class EarlyReleaseTest extends TwoShardFixture {
     network.addFilter(
         envelope -> !(envelope.message() instanceof RaftMessage && envelope.from() == leaderId));
     resumeAcknowledgements.run();
-    heldMessages.stream()
-        .filter(envelope -> envelope.message() instanceof RaftMessage)
-        .toList()
-        .forEach(network::deliverMessage);
+    deliverHeldRaftMessages();
     assertThat(commits).map(cluster::awaitReply).containsOnly(OK);
     replaceLeader(1);
     assertThat(readBothKeys()).containsExactly("3", "1");
+  }
+
+  @Test
+  void refusalOfADependentSurvivesARaisedFloorBeforeItsOutcomeIsLogged() {
+    List<Envelope> prepares = recordPreparesOfShardTwo();
+    CompletableFuture<Reply> commit = startChain().get(1);
+    ShardMessage.Prepare dependent = (ShardMessage.Prepare) prepares.get(0).message();
+    int leaderId = getLeader(1).getId();
+    holdAcknowledgementsAndDecisions(leaderId, dependent);
+    // The floor reaches a dependent that has waited for 13 s under a new leader.
+    sendFromShardTwo(
+        leaderId, new ShardMessage.QueryUnresolved(1, 2, dependent.startTimestamp() + 1));
+    network.addFilter(
+        envelope -> !(envelope.message() instanceof RaftMessage && envelope.from() == leaderId));
+    abortWriter();
+    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertRecoveryAborts(leaderId, dependent);
+  }
+
+  @Test
+  void deposedLeaderDoesNotVoteForADependentThatItsSuccessorRefused() {
+    List<Envelope> prepares = recordPreparesOfShardTwo();
+    var unused = readUncommitted("1").commit(createPut(firstKey, "2"));
+    simulator.runForMs(10);
+    int leaderId = getLeader(1).getId();
+    CompletableFuture<Reply> commit = incrementOnBothShards();
+    simulator.runUntil("the dependent's prepares", 100, () -> !prepares.isEmpty());
+    ShardMessage.Prepare dependent = (ShardMessage.Prepare) prepares.get(0).message();
+    holdAcknowledgementsAndDecisions(leaderId, dependent);
+    simulator.runForMs(10);
+    network.addFilter(envelope -> envelope.to() != leaderId);
+    cluster.getServer(leaderId).getProcess().pause();
+    abortWriter();
+    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.UNAVAILABLE);
+    cluster.getServer(leaderId).getProcess().resume();
+    network.deliverMessage(
+        new Envelope(
+            observer.getId(),
+            leaderId,
+            new ShardMessage.Decide(1, dependent.txnId(), ShardMessage.ABORTED, null)));
+    assertRecoveryAborts(leaderId, dependent);
   }
 
   @Test
@@ -202,6 +241,56 @@ final class EarlyReleaseTest extends TwoShardFixture {
     assertThat(read).isNotDone();
     commitWriter();
     assertThat(awaitValues(read)).containsExactly("1");
+  }
+
+  private List<Envelope> recordPreparesOfShardTwo() {
+    return network.recordMessages(
+        envelope ->
+            envelope.message() instanceof ShardMessage.Prepare prepare && prepare.shardId() == 2);
+  }
+
+  /**
+   * Stops shard 1's leader from applying entries, and shard 2 from learning the outcome of {@code
+   * dependent}.
+   */
+  private void holdAcknowledgementsAndDecisions(int leaderId, ShardMessage.Prepare dependent) {
+    network.withholdMessages(
+        heldMessages,
+        envelope ->
+            envelope.to() == leaderId && envelope.message() instanceof RaftMessage.AppendAccepted);
+    holdMessages(
+        message ->
+            message instanceof ShardMessage.Decide decide
+                && decide.txnId().equals(dependent.txnId()));
+    resumeQueries =
+        holdMessages(
+            message -> message instanceof ShardMessage.QueryVote query && query.shardId() == 1);
+  }
+
+  /**
+   * Lets {@code leaderId} apply its held entries, and has it answer shard 2's first query about
+   * {@code dependent}.
+   */
+  private void assertRecoveryAborts(int leaderId, ShardMessage.Prepare dependent) {
+    deliverHeldRaftMessages();
+    simulator.runForMs(1);
+    sendFromShardTwo(
+        leaderId, new ShardMessage.QueryVote(1, 2, dependent.txnId(), dependent.startTimestamp()));
+    resumeQueries.run();
+    assertThat(awaitValues(beginTransaction(observer).readKeys(dependent.writes().get(0).key())))
+        .containsOnlyNulls();
+  }
+
+  private void deliverHeldRaftMessages() {
+    heldMessages.stream()
+        .filter(held -> held.message() instanceof RaftMessage)
+        .toList()
+        .forEach(network::deliverMessage);
+  }
+
+  private void sendFromShardTwo(int serverId, ShardMessage.Query query) {
+    network.deliverMessage(new Envelope(cluster.getLeaderId(2), serverId, query));
+    simulator.runForMs(10);
   }
 
   /** Starts three increments of the first key, of which the second also writes to shard 2. */

@@ -218,7 +218,13 @@ public final class ShardState {
     }
     PreparedTransaction transaction = prepared.get(txnId);
     if (transaction != null) {
-      return new Vote.Prepared(transaction.prepare.timestamp());
+      // A dependent is refused before its outcome is logged, and the floor may have removed its
+      // fence.
+      // One that the caller no longer tracks, but that still has dependencies, was aborted too.
+      return transaction.commitTimestamp == ShardMessage.ABORTED
+              || !transaction.prepare.dependencies().isEmpty()
+          ? ABORTED_VOTE
+          : new Vote.Prepared(transaction.prepare.timestamp());
     }
     if (startTimestamp < ledger.getForgottenTimestamp()) {
       return new Vote.Forgotten();
