@@ -30,8 +30,9 @@ public interface StateMachine {
   void onLeadershipLost();
 
   /**
-   * Precedes a transfer, which starts when {@code onDrained} runs. That must be within a fraction
-   * of a second, and never after the leadership is lost.
+   * Precedes a transfer, even by a leader that does not serve yet, which starts when {@code
+   * onDrained} runs. That must be within a fraction of a second, and never after the leadership is
+   * lost.
    */
   default void drainLeadership(Runnable onDrained) {
     onDrained.run();

@@ -14,7 +14,6 @@ import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,7 +129,11 @@ public final class Shard implements StateMachine {
 
   @Override
   public void drainLeadership(Runnable onDrained) {
-    Objects.requireNonNull(leader).drainTransactions(onDrained);
+    if (leader == null) {
+      onDrained.run();
+    } else {
+      leader.drainTransactions(onDrained);
+    }
   }
 
   @Override
