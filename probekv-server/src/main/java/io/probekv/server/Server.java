@@ -58,6 +58,7 @@ public final class Server {
   private final Bootstrapper bootstrapper;
   private final HealthMonitor monitor;
   private final List<LoopContext> loops;
+  private final List<RespPipeline> respPipelines;
   private final Node[] nodes;
   private final EventLoopGroup acceptorGroup = Sockets.createAuxiliaryGroup("acceptor");
   private final EventLoopGroup httpGroup = Sockets.createAuxiliaryGroup("http");
@@ -101,6 +102,7 @@ public final class Server {
             .stream()
             .map(loop -> new LoopContext(loop, authenticator, this::handleAdminRequest))
             .toList();
+    respPipelines = loops.stream().map(RespPipeline::new).toList();
   }
 
   /** Listens, waits until the server is a member of a cluster, and starts its replicas. */
@@ -230,7 +232,7 @@ public final class Server {
         context.getLoop(),
         () -> {
           network.authenticator().secureChannel(channel);
-          RespPipeline.install(channel.pipeline(), context);
+          respPipelines.get(context.getLoop().getLoopIndex()).install(channel.pipeline());
         });
   }
 

@@ -6,6 +6,7 @@ import io.probekv.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,6 +104,36 @@ abstract class RespLockingScenarios extends ClusterScenarios {
     assertThat(first.runPipeline("TXN.GET chained1", "TXN.SET chained2 2", "TXN.COMMIT"))
         .containsExactly("1", "+OK", "+OK");
     assertThat(second.readReply()).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void concurrentIncrementsOfHotKeysReturnEachValueOnce(int keyCount) throws IOException {
+    String[] pipeline =
+        IntStream.range(0, keyCount)
+            .mapToObj(i -> "INCR hot" + keyCount + ":" + i)
+            .toArray(String[]::new);
+    List<RespClient> clients = new ArrayList<>();
+    for (int i = 0; i < 48; i++) {
+      clients.add(openConnection());
+    }
+    List<List<String>> replies = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      for (RespClient client : clients) {
+        client.sendCommands(pipeline);
+      }
+      for (RespClient client : clients) {
+        replies.add(client.readReplies(keyCount));
+      }
+    }
+    List<String> expected =
+        IntStream.rangeClosed(1, replies.size()).mapToObj(value -> ":" + value).toList();
+    IntStream.range(0, keyCount)
+        .forEach(
+            keyIndex ->
+                assertThat(replies)
+                    .map(reply -> reply.get(keyIndex))
+                    .containsExactlyInAnyOrderElementsOf(expected));
   }
 
   @Test

@@ -113,6 +113,10 @@ public final class InterfaceBenchmark {
         new Operation(
             "point_read", 512, random -> readKeys(smallValues, zipf.sampleIndex(random), 1, false)),
         new Operation(
+            "point_hot_incr",
+            512,
+            random -> incrementCounters(new int[] {zipf.sampleIndex(random)})),
+        new Operation(
             "pipeline_64_sets",
             PIPELINE_CLIENTS,
             random ->

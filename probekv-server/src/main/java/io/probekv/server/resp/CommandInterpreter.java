@@ -25,6 +25,7 @@ final class CommandInterpreter {
 
   CommandInterpreter(
       CoordinatorAccess coordinator,
+      GroupCommitter groupCommitter,
       ConnectionCommands connectionCommands,
       Consumer<RespValue> output) {
     this.connectionCommands = connectionCommands;
@@ -32,7 +33,7 @@ final class CommandInterpreter {
     this.transactionCommands =
         new TransactionCommands(coordinator, this::emitReply, connectionCommands::getClientName);
     this.autocommit =
-        new AutocommitExecutor(coordinator, this::emitReply, connectionCommands::getClientName);
+        new AutocommitExecutor(coordinator, groupCommitter, connectionCommands, this::emitReply);
   }
 
   void enqueueCommand(RespCommand command) {
@@ -61,6 +62,11 @@ final class CommandInterpreter {
         + runningBytes
         + transactionCommands.getBufferedBytes()
         + (multiBlock == null ? 0 : multiBlock.getBufferedBytes());
+  }
+
+  /** Abandons the running command, after its connection has closed. */
+  void close() {
+    autocommit.cancelAttempt();
   }
 
   void startNextCommand() {

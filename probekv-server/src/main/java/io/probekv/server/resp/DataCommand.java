@@ -2,6 +2,7 @@ package io.probekv.server.resp;
 
 import io.probekv.client.WriteBuffer;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  * A command on keys, as the keys that it reads and a function of their values. The same form runs
  * alone, in a batch, in {@code MULTI} and in an interactive transaction, and may be run again after
  * an abort.
+ *
+ * @param writes the puts and blind adds that {@code body} may buffer
  */
-record DataCommand(Access access, List<Key> readKeys, Body body) {
+record DataCommand(Access access, List<Key> readKeys, List<Write> writes, Body body) {
+  DataCommand(Access access, List<Key> readKeys, Body body) {
+    this(access, readKeys, List.of(), body);
+  }
+
   enum Access {
     READ,
     BLIND_WRITE,

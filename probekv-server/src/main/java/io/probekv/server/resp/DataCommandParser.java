@@ -123,6 +123,7 @@ final class DataCommandParser {
     return new DataCommand(
         Access.READ_FOR_UPDATE,
         List.of(put.key()),
+        List.of(put),
         (values, buffer) -> {
           if ((values.get(0) != null) != mustExist) {
             return RespValue.NULL;
@@ -180,6 +181,7 @@ final class DataCommandParser {
     return new DataCommand(
         Access.BLIND_WRITE,
         List.of(),
+        writes,
         (values, buffer) -> {
           writes.forEach(buffer::append);
           return RespValue.OK;

@@ -53,14 +53,15 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean writeTimerScheduled;
   private boolean closing;
 
-  RespConnection(LoopContext context, Channel channel) {
+  RespConnection(LoopContext context, GroupCommitter groupCommitter, Channel channel) {
     this.context = context;
     this.channel = channel;
     this.connectionCommands =
         new ConnectionCommands(
             context.getAuthenticator(), context.getLoop().getRandom().nextLong(1, 1L << 52));
-    this.session = new SessionAccess(context, connectionCommands, this::processCommands);
-    this.interpreter = new CommandInterpreter(session, connectionCommands, this::writeReply);
+    this.session = new SessionAccess(context, connectionCommands::getRole, this::processCommands);
+    this.interpreter =
+        new CommandInterpreter(session, groupCommitter, connectionCommands, this::writeReply);
     channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
   }
 
@@ -100,8 +101,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void channelInactive(ChannelHandlerContext unused) {
     context.beginTurn();
-    closing = true;
-    FatalErrors.runOrHalt(session::close);
+    FatalErrors.runOrHalt(this::closeSession);
     recordBufferUsage();
   }
 
@@ -124,9 +124,14 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
     channel.config().setAutoRead(interpreter.getQueuedBytes() < MAX_QUEUED_BYTES);
   }
 
-  private void closeAfterReplies() {
+  private void closeSession() {
     closing = true;
     session.close();
+    interpreter.close();
+  }
+
+  private void closeAfterReplies() {
+    closeSession();
     if (protocolError != null) {
       writeReply(protocolError);
     }

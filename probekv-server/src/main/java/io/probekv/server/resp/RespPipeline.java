@@ -2,15 +2,21 @@ package io.probekv.server.resp;
 
 import io.netty.channel.ChannelPipeline;
 import io.probekv.server.net.LoopContext;
+import io.probekv.server.security.Role;
 
-/** The entry point of the Redis wire protocol adapter. */
+/** The entry point of the Redis wire protocol adapter on one loop. */
 public final class RespPipeline {
-  private RespPipeline() {}
+  private final LoopContext context;
+  private final GroupCommitter groupCommitter;
 
-  /**
-   * Makes an accepted connection, which is registered with the loop of {@code context}, serve RESP.
-   */
-  public static void install(ChannelPipeline pipeline, LoopContext context) {
-    pipeline.addLast(new RespConnection(context, pipeline.channel()));
+  public RespPipeline(LoopContext context) {
+    this.context = context;
+    this.groupCommitter =
+        new GroupCommitter(() -> new SessionAccess(context, () -> Role.READ_WRITE, () -> {}));
+  }
+
+  /** Makes an accepted connection, which is registered with this loop, serve RESP. */
+  public void install(ChannelPipeline pipeline) {
+    pipeline.addLast(new RespConnection(context, groupCommitter, pipeline.channel()));
   }
 }

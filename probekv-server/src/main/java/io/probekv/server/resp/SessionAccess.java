@@ -6,30 +6,30 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.server.net.LoopContext;
+import io.probekv.server.security.Role;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives one connection's commands a {@link ClientSession} on its loop, subject to the connection's
- * role.
+ * Gives one connection or one commit group a {@link ClientSession} on its loop, subject to a role.
  */
 final class SessionAccess implements CoordinatorAccess {
   private static final long ROLLBACK_REQUEST_ID = 0;
   private static final long AWAITED_REQUEST_ID = 1;
 
   private final LoopContext context;
-  private final ConnectionCommands connectionCommands;
+  private final Supplier<@Nullable Role> role;
   private final Runnable afterCallback;
   private @Nullable ClientSession session;
   private @Nullable Consumer<Reply> pendingCallback;
   private long lastHandle;
   private boolean closed;
 
-  SessionAccess(
-      LoopContext context, ConnectionCommands connectionCommands, Runnable afterCallback) {
+  SessionAccess(LoopContext context, Supplier<@Nullable Role> role, Runnable afterCallback) {
     this.context = context;
-    this.connectionCommands = connectionCommands;
+    this.role = role;
     this.afterCallback = afterCallback;
   }
 
@@ -45,7 +45,7 @@ final class SessionAccess implements CoordinatorAccess {
       Coordinator coordinator = context.findCoordinator();
       session = coordinator == null ? null : coordinator.openSession(this::handleReply);
     }
-    String denial = Objects.requireNonNull(connectionCommands.getRole()).checkRequest(request);
+    String denial = Objects.requireNonNull(role.get()).checkRequest(request);
     if (denial != null) {
       handleReply(AWAITED_REQUEST_ID, Reply.Failure.of(ErrorCode.ERR, denial));
     } else if (session == null) {
@@ -71,7 +71,11 @@ final class SessionAccess implements CoordinatorAccess {
 
   @Override
   public void schedule(long delayMs, Runnable task) {
-    context.getLoop().schedule(delayMs, () -> runCallback(task));
+    if (delayMs == 0) {
+      context.getLoop().runAtTurnEnd(() -> runCallback(task));
+    } else {
+      context.getLoop().schedule(delayMs, () -> runCallback(task));
+    }
   }
 
   @Override
@@ -92,7 +96,7 @@ final class SessionAccess implements CoordinatorAccess {
       Consumer<Reply> callback = Objects.requireNonNull(pendingCallback);
       pendingCallback = null;
       // Deferred, because the callback sends the next request and the coordinator is not reentrant.
-      context.getLoop().runAtTurnEnd(() -> runCallback(() -> callback.accept(reply)));
+      schedule(0, () -> callback.accept(reply));
     }
   }
 

@@ -91,7 +91,9 @@ public class RespFuzzTest {
     ConnectionCommands connection = new ConnectionCommands(Authenticator.INSECURE, 1);
     connection.setRole(Role.READ_WRITE);
     List<RespValue> replies = new ArrayList<>();
-    CommandInterpreter interpreter = new CommandInterpreter(coordinator, connection, replies::add);
+    GroupCommitter groupCommitter = new GroupCommitter(() -> coordinator);
+    CommandInterpreter interpreter =
+        new CommandInterpreter(coordinator, groupCommitter, connection, replies::add);
     commands.forEach(interpreter::enqueueCommand);
     while (!interpreter.isIdle()) {
       if (interpreter.canStartCommand()) {
@@ -102,6 +104,7 @@ public class RespFuzzTest {
     }
     assertThat(replies).hasSameSizeAs(commands);
     assertThat(coordinator.openHandles).isEmpty();
+    assertThat(groupCommitter.isIdle()).isTrue();
     assertThat(interpreter.getBufferedBytes()).isZero();
     replies.stream()
         .filter(RespValue.SimpleError.class::isInstance)

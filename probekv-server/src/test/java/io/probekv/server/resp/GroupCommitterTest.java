@@ -1,0 +1,171 @@
+package io.probekv.server.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.wire.WireWriter;
+import io.probekv.server.security.Authenticator;
+import io.probekv.server.security.Role;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Conflicting plain commands of several connections. In each test, {@code INCR hot} is already
+ * running.
+ */
+class GroupCommitterTest {
+  private final FakeCoordinator coordinator = new FakeCoordinator();
+  private final GroupCommitter committer =
+      new GroupCommitter(() -> coordinator.new Session(Role.READ_WRITE));
+  private final Client first = new Client("INCR hot");
+
+  @Test
+  void conflictingCommandsShareOneCommitAndGetTheirOwnReplies() {
+    List<Client> clients =
+        List.of(
+            new Client("INCRBY hot 10"),
+            new Client("SET hot 0 NX"),
+            new Client("DEL hot"),
+            new Client("DECR hot"));
+    runToCompletion();
+    assertThat(first.replies).containsExactly(":1");
+    assertThat(clients)
+        .flatMap(client -> client.replies)
+        .containsExactly(":11", "$-1", ":1", ":-1");
+    assertThat(coordinator.getCommitCount()).isEqualTo(2);
+  }
+
+  @Test
+  void otherKeysAndCommutingAddsDoNotWait() {
+    List<Client> clients = List.of(new Client("SET cold 1"), new Client("ADD hot 1"));
+    assertThat(coordinator.getPendingRequestCount()).isEqualTo(1 + clients.size());
+  }
+
+  @Test
+  void overflowOfOneMemberDoesNotFailAnother() {
+    Client overflowing = new Client("INCRBY hot " + Long.MAX_VALUE);
+    Client valid = new Client("INCR hot");
+    runToCompletion();
+    assertThat(overflowing.replies).containsExactly("-CONDITION_FAILED");
+    assertThat(valid.replies).containsExactly(":2");
+  }
+
+  @Test
+  void readOnlyConnectionCannotWriteThroughAGroup() {
+    Client reader = new Client(Role.READ_ONLY, "SET hot 100");
+    Client writer = new Client("INCR hot");
+    runToCompletion();
+    assertThat(reader.replies).containsExactly("-ERR");
+    assertThat(writer.replies).containsExactly(":2");
+  }
+
+  @Test
+  void unknownOutcomeReachesEveryCommandAndIsNotRetried() {
+    List<Client> clients = startGroupOfBatches("SET a 1\nSET b 1");
+    coordinator.answerNextRequest(Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "injected"));
+    assertThat(coordinator.getPendingRequestCount()).isZero();
+    runToCompletion();
+    assertThat(clients)
+        .flatMap(client -> client.replies)
+        .hasSize(4)
+        .containsOnly("-OUTCOME_UNKNOWN");
+  }
+
+  @Test
+  void deadlockedBatchesAreRetriedWholeAndApplyOnce() {
+    List<Client> clients = startGroupOfBatches("INCR a\nINCR a");
+    int earlierCommitCount = coordinator.getCommitCount();
+    coordinator.answerNextRequest(Reply.Failure.of(ErrorCode.DEADLOCK, "injected"));
+    runToCompletion();
+    assertThat(clients)
+        .map(client -> client.replies)
+        .containsExactlyInAnyOrder(List.of(":3", ":4"), List.of(":5", ":6"));
+    assertThat(coordinator.getCommitCount()).isEqualTo(earlierCommitCount + 1);
+  }
+
+  @Test
+  void closedConnectionsNeitherWriteNorBlockTheSuccessor() {
+    new Client("INCR hot").close();
+    Client survivor = new Client("INCR hot");
+    first.close();
+    runToCompletion();
+    assertThat(survivor.replies).containsExactly(":1");
+  }
+
+  @Test
+  void successorOfABlockedGroupStartsAfterTheTimeout() {
+    Client second = new Client("INCR hot");
+    coordinator.advanceClock(49);
+    assertThat(coordinator.getPendingRequestCount()).isEqualTo(1);
+    coordinator.advanceClock(1);
+    assertThat(coordinator.getPendingRequestCount()).isEqualTo(2);
+    assertThat(second.replies).isEmpty();
+  }
+
+  @Test
+  void fullGroupStartsAtOnce() {
+    List<Client> clients = new ArrayList<>();
+    for (int i = 0; i < 1025; i++) {
+      clients.add(new Client("SET hot 1"));
+    }
+    assertThat(coordinator.getPendingRequestCount()).isEqualTo(2);
+    runToCompletion();
+    assertThat(clients).allMatch(client -> client.replies.equals(List.of("+OK")));
+  }
+
+  /** Returns two clients whose {@code pipeline} is in one group, with its first request pending. */
+  private List<Client> startGroupOfBatches(String pipeline) {
+    List<Client> clients =
+        List.of(new Client(pipeline), new Client(pipeline), new Client(pipeline));
+    coordinator.answerRequests();
+    coordinator.advanceClock(1);
+    assertThat(coordinator.getPendingRequestCount()).isEqualTo(1);
+    return clients.subList(1, 3);
+  }
+
+  private void runToCompletion() {
+    for (int i = 0; i < 10; i++) {
+      coordinator.answerRequests();
+      coordinator.advanceClock(1);
+    }
+    assertThat(committer.isIdle()).isTrue();
+  }
+
+  /** A connection that sends one command or one batch, and keeps the first word of each reply. */
+  private final class Client {
+    final List<String> replies = new ArrayList<>();
+    private final FakeCoordinator.Session session;
+    private final CommandInterpreter interpreter;
+
+    Client(String pipeline) {
+      this(Role.READ_WRITE, pipeline);
+    }
+
+    Client(Role role, String pipeline) {
+      ConnectionCommands connection = new ConnectionCommands(Authenticator.INSECURE, 1);
+      connection.setRole(role);
+      session = coordinator.new Session(role);
+      interpreter = new CommandInterpreter(session, committer, connection, this::recordReply);
+      new RespParser()
+          .parseInput(
+              Unpooled.copiedBuffer(pipeline + "\n", StandardCharsets.US_ASCII),
+              interpreter::enqueueCommand);
+      interpreter.startNextCommand();
+    }
+
+    void close() {
+      session.close();
+      interpreter.close();
+    }
+
+    private void recordReply(RespValue reply) {
+      WireWriter output = new WireWriter(64);
+      reply.writeTo(output, false);
+      replies.add(new String(output.toByteArray(), StandardCharsets.UTF_8).split("\\s", -1)[0]);
+    }
+  }
+}
