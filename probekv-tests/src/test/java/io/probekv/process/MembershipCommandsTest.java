@@ -40,6 +40,25 @@ final class MembershipCommandsTest {
     }
   }
 
+  @Test
+  void splitOutlastsAPartitionOfItsOnlyServer() throws Exception {
+    try (LocalCluster cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(3, 1))) {
+      cluster.partitionServers(List.of(1));
+      // Servers poll their lists of blocked peers.
+      Thread.sleep(300);
+      CompletableFuture<CommandResult> split =
+          CompletableFuture.supplyAsync(
+              () ->
+                  CommandResult.runCommand(
+                      "split", "--slot=100", "--connect=" + cluster.getServer(1).address()));
+      // Longer than the server's own timeout for the request.
+      Thread.sleep(11_000);
+      assertThat(split).isNotDone();
+      cluster.healPartition();
+      split.join().assertExitCode(0);
+    }
+  }
+
   private static void changeMembership(LocalCluster cluster) throws IOException {
     replaceDisk(cluster, 1);
     assertThat(runCommand(cluster, "init")).isZero();

@@ -10,11 +10,21 @@ import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Sends idempotent cluster requests to the first of several servers that can answer. */
 final class AdminClient {
+  /**
+   * At one new connection a second, each outlives the server's 10 s timeout and receives its error.
+   */
+  private static final int MAX_OPEN_CONNECTIONS = 12;
+
   private final ArrayDeque<String> addresses;
   private final ClientOptions options;
 
@@ -37,6 +47,56 @@ final class AdminClient {
         }
         addresses.addLast(addresses.removeFirst());
       }
+    }
+  }
+
+  /**
+   * Sends {@code request} to one more server each second until one completes it. A server that is
+   * cut off from the placement group therefore does not delay the others. Throws at {@code
+   * timeout}.
+   */
+  void callUntilCompleted(ClusterRequest request, Duration timeout) throws InterruptedException {
+    BlockingQueue<Reply> finalReplies = new LinkedBlockingQueue<>();
+    AtomicReference<String> lastError = new AtomicReference<>("no server replied");
+    ArrayDeque<ServerConnection> connections = new ArrayDeque<>();
+    Reply reply = null;
+    try {
+      for (long second = 0; reply == null && second < timeout.toSeconds(); second++) {
+        if (connections.size() == MAX_OPEN_CONNECTIONS) {
+          connections.remove().close();
+        }
+        connections.add(ServerConnection.open(addresses.getFirst(), options));
+        addresses.addLast(addresses.removeFirst());
+        var unused =
+            connections
+                .getLast()
+                .send(request)
+                .thenAccept(
+                    received -> {
+                      if (received instanceof Reply.Failure failure
+                          && failure.code() != ErrorCode.ERR) {
+                        lastError.set(failure.message());
+                      } else {
+                        finalReplies.add(received);
+                      }
+                    });
+        reply = finalReplies.poll(1, TimeUnit.SECONDS);
+      }
+      if (reply == null) {
+        reply =
+            Reply.Failure.of(
+                ErrorCode.UNAVAILABLE,
+                request
+                    + " did not complete within "
+                    + timeout.toSeconds()
+                    + " s: "
+                    + lastError.get());
+      }
+    } finally {
+      connections.forEach(ServerConnection::close);
+    }
+    if (reply instanceof Reply.Failure failure) {
+      throw new ProbeKvException(failure);
     }
   }
 

@@ -4,9 +4,9 @@ import io.probekv.cli.ConnectOptions;
 import io.probekv.cli.OptionChecks;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.ClusterRequest;
-import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -17,6 +17,8 @@ import picocli.CommandLine.Option;
 /** {@code probekv split}. */
 @Command(name = "split", description = "Split a shard while it serves.")
 public final class SplitCommand implements Callable<Integer> {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
   @Mixin ConnectOptions connect = new ConnectOptions();
 
   @ArgGroup(multiplicity = "1")
@@ -34,14 +36,15 @@ public final class SplitCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() {
+  public Integer call() throws InterruptedException {
+    if (position.shardId == null) {
+      OptionChecks.requireRange("--slot", position.slot, 1, Key.SLOT_COUNT - 1);
+    }
     AdminClient client = new AdminClient(connect);
-    int slot =
-        position.shardId == null
-            ? position.slot
-            : findMiddleSlot(client.fetchMap(), position.shardId);
-    OptionChecks.requireRange("--slot", slot, 1, Key.SLOT_COUNT - 1);
-    client.callServer(new ClusterRequest.Split(slot), Reply.Ok.class);
+    // This also reports wrong addresses at once, which the retries below would not.
+    ClusterMap map = client.fetchMap();
+    int slot = position.shardId == null ? position.slot : findMiddleSlot(map, position.shardId);
+    client.callUntilCompleted(new ClusterRequest.Split(slot), TIMEOUT);
     System.out.println("A shard starts at slot " + slot + ".");
     return 0;
   }

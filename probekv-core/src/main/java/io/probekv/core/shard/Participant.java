@@ -87,10 +87,7 @@ final class Participant implements LockService.Listener {
             ? new Vote.Refused(ErrorCode.UNAVAILABLE, environment.reportMovedSlots(call))
             : findRefusal(transaction, call);
     if (refusal != null) {
-      if (transaction != null) {
-        locks.releaseTransaction(transaction, null);
-      }
-      onCallFailed(call, refusal.code(), refusal.message());
+      failCall(transaction, call, refusal);
       return;
     }
     if (transaction == null) {
@@ -103,6 +100,21 @@ final class Participant implements LockService.Listener {
     }
     transaction.maxSlot = Math.max(transaction.maxSlot, maxSlot);
     locks.acquireLocks(transaction, call);
+  }
+
+  /** Fails {@code call} with {@code UNAVAILABLE}, unless it repeats an earlier call. */
+  void refuseCall(ShardMessage.LockingCall call, String reason) {
+    ShardTransaction transaction = locks.findTransaction(call.txnId());
+    if (!isRepeatedCall(transaction, call)) {
+      failCall(transaction, call, new Vote.Refused(ErrorCode.UNAVAILABLE, reason));
+    }
+  }
+
+  void refuseQueuedPrepare(TxnId txnId) {
+    ShardTransaction transaction = locks.findTransaction(txnId);
+    if (transaction != null && transaction.phase == ShardTransaction.Phase.PREPARING) {
+      locks.failTransaction(transaction, ErrorCode.UNAVAILABLE, Splitter.REFUSAL_REASON);
+    }
   }
 
   void releaseUnprepared(ShardMessage.Release release) {
@@ -142,6 +154,14 @@ final class Participant implements LockService.Listener {
     return transaction != null
         && (transaction.phase != ShardTransaction.Phase.READING
             || transaction.findWait(call.waitId()) != null);
+  }
+
+  private void failCall(
+      @Nullable ShardTransaction transaction, ShardMessage.LockingCall call, Vote.Refused refusal) {
+    if (transaction != null) {
+      locks.releaseTransaction(transaction, null);
+    }
+    onCallFailed(call, refusal.code(), refusal.message());
   }
 
   private Vote.@Nullable Refused findRefusal(

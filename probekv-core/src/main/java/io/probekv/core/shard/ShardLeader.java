@@ -26,7 +26,7 @@ final class ShardLeader {
     owners = new OwnerMonitor(leadership, locks, resolver);
     collector = new OutcomeCollector(leadership);
     reporter = new UnresolvedReporter(leadership, locks);
-    splitter = new Splitter(leadership, locks, participant::handleLockingCall);
+    splitter = new Splitter(leadership, participant);
     participant.restorePrepares();
   }
 
@@ -62,7 +62,7 @@ final class ShardLeader {
           .getVoter()
           .decideTransaction(decide.txnId(), decide.commitTimestamp(), decide.successor());
     } else if (message instanceof ShardMessage.LockingCall call) {
-      if (!splitter.deferCall(call)) {
+      if (!splitter.interceptCall(call)) {
         participant.handleLockingCall(call);
       }
     } else if (message instanceof ShardMessage.ReadSnapshot read) {
@@ -71,6 +71,8 @@ final class ShardLeader {
       participant.releaseUnprepared(release);
     } else if (message instanceof ShardMessage.Cancel cancel) {
       participant.getVoter().cancelPrepare(cancel);
+    } else if (message instanceof ShardMessage.RefuseQueuedPrepare request) {
+      participant.refuseQueuedPrepare(request.txnId());
     } else if (message instanceof ShardMessage.ConfirmLocks confirm) {
       snapshots.confirmLocks(confirm);
     } else if (message instanceof ShardMessage.AwaitDependencies await) {

@@ -39,6 +39,9 @@ final class SnapshotReader {
 
   private static final long READ_TIMEOUT_MS = 3000;
 
+  /** Calls that wait for one log entry. Coordinators resend theirs while replication is stalled. */
+  private static final int MAX_CEILING_WAITERS = 20_000;
+
   /**
    * A read that waits for the outcome of prepared writers. It registers with one writer at a time,
    * the newest first, because a hot counter has thousands.
@@ -117,6 +120,7 @@ final class SnapshotReader {
   void pinSnapshot(ShardMessage.PinSnapshot pin) {
     leadership.clock.observeTimestamp(pin.timestamp());
     awaitCeiling(
+        pin,
         pin.timestamp(),
         () ->
             awaitWriters(
@@ -164,7 +168,7 @@ final class SnapshotReader {
     locks.releaseTransaction(transaction, null);
     long timestamp = leadership.clock.nextTimestamp();
     leadership.replica.confirmLeadership(
-        () -> awaitCeiling(timestamp, () -> completeCall(confirm, timestamp, List.of())));
+        () -> awaitCeiling(confirm, timestamp, () -> completeCall(confirm, timestamp, List.of())));
   }
 
   /**
@@ -202,6 +206,7 @@ final class SnapshotReader {
 
   private void readKeysAt(ShardMessage.ReadSnapshot read, long timestamp) {
     awaitCeiling(
+        read,
         timestamp,
         () ->
             awaitWriters(
@@ -290,7 +295,7 @@ final class SnapshotReader {
     read.awaitLastWriter();
   }
 
-  private void awaitCeiling(long timestamp, Runnable continuation) {
+  private void awaitCeiling(ShardMessage.Call call, long timestamp, Runnable continuation) {
     long ceiling = leadership.state.getCeiling();
     long leadMicros =
         Math.max(
@@ -310,8 +315,13 @@ final class SnapshotReader {
     }
     if (timestamp <= ceiling) {
       continuation.run();
+    } else if (ceilingWaiters.size() < MAX_CEILING_WAITERS) {
+      ceilingWaiters.add(() -> awaitCeiling(call, timestamp, continuation));
     } else {
-      ceilingWaiters.add(() -> awaitCeiling(timestamp, continuation));
+      environment.rejectCall(
+          call,
+          ErrorCode.OVERLOADED,
+          "has the limit of " + MAX_CEILING_WAITERS + " reads waiting for replication");
     }
   }
 }

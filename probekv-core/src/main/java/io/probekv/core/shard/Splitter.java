@@ -1,38 +1,60 @@
 package io.probekv.core.shard;
 
 import io.probekv.core.runtime.Interval;
+import io.probekv.core.runtime.ShardBroadcast;
 import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proposes a split once nothing is locked in the slots that move. Until then it defers the calls
- * that would take a transaction's first lock there, and it times out if the locks there are not
- * released.
+ * Proposes a split once nothing is locked in the slots that move.
+ *
+ * <pre>
+ * DRAINING  defers calls for a transaction's first lock there, and lets the others finish
+ * ABORTING  after the drain timeout, refuses those calls and aborts what is not prepared everywhere
+ * </pre>
+ *
+ * <p>Only a transaction that stays in doubt ends an attempt without a split. See
+ * journal/hot-split.md.
  */
 final class Splitter {
+  static final String REFUSAL_REASON = "aborted the transaction for a shard split";
+
   /** Bounds the delay of deferred calls, whose wait the deadlock detector cannot see. */
   private static final long DRAIN_TIMEOUT_MS = 400;
 
-  /** The attempt is given up at the first tick with this many deferred calls. */
+  /** Bounds how long calls are refused while prepared transactions get their outcomes. */
+  private static final long ABORT_TIMEOUT_MS = 2000;
+
+  private static final long ABORT_REPEAT_MS = 250;
+  private static final long RETRY_DELAY_MS = 2000;
+
+  /** The drain ends at the first tick with this many deferred calls. */
   private static final int MAX_DEFERRED_CALLS = 50_000;
 
   private final Leadership leadership;
+  private final Participant participant;
   private final LockService locks;
-  private final Consumer<ShardMessage.LockingCall> callHandler;
   private final List<ShardMessage.LockingCall> deferredCalls = new ArrayList<>();
-  private final Interval attemptInterval = new Interval(5 * DRAIN_TIMEOUT_MS);
+  private final Interval abortInterval = new Interval(ABORT_REPEAT_MS);
   private ShardCommand.@Nullable Split pendingSplit;
+  private boolean isAborting;
   private long deadlineMs;
+  private long nextAttemptMs = Long.MIN_VALUE;
 
-  Splitter(
-      Leadership leadership, LockService locks, Consumer<ShardMessage.LockingCall> callHandler) {
+  /**
+   * A transaction that outlasted the last attempt. Another attempt before it ends would only refuse
+   * more calls.
+   */
+  private @Nullable ShardTransaction blocker;
+
+  Splitter(Leadership leadership, Participant participant) {
     this.leadership = leadership;
-    this.locks = locks;
-    this.callHandler = callHandler;
+    this.participant = participant;
+    this.locks = participant.getLocks();
   }
 
   void requestSplit(ShardCommand.Split split) {
@@ -40,21 +62,31 @@ final class Splitter {
     if (pendingSplit == null
         && split.splitSlot() > leadership.state.getFirstSlot()
         && split.splitSlot() < leadership.endSlot
-        && attemptInterval.tryStart(nowMs)) {
+        && nowMs >= nextAttemptMs
+        && (blocker == null || blocker.released)) {
       pendingSplit = split;
+      blocker = null;
+      isAborting = false;
       deadlineMs = nowMs + DRAIN_TIMEOUT_MS;
       tick();
     }
   }
 
-  /** Returns whether {@code call} was deferred. */
-  boolean deferCall(ShardMessage.LockingCall call) {
+  /** Returns whether {@code call} was deferred or refused. */
+  boolean interceptCall(ShardMessage.LockingCall call) {
     if (pendingSplit == null || Leadership.getMaxSlot(call) < pendingSplit.splitSlot()) {
       return false;
     }
     ShardTransaction transaction = locks.findTransaction(call.txnId());
-    return (transaction == null || transaction.maxSlot < pendingSplit.splitSlot())
-        && deferredCalls.add(call);
+    if (transaction != null && transaction.maxSlot >= pendingSplit.splitSlot()) {
+      return false;
+    }
+    if (isAborting) {
+      participant.refuseCall(call, REFUSAL_REASON);
+    } else {
+      deferredCalls.add(call);
+    }
+    return true;
   }
 
   void tick() {
@@ -62,16 +94,47 @@ final class Splitter {
     if (split == null) {
       return;
     }
-    if (locks.getTransactions().stream()
-        .allMatch(transaction -> transaction.maxSlot < split.splitSlot())) {
+    long nowMs = leadership.loop.getMonotonicMs();
+    List<ShardTransaction> remaining =
+        locks.getTransactions().stream()
+            .filter(transaction -> transaction.maxSlot >= split.splitSlot())
+            .toList();
+    if (remaining.isEmpty()) {
       leadership.endSlot = split.splitSlot();
       leadership.log.appendCommand(split, CommandLog.NO_CALLBACK);
-    } else if (leadership.loop.getMonotonicMs() < deadlineMs
-        && deferredCalls.size() < MAX_DEFERRED_CALLS) {
+      endAttempt(nowMs);
+    } else if (isAborting && nowMs >= deadlineMs) {
+      blocker = remaining.get(0);
+      endAttempt(nowMs);
+    } else if (!isAborting && (nowMs >= deadlineMs || deferredCalls.size() >= MAX_DEFERRED_CALLS)) {
+      isAborting = true;
+      deadlineMs = nowMs + ABORT_TIMEOUT_MS;
+      deferredCalls.forEach(call -> participant.refuseCall(call, REFUSAL_REASON));
+      deferredCalls.clear();
+    } else if (isAborting && abortInterval.tryStart(nowMs)) {
+      remaining.forEach(this::abortTransaction);
+    }
+  }
+
+  private void endAttempt(long nowMs) {
+    pendingSplit = null;
+    nextAttemptMs = nowMs + RETRY_DELAY_MS;
+    deferredCalls.forEach(participant::handleLockingCall);
+    deferredCalls.clear();
+  }
+
+  private void abortTransaction(ShardTransaction transaction) {
+    if (transaction.prepare == null) {
+      locks.failTransaction(transaction, ErrorCode.UNAVAILABLE, REFUSAL_REASON);
       return;
     }
-    pendingSplit = null;
-    deferredCalls.forEach(callHandler);
-    deferredCalls.clear();
+    for (int shardId : transaction.prepare.participants()) {
+      if (shardId != leadership.shardId) {
+        ShardBroadcast.sendToReplicas(
+            leadership.loop,
+            leadership.environment.router,
+            new ShardMessage.RefuseQueuedPrepare(shardId, transaction.getTxnId()));
+      }
+    }
   }
 }

@@ -169,6 +169,13 @@ public sealed interface ShardMessage extends PeerMessage {
   @Tag(50)
   record OwnerReport(int shardId, List<TxnId> active, List<TxnId> ended) implements ShardMessage {}
 
+  /**
+   * Fails a prepare that still waits for locks, because the transaction blocks another
+   * participant's split.
+   */
+  @Tag(79)
+  record RefuseQueuedPrepare(int shardId, TxnId txnId) implements ShardMessage {}
+
   /** A question from the leader of another shard. */
   sealed interface Query extends ShardMessage {
     int senderShardId();

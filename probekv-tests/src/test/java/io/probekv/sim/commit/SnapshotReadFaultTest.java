@@ -7,7 +7,10 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.Envelope;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.SimTransaction;
 import java.util.List;
@@ -49,6 +52,36 @@ final class SnapshotReadFaultTest extends TwoShardFixture {
     deposed.getProcess().resume();
     assertThat(awaitErrorCode(get)).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void readsWaitingForAStalledCeilingAreBounded() {
+    holdMessages(RaftMessage.AppendAccepted.class::isInstance);
+    List<Envelope> rejections =
+        network.recordMessages(
+            envelope ->
+                envelope.message() instanceof CoordinatorMessage.Rejected rejected
+                    && rejected.code() == ErrorCode.OVERLOADED);
+    List<Envelope> reads =
+        network.recordMessages(envelope -> envelope.message() instanceof ShardMessage.ReadSnapshot);
+    var unused = observer.openConnection(0).sendRequest(new TxnRequest.Get(List.of(firstKey)));
+    simulator.runForMs(5);
+    ShardMessage.ReadSnapshot read = (ShardMessage.ReadSnapshot) reads.get(0).message();
+    for (int waitId = 1; waitId <= 20_003; waitId++) {
+      network.deliverMessage(
+          new Envelope(
+              observer.getId(),
+              reads.get(0).to(),
+              new ShardMessage.ReadSnapshot(
+                  1,
+                  read.txnId(),
+                  waitId,
+                  ShardMessage.SnapshotMode.READ_AT,
+                  read.timestamp(),
+                  read.keys())));
+    }
+    simulator.runForMs(50);
+    assertThat(rejections).hasSize(3);
   }
 
   @Test
