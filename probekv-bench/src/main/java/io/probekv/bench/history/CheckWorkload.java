@@ -9,6 +9,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
@@ -35,18 +36,29 @@ public final class CheckWorkload {
   private final double paymentShare;
   private final double exclusiveShare;
   private final int maxPaddingBytes;
+  private final boolean favorsEarlyRelease;
   private int addCount;
 
   public CheckWorkload(String name, long seed) {
+    this(name, seed, false);
+  }
+
+  /**
+   * With {@code favorsEarlyRelease}, most transactions lock every key that they write, in order,
+   * among a few keys.
+   */
+  public CheckWorkload(String name, long seed, boolean favorsEarlyRelease) {
+    this.favorsEarlyRelease = favorsEarlyRelease;
+    double otherWeight = favorsEarlyRelease ? 0.15 : 1;
     random = new Random(seed);
     keySpace = new KeySpace(name, random.nextInt(2, 9));
     history = new History(keySpace);
-    keyCount = 3 << random.nextInt(4);
+    keyCount = 3 << random.nextInt(favorsEarlyRelease ? 2 : 4);
     snapshotShare = random.nextDouble(0.05, 0.5);
-    listShare = random.nextDouble(0.05, 1);
-    counterShare = random.nextDouble(0.05, 1);
-    paymentShare = random.nextDouble(0.05, 1);
-    exclusiveShare = random.nextDouble(0.5, 1);
+    listShare = random.nextDouble(favorsEarlyRelease ? 0.8 : 0.05, 1);
+    counterShare = otherWeight * random.nextDouble(0.05, 1);
+    paymentShare = otherWeight * random.nextDouble(0.05, 1);
+    exclusiveShare = random.nextDouble(favorsEarlyRelease ? 0.9 : 0.5, 1);
     maxPaddingBytes = random.nextInt(8) == 0 ? 8192 : 128;
   }
 
@@ -100,6 +112,9 @@ public final class CheckWorkload {
       reads.add(new ReadKeys(drawBoolean(0.1), drawReadKeys()));
     }
     Collections.shuffle(reads, random);
+    if (favorsEarlyRelease && drawBoolean(0.8)) {
+      reads.sort(Comparator.comparing(read -> ((ReadKeys) read).keys().get(0)));
+    }
     Kind kind = !reads.isEmpty() && drawBoolean(0.04) ? Kind.ROLLBACK : Kind.LOCKING;
     return new TransactionPlan(
         kind, reads, mutations, drawBoolean(0.1) ? 1 << random.nextInt(10) : 0);
@@ -113,6 +128,9 @@ public final class CheckWorkload {
       mutations.add(new TransactionPlan.Append(list));
       Key mirror = keySpace.findMirrorKey(index);
       if (mirror != null) {
+        if (favorsEarlyRelease && drawBoolean(0.8)) {
+          lists.add(mirror);
+        }
         mutations.add(
             new BlindWrite(
                 drawBoolean(0.3)
@@ -145,7 +163,7 @@ public final class CheckWorkload {
     for (int position = 0; position < parties.size(); position++) {
       Key key = getBalanceKey(parties.get(position));
       long delta = position == 0 ? -amount * (parties.size() - 1) : amount;
-      if (drawBoolean(0.3)) {
+      if (drawBoolean(favorsEarlyRelease ? 0.8 : 0.3)) {
         reads.add(new ReadKeys(drawBoolean(exclusiveShare), List.of(key)));
         mutations.add(new TransactionPlan.Adjust(key, delta));
       } else {
@@ -158,6 +176,9 @@ public final class CheckWorkload {
       }
     }
     int id = history.getNextId();
+    if (favorsEarlyRelease) {
+      reads.add(new ReadKeys(true, List.of(keySpace.getKey(KeyKind.RECORD, id))));
+    }
     mutations.add(
         new BlindWrite(
             new Write.Put(

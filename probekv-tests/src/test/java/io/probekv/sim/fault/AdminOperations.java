@@ -46,15 +46,19 @@ final class AdminOperations {
     return pendingJoinCount;
   }
 
+  static void transferLeadership(SimServer leader, int groupId, int successorId) {
+    ReplicaHost host = leader.getNode(groupId).getReplicaHost();
+    leader
+        .getProcess()
+        .getLoop(groupId % leader.getNodes().size())
+        .submitTask(() -> host.transferLeadership(groupId, successorId));
+  }
+
   private Runnable transferLeaderships(SimServer target) {
     for (ReplicaStatus status : target.getStatuses()) {
       if (status.role() == ReplicaStatus.Role.LEADER) {
-        ReplicaHost host = target.getNode(status.groupId()).getReplicaHost();
-        int successorId = simulator.drawElement(status.membership().voters());
-        target
-            .getProcess()
-            .getLoop(status.groupId() % target.getNodes().size())
-            .submitTask(() -> host.transferLeadership(status.groupId(), successorId));
+        transferLeadership(
+            target, status.groupId(), simulator.drawElement(status.membership().voters()));
       }
     }
     return Fault.NO_UNDO;

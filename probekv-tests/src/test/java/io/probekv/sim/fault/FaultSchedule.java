@@ -52,6 +52,7 @@ final class FaultSchedule {
     Collections.shuffle(faults, new Random(random.nextLong()));
     faults.subList(random.nextInt(2, 10), faults.size()).clear();
     for (Fault operation : operations.listFaults()) {
+      faultsByName.put(operation.name(), operation);
       if (simulator.drawBoolean(0.3)) {
         faults.add(operation);
       }
@@ -65,12 +66,18 @@ final class FaultSchedule {
   void runFaults() {
     long maxGapMs = 500L << random.nextInt(4);
     load.startClient(Integer.MAX_VALUE, 400);
-    FaultSequences sequences =
-        new FaultSequences(
-            cluster,
-            load,
-            (name, target, durationMs) -> startFault(faultsByName.get(name), target, durationMs));
+    FaultSequences.Scheduler scheduler =
+        (name, target, durationMs) -> startFault(faultsByName.get(name), target, durationMs);
+    FaultSequences sequences = new FaultSequences(cluster, load, scheduler);
+    EarlyReleaseFaults earlyRelease =
+        EarlyReleaseFaults.isSelectedBy(simulator.getSeed())
+            ? new EarlyReleaseFaults(cluster, load, scheduler)
+            : null;
     for (int remaining = random.nextInt(4, 16); remaining > 0; remaining--) {
+      if (earlyRelease != null && simulator.drawBoolean(0.8)) {
+        earlyRelease.runSequence();
+        continue;
+      }
       if (simulator.getSeed() < 0 && simulator.drawBoolean(0.6)) {
         sequences.runSequence();
         continue;

@@ -13,7 +13,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Runs a fixed batch of seeds, and the seeds that once failed. */
 final class FaultSimulationTest {
   static LongStream listBatchSeeds() {
-    return LongStream.rangeClosed(-30, 100);
+    return LongStream.concat(
+        LongStream.rangeClosed(-30, 100),
+        LongStream.range(EarlyReleaseFaults.FIRST_SEED, EarlyReleaseFaults.FIRST_SEED + 30));
   }
 
   @ParameterizedTest(name = "seed {0}")

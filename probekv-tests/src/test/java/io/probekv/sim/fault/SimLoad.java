@@ -33,7 +33,8 @@ public final class SimLoad {
     workload =
         new CheckWorkload(
             Integer.toString(simulator.getRandom().nextInt(1000)),
-            simulator.getRandom().nextLong());
+            simulator.getRandom().nextLong(),
+            EarlyReleaseFaults.isSelectedBy(simulator.getSeed()));
   }
 
   public History getHistory() {

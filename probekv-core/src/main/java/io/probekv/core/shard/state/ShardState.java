@@ -205,7 +205,7 @@ public final class ShardState {
 
   /**
    * Returns this shard's vote, or null if it has none yet. The caller must first rule out a prepare
-   * that it accepted and has not yet applied, or that has dependencies.
+   * that it accepted and has not yet applied, or that waits for dependencies.
    */
   public @Nullable Vote findVote(TxnId txnId, long startTimestamp) {
     long commitTimestamp = ledger.findCommit(txnId.incarnation(), startTimestamp);
