@@ -145,7 +145,10 @@ final class PeerLink {
             peerId,
             settings.address()));
     writer.flush();
-    attachChannel(channel, peer.zone());
+    // If the peer has reset the connection, the failed write has closed the channel.
+    if (channel.isActive()) {
+      attachChannel(channel, peer.zone());
+    }
     endDialing();
   }
 
