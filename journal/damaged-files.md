@@ -35,3 +35,9 @@ The counter keeps its file name. Under a new name, the old file would remain, an
 copy from the moment of the upgrade current.
 
 The scrubber's rate and start-up budget are estimates; their cost under load was not measured.
+
+## The `damaged_disk` fault
+
+Its first run failed for an unrelated reason: a healthy server exited with code 70 when its peer was killed. The peer had
+accepted a connection, the write of the handshake failed and closed the channel, and setting a socket option then threw on
+the event loop. `PeerLinkTest` reproduces it, and it now counts as a failed dial.

@@ -95,3 +95,14 @@ a recovering participant `Prepared`. That participant committed its part of a tr
 
 Two new tests in `EarlyReleaseTest` read the aborted write before the fix. `findVote` now refuses a prepare that is
 aborted or still has dependencies.
+
+## Seeds that concentrate on it
+
+Seeds from 10¹² on use a workload in which most transactions qualify for early release, and aim faults at the shard that
+holds a chain. They also send vote and floor queries at once, which recovery sends only after seconds. Each known bug
+was planted again in a scratch copy:
+
+| Planted bug | Failures in 500 such seeds | In 500 other negative seeds |
+|---|---|---|
+| `findVote` reports a refused dependent as prepared | 14 | 0 |
+| A new leader restores stale dependencies (before `52d1ebf`) | 1 | 0 |

@@ -150,3 +150,10 @@ The second run's schedule was not found either, and was reconstructed from its l
 - **Two mistakes in the test** probably explain the violations. The copy at second 27 had no fsync, and the clock step preceded second 200 of the record.
 - **In the product,** a damaged `identity.properties` is refused as an unknown version, and the server is not rebuilt. After power loss of the other replicas, its shards stay unavailable while it is down.
 - The fix in `52d1ebf` remains unconfirmed on nine machines.
+
+## Checks for the remaining promises
+
+The first test of the cycle limit expected `LOCK_TIMEOUT` for 2,049 members, as documented, and got a `DEADLOCK`.
+The limit applies to the paths that are forwarded, and joining two of them can close a cycle of up to 4,094 edges. The
+document was corrected, and the test asserts both bounds: 2,048 members are detected, and 4,096 time out.
+That second case first waited 30 s for the fixture's 120 s lock timeout; it now uses the server's default of 10 s.

@@ -41,6 +41,7 @@ final class HealthMonitor {
   private @Nullable List<Integer> missingShardIds;
 
   HealthMonitor() {
+    meters.config().meterFilter(new MetricDescriptions());
     List.of(
             new JvmMemoryMetrics(),
             new JvmGcMetrics(),

@@ -40,6 +40,9 @@ final class DeadlockFixture {
   private long detectorMessageCount;
   private long lastAge;
 
+  /** The lock timeout of the transactions that begin from now on. */
+  int lockTimeoutMs = LOCK_TIMEOUT_MS;
+
   DeadlockFixture(long seed, int oneWayDelayMs) {
     this(seed, oneWayDelayMs, NodeSettings.DEFAULT);
   }
@@ -84,7 +87,7 @@ final class DeadlockFixture {
   }
 
   ScriptedTransaction beginTransaction(int serverId, long age) {
-    TxnOptions options = new TxnOptions(false, age, LOCK_TIMEOUT_MS, "age " + age);
+    TxnOptions options = new TxnOptions(false, age, lockTimeoutMs, "age " + age);
     return new ScriptedTransaction(connections.get(serverId - 1).beginTransaction(options));
   }
 

@@ -121,7 +121,9 @@ final class SecureClusterTest {
     assertThat(fetchHttp(1, "/metrics"))
         .startsWith("200 ")
         .contains(names)
-        .doesNotContain("confidential");
+        .doesNotContain("confidential")
+        .contains("# HELP probekv_ready 1 if")
+        .doesNotContainPattern("# HELP probekv_\\w+ *\n");
   }
 
   @Test
@@ -137,6 +139,27 @@ final class SecureClusterTest {
             "--clients=4",
             "--seed=1");
     assertThat(result.assertExitCode(0).output()).endsWith("PASS\n");
+  }
+
+  @Test
+  void serverWithARenewedCertificateRejoinsServersWithTheOldOne() throws Exception {
+    waitUntilHealthy();
+    CommandResult.runCommand("certs", "renew-server", "--dir=" + directory, "--hosts=127.0.0.1")
+        .assertExitCode(0);
+    cluster.stopServer(1);
+    cluster.startServer(1);
+    waitUntilHealthy();
+    InetSocketAddress address = Addresses.parseAddress(cluster.getServer(1).address());
+    try (var socket =
+            (javax.net.ssl.SSLSocket)
+                getSocketFactory(createOptions("admin").sslContext())
+                    .createSocket(address.getHostString(), address.getPort());
+        var renewed = Files.newInputStream(directory.resolve("server/tls.crt"))) {
+      assertThat(socket.getSession().getPeerCertificates()[0])
+          .isEqualTo(
+              java.security.cert.CertificateFactory.getInstance("X.509")
+                  .generateCertificate(renewed));
+    }
   }
 
   @Test

@@ -25,7 +25,6 @@ final class TxnMetrics {
     }
     latency =
         Timer.builder("probekv.transaction.duration")
-            .description("Time from the first request of a committed attempt to its reply")
             .serviceLevelObjectives(
                 Arrays.stream(LATENCY_BUCKETS_MS)
                     .mapToObj(Duration::ofMillis)

@@ -26,6 +26,16 @@ public final class Listener {
   public static void bindPort(
       EventLoopGroup acceptor, InetSocketAddress address, Consumer<Channel> onAccepted)
       throws IOException {
+    bindPort(acceptor, address, MAX_CONNECTIONS, onAccepted);
+  }
+
+  /** Likewise with a limit of {@code maxConnections}. Returns the bound address. */
+  static InetSocketAddress bindPort(
+      EventLoopGroup acceptor,
+      InetSocketAddress address,
+      int maxConnections,
+      Consumer<Channel> onAccepted)
+      throws IOException {
     AtomicInteger connectionCount = new AtomicInteger();
     ChannelFuture binding =
         new ServerBootstrap()
@@ -39,9 +49,9 @@ public final class Listener {
                   @Override
                   protected void initChannel(Channel channel) {
                     channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
-                    if (connectionCount.incrementAndGet() > MAX_CONNECTIONS) {
+                    if (connectionCount.incrementAndGet() > maxConnections) {
                       ChannelErrors.closeWithWarning(
-                          channel, "the port has " + MAX_CONNECTIONS + " connections");
+                          channel, "the port has " + maxConnections + " connections");
                     } else {
                       channel.eventLoop().execute(() -> onAccepted.accept(channel));
                     }
@@ -59,6 +69,7 @@ public final class Listener {
               + binding.cause().getMessage(),
           binding.cause());
     }
+    return (InetSocketAddress) binding.channel().localAddress();
   }
 
   /**

@@ -35,10 +35,8 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
     minSyncIntervalNanos = TimeUnit.MICROSECONDS.toNanos(minSyncIntervalMicros);
     syncThread = new StorageThread("log-sync", onFailure);
     readThread = new StorageThread("log-read", onFailure);
-    syncTimer =
-        Timer.builder("probekv.log.sync")
-            .description("Time to write and sync one log frame")
-            .register(meters);
+    syncTimer = Timer.builder("probekv.log.sync").register(meters);
+
     Gauge.builder("probekv.log.size", () -> sizeBytes).baseUnit("bytes").register(meters);
     syncThread.start(this::runCycle);
     readThread.start(() -> false);

@@ -1,0 +1,50 @@
+package io.probekv.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.probekv.server.loop.Sockets;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class ListenerTest {
+  @Test
+  void connectionBeyondTheLimitIsClosedUntilAnotherEnds() throws Exception {
+    EventLoopGroup acceptor = Sockets.createAuxiliaryGroup("acceptor");
+    LinkedBlockingQueue<Channel> accepted = new LinkedBlockingQueue<>();
+    InetSocketAddress address =
+        Listener.bindPort(
+            acceptor,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            1,
+            channel ->
+                accepted.add(
+                    channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {7})).channel()));
+    try (Socket first = openSocket(address);
+        Socket second = openSocket(address)) {
+      assertThat(first.getInputStream().read()).isEqualTo(7);
+      assertThat(second.getInputStream().read()).isEqualTo(-1);
+      accepted.take().close().sync();
+      try (Socket third = openSocket(address)) {
+        assertThat(third.getInputStream().read()).isEqualTo(7);
+      }
+    } finally {
+      acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+    }
+  }
+
+  private static Socket openSocket(InetSocketAddress address) throws IOException {
+    Socket socket = new Socket(address.getAddress(), address.getPort());
+    socket.setSoTimeout(20_000);
+    return socket;
+  }
+}
