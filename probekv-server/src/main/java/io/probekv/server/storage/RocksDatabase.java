@@ -84,8 +84,27 @@ final class RocksDatabase implements AutoCloseable {
     return Files.exists(directory.resolve("CURRENT"));
   }
 
-  WriteBatchEncoder createEncoder() {
-    return new WriteBatchEncoder(dataFamily.getID());
+  WriteBatchEncoder createEncoder(WriteBatchEncoder.KeyListener onPut) {
+    return new WriteBatchEncoder(dataFamily.getID(), onPut);
+  }
+
+  /**
+   * Visits up to {@code maxKeyCount} users' keys from {@code firstKey} on. Returns the next key, or
+   * null if there is none.
+   */
+  byte @Nullable [] visitDataKeys(byte[] firstKey, int maxKeyCount, Consumer<byte[]> visitor) {
+    try (ReadOptions scanOptions = new ReadOptions().setFillCache(false);
+        RocksIterator iterator = database.newIterator(dataFamily, scanOptions)) {
+      iterator.seek(firstKey);
+      for (int i = 0; i < maxKeyCount && iterator.isValid(); i++) {
+        visitor.accept(iterator.key());
+        iterator.next();
+      }
+      iterator.status();
+      return iterator.isValid() ? iterator.key() : null;
+    } catch (RocksDBException e) {
+      throw convertError(e);
+    }
   }
 
   byte @Nullable [] get(byte[] key) {

@@ -30,6 +30,7 @@ final class RocksStore implements AutoCloseable {
   private final ArrayDeque<BooleanSupplier> operations = new ArrayDeque<>();
 
   private final RocksDatabase database;
+  private final FilteredReader reader;
   private final WriteBatchEncoder encoder;
   private final StoreFlusher flusher;
   private final StoreMetrics metrics;
@@ -45,7 +46,8 @@ final class RocksStore implements AutoCloseable {
       Consumer<Throwable> onFailure) {
     this.database = database;
     this.diskSpace = diskSpace;
-    encoder = database.createEncoder();
+    reader = new FilteredReader(database, onFailure);
+    encoder = database.createEncoder(reader::recordKey);
     flusher = new StoreFlusher(database, onSequenceDurable, onFailure);
     metrics = new StoreMetrics(database, meters);
     thread = new StorageThread("store-write", onFailure);
@@ -56,7 +58,7 @@ final class RocksStore implements AutoCloseable {
     return new Store() {
       @Override
       public byte @Nullable [] get(byte[] key) {
-        return database.get(key);
+        return reader.readValue(key);
       }
 
       @Override
@@ -91,6 +93,7 @@ final class RocksStore implements AutoCloseable {
   @Override
   public void close() {
     thread.close();
+    reader.close();
     flusher.close();
   }
 

@@ -18,12 +18,20 @@ final class WriteBatchEncoder implements StoreWriter {
   private static final int COUNT_OFFSET = Long.BYTES;
   private static final int INITIAL_BUFFER_BYTES = 64 << 10;
   private static final int MAX_RETAINED_BUFFER_BYTES = 16 << 20;
+
+  /** Receives a key as a part of an array. */
+  interface KeyListener {
+    void recordKey(byte[] key, int offset, int length);
+  }
+
   private final int dataFamilyId;
+  private final KeyListener onPut;
   private WireWriter output = new WireWriter(INITIAL_BUFFER_BYTES);
   private int recordCount;
 
   /** Metadata keys go to the default column family, whose id is 0. */
-  WriteBatchEncoder(int dataFamilyId) {
+  WriteBatchEncoder(int dataFamilyId, KeyListener onPut) {
+    this.onPut = onPut;
     this.dataFamilyId = dataFamilyId;
   }
 
@@ -44,6 +52,7 @@ final class WriteBatchEncoder implements StoreWriter {
   @Override
   public void put(
       byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
+    onPut.recordKey(key, keyOffset, keyLength);
     startRecord(COLUMN_FAMILY_VALUE, key, keyOffset, keyLength);
     output.writeVarInt(valueLength);
     output.writeRaw(value, valueOffset, valueLength);

@@ -36,7 +36,7 @@ final class StoreBenchmark {
 
   private StoreBenchmark(RocksDatabase database) {
     this.database = database;
-    encoder = database.createEncoder();
+    encoder = database.createEncoder((key, offset, length) -> {});
   }
 
   public static void main(String[] arguments) throws Exception {
