@@ -111,6 +111,33 @@ class ShardDataTest {
   }
 
   @Test
+  void overwrittenKeyOutlivesInsertedKeysButNotItsReplica() {
+    Key key = Key.of("counter");
+    data.addDelta(key, 1, ++now);
+    data.addDelta(key, 1, ++now);
+    writeCheckpoint();
+    // The store now differs from the cache, so a read shows which of them answered.
+    store.write(writer -> writer.delete(StoreKeys.encodeDataKey(key)), () -> {});
+    insertKeys(400);
+    assertThat(decodeCounter(data.readLatest(key))).isEqualTo(2);
+    data.close();
+    data = new ShardData(cache, store, now);
+    insertKeys(250);
+    assertThat(data.readLatest(key)).isNull();
+  }
+
+  private void insertKeys(int keyCount) {
+    for (int i = 0; i < keyCount; i++) {
+      data.putValue(
+          Key.of("record" + now),
+          StoredValues.encodeValue(new byte[8], StoredValues.NO_EXPIRY),
+          ++now,
+          false);
+      writeCheckpoint();
+    }
+  }
+
+  @Test
   void sweeperDeletesExpiredKeysButNotOneThatWasRewritten() {
     ExpirySweeper sweeper = new ExpirySweeper(store, data, 50);
     for (String name : List.of("expired", "rewritten", "later")) {

@@ -44,7 +44,7 @@ public final class ShardData {
     this.cache = cache;
     this.store = store;
     this.openTimestamp = openTimestamp;
-    this.firstValidPosition = cache.getEndPosition();
+    this.firstValidPosition = cache.markGenerationStart();
     cache.addEvictionLimit(evictionLimit);
   }
 

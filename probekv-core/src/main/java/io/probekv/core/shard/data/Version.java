@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One version of a key, as a view of its bytes in a {@link VersionCache} segment.
  *
  * <p>A position is a segment number and an offset, so positions increase in write order. The bucket
- * link is the only field that changes once a checkpoint can read the version.
+ * link and the credit are the only fields that change once a checkpoint can read the version.
  */
 record Version(byte[] segment, long position) {
   static final int OFFSET_BITS = 22;
@@ -36,7 +36,8 @@ record Version(byte[] segment, long position) {
   private static final int MAX_TIMESTAMP = 40;
   private static final int DELTA = 48;
   private static final int IS_ADD = 56;
-  private static final int HEADER_BYTES = 57;
+  private static final int CREDIT = 57;
+  private static final int HEADER_BYTES = 58;
   private static final int KEY = HEADER_BYTES + StoreKeys.DATA_HEADER_BYTES;
 
   static int computeSize(Key key, byte @Nullable [] stored) {
@@ -53,6 +54,7 @@ record Version(byte[] segment, long position) {
     setDirtyIndex(Integer.MAX_VALUE);
     setHistory(NO_POSITION, 0, 0);
     segment[offset + IS_ADD] = 0;
+    setCredit(0);
     StoreKeys.writeDataKey(key.getSlot(), keyBytes, segment, offset + HEADER_BYTES);
     if (stored != null) {
       System.arraycopy(stored, 0, segment, offset + KEY + keyBytes.length, stored.length);
@@ -63,6 +65,33 @@ record Version(byte[] segment, long position) {
     setLong(PREVIOUS, previous);
     setLong(COMMIT_TIMESTAMP, commitTimestamp);
     setLong(MAX_TIMESTAMP, maxTimestamp);
+  }
+
+  /** Returns how many more times the version is copied forward instead of being evicted. */
+  int getCredit() {
+    return segment[getOffset() + CREDIT];
+  }
+
+  void setCredit(int credit) {
+    segment[getOffset() + CREDIT] = (byte) credit;
+  }
+
+  boolean hasValue() {
+    return getInt(VALUE_LENGTH) != 0;
+  }
+
+  int getKeyHash() {
+    return getInt(KEY_HASH);
+  }
+
+  /**
+   * Copies this version, which the store has, without its history. {@code target} may overlap it.
+   */
+  void copyTo(Version target) {
+    System.arraycopy(segment, getOffset(), target.segment, target.getOffset(), getSizeBytes());
+    target.setDirtyIndex(Integer.MAX_VALUE);
+    target.setHistory(NO_POSITION, 0, target.getMaxTimestamp());
+    target.segment[target.getOffset() + IS_ADD] = 0;
   }
 
   void markAsAdd(long delta) {

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Versions are appended to large byte arrays and chained into hash buckets by position, so the
  * collector sees no object per key. The oldest segment is evicted whole once the store has its
- * writes. A chain ends at the first evicted position, so eviction touches no bucket.
+ * writes. A chain ends at the first evicted position, so eviction touches no bucket. A key that was
+ * overwritten or read from the store is likely to be used again, so its newest version is copied
+ * forward a few times.
  */
 public final class VersionCache {
   /** Just under 4 MiB, so that the array and its header fill whole collector regions. */
@@ -22,6 +24,7 @@ public final class VersionCache {
 
   private static final int MIN_SEGMENT_COUNT = 16;
   private static final int BYTES_PER_BUCKET = 128;
+  private static final int REUSED_KEY_CREDIT = 4;
 
   private static final class Segment {
     final byte[] bytes;
@@ -41,6 +44,7 @@ public final class VersionCache {
   private long firstSegmentNumber = 1;
   private long allocatedBytes;
   private long maxEvictedTimestamp;
+  private long firstRenewablePosition;
 
   public VersionCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -68,6 +72,15 @@ public final class VersionCache {
   /** Returns a position above every existing version, and not above any future one. */
   long getEndPosition() {
     return getSegmentPosition(segments.size() - 1) + getLastSegment().usedBytes;
+  }
+
+  /**
+   * Returns {@link #getEndPosition}, and guarantees that no existing version is ever copied beyond
+   * it.
+   */
+  long markGenerationStart() {
+    firstRenewablePosition = getEndPosition();
+    return firstRenewablePosition;
   }
 
   /** Returns whether three quarters of the capacity were appended after {@code position}. */
@@ -100,7 +113,7 @@ public final class VersionCache {
 
   /** Returns the position of the newest version of {@code key}, or {@code NO_POSITION}. */
   long findNewest(Key key) {
-    long position = buckets[getBucket(key)];
+    long position = buckets[getBucket(key.hashCode())];
     while (isRetained(position)) {
       Version version = getVersion(position);
       if (version.hasKey(key)) {
@@ -114,17 +127,22 @@ public final class VersionCache {
   /** Appends the newest version of {@code key}, which supersedes the one at {@code superseded}. */
   Version appendVersion(Key key, byte @Nullable [] stored, long superseded, long commitTimestamp) {
     int sizeBytes = Version.computeSize(key, stored);
+    boolean isReused = commitTimestamp == 0;
+    if (isRetained(superseded)) {
+      // This precedes the eviction below, which would otherwise copy an outdated version forward.
+      getVersion(superseded).setCredit(0);
+      isReused |= getVersion(superseded).hasValue();
+    }
     if (getLastSegment().bytes.length - getLastSegment().usedBytes < sizeBytes) {
-      addSegment(Math.max(sizeBytes, segmentBytes));
+      addSegment(sizeBytes);
     }
     Segment segment = getLastSegment();
     Version version = new Version(segment.bytes, getEndPosition());
     segment.usedBytes += sizeBytes;
     segment.maxTimestamp = Math.max(segment.maxTimestamp, commitTimestamp);
     version.initialize(key, stored);
-    int bucket = getBucket(key);
-    version.setNextInBucket(buckets[bucket]);
-    buckets[bucket] = version.position();
+    version.setCredit(isReused && stored != null ? REUSED_KEY_CREDIT : 0);
+    linkVersion(version);
     if (isRetained(superseded)) {
       unlinkVersion(version.position(), superseded);
     }
@@ -149,6 +167,12 @@ public final class VersionCache {
     }
   }
 
+  private void linkVersion(Version version) {
+    int bucket = getBucket(version.getKeyHash());
+    version.setNextInBucket(buckets[bucket]);
+    buckets[bucket] = version.position();
+  }
+
   private void unlinkVersion(long head, long target) {
     long position = head;
     while (getVersion(position).getNextInBucket() != target) {
@@ -157,10 +181,13 @@ public final class VersionCache {
     getVersion(position).setNextInBucket(getVersion(target).getNextInBucket());
   }
 
-  private void addSegment(int sizeBytes) {
+  /** Adds a segment with at least {@code freeBytes} unused. */
+  private void addSegment(int freeBytes) {
+    int sizeBytes = Math.max(freeBytes, segmentBytes);
     long limit =
         evictionLimits.stream().mapToLong(LongSupplier::getAsLong).min().orElse(Long.MAX_VALUE);
-    byte[] reusable = null;
+    Segment reusable = null;
+    long reusablePosition = Version.NO_POSITION;
     while (allocatedBytes + sizeBytes > capacityBytes
         && segments.size() > 1
         && getSegmentPosition(1) <= limit) {
@@ -169,15 +196,39 @@ public final class VersionCache {
       allocatedBytes -= evicted.bytes.length;
       maxEvictedTimestamp = Math.max(maxEvictedTimestamp, evicted.maxTimestamp);
       if (evicted.bytes.length == sizeBytes) {
-        reusable = evicted.bytes;
+        reusable = evicted;
+        reusablePosition = getSegmentPosition(-1);
       }
     }
-    segments.add(new Segment(reusable == null ? new byte[sizeBytes] : reusable));
+    segments.add(new Segment(reusable == null ? new byte[sizeBytes] : reusable.bytes));
     allocatedBytes += sizeBytes;
+    if (reusable != null && reusablePosition >= firstRenewablePosition) {
+      renewVersions(reusable, Math.min(sizeBytes / 2, sizeBytes - freeBytes));
+    }
   }
 
-  private int getBucket(Key key) {
-    return key.hashCode() & (buckets.length - 1);
+  /**
+   * Copies up to {@code maxBytes} of versions with credit to the last segment, which reuses the
+   * array of {@code evicted}.
+   */
+  private void renewVersions(Segment evicted, int maxBytes) {
+    Segment target = getLastSegment();
+    for (int offset = 0; offset < evicted.usedBytes; ) {
+      Version version = new Version(evicted.bytes, offset);
+      int sizeBytes = version.getSizeBytes();
+      offset += sizeBytes;
+      if (version.getCredit() > 0 && target.usedBytes + sizeBytes <= maxBytes) {
+        Version copy = new Version(target.bytes, getEndPosition());
+        version.copyTo(copy);
+        copy.setCredit(copy.getCredit() - 1);
+        linkVersion(copy);
+        target.usedBytes += sizeBytes;
+      }
+    }
+  }
+
+  private int getBucket(int keyHash) {
+    return keyHash & (buckets.length - 1);
   }
 
   private Segment getLastSegment() {
