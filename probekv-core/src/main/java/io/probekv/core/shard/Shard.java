@@ -10,9 +10,11 @@ import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -105,8 +107,7 @@ public final class Shard implements StateMachine {
   @Override
   public void applyCommand(long index, byte[] command) {
     CommandLog.Proposal proposal = leader == null ? null : leader.getLog().takeProposal(index);
-    List<ShardCommand> commands =
-        proposal == null ? ShardCommand.Batch.CODEC.decode(command).commands() : proposal.commands;
+    List<ShardCommand> commands = proposal == null ? decodeCommands(command) : proposal.commands;
     for (int i = 0; i < commands.size(); i++) {
       if (commands.get(i) instanceof ShardCommand.Split split) {
         log.forkGroup(split.childShardId(), state.applySplit(split));
@@ -117,6 +118,20 @@ public final class Shard implements StateMachine {
         proposal.callbacks.get(i).run();
       }
     }
+  }
+
+  private List<ShardCommand> decodeCommands(byte[] entry) {
+    List<ShardCommand> commands = ShardCommand.Batch.CODEC.decode(entry).commands();
+    List<Key> writtenKeys = new ArrayList<>(commands.size());
+    for (ShardCommand command : commands) {
+      if (command instanceof ShardCommand.Prepare prepare) {
+        for (Write write : prepare.writes()) {
+          writtenKeys.add(write.key());
+        }
+      }
+    }
+    state.getData().prefetchKeys(writtenKeys);
+    return commands;
   }
 
   @Override

@@ -62,6 +62,9 @@ final class ShardLeader {
           .getVoter()
           .decideTransaction(decide.txnId(), decide.commitTimestamp(), decide.successor());
     } else if (message instanceof ShardMessage.LockingCall call) {
+      if (call instanceof ShardMessage.Acquire acquire) {
+        leadership.state.getData().prefetchKeys(acquire.keys());
+      }
       if (!splitter.interceptCall(call)) {
         participant.handleLockingCall(call);
       }

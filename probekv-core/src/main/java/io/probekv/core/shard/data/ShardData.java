@@ -7,6 +7,7 @@ import io.probekv.protocol.Key;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -96,6 +97,11 @@ public final class ShardData {
     long previous = retainNewest(key);
     byte[] sum = StoredValues.addDelta(cache.getVersion(previous).copyValue(), delta);
     appendCommit(key, sum, previous, commitTimestamp).markAsAdd(delta);
+  }
+
+  /** Speeds up later accesses to {@code keys}, and has no other effect. */
+  public void prefetchKeys(List<Key> keys) {
+    cache.prefetchKeys(keys);
   }
 
   public long getDirtyBytes() {

@@ -25,6 +25,7 @@ public final class VersionCache {
   private static final int MIN_SEGMENT_COUNT = 16;
   private static final int BYTES_PER_BUCKET = 128;
   private static final int REUSED_KEY_CREDIT = 4;
+  private static final int MAX_PREFETCHED_KEYS = 1024;
 
   private static final class Segment {
     final byte[] bytes;
@@ -45,6 +46,9 @@ public final class VersionCache {
   private long allocatedBytes;
   private long maxEvictedTimestamp;
   private long firstRenewablePosition;
+
+  /** Positions, and a last element that keeps the compiler from dropping the reads of the keys. */
+  private final long[] prefetchBuffer = new long[MAX_PREFETCHED_KEYS + 1];
 
   public VersionCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -164,6 +168,31 @@ public final class VersionCache {
         }
         offset += version.getSizeBytes();
       }
+    }
+  }
+
+  /**
+   * Loads the hash chains of the first {@code keys} into the CPU's cache. The loads of one pass are
+   * independent, so their misses overlap; those of a lookup do not.
+   */
+  void prefetchKeys(List<Key> keys) {
+    int keyCount = Math.min(keys.size(), MAX_PREFETCHED_KEYS);
+    for (int i = 0; i < keyCount; i++) {
+      prefetchBuffer[i] = getBucket(keys.get(i).hashCode());
+    }
+    for (int i = 0; i < keyCount; i++) {
+      prefetchBuffer[i] = buckets[(int) prefetchBuffer[i]];
+    }
+    while (keyCount > 0) {
+      int chainCount = 0;
+      for (int i = 0; i < keyCount; i++) {
+        if (isRetained(prefetchBuffer[i])) {
+          Version version = getVersion(prefetchBuffer[i]);
+          prefetchBuffer[MAX_PREFETCHED_KEYS] += version.getSlot();
+          prefetchBuffer[chainCount++] = version.getNextInBucket();
+        }
+      }
+      keyCount = chainCount;
     }
   }
 
