@@ -28,6 +28,7 @@ import io.probekv.server.security.Authenticator;
 import io.probekv.server.storage.DataDirectory;
 import io.probekv.server.storage.ServerStorage;
 import io.probekv.server.storage.StorageSettings;
+import io.probekv.server.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -177,6 +178,7 @@ public final class Server {
             settings.node(), assignment.map(), assignment.isBootstrapping(), bootstrapper::saveMap);
     // All nodes exist before any starts, and all have started before any loop ends its turn.
     Phaser barrier = new Phaser(loops.size() + 1);
+    WarmUp warmUp = new WarmUp();
     for (LoopContext context : loops) {
       ServerLoop loop = context.getLoop();
       loop.execute(
@@ -195,6 +197,7 @@ public final class Server {
             barrier.arriveAndAwaitAdvance();
             loop.attachReceiver(node::handleMessage);
             node.start();
+            warmUp.watchNode(loop, node);
             context.setMember(
                 new LoopContext.Member(
                     assignment.map().clusterId(),

@@ -1,0 +1,70 @@
+package io.probekv.server.warmup;
+
+import io.probekv.core.node.Node;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.shard.Shard;
+import io.probekv.core.shard.ShardHost;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has the JVM compile the code of leaders and coordinators before a server in a busy cluster gets
+ * leaderships. Interpreted, that code would stall a busy shard for about a second. See
+ * journal/failure-at-peak.md.
+ */
+public final class WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+  private static final long CHECK_INTERVAL_MS = 500;
+
+  /**
+   * A loop that applies fewer commits between two checks could also lead them without compiled
+   * code.
+   */
+  private static final int MIN_COMMITS_PER_CHECK = 1000;
+
+  private static final int COMMIT_COUNT = 20_000;
+  private static final long TIMEOUT_MS = 8000;
+
+  private final AtomicBoolean isDecided = new AtomicBoolean();
+
+  /**
+   * Starts the warm-up, once a server, if {@code node} becomes busy before it leads a shard. Runs
+   * on {@code loop}.
+   */
+  public void watchNode(Loop loop, Node node) {
+    scheduleCheck(loop, node.getShardHost());
+  }
+
+  private void scheduleCheck(Loop loop, ShardHost host) {
+    long previousCount = countCommits(host);
+    loop.schedule(
+        CHECK_INTERVAL_MS,
+        () -> {
+          if (countCommits(host) - previousCount < MIN_COMMITS_PER_CHECK) {
+            scheduleCheck(loop, host);
+          } else if (!isDecided.getAndSet(true)
+              && host.getShards().stream().noneMatch(Shard::isLeader)) {
+            Thread thread = new Thread(WarmUp::runCluster, "warm-up");
+            thread.setDaemon(true);
+            thread.start();
+          }
+        });
+  }
+
+  private static long countCommits(ShardHost host) {
+    return host.getShards().stream().mapToLong(shard -> shard.getStats().commitCount()).sum();
+  }
+
+  private static void runCluster() {
+    LOG.info("Warming up on three in-memory nodes");
+    try {
+      boolean isComplete = WarmUpCluster.runTransactions(COMMIT_COUNT, TIMEOUT_MS);
+      LOG.info(
+          "The warm-up {}",
+          isComplete ? "is complete" : "reached its timeout of " + TIMEOUT_MS + " ms");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

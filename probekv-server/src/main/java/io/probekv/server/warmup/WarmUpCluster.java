@@ -1,0 +1,90 @@
+package io.probekv.server.warmup;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.probekv.core.node.Node;
+import io.probekv.core.node.NodeSettings;
+import io.probekv.core.node.ServerContext;
+import io.probekv.core.placement.InitialMap;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.wire.Codec;
+import io.probekv.server.loop.ServerLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Three nodes in memory, each with its own loop and client. They share no file, socket or state
+ * with the server.
+ */
+final class WarmUpCluster {
+  private static final Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
+  private static final int NODE_COUNT = 3;
+  private static final int SHARD_COUNT = 6;
+  private static final long CACHE_BYTES = 2 << 20;
+  private static final long STOP_TIMEOUT_MS = 5000;
+
+  private final List<ServerLoop> loops = new ArrayList<>();
+
+  private WarmUpCluster() {}
+
+  /**
+   * Runs a new cluster until it has committed {@code commitCount} transactions. Returns false after
+   * {@code timeoutMs}.
+   */
+  static boolean runTransactions(int commitCount, long timeoutMs) throws InterruptedException {
+    WarmUpCluster cluster = new WarmUpCluster();
+    CountDownLatch remainingCommits = new CountDownLatch(commitCount);
+    try {
+      cluster.startNodes(remainingCommits::countDown);
+      return remainingCommits.await(timeoutMs, TimeUnit.MILLISECONDS);
+    } finally {
+      cluster.loops.forEach(loop -> loop.stopLoop(STOP_TIMEOUT_MS));
+    }
+  }
+
+  private void startNodes(Runnable onCommitted) {
+    List<ServerInfo> servers =
+        IntStream.rangeClosed(1, NODE_COUNT)
+            .mapToObj(id -> new ServerInfo(id, "zone-" + id, "warm-up.invalid:" + id))
+            .toList();
+    ClusterMap map = InitialMap.build(1, servers, SHARD_COUNT);
+    for (int i = 0; i < NODE_COUNT; i++) {
+      // The server's type of registry keeps the compiled calls to meters valid.
+      loops.addAll(
+          ServerLoop.startLoops(1, 0, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT)));
+    }
+    for (ServerInfo server : servers) {
+      ServerLoop loop = loops.get(server.id() - 1);
+      loop.execute(() -> startNode(loop, server.id(), map, onCommitted));
+    }
+  }
+
+  private void startNode(ServerLoop loop, int serverId, ClusterMap map, Runnable onCommitted) {
+    Thread.currentThread().setName("warm-up-" + serverId);
+    loop.attachNetwork(serverId, (targetId, message) -> sendMessage(serverId, targetId, message));
+    Node node =
+        new Node(
+            loop,
+            new DiscardingLog(loop),
+            new MemoryStore(loop),
+            new ServerContext(
+                NodeSettings.DEFAULT.withCacheBytes(CACHE_BYTES), map, true, newMap -> {}));
+    loop.attachReceiver(node::handleMessage);
+    node.start();
+    new WarmUpClient(loop, node.getCoordinator(), onCommitted).startTransactions();
+  }
+
+  private void sendMessage(int senderId, int targetId, PeerMessage message) {
+    ServerLoop target = loops.get(targetId - 1);
+    byte[] bytes = CODEC.encode(message);
+    loops
+        .get(senderId - 1)
+        .runAtFlush(
+            () -> target.execute(() -> target.deliverMessage(senderId, CODEC.decode(bytes))));
+  }
+}
