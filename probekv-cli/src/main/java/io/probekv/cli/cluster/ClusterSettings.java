@@ -13,7 +13,7 @@ import java.util.List;
  * The settings of a local cluster, saved in its directory. Where 0 is allowed, it selects a value
  * for this machine.
  *
- * @param shardCount the initial number of shards, or 0 for one per event loop of each server
+ * @param shardCount the initial number of shards, or 0 for two per event loop of each server
  * @param basePort the port of server 1, or 0 for any free range; each server takes 10 ports
  * @param cpuList the CPUs that all servers share, in {@code taskset} syntax, or empty for all
  * @param loopCount event loops per server, or 0
@@ -30,6 +30,12 @@ public record ClusterSettings(
     int heapMb,
     List<String> serverArguments) {
   static final int PORTS_PER_SERVER = 10;
+
+  /**
+   * With one, a failure would double the leaderships of some loops instead of adding half to each.
+   */
+  private static final int SHARDS_PER_LOOP = 2;
+
   static final int MAX_DEFAULT_HEAP_MB = 2048;
 
   public ClusterSettings {
@@ -74,7 +80,7 @@ public record ClusterSettings(
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     return new ClusterSettings(
         serverCount,
-        shardCount != 0 ? shardCount : serverCount * loops,
+        shardCount != 0 ? shardCount : SHARDS_PER_LOOP * serverCount * loops,
         basePort != 0 ? basePort : LoopbackPorts.findFreeRange(PORTS_PER_SERVER * serverCount),
         zoneRttMs,
         cpuList,

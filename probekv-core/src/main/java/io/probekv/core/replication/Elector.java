@@ -99,12 +99,25 @@ final class Elector {
     if (phase == Phase.SAVING_TERM) {
       return;
     }
-    if (context.nowMs >= deadlineMs
-        && (context.nowMs >= deadlineMs + YIELD_MS || !replica.shouldAvoidLeading())) {
+    if (context.nowMs >= deadlineMs && context.nowMs >= deadlineMs + getYieldMs()) {
+      context.campaignBackoffUntilMs = context.nowMs + Timeouts.ELECTION_JITTER_MS;
       startPreVote();
     } else if (phase != Phase.IDLE && context.nowMs % RESEND_MS == 0) {
       requestVotes();
     }
+  }
+
+  /**
+   * Returns how long after its timeout this replica lets others campaign first. That also spreads a
+   * failed server's leaderships evenly.
+   */
+  private int getYieldMs() {
+    if (replica.shouldAvoidLeading()) {
+      return YIELD_MS;
+    }
+    return context.nowMs <= context.campaignBackoffUntilMs
+        ? Timeouts.ELECTION_JITTER_MS + Timeouts.TICK_MS - jitterMs
+        : 0;
   }
 
   void startPreVote() {

@@ -22,6 +22,12 @@ final class HostContext {
    */
   long nowMs;
 
+  /**
+   * Until then, replicas leave elections to other servers, because another one of this loop has
+   * just campaigned.
+   */
+  long campaignBackoffUntilMs;
+
   boolean isHandingOver;
   int outgoingSnapshotCount;
 
