@@ -49,6 +49,10 @@ final class Applier implements ReplicatedLog {
     return isServing;
   }
 
+  boolean isCheckpointStalled() {
+    return checkpointer.isStalled();
+  }
+
   boolean isClosed() {
     return isClosed;
   }
@@ -64,7 +68,7 @@ final class Applier implements ReplicatedLog {
       LogEntry entry = log.findCachedEntry(appliedIndex + 1);
       if (entry == null) {
         isStepPending = true;
-        log.readEntries(
+        log.readEntriesNow(
             appliedIndex + 1, log.getCommitIndex(), STEP_BYTES, this::applyStoredEntries);
       } else if (stepBytes >= STEP_BYTES) {
         isStepPending = true;

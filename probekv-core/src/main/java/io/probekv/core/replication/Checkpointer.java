@@ -12,6 +12,12 @@ final class Checkpointer {
   /** Bounds the callbacks that wait for the store's next flush. */
   private static final int MAX_PENDING_RELEASES = 64;
 
+  /**
+   * A leader hands over after this long, before its unwritten changes stop it from applying
+   * entries.
+   */
+  private static final int STALLED_WRITE_MS = 3000;
+
   private record Fork(ReplicaRecord record, StoreBatch state) {}
 
   private final Replica replica;
@@ -20,6 +26,7 @@ final class Checkpointer {
   private final List<Runnable> waiters = new ArrayList<>();
   private final List<Fork> forks = new ArrayList<>();
   private long dueAtMs;
+  private long writeStartMs;
   private long flushedIndex;
   private int pendingReleaseCount;
   private boolean isRequested;
@@ -51,6 +58,10 @@ final class Checkpointer {
     }
   }
 
+  boolean isStalled() {
+    return isWriting && context.nowMs - writeStartMs > STALLED_WRITE_MS;
+  }
+
   void requestCheckpoint() {
     if (!isRequested) {
       isRequested = true;
@@ -79,6 +90,7 @@ final class Checkpointer {
     }
     isRequested = false;
     isWriting = true;
+    writeStartMs = context.nowMs;
     List<Runnable> callbacks = List.copyOf(waiters);
     List<Fork> children = List.copyOf(forks);
     waiters.clear();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RaftLog {
   /** Applied entries stay cached up to this size while a follower still needs them. */
-  private static final long RETAINED_BYTES = 4 << 20;
+  private static final long RETAINED_BYTES = 1 << 20;
 
   /** Above this size even unapplied entries leave the cache, once they are durable. */
   private static final long MAX_CACHED_BYTES = 32 << 20;
@@ -39,6 +39,7 @@ final class RaftLog {
   private final TermIndex terms;
   private final Long2ObjectOpenHashMap<LogEntry> cache = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
+  private final CatchUpPacer pacer = new CatchUpPacer();
   private long firstCachedIndex;
   private long cachedBytes;
   private long unsyncedBytes;
@@ -140,6 +141,13 @@ final class RaftLog {
     return terms.findLastPossibleMatch(limit);
   }
 
+  void tick() {
+    if (context.isHeartbeatTick()) {
+      pacer.endPeriod(commitIndex);
+    }
+    pacer.startPermittedReads();
+  }
+
   boolean isSyncStalled() {
     return !pendingSyncs.isEmpty()
         && context.nowMs - pendingSyncs.getFirst().requestedAtMs > Timeouts.STALLED_SYNC_MS;
@@ -172,6 +180,7 @@ final class RaftLog {
       trackMembership(entry);
       context.logStore.appendEntry(groupId, getLastIndex(), entry);
     }
+    pacer.recordAppend(sync.bytes);
     cachedBytes += sync.bytes;
     unsyncedBytes += sync.bytes;
     sync.lastIndex = getLastIndex();
@@ -239,9 +248,24 @@ final class RaftLog {
   }
 
   /** Reads entries that have left the cache. The list is empty if the first one was deleted. */
-  void readEntries(long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
+  void readEntriesNow(
+      long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
     context.logStore.readEntries(
         groupId, firstIndex, Math.min(lastIndex, firstCachedIndex - 1), maxBytes, onRead);
+  }
+
+  /** Like {@link #readEntriesNow}, for a follower, at the rate of the {@link CatchUpPacer}. */
+  void readEntries(long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
+    pacer.submitRead(
+        () ->
+            readEntriesNow(
+                firstIndex,
+                lastIndex,
+                maxBytes,
+                entries -> {
+                  pacer.recordRead(entries.stream().mapToLong(RaftLog::getSizeBytes).sum());
+                  onRead.accept(entries);
+                }));
   }
 
   /**

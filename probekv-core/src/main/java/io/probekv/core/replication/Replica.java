@@ -144,7 +144,11 @@ final class Replica {
   }
 
   boolean shouldAvoidLeading() {
-    return context.isHandingOver || log.isSyncStalled() || context.logStore.isDiskFull();
+    Applier applier = state.getApplier();
+    return context.isHandingOver
+        || log.isSyncStalled()
+        || (applier != null && applier.isCheckpointStalled())
+        || context.logStore.isDiskFull();
   }
 
   Condition getCondition() {
@@ -171,6 +175,7 @@ final class Replica {
   }
 
   void tick() {
+    log.tick();
     if (leadership != null) {
       leadership.tick();
     } else {

@@ -16,7 +16,7 @@ final class FilteredReader implements AutoCloseable {
   private static final int KEYS_PER_STEP = 4096;
 
   /** The scan sleeps for this multiple of its running time. */
-  private static final int IDLE_FACTOR = 2;
+  private static final int IDLE_FACTOR = 9;
 
   private final KeyFilter filter =
       new KeyFilter(

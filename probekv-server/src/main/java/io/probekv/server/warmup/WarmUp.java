@@ -23,8 +23,14 @@ public final class WarmUp {
    */
   private static final int MIN_COMMITS_PER_CHECK = 1000;
 
-  private static final int COMMIT_COUNT = 20_000;
-  private static final long TIMEOUT_MS = 8000;
+  private static final int COMMIT_COUNT = 12_000;
+
+  /**
+   * The log is replayed first. With the timeout, this ends before placement assigns leaderships.
+   */
+  private static final long START_DELAY_MS = 3000;
+
+  private static final long TIMEOUT_MS = 6000;
 
   private final AtomicBoolean isDecided = new AtomicBoolean();
 
@@ -57,8 +63,9 @@ public final class WarmUp {
   }
 
   private static void runCluster() {
-    LOG.info("Warming up on three in-memory nodes");
     try {
+      Thread.sleep(START_DELAY_MS);
+      LOG.info("Warming up on three in-memory nodes");
       boolean isComplete = WarmUpCluster.runTransactions(COMMIT_COUNT, TIMEOUT_MS);
       LOG.info(
           "The warm-up {}",

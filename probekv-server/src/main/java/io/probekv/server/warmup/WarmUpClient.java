@@ -24,8 +24,8 @@ import java.util.function.Consumer;
  */
 final class WarmUpClient {
   private static final int MAX_PENDING_REQUESTS = 32;
-  private static final int BATCH_INTERVAL_MS = 8;
-  private static final int TRANSACTIONS_PER_BATCH = 12;
+  private static final int BATCH_INTERVAL_MS = 25;
+  private static final int TRANSACTIONS_PER_BATCH = 20;
   private static final int COLD_KEY_COUNT = 4000;
   private static final int HOT_KEY_COUNT = 40;
   private static final int LOCK_TIMEOUT_MS = 200;
