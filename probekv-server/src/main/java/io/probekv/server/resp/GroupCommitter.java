@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,9 @@ final class GroupCommitter {
    */
   private final Map<Key, Group> batchGroups = new HashMap<>();
 
+  /** The group whose successor most recently took a batch. */
+  private @Nullable Group batchPredecessor;
+
   /** {@code sessionFactory} opens sessions that may write and belong to no connection. */
   GroupCommitter(Supplier<CoordinatorAccess> sessionFactory) {
     this.sessionFactory = sessionFactory;
@@ -56,7 +60,7 @@ final class GroupCommitter {
   /** Runs one command or {@code MULTI} block. Any failure that it receives is its own. */
   void submitCommand(AutocommitAttempt attempt) {
     if (attempt.getKeyCount() == 1) {
-      submitAttempt(singleKeyGroups, attempt);
+      submitAttempt(singleKeyGroups, attempt, conflicting -> conflicting);
     } else {
       attempt.runAlone();
     }
@@ -64,14 +68,25 @@ final class GroupCommitter {
 
   /** Runs a pipelined batch, which may receive the abort that another batch's key caused. */
   void submitBatch(AutocommitAttempt attempt) {
-    submitAttempt(batchGroups, attempt);
+    submitAttempt(batchGroups, attempt, this::selectBatchPredecessor);
   }
 
   boolean isIdle() {
     return singleKeyGroups.isEmpty() && batchGroups.isEmpty();
   }
 
-  private void submitAttempt(Map<Key, Group> groupsByKey, AutocommitAttempt attempt) {
+  /** Waiting batches share one successor, because several would conflict with each other. */
+  private Group selectBatchPredecessor(Group conflicting) {
+    if (batchPredecessor == null || batchPredecessor.successor == null) {
+      batchPredecessor = conflicting;
+    }
+    return batchPredecessor;
+  }
+
+  private void submitAttempt(
+      Map<Key, Group> groupsByKey,
+      AutocommitAttempt attempt,
+      UnaryOperator<Group> predecessorSelector) {
     if (attempt.exclusiveKeys.isEmpty()
         || attempt.getKeyCount() > MAX_GROUP_KEYS / 2
         || attempt.getSizeBytes() > MAX_GROUP_BYTES / 2) {
@@ -81,7 +96,7 @@ final class GroupCommitter {
     for (Key key : attempt.exclusiveKeys) {
       Group running = groupsByKey.get(key);
       if (running != null) {
-        running.addToSuccessor(attempt);
+        predecessorSelector.apply(running).addToSuccessor(attempt);
         return;
       }
     }

@@ -88,6 +88,19 @@ class GroupCommitterTest {
   }
 
   @Test
+  void batchesThatConflictWithDifferentGroupsShareOneSuccessor() {
+    List<Client> clients = new ArrayList<>();
+    for (String key : List.of("a", "b", "a", "b")) {
+      clients.add(new Client(("INCR " + key + "\n").repeat(2)));
+    }
+    runToCompletion();
+    assertThat(clients)
+        .map(client -> client.replies.get(1))
+        .containsExactly(":2", ":2", ":4", ":4");
+    assertThat(coordinator.getCommitCount()).isEqualTo(4);
+  }
+
+  @Test
   void closedConnectionsNeitherWriteNorBlockTheSuccessor() {
     new Client("INCR hot").close();
     Client survivor = new Client("INCR hot");
