@@ -80,6 +80,19 @@ class ContentionTest {
   }
 
   @Test
+  void overloadWithTwoWalletsAShardCommitsAsManyAsAGlobalConcurrencyCap() {
+    ContentionSimulation simulation = new ContentionSimulation();
+    simulation.serverCount = 12;
+    simulation.shardCount = 120;
+    simulation.walletCount = 240;
+    simulation.rate = 400;
+    simulation.durationSeconds = 12;
+    long commitRate = simulation.measureLoad().commitRate();
+    simulation.concurrencyCap = 36;
+    assertThat(commitRate).isGreaterThan(simulation.measureLoad().commitRate() * 4 / 5);
+  }
+
+  @Test
   void throughputHoldsWhenLoadPushesWaitsPastTheRefreshInterval() {
     long peakRate = LockingLoad.createGroupTransfers(fixture, 400).measureCommitRate(32);
     assertThat(LockingLoad.createGroupTransfers(fixture, 400).measureCommitRate(512))

@@ -23,8 +23,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A simulated cluster of six servers and six shards that counts detector messages, local ones
- * included.
+ * A simulated cluster, by default of six servers and six shards, that counts detector messages,
+ * local ones included.
  */
 final class DeadlockFixture {
   static final int SERVER_COUNT = 6;
@@ -39,18 +39,17 @@ final class DeadlockFixture {
   private final Map<Integer, Integer> initialLeaderIds = new HashMap<>();
   private long detectorMessageCount;
   private long lastAge;
+  private boolean usesClientDefaults;
 
   /** The lock timeout of the transactions that begin from now on. */
   int lockTimeoutMs = LOCK_TIMEOUT_MS;
 
   DeadlockFixture(long seed, int oneWayDelayMs) {
-    this(seed, oneWayDelayMs, NodeSettings.DEFAULT);
+    this(seed, oneWayDelayMs, new SimCluster.Settings(SERVER_COUNT, SERVER_COUNT));
   }
 
-  private DeadlockFixture(long seed, int oneWayDelayMs, NodeSettings settings) {
-    cluster =
-        SimCluster.startCluster(
-            seed, new SimCluster.Settings(SERVER_COUNT, SERVER_COUNT, 1, settings));
+  private DeadlockFixture(long seed, int oneWayDelayMs, SimCluster.Settings settings) {
+    cluster = SimCluster.startCluster(seed, settings);
     simulator = cluster.getSimulator();
     initialMap = cluster.getMap();
     initialMap
@@ -69,10 +68,27 @@ final class DeadlockFixture {
 
   /** Disables load balancing, whose leader transfers abort queued transactions with UNAVAILABLE. */
   static DeadlockFixture createWithFixedLeaders(long seed) {
+    return new DeadlockFixture(seed, FAST_LINK_MS, createFixedSettings(SERVER_COUNT, SERVER_COUNT));
+  }
+
+  /**
+   * Has fixed leaders too. Transactions use the default lock timeout and early lock release, like
+   * the Java client's.
+   */
+  static DeadlockFixture createWithClientDefaults(
+      long seed, int oneWayDelayMs, int serverCount, int shardCount) {
+    DeadlockFixture fixture =
+        new DeadlockFixture(seed, oneWayDelayMs, createFixedSettings(serverCount, shardCount));
+    fixture.usesClientDefaults = true;
+    return fixture;
+  }
+
+  private static SimCluster.Settings createFixedSettings(int serverCount, int shardCount) {
     PlacementSettings defaults = PlacementSettings.DEFAULT;
-    return new DeadlockFixture(
-        seed,
-        FAST_LINK_MS,
+    return new SimCluster.Settings(
+        serverCount,
+        shardCount,
+        1,
         NodeSettings.DEFAULT.withPlacement(
             new PlacementSettings(
                 defaults.rebuildDelayMs(),
@@ -87,7 +103,10 @@ final class DeadlockFixture {
   }
 
   ScriptedTransaction beginTransaction(int serverId, long age) {
-    TxnOptions options = new TxnOptions(false, age, lockTimeoutMs, "age " + age);
+    TxnOptions options =
+        usesClientDefaults
+            ? new TxnOptions(false, age, 0, "load", true, true)
+            : new TxnOptions(false, age, lockTimeoutMs, "age " + age);
     return new ScriptedTransaction(connections.get(serverId - 1).beginTransaction(options));
   }
 
@@ -103,7 +122,7 @@ final class DeadlockFixture {
   }
 
   int drawServerId() {
-    return 1 + simulator.getRandom().nextInt(SERVER_COUNT);
+    return 1 + simulator.getRandom().nextInt(connections.size());
   }
 
   long allocateAge() {

@@ -20,13 +20,14 @@ public final class DetectorMeasurements {
         case "dense" -> measureDenseCycles();
         case "hot-key" -> measureHotKey();
         case "thrash" -> measureThrashing();
+        case "hot-counter" -> measureHotCounter();
         case "bursts" -> measureBursts();
         case "transfers" -> IntStream.of(2, 3).forEach(DetectorMeasurements::measureTransfers);
         default ->
             throw new IllegalArgumentException(
                 "measurement "
                     + name
-                    + " is not rings, dense, hot-key, thrash, bursts or transfers");
+                    + " is not rings, dense, hot-key, hot-counter, thrash, bursts or transfers");
       }
     }
   }
@@ -85,6 +86,18 @@ public final class DetectorMeasurements {
             waiterCount + " " + kind + ", cycle ms",
             2,
             seed -> createQueue.apply(seed).resolveCycleThroughLastWaiter());
+      }
+    }
+  }
+
+  private static void measureHotCounter() {
+    for (double waitingShare : new double[] {0, 0.1}) {
+      for (int run = 1; run <= 30; run++) {
+        StalledCounter.Result result = new StalledCounter().measureSettlement(waitingShare);
+        // Earlier runs are the JIT compiler's warm-up.
+        if (run > 27) {
+          System.out.println("hot counter, waiting share " + waitingShare + ": " + result);
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.probekv.deadlock;
 
+import io.probekv.bench.generator.WeightedSampler;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
@@ -7,10 +8,13 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.sim.SimTransaction;
 import io.probekv.sim.Simulator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -22,6 +26,17 @@ final class LockingLoad {
   final LongArrayList commitTimesMs = new LongArrayList();
   final LongArrayList latenciesMicros = new LongArrayList();
   final Map<ErrorCode, Integer> abortCounts = new EnumMap<>(ErrorCode.class);
+
+  /** The failures that are not retried. */
+  List<ErrorCode> finalCodes = List.of();
+
+  /**
+   * If positive, the limit of open arrivals. They then first lock a private key, so that the
+   * servers defer none.
+   */
+  int concurrencyCap;
+
+  private final ArrayDeque<Long> backlogArrivalMicros = new ArrayDeque<>();
   private int openCount;
 
   /** {@code drawSteps} returns the keys of each of a transaction's lock requests. */
@@ -75,6 +90,24 @@ final class LockingLoad {
                 .toList());
   }
 
+  /** Returns the checkouts of {@code payments-locking} . */
+  static LockingLoad createCheckouts(DeadlockFixture fixture, int feeAccountCount) {
+    RandomGenerator random = fixture.simulator.getRandom();
+    WeightedSampler merchants = WeightedSampler.createZipf(10_000, 0.99);
+    return new LockingLoad(
+        fixture,
+        () -> {
+          List<String> names = new ArrayList<>(List.of("customer:" + random.nextInt(40_000_000)));
+          for (int remaining = random.nextInt(10) == 0 ? random.nextInt(2, 4) : 1;
+              remaining > 0;
+              remaining--) {
+            names.add("merchant:" + merchants.sampleIndex(random));
+          }
+          names.add("fee:" + random.nextInt(feeAccountCount));
+          return names.stream().map(name -> new Key[] {Key.of(name)}).toList();
+        });
+  }
+
   static Key[] drawKeys(RandomGenerator random, int count, int keyCount) {
     return random
         .ints(0, keyCount)
@@ -89,7 +122,18 @@ final class LockingLoad {
     for (double micros = 0;
         micros < durationMs * 1000;
         micros += simulator.getRandom().nextExponential() * 1e6 / ratePerSecond) {
-      simulator.scheduleMicros((long) micros, () -> startTransaction(() -> {}));
+      simulator.scheduleMicros(
+          (long) micros,
+          () -> {
+            backlogArrivalMicros.add(simulator.getNowMicros());
+            startArrivals();
+          });
+    }
+  }
+
+  private void startArrivals() {
+    while (!backlogArrivalMicros.isEmpty() && (concurrencyCap == 0 || openCount < concurrencyCap)) {
+      startTransaction(backlogArrivalMicros.remove(), this::startArrivals);
     }
   }
 
@@ -99,7 +143,7 @@ final class LockingLoad {
    */
   void startClient(long endMs) {
     if (simulator.getNowMs() < endMs) {
-      startTransaction(() -> startClient(endMs));
+      startTransaction(simulator.getNowMicros(), () -> startClient(endMs));
     }
   }
 
@@ -148,22 +192,28 @@ final class LockingLoad {
     return commitTimesMs.longStream().filter(timeMs -> timeMs >= startMs && timeMs < endMs).count();
   }
 
-  private void startTransaction(Runnable onCommit) {
-    long startMicros = simulator.getNowMicros();
+  private void startTransaction(long startMicros, Runnable onEnd) {
+    List<Key[]> steps = new ArrayList<>(drawSteps.get());
+    long age = fixture.allocateAge();
+    if (concurrencyCap > 0) {
+      steps.add(0, new Key[] {Key.of("{" + steps.get(0)[0] + "}" + age)});
+    }
     openCount++;
     runAttempt(
-        drawSteps.get(),
-        fixture.allocateAge(),
+        steps,
+        age,
         0,
-        () -> {
+        isCommitted -> {
           openCount--;
-          commitTimesMs.add(simulator.getNowMs());
-          latenciesMicros.add(simulator.getNowMicros() - startMicros);
-          onCommit.run();
+          if (isCommitted) {
+            commitTimesMs.add(simulator.getNowMs());
+            latenciesMicros.add(simulator.getNowMicros() - startMicros);
+          }
+          onEnd.run();
         });
   }
 
-  private void runAttempt(List<Key[]> steps, long age, int failureCount, Runnable onCommit) {
+  private void runAttempt(List<Key[]> steps, long age, int failureCount, Consumer<Boolean> onEnd) {
     ScriptedTransaction transaction =
         fixture.beginTransaction(fixture.getInitialLeaderId(steps.get(0)[0]), age);
     runStep(transaction, steps, 0);
@@ -171,14 +221,18 @@ final class LockingLoad {
         reply -> {
           if (reply instanceof Reply.Failure failure) {
             abortCounts.merge(failure.code(), 1, Integer::sum);
+            if (finalCodes.contains(failure.code())) {
+              onEnd.accept(false);
+              return;
+            }
             long limitMicros =
                 (failure.code() == ErrorCode.DEADLOCK ? 200L : 10_000L)
                     << Math.min(failureCount, 5);
             simulator.scheduleMicros(
                 simulator.getRandom().nextLong(limitMicros / 2, limitMicros),
-                () -> runAttempt(steps, age, failureCount + 1, onCommit));
+                () -> runAttempt(steps, age, failureCount + 1, onEnd));
           } else {
-            onCommit.run();
+            onEnd.accept(true);
           }
         });
   }

@@ -162,32 +162,6 @@ class LockTableTest {
   }
 
   @Test
-  void firstLockOnACongestedKeyWaitsUntilThePermitInUseExpires() {
-    deferFirstRequest();
-    table.releaseAll(requestLock("holder of other locks", EXCLUSIVE, GRANTED), null);
-    assertThat(fixture.endedWaits).isEmpty();
-    for (int i = 0; i < 40; i++) {
-      advancePastConvoyDelay();
-    }
-    assertThat(fixture.endedWaits).containsExactly("deferred GRANTED");
-  }
-
-  @Test
-  void deferredWaiterThatBlocksAnotherTransactionIsGrantedWithoutAPermit() {
-    deferFirstRequest().setFlag(LockOwner.Flag.BLOCKS_OTHERS);
-    table.tick();
-    assertThat(fixture.endedWaits).containsExactly("deferred GRANTED");
-  }
-
-  @Test
-  void retryOfADeferredRequestWithAShortTimeoutIsNotDeferred() {
-    table.releaseAll(deferFirstRequest(), null);
-    LockOwner retry = fixture.createOwner("retry");
-    retry.setFirstRequest(true);
-    assertThat(table.acquire(retry, 1, KEY, EXCLUSIVE)).isEqualTo(GRANTED);
-  }
-
-  @Test
   void firstLockIsGrantedAlthoughOtherRequestsNeverLeaveACongestedKeyFree() {
     for (LockMode mode : List.of(SHARED, EXCLUSIVE)) {
       Key key = Key.of(mode.name());
@@ -204,24 +178,6 @@ class LockTableTest {
       }
       assertThat(table.getHeldMode(first, key)).isEqualTo(EXCLUSIVE);
     }
-  }
-
-  private LockOwner deferFirstRequest() {
-    Key otherKey = Key.of("other");
-    LockOwner stalled = requestLock("stalled", EXCLUSIVE, GRANTED);
-    table.acquire(stalled, 2, otherKey, EXCLUSIVE);
-    LockOwner deepRequester = fixture.createOwner("deep requester");
-    table.acquire(deepRequester, 3, KEY, EXCLUSIVE);
-    table.releaseAll(deepRequester, null);
-    table.getLocks().forEach(lock -> table.markCongested(lock.listHolds().get(0)));
-    table.releaseAll(stalled, null);
-    LockOwner admitted = fixture.createOwner("admitted");
-    admitted.setFirstRequest(true);
-    assertThat(table.acquire(admitted, 1, otherKey, EXCLUSIVE)).isEqualTo(GRANTED);
-    LockOwner deferred = fixture.createOwner("deferred");
-    deferred.setFirstRequest(true);
-    assertThat(table.acquire(deferred, 1, KEY, EXCLUSIVE)).isEqualTo(QUEUED);
-    return deferred;
   }
 
   private void advancePastConvoyDelay() {

@@ -1,5 +1,6 @@
 package io.probekv.oracle;
 
+import io.probekv.deadlock.ContentionSimulation;
 import io.probekv.oracle.explore.ExplorationBounds;
 import io.probekv.oracle.explore.ExplorationResult;
 import io.probekv.oracle.explore.ScenarioFamily;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Option;
 /** The checks of deadlock handling that are too long for the test suite. */
 @Command(
     name = "deadlocks",
+    subcommands = ContentionSimulation.class,
     description = "Check and compare deadlock handling.",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,

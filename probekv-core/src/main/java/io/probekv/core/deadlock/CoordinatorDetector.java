@@ -74,10 +74,25 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
       return null;
     }
     txn.addPendingWait(waitId, shardId);
-    if (txn.isBlocker || txn.hasSeveralPendingWaits()) {
+    if (!txn.hasSentPrepares && (txn.isBlocker || txn.hasSeveralPendingWaits())) {
       scheduleStatus(txn);
     }
     return txn.isBlocker ? createProbe(txn.probePriority) : null;
+  }
+
+  /** Records that the later waits of {@code txn} are prepares. */
+  public void onCommitStarted(TrackedTransaction txn) {
+    txn.hasSentPrepares = true;
+  }
+
+  /** Records a shard's report that the call {@code waitId} is in a lock queue. */
+  public void onWaitQueued(TrackedTransaction txn, int waitId) {
+    PendingWait wait = txn.findPendingWait(waitId);
+    if (wait != null && !wait.mayBeQueued) {
+      wait.mayBeQueued = true;
+      sendWaiterStatus(txn);
+      scheduleStatus(txn);
+    }
   }
 
   /**
@@ -186,7 +201,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
 
   private void handleQuery(
       int from, @Nullable TrackedTransaction txn, DetectorMessage.HolderQuery query) {
-    boolean isWaiting = txn != null && txn.firstPendingWait != null;
+    boolean isWaiting = txn != null && txn.mayBeQueued();
     loop.send(
         from,
         new DetectorMessage.HolderReply(query.shardId(), query.key(), query.txnId(), isWaiting));
@@ -205,7 +220,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   private boolean markBlocker(TrackedTransaction txn) {
     boolean isNew = !txn.isBlocker;
     txn.isBlocker = true;
-    if (txn.firstPendingWait != null) {
+    if (txn.mayBeQueued()) {
       scheduleStatus(txn);
     }
     return isNew;
@@ -237,7 +252,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
       if ((txn.isBlocker && !wait.knowsBlocksOthers)
           || (waitsElsewhere && !wait.knowsWaitsElsewhere)) {
         int leaderId = router.getLeader(wait.shardId);
-        if (leaderId != 0) {
+        if (leaderId != 0 && wait.mayBeQueued) {
           loop.send(
               leaderId,
               new DetectorMessage.WaiterStatus(

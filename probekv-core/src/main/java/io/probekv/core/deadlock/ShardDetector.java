@@ -58,7 +58,7 @@ public final class ShardDetector {
       monitor.monitorLock(lock);
       // Holders that are granted after the first waiter arrived get a handover notice instead.
       // The second waiter notifies the first if that is an upgrade.
-      if (lock.getWaiterCount() <= 2) {
+      if (lock.getWaiterCount() <= 2 && StalledLockMonitor.needsEveryHolder(waiter)) {
         notifyHolders(lock, owner);
       }
     }
@@ -168,6 +168,9 @@ public final class ShardDetector {
   private Map<LockOwner, WaitEdge> collectEdges(List<Waiter> waiters, long priority) {
     Map<LockOwner, WaitEdge> edges = new LinkedHashMap<>();
     for (Waiter waiter : waiters) {
+      if (!StalledLockMonitor.needsEveryHolder(waiter)) {
+        continue;
+      }
       for (Hold hold : waiter.getLock().listHolds()) {
         if (hold.getOwner() != waiter.getOwner() && hold.getOwner().getAge() <= priority) {
           edges.merge(

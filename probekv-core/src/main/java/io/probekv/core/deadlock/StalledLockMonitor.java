@@ -7,13 +7,13 @@ import io.probekv.core.lock.LockOwner.Flag;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
 import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.DetectorMessage;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * The periodic part of detection, which covers lost messages, long cycles and queue-order cycles.
@@ -27,19 +27,28 @@ final class StalledLockMonitor {
   /** Bounds the quadratic cost of one sort. */
   private static final int MAX_SORTED_WAITERS = 256;
 
+  // The samples of one refresh of a hot counter that can be on no hard cycle.
+  private static final int MAX_SAMPLED_HOLDERS = 32;
+  private static final int MAX_SAMPLED_SOFT_EDGES = 256;
+
   /**
    * Holds whose serial is at most {@code lastSerial} are stalled if they remain at {@code dueAtMs}.
+   *
+   * @param counterConflicts on a hot counter, the waiters that need every holder
    */
   private record Refresh(
-      Lock lock, long dueAtMs, long lastSerial, List<Waiter> previousCandidates) {}
+      Lock lock,
+      long dueAtMs,
+      long lastSerial,
+      List<Waiter> previousCandidates,
+      List<Waiter> counterConflicts) {}
 
   private final Loop loop;
   private final int shardId;
   private final LockTable<?> table;
   private final LocalWaitGraph graph;
   private final PathRouter pathRouter;
-  private final Set<Lock> monitoredLocks = new HashSet<>();
-  private final ArrayDeque<Refresh> refreshQueue = new ArrayDeque<>();
+  private final Map<Lock, Refresh> refreshByLock = new LinkedHashMap<>();
 
   StalledLockMonitor(
       Loop loop, int shardId, LockTable<?> table, LocalWaitGraph graph, PathRouter pathRouter) {
@@ -52,25 +61,30 @@ final class StalledLockMonitor {
 
   /** Monitors {@code lock} until it has no waiters. */
   void monitorLock(Lock lock) {
-    scheduleRefresh(lock, List.of());
+    if (!refreshByLock.containsKey(lock)) {
+      scheduleRefresh(lock, List.of(), List.of());
+    }
   }
 
-  private void scheduleRefresh(Lock lock, List<Waiter> candidates) {
-    if (monitoredLocks.add(lock)) {
-      refreshQueue.add(
-          new Refresh(
-              lock,
-              loop.getMonotonicMs() + DetectorLimits.REFRESH_INTERVAL_MS,
-              table.getLastSerial(),
-              candidates));
-    }
+  private void scheduleRefresh(Lock lock, List<Waiter> candidates, List<Waiter> counterConflicts) {
+    refreshByLock.put(
+        lock,
+        new Refresh(
+            lock,
+            loop.getMonotonicMs() + DetectorLimits.REFRESH_INTERVAL_MS,
+            table.getLastSerial(),
+            candidates,
+            counterConflicts));
   }
 
   void tick() {
     long nowMs = loop.getMonotonicMs();
-    while (!refreshQueue.isEmpty() && refreshQueue.getFirst().dueAtMs() <= nowMs) {
-      Refresh refresh = refreshQueue.removeFirst();
-      monitoredLocks.remove(refresh.lock());
+    while (!refreshByLock.isEmpty()) {
+      Refresh refresh = refreshByLock.values().iterator().next();
+      if (refresh.dueAtMs() > nowMs) {
+        return;
+      }
+      refreshByLock.remove(refresh.lock());
       if (refresh.lock().getWaiterCount() > 0) {
         sortParallelWaiters(refresh.lock());
         refreshLock(refresh);
@@ -84,10 +98,7 @@ final class StalledLockMonitor {
     Hold hold =
         lock == null
             ? null
-            : lock.listHolds().stream()
-                .filter(next -> next.getOwner().getTxnId().equals(reply.holder()))
-                .findFirst()
-                .orElse(null);
+            : lock.findMatchingHold(next -> next.getOwner().getTxnId().equals(reply.holder()));
     if (lock == null || hold == null) {
       return;
     }
@@ -95,8 +106,8 @@ final class StalledLockMonitor {
     hold.getOwner().clearFlag(Flag.REPORTED_WAITING);
     if (reply.isWaiting()) {
       hold.getOwner().setFlag(Flag.REPORTED_WAITING);
-      table.markCongested(hold);
-      for (Waiter waiter : lock.listWaiters(StalledLockMonitor::mayBeOnCycle, Integer.MAX_VALUE)) {
+
+      for (Waiter waiter : listShortcutSources(lock)) {
         if (waiter.getOwner() != hold.getOwner()) {
           pathRouter.sendSegment(List.of(graph.createHolderEdge(waiter, hold)));
         }
@@ -110,10 +121,15 @@ final class StalledLockMonitor {
     stalledHolds.removeIf(hold -> hold.getSerial() > refresh.lastSerial());
     List<Waiter> candidates =
         lock.listWaiters(StalledLockMonitor::mayBeOnCycle, MAX_QUEUE_ORDER_WAITERS);
+    List<Waiter> counterConflicts = List.of();
+    if (lock.hasManyAddHolders() && !stalledHolds.isEmpty()) {
+      counterConflicts = lock.listWaiters(StalledLockMonitor::needsEveryHolder, Integer.MAX_VALUE);
+      sendSampledSoftEdges(lock, stalledHolds);
+      stalledHolds =
+          counterConflicts.isEmpty() ? drawSample(stalledHolds, MAX_SAMPLED_HOLDERS) : stalledHolds;
+    }
     for (Hold hold : stalledHolds) {
-      if (hold.getOwner().hasFlag(Flag.REPORTED_WAITING)) {
-        table.markCongested(hold);
-      }
+
       if (!candidates.isEmpty() || !hold.getOwner().hasFlag(Flag.NOTICE_ACKNOWLEDGED)) {
         TxnId holder = hold.getOwner().getTxnId();
         loop.send(
@@ -129,7 +145,54 @@ final class StalledLockMonitor {
     if (!stalledHolds.isEmpty() || departedCount < MAX_QUEUE_ORDER_WAITERS / 2) {
       sendQueueOrderEdges(candidates);
     }
-    scheduleRefresh(lock, candidates);
+    scheduleRefresh(lock, candidates, counterConflicts);
+  }
+
+  /**
+   * Returns whether the edges from {@code waiter} to all holders are followed. On a hot counter,
+   * only those of a waiter that may be on a hard cycle are.
+   */
+  static boolean needsEveryHolder(Waiter waiter) {
+    return !waiter.getLock().hasManyAddHolders()
+        || (waiter.getMode() != LockMode.ADD && waiter.getOwner().mayBlockOthers());
+  }
+
+  private List<Waiter> listShortcutSources(Lock lock) {
+    Refresh refresh = refreshByLock.get(lock);
+    return refresh != null && lock.hasManyAddHolders()
+        ? refresh.counterConflicts().stream().filter(StalledLockMonitor::mayBeOnCycle).toList()
+        : lock.listWaiters(StalledLockMonitor::mayBeOnCycle, Integer.MAX_VALUE);
+  }
+
+  /** Holders outside a cycle leave, so repeated samples reach those on it. */
+  private void sendSampledSoftEdges(Lock lock, List<Hold> stalledHolds) {
+    List<Hold> waitingHolds =
+        stalledHolds.stream()
+            .filter(hold -> hold.getOwner().hasFlag(Flag.REPORTED_WAITING))
+            .toList();
+    if (waitingHolds.isEmpty()) {
+      return;
+    }
+    List<Waiter> adds =
+        drawSample(
+            lock.listWaiters(
+                waiter -> waiter.getMode() == LockMode.ADD && mayBeOnCycle(waiter),
+                Integer.MAX_VALUE),
+            MAX_SAMPLED_SOFT_EDGES);
+    for (Hold hold : drawSample(waitingHolds, MAX_SAMPLED_SOFT_EDGES / Math.max(1, adds.size()))) {
+      adds.forEach(add -> pathRouter.sendSegment(List.of(graph.createHolderEdge(add, hold))));
+    }
+  }
+
+  private <T> List<T> drawSample(List<T> elements, int maxSize) {
+    return elements.size() <= maxSize
+        ? elements
+        : loop.getRandom()
+            .ints(0, elements.size())
+            .distinct()
+            .limit(maxSize)
+            .mapToObj(elements::get)
+            .toList();
   }
 
   /**
@@ -166,7 +229,7 @@ final class StalledLockMonitor {
         index--;
       }
       if (index < sorted.size()) {
-        table.moveBefore(waiter, sorted.get(index).getSerial());
+        table.moveBefore(waiter, sorted.get(index));
       }
       if (lock.getWaiterCount() != waiterCount) {
         // The move caused a grant, so the listed waiters may no longer be queued.

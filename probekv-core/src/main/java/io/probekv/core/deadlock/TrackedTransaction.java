@@ -9,6 +9,13 @@ public class TrackedTransaction {
   static final class PendingWait {
     final int waitId;
     int shardId;
+
+    /**
+     * False for a prepare, which usually waits only for replication, until its shard reports it
+     * queued.
+     */
+    boolean mayBeQueued;
+
     // What the shard has acknowledged.
     boolean knowsBlocksOthers;
     boolean knowsWaitsElsewhere;
@@ -25,6 +32,7 @@ public class TrackedTransaction {
   private final String label;
   @Nullable PendingWait firstPendingWait;
   boolean isBlocker;
+  boolean hasSentPrepares;
   boolean isDetectionEnded;
   // The largest of its own age and the priorities of the probes that have reached it.
   long probePriority;
@@ -55,6 +63,14 @@ public class TrackedTransaction {
     return firstPendingWait != null && firstPendingWait.next != null;
   }
 
+  final boolean mayBeQueued() {
+    PendingWait wait = firstPendingWait;
+    while (wait != null && !wait.mayBeQueued) {
+      wait = wait.next;
+    }
+    return wait != null;
+  }
+
   final @Nullable PendingWait findPendingWait(int waitId) {
     PendingWait wait = firstPendingWait;
     while (wait != null && wait.waitId != waitId) {
@@ -73,6 +89,7 @@ public class TrackedTransaction {
       firstPendingWait = wait;
     }
     wait.shardId = shardId;
+    wait.mayBeQueued |= !hasSentPrepares;
     wait.knowsBlocksOthers = false;
     wait.knowsWaitsElsewhere = false;
   }

@@ -19,12 +19,17 @@ import org.jspecify.annotations.Nullable;
  * Decides, for one {@link LockTable}, which requests are granted, which wait, and who goes next.
  */
 final class GrantScheduler {
+  /**
+   * Longer than a victim takes to return. It would otherwise join the holders again before they
+   * drain.
+   */
+  private static final long VICTIM_EXCLUSION_MS = 1000;
+
   private record EndedWait(Waiter waiter, AcquireResult result) {}
 
   final Map<Key, Lock> locks = new HashMap<>();
   final Set<Lock> contendedLocks = new LinkedHashSet<>();
   final Map<TxnId, LockOwner> waitingOwners = new HashMap<>();
-  final ContentionAdmission admission;
   Consumer<LockOwner> handoverListener = owner -> {};
   long lastSerial;
   private final Loop loop;
@@ -34,13 +39,11 @@ final class GrantScheduler {
   GrantScheduler(Loop loop, LockTable.Listener<LockOwner> listener) {
     this.loop = loop;
     this.listener = listener;
-    this.admission = new ContentionAdmission(loop);
   }
 
   void releaseAll(LockOwner owner, @Nullable LockOwner successor) {
     List<Waiter> cancelled = owner.hasWaiters() ? owner.listWaiters() : null;
     if (cancelled != null) {
-      cancelled.forEach(admission::onWaiterCancelled);
       cancelled.forEach(this::removeWaiter);
     }
     Hold firstHold = owner.firstHold;
@@ -51,26 +54,20 @@ final class GrantScheduler {
     if (cancelled != null) {
       cancelled.forEach(waiter -> grantWaiters(waiter.lock));
     }
-    admission.releasePermit(owner);
-    admitDeferredWaiters();
   }
 
   void releaseLock(LockOwner owner, Key key) {
     Hold hold = owner.unlinkHold(key);
     if (hold != null) {
       releaseHold(hold, null);
-      admission.releasePermit(owner);
-      admitDeferredWaiters();
     }
   }
 
   void tick() {
-    List<Lock> deferredLocks = admission.listDeferredLocks();
-    admission.removeExpiredEntries();
-    // A deferred waiter may since have been found to block another transaction.
-    deferredLocks.forEach(this::grantWaiters);
-    admitDeferredWaiters();
-    for (Lock lock : contendedLocks.stream().filter(this::allowsPassing).toList()) {
+    for (Lock lock :
+        contendedLocks.stream()
+            .filter(next -> next.requireQueue().hasNonExclusiveWaiters() && allowsPassing(next))
+            .toList()) {
       for (Waiter waiter :
           lock.listWaiters(next -> lock.isCompatible(next.mode, null), Integer.MAX_VALUE)) {
         // A grant earlier in this loop ends or upgrades the same owner's other waiters.
@@ -86,11 +83,14 @@ final class GrantScheduler {
     Lock lock = hold.lock;
     lock.removeHold(hold);
     if (lock.firstHold == null) {
-      admission.onLockFreed(lock);
       if (lock.queue != null) {
         lock.queue.recordHandover(loop.getMonotonicMicros());
         lock.queue.promoteMostUrgentWaiter();
       }
+    }
+    if (lock.queue != null) {
+      lock.queue.isClosedUntilMs =
+          successor == null ? Long.MIN_VALUE : loop.getMonotonicMs() + VICTIM_EXCLUSION_MS;
     }
     Waiter preferred = successor == null ? null : lock.findWaiter(successor);
     if (preferred != null) {
@@ -115,6 +115,9 @@ final class GrantScheduler {
       }
       if (lock.isCompatible(mode, hold)) {
         if (hold == null) {
+          if (lock.queue != null) {
+            lock.queue.bypassLimit.recordBypass(lock.firstHold, lastSerial);
+          }
           lock.addHold(owner, ++lastSerial, mode, delta, floor);
         } else {
           lock.upgradeHold(hold);
@@ -159,34 +162,24 @@ final class GrantScheduler {
         && oldestHold.serial <= queue.blockedSinceSerial
         && queue.head != null
         && !queue.head.isUpgrade
+        && queue.bypassLimit.allowsBypass(oldestHold)
+        && loop.getMonotonicMs() >= queue.isClosedUntilMs
         && loop.getMonotonicMs() - queue.blockedSinceMs >= LockTable.CONVOY_DELAY_MS;
   }
 
   private boolean maySkipQueue(LockOwner owner, Lock lock) {
-    if (lock.queue == null) {
-      return lock.firstHold != null || admission.admitToFreeLock(owner, lock);
-    }
-    boolean passesDeferredWaiters = !owner.isDeferrable() && findNextWaiter(lock) == null;
-    return (passesDeferredWaiters || allowsPassing(lock)) && lock.findWaiter(owner) == null;
+    return lock.queue == null || (allowsPassing(lock) && lock.findWaiter(owner) == null);
   }
 
-  /** Returns the first waiter that admission does not defer. */
-  private @Nullable Waiter findNextWaiter(Lock lock) {
-    Waiter waiter = lock.getHead();
-    if (admission.isDeferred(lock)) {
-      while (waiter != null && waiter.owner.isDeferrable()) {
-        waiter = waiter.next;
-      }
+  /**
+   * Returns the head of the queue, after moving the earliest waiter there if it may not be passed
+   * again.
+   */
+  private @Nullable Waiter selectNextWaiter(WaitQueue queue) {
+    if (queue.head != null && exceedsBypassLimit(queue.head)) {
+      queue.moveToFront(queue.bypassLimit.getEarliest());
     }
-    return waiter;
-  }
-
-  private void admitDeferredWaiters() {
-    for (Lock lock = admission.admitNextWaiter();
-        lock != null;
-        lock = admission.admitNextWaiter()) {
-      grantWaiters(lock);
-    }
+    return queue.head;
   }
 
   private void enqueueWaiter(Waiter waiter) {
@@ -197,14 +190,15 @@ final class GrantScheduler {
     }
     WaitQueue queue = lock.queue;
     queue.insertBehindUpgrades(waiter, waiter.isUpgrade ? queue.head : null);
+    queue.bypassLimit.addWaiter(waiter);
     waiter.owner.linkWaiter(waiter);
-    admission.onWaiterQueued(waiter);
     waitingOwners.put(waiter.owner.getTxnId(), waiter.owner);
     queue.recordBlockedHead(loop.getMonotonicMs(), lastSerial);
   }
 
   private void removeWaiter(Waiter waiter) {
     waiter.lock.requireQueue().remove(waiter);
+    waiter.lock.requireQueue().bypassLimit.removeWaiter(waiter);
     LockOwner owner = waiter.owner;
     owner.unlinkWaiter(waiter);
     if (!owner.hasWaiters()) {
@@ -217,13 +211,12 @@ final class GrantScheduler {
   void grantWaiters(Lock lock) {
     WaitQueue queue = lock.queue;
     if (queue != null) {
-      Waiter next = findNextWaiter(lock);
+      Waiter next = selectNextWaiter(queue);
       while (next != null && tryEndWait(next)) {
-        next = findNextWaiter(lock);
+        next = selectNextWaiter(queue);
       }
       queue.recordBlockedHead(loop.getMonotonicMs(), lastSerial);
       if (queue.head == null) {
-        admission.onQueueEmptied(lock);
         lock.queue = null;
         contendedLocks.remove(lock);
       }
@@ -238,6 +231,21 @@ final class GrantScheduler {
     }
   }
 
+  /**
+   * Returns whether only the {@link BypassLimit} or a recent victim keeps {@code waiter} from being
+   * granted.
+   */
+  boolean exceedsBypassLimit(Waiter waiter) {
+    Lock lock = waiter.lock;
+    if (waiter.earlier == null || waiter.isUpgrade || !lock.isCompatible(waiter.mode, null)) {
+      return false;
+    }
+    WaitQueue queue = lock.requireQueue();
+    return !queue.bypassLimit.allowsBypass(lock.firstHold)
+        || (loop.getMonotonicMs() < queue.isClosedUntilMs
+            && waiter.owner.getAge() > Objects.requireNonNull(queue.head).owner.getAge());
+  }
+
   boolean tryEndWait(Waiter waiter) {
     Lock lock = waiter.lock;
     LockMode mode = applyEscrow(lock, waiter.mode, waiter.delta, waiter.floor);
@@ -247,8 +255,11 @@ final class GrantScheduler {
     }
     waiter.mode = mode;
     Hold hold = waiter.isUpgrade ? lock.findHold(waiter.owner) : null;
-    if (!lock.isCompatible(mode, hold)) {
+    if (!lock.isCompatible(mode, hold) || exceedsBypassLimit(waiter)) {
       return false;
+    }
+    if (hold == null && waiter.earlier != null) {
+      lock.requireQueue().bypassLimit.recordBypass(lock.firstHold, lastSerial);
     }
     endWait(waiter, AcquireResult.GRANTED);
     if (hold == null) {
@@ -282,7 +293,9 @@ final class GrantScheduler {
   }
 
   private void reportHandover(Lock lock, LockOwner newHolder) {
-    if (lock.queue != null && newHolder.setFlag(LockOwner.Flag.HANDOVER_PENDING)) {
+    if (lock.queue != null
+        && !lock.hasManyAddHolders()
+        && newHolder.setFlag(LockOwner.Flag.HANDOVER_PENDING)) {
       handoverListener.accept(newHolder);
     }
   }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The holders and waiters of one key. It exists only while it has either. */
 public final class Lock {
+  private static final int MAX_EAGER_ADD_HOLDERS = 8;
+
   final Key key;
   // Holds are linked in grant order.
   @Nullable Hold firstHold;
@@ -30,6 +32,23 @@ public final class Lock {
 
   public int getHoldCount() {
     return holdCount;
+  }
+
+  /**
+   * Returns whether it is a hot counter. Its holders are committing and rarely wait, so the
+   * detector contacts only those that stay.
+   */
+  public boolean hasManyAddHolders() {
+    return addCount > MAX_EAGER_ADD_HOLDERS;
+  }
+
+  /** Returns the first hold that matches {@code filter}, or null. */
+  public @Nullable Hold findMatchingHold(Predicate<Hold> filter) {
+    Hold hold = firstHold;
+    while (hold != null && !filter.test(hold)) {
+      hold = hold.next;
+    }
+    return hold;
   }
 
   public int getWaiterCount() {

@@ -86,10 +86,15 @@ public class LockOwner {
   }
 
   /**
-   * Returns whether, as far as this shard knows, delaying its request delays no other transaction.
+   * Returns whether, as far as this shard knows, it may hold a lock that another transaction waits
+   * for.
    */
-  final boolean isDeferrable() {
-    return isFirstRequest && !hasFlag(Flag.BLOCKS_OTHERS) && !hasParallelWaits();
+  public final boolean mayBlockOthers() {
+    return !isFirstRequest || hasFlag(Flag.BLOCKS_OTHERS) || hasParallelWaits();
+  }
+
+  public final boolean hasHolds() {
+    return firstHold != null;
   }
 
   public final boolean hasWaiters() {

@@ -111,15 +111,10 @@ public final class LockTable<O extends LockOwner> {
   /** Returns whether a transaction that holds no lock yet may request {@code key}. */
   public boolean admitsFirstLock(Key key) {
     Lock lock = scheduler.contendedLocks.isEmpty() ? null : findLock(key);
-    return lock == null
-        || lock.queue == null
-        || !(lock.queue.isOverloaded()
-            || scheduler.admission.hasExcessBacklog(lock, scheduler.waitingOwners.size()));
+    return lock == null || lock.queue == null || !lock.queue.isOverloaded();
   }
 
-  /**
-   * Admits deferred waiters, and lets compatible waiters pass a head that a stalled holder blocks.
-   */
+  /** Lets compatible waiters pass a head that a stalled holder blocks. */
   public void tick() {
     scheduler.tick();
   }
@@ -129,16 +124,10 @@ public final class LockTable<O extends LockOwner> {
    * ended.
    */
   public boolean grantOutOfOrder(Waiter waiter) {
+    raiseModeAtBypassLimit(waiter);
     boolean hasEnded = scheduler.tryEndWait(waiter);
     scheduler.grantWaiters(waiter.lock);
     return hasEnded;
-  }
-
-  /**
-   * Reports that {@code hold} is stalled and its owner waits, so first locks on its key are paced.
-   */
-  public void markCongested(Hold hold) {
-    scheduler.admission.markCongested(hold);
   }
 
   /**
@@ -153,11 +142,27 @@ public final class LockTable<O extends LockOwner> {
     if (target == null) {
       return false;
     }
+    raiseModeAtBypassLimit(waiter);
+    moveBefore(waiter, target);
+    return true;
+  }
+
+  /** Moves the queued {@code waiter} before {@code target}, which is earlier in the same queue. */
+  public void moveBefore(Waiter waiter, Waiter target) {
     WaitQueue queue = waiter.lock.requireQueue();
     queue.remove(waiter);
     queue.insertBehindUpgrades(waiter, target);
     scheduler.grantWaiters(waiter.lock);
-    return true;
+  }
+
+  /**
+   * A waiter that may not join the holders waits for them. In exclusive mode its edges to them are
+   * hard, so its cycle gets a victim.
+   */
+  private void raiseModeAtBypassLimit(Waiter waiter) {
+    if (scheduler.exceedsBypassLimit(waiter)) {
+      waiter.mode = LockMode.EXCLUSIVE;
+    }
   }
 
   /** Sets the callback for an owner whose {@code HANDOVER_PENDING} flag has just been set. */

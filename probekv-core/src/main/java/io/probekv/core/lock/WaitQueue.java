@@ -10,7 +10,7 @@ final class WaitQueue {
   /** A promotion considers this many waiters. See journal/grant-order.md. */
   private static final int PROMOTION_WINDOW = 64;
 
-  /** How often a head may be passed by a promotion, which bounds its extra wait. 0 gives FIFO. */
+  /** Promotions stop once this many handovers have passed the earliest waiter. 0 gives FIFO. */
   private static final int MAX_PASS_COUNT = 8;
 
   /** Below the default lock timeout, so that a request is refused at once instead of timing out. */
@@ -26,9 +26,17 @@ final class WaitQueue {
       Comparator.comparing((Waiter waiter) -> waiter.owner.hasFlag(LockOwner.Flag.BLOCKS_OTHERS))
           .thenComparingInt(Waiter::getWaitId);
 
+  final BypassLimit bypassLimit = new BypassLimit();
   @Nullable Waiter head;
   @Nullable Waiter tail;
   int length;
+
+  /**
+   * Until this time, after a victim has released the lock, no request joins the holders past an
+   * older head.
+   */
+  long isClosedUntilMs = Long.MIN_VALUE;
+
   private int exclusiveCount;
 
   /**
@@ -69,6 +77,10 @@ final class WaitQueue {
     return exclusiveCount * meanHandoverIntervalMicros > MAX_EXPECTED_WAIT_MICROS;
   }
 
+  boolean hasNonExclusiveWaiters() {
+    return length > exclusiveCount;
+  }
+
   void addBlocker(Waiter waiter) {
     if (waiter.wasQueuedExclusive) {
       blockers.add(waiter);
@@ -78,7 +90,7 @@ final class WaitQueue {
   /** Moves the waiter whose grant frees the most other transactions to the front. */
   void promoteMostUrgentWaiter() {
     Waiter first = head;
-    if (first == null || first.passCount >= MAX_PASS_COUNT) {
+    if (first == null || bypassLimit.getHandoverCount() >= MAX_PASS_COUNT) {
       return;
     }
     Waiter selected = first;
@@ -93,7 +105,7 @@ final class WaitQueue {
       selected = blockers.iterator().next();
     }
     if (selected != first) {
-      first.passCount++;
+
       moveToFront(selected);
     }
   }

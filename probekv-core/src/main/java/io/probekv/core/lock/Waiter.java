@@ -16,10 +16,11 @@ public final class Waiter {
   long delta;
   long floor;
   boolean isUpgrade;
-  int passCount;
-  int missedPermitCount;
+
   @Nullable Waiter previous;
   @Nullable Waiter next;
+  @Nullable Waiter earlier;
+  @Nullable Waiter later;
   @Nullable Waiter previousOfOwner;
   @Nullable Waiter nextOfOwner;
 

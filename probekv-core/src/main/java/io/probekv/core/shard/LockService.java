@@ -12,22 +12,24 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's transactions and their locks: turns a call for several keys into one result, within
  * its timeout.
  */
-final class LockService implements LockTable.Listener<ShardTransaction> {
+final class LockService
+    implements LockTable.Listener<ShardTransaction>, ContentionAdmission.Listener {
   /** Receives the result of each call, never from inside the lock table. */
   interface Listener {
     void onCallGranted(ShardTransaction transaction, ShardMessage.LockingCall call);
@@ -44,22 +46,29 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
   private final LockTable<ShardTransaction> table;
   private final ShardDetector detector;
   private final EarlyRelease earlyRelease;
+  private final ContentionAdmission admission;
   private final HotKeySampler hotKeys = new HotKeySampler();
   private final Map<TxnId, ShardTransaction> transactions = new LinkedHashMap<>();
-  private final Set<ShardTransaction> waiters = new LinkedHashSet<>();
+  private final TreeSet<ShardTransaction.Wait> waitsByDeadline =
+      new TreeSet<>(
+          Comparator.comparingLong((ShardTransaction.Wait wait) -> wait.deadlineMs)
+              .thenComparingLong(wait -> wait.transaction.lockToken)
+              .thenComparingInt(wait -> wait.call.waitId()));
   private final ArrayDeque<EndedWait> endedWaits = new ArrayDeque<>();
   private long nextLockToken;
-
-  /** No wait times out before this time. */
-  private long earliestDeadlineMs = Long.MAX_VALUE;
 
   LockService(Leadership leadership, Listener listener) {
     this.leadership = leadership;
     this.listener = listener;
     table = new LockTable<>(leadership.loop, this);
     earlyRelease = new EarlyRelease(leadership, table);
+    admission = new ContentionAdmission(leadership, table, this);
     detector = new ShardDetector(leadership.loop, leadership.shardId, table);
     nextLockToken = (leadership.loop.getRandom().nextLong() >>> 2) + 1;
+  }
+
+  static String describeOverloadedKey(Key key) {
+    return "admits no new transaction to the lock queue of " + key;
   }
 
   static String describeFailedAdd(Key key) {
@@ -74,6 +83,22 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
 
   EarlyRelease getEarlyRelease() {
     return earlyRelease;
+  }
+
+  ContentionAdmission getAdmission() {
+    return admission;
+  }
+
+  /**
+   * A deferred call has no edges, so it joins its queues as soon as the detector looks for them.
+   */
+  void handleDetectorMessage(int senderId, DetectorMessage.ToShard message) {
+    if (message instanceof DetectorMessage.WaiterProbe probe) {
+      admission.admitWithoutPermit(probe.waiter());
+    } else if (message instanceof DetectorMessage.WaiterStatus status) {
+      admission.admitWithoutPermit(status.waiter());
+    }
+    detector.handleMessage(senderId, message);
   }
 
   ShardDetector getDetector() {
@@ -120,9 +145,45 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
     return null;
   }
 
-  /** Requests all locks of {@code call} at once. */
+  /** Requests all locks of {@code call} at once, unless admission defers it. */
   void acquireLocks(ShardTransaction transaction, ShardMessage.LockingCall call) {
     transaction.setFirstRequest(call.options().first());
+    if (call instanceof ShardMessage.Acquire acquire && admission.deferCall(transaction, acquire)) {
+      addWait(transaction, call);
+    } else {
+      requestLocks(transaction, call, null);
+    }
+  }
+
+  @Override
+  public void onCallAdmitted(ShardTransaction transaction, ShardMessage.Acquire call) {
+    requestLocks(transaction, call, transaction.findWait(call.waitId()));
+  }
+
+  @Override
+  public void onCallRefused(ShardTransaction transaction, Key congestedKey) {
+    failTransaction(transaction, ErrorCode.OVERLOADED, describeOverloadedKey(congestedKey));
+  }
+
+  private ShardTransaction.Wait addWait(
+      ShardTransaction transaction, ShardMessage.LockingCall call) {
+    ShardTransaction.Wait wait =
+        new ShardTransaction.Wait(
+            transaction, call, leadership.loop.getMonotonicMs() + call.options().timeoutMs());
+    transaction.waits.add(wait);
+    waitsByDeadline.add(wait);
+    return wait;
+  }
+
+  private void removeWait(ShardTransaction.Wait wait) {
+    wait.transaction.waits.remove(wait);
+    waitsByDeadline.remove(wait);
+  }
+
+  private void requestLocks(
+      ShardTransaction transaction,
+      ShardMessage.LockingCall call,
+      ShardTransaction.@Nullable Wait deferral) {
     int queuedKeyCount = 0;
     if (call instanceof ShardMessage.Acquire acquire) {
       transaction.readsUncommitted = acquire.readsUncommitted();
@@ -131,10 +192,10 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
         if (acquire.readsUncommitted()) {
           earlyRelease.releaseRequestedLock(key);
         }
-        queuedKeyCount +=
-            table.acquire(transaction, call.waitId(), key, acquire.mode()) == AcquireResult.QUEUED
-                ? 1
-                : 0;
+        boolean isQueued =
+            table.acquire(transaction, call.waitId(), key, acquire.mode()) == AcquireResult.QUEUED;
+        queuedKeyCount += isQueued ? 1 : 0;
+        admission.recordRequest(acquire, key, isQueued);
       }
     } else {
       for (Write write : ((ShardMessage.Prepare) call).writes()) {
@@ -151,13 +212,14 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
       }
     }
     if (queuedKeyCount == 0 && !awaitCommittedValues(transaction, call)) {
+      if (deferral != null) {
+        removeWait(deferral);
+      }
       listener.onCallGranted(transaction, call);
       return;
     }
-    long deadlineMs = leadership.loop.getMonotonicMs() + call.options().timeoutMs();
-    earliestDeadlineMs = Math.min(earliestDeadlineMs, deadlineMs);
-    transaction.waits.add(new ShardTransaction.Wait(call, deadlineMs, Math.max(1, queuedKeyCount)));
-    waiters.add(transaction);
+    ShardTransaction.Wait wait = deferral != null ? deferral : addWait(transaction, call);
+    wait.queuedKeyCount = Math.max(1, queuedKeyCount);
     if (queuedKeyCount > 0) {
       detector.onRequestQueued(transaction, call.waitId(), call.options().probes());
     }
@@ -177,9 +239,10 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
     transaction.released = true;
     transactions.remove(transaction.getTxnId());
     if (!transaction.waits.isEmpty()) {
+      transaction.waits.forEach(waitsByDeadline::remove);
       transaction.waits.clear();
-      waiters.remove(transaction);
     }
+    admission.releasePermit(transaction.getTxnId());
     table.releaseAll(transaction, successor);
     if (transaction.blockedReads != null) {
       transaction.blockedReads.forEach(SnapshotReader.BlockedRead::onWriterReleased);
@@ -214,22 +277,14 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
     hotKeys.tick(nowMs);
     detector.tick();
     processEndedWaits();
-    if (nowMs < earliestDeadlineMs) {
-      return;
-    }
-    earliestDeadlineMs = Long.MAX_VALUE;
-    for (ShardTransaction transaction : List.copyOf(waiters)) {
-      for (ShardTransaction.Wait wait : transaction.waits) {
-        if (wait.deadlineMs <= nowMs) {
-          failCall(
-              transaction,
-              wait.call,
-              ErrorCode.LOCK_TIMEOUT,
-              "did not grant a lock within " + wait.call.options().timeoutMs() + " ms");
-          break;
-        }
-        earliestDeadlineMs = Math.min(earliestDeadlineMs, wait.deadlineMs);
-      }
+    admission.tick();
+    while (!waitsByDeadline.isEmpty() && waitsByDeadline.first().deadlineMs <= nowMs) {
+      ShardTransaction.Wait wait = waitsByDeadline.first();
+      failCall(
+          wait.transaction,
+          wait.call,
+          ErrorCode.LOCK_TIMEOUT,
+          "did not grant a lock within " + wait.call.options().timeoutMs() + " ms");
     }
   }
 
@@ -238,6 +293,7 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
     endedWaits.clear();
     detector.close();
     for (ShardTransaction transaction : transactions.values()) {
+      admission.releasePermit(transaction.getTxnId());
       transaction.waits.forEach(wait -> redirectCall(wait.call));
       if (transaction.isVotePending() && transaction.request != null) {
         redirectCall(transaction.request);
@@ -263,10 +319,7 @@ final class LockService implements LockTable.Listener<ShardTransaction> {
       } else if (wait.queuedKeyCount > 1) {
         wait.queuedKeyCount--;
       } else if (!awaitCommittedValues(transaction, wait.call)) {
-        transaction.waits.remove(wait);
-        if (transaction.waits.isEmpty()) {
-          waiters.remove(transaction);
-        }
+        removeWait(wait);
         listener.onCallGranted(transaction, wait.call);
       }
     }

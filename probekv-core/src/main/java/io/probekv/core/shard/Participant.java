@@ -183,9 +183,7 @@ final class Participant implements LockService.Listener {
     Key overloadedKey = locks.findOverloadedKey(call);
     return overloadedKey == null
         ? null
-        : new Vote.Refused(
-            ErrorCode.OVERLOADED,
-            "admits no new transaction to the lock queue of " + overloadedKey);
+        : new Vote.Refused(ErrorCode.OVERLOADED, LockService.describeOverloadedKey(overloadedKey));
   }
 
   private @Nullable String findPrepareRefusalReason(

@@ -86,7 +86,7 @@ public final class ShardHost {
     Shard shard = shards.get(message.shardId());
     ShardLeader leader = shard == null ? null : shard.getLeader();
     if (leader != null) {
-      leader.getLocks().getDetector().handleMessage(senderId, message);
+      leader.getLocks().handleDetectorMessage(senderId, message);
     }
   }
 

@@ -72,6 +72,8 @@ final class ShardLeader {
       snapshots.readSnapshot(read);
     } else if (message instanceof ShardMessage.Release release) {
       participant.releaseUnprepared(release);
+    } else if (message instanceof ShardMessage.PermitMessage permit) {
+      locks.getAdmission().handleMessage(senderId, permit);
     } else if (message instanceof ShardMessage.Cancel cancel) {
       participant.getVoter().cancelPrepare(cancel);
     } else if (message instanceof ShardMessage.RefuseQueuedPrepare request) {

@@ -40,14 +40,15 @@ final class ShardTransaction extends LockOwner {
 
   /** A call that waits for locks. */
   static final class Wait {
+    final ShardTransaction transaction;
     final ShardMessage.LockingCall call;
     final long deadlineMs;
     int queuedKeyCount;
 
-    Wait(ShardMessage.LockingCall call, long deadlineMs, int queuedKeyCount) {
+    Wait(ShardTransaction transaction, ShardMessage.LockingCall call, long deadlineMs) {
+      this.transaction = transaction;
       this.call = call;
       this.deadlineMs = deadlineMs;
-      this.queuedKeyCount = queuedKeyCount;
     }
   }
 

@@ -79,6 +79,7 @@ final class Transaction extends TrackedTransaction {
   /** From now on only the participants' votes can end the transaction. */
   void markPreparesSent(WriteCommit commit) {
     preparedCommit = commit;
+    coordinator.detector.onCommitStarted(this);
   }
 
   Snapshot getSnapshot() {
@@ -182,6 +183,7 @@ final class Transaction extends TrackedTransaction {
     ShardCall call = findCall(waitId);
     if (call != null) {
       call.recordQueued(senderId);
+      coordinator.detector.onWaitQueued(this, waitId);
     }
   }
 

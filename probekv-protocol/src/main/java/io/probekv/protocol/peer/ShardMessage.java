@@ -203,4 +203,46 @@ public sealed interface ShardMessage extends PeerMessage {
   record UnresolvedReport(
       int shardId, int senderShardId, @Fixed long timestamp, long[] startTimestamps)
       implements ShardMessage {}
+
+  /**
+   * Admission of a transaction to congested keys, between its first shard and the shard that has
+   * their permits.
+   */
+  sealed interface PermitMessage extends Query {
+    /**
+     * One message after each admission has a {@code conflictSample}: 0 if the first lock was free,
+     * and otherwise an estimate of a transaction's number of lock requests.
+     */
+    int NO_SAMPLE = -1;
+
+    /** The state of a request. Only a repeated request is answered with {@code QUEUED}. */
+    enum Status {
+      GRANTED,
+      QUEUED,
+      REFUSED
+    }
+
+    /**
+     * Asks for a permit, or renews one. The sender has {@code congestedKeyCount} congested keys.
+     */
+    @Tag(70)
+    record RequestPermit(
+        int shardId,
+        int senderShardId,
+        TxnId txnId,
+        int congestedKeyCount,
+        boolean isRenewal,
+        int conflictSample)
+        implements PermitMessage {}
+
+    /** Answers {@link RequestPermit}. */
+    @Tag(71)
+    record PermitReply(int shardId, int senderShardId, TxnId txnId, Status status)
+        implements PermitMessage {}
+
+    /** Returns a permit, or cancels a request. */
+    @Tag(72)
+    record ReleasePermit(int shardId, int senderShardId, TxnId txnId, int conflictSample)
+        implements PermitMessage {}
+  }
 }

@@ -1,0 +1,254 @@
+package io.probekv.core.shard;
+
+import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.runtime.Interval;
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.ShardMessage.PermitMessage;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Defers a transaction's first request for a congested key until a {@link PermitPool} admits it, so
+ * that a backlog does not turn into thrashing. A shard may have too few such keys for a limit of
+ * its own, so neighbouring shards share the pool of one of their leaders. See
+ * journal/contention-admission.md.
+ */
+final class ContentionAdmission {
+  /** Receives the end of each deferral. */
+  interface Listener {
+    void onCallAdmitted(ShardTransaction transaction, ShardMessage.Acquire call);
+
+    void onCallRefused(ShardTransaction transaction, Key congestedKey);
+  }
+
+  private static final int SHARDS_PER_POOL = 128;
+  private static final long RESEND_INTERVAL_MS = 300;
+
+  /** Bounds how long stalled transactions keep others out. */
+  private static final long MAX_RENEWAL_MS = 5000;
+
+  /** After this much silence, which exceeds an election, the shard also uses its own pool. */
+  private static final long POOL_TIMEOUT_MS = 1500;
+
+  /**
+   * Shorter lock timeouts limit thrashing by themselves, and deferring such requests only makes
+   * them fail.
+   */
+  private static final long MIN_LOCK_TIMEOUT_MS = 250;
+
+  /**
+   * Further back, a request returns its permit: the queue already admits one transaction at a time.
+   */
+  private static final int MAX_QUEUE_LENGTH_WITH_PERMIT = 4;
+
+  /** A transaction that has, or waits for, a permit. */
+  private static final class Applicant {
+    final ShardTransaction transaction;
+    final ShardMessage.Acquire call;
+    final Key key;
+    final int poolShardId;
+
+    /** The time of its deferral, and then of its admission. */
+    long sinceMs;
+
+    int conflictSample = PermitMessage.NO_SAMPLE;
+
+    Applicant(ShardTransaction transaction, ShardMessage.Acquire call, Key key, int poolShardId) {
+      this.transaction = transaction;
+      this.call = call;
+      this.key = key;
+      this.sinceMs = transaction.createdMs;
+      this.poolShardId = poolShardId;
+    }
+
+    int takeConflictSample() {
+      int sample = conflictSample;
+      conflictSample = PermitMessage.NO_SAMPLE;
+      return sample;
+    }
+  }
+
+  private final Leadership leadership;
+  private final Loop loop;
+  private final LockTable<?> table;
+  private final Listener listener;
+  private final PermitPool ownPool;
+  private final CongestedKeys congestedKeys = new CongestedKeys();
+  private final Interval resendInterval = new Interval(RESEND_INTERVAL_MS);
+  private final Map<TxnId, Applicant> deferred = new LinkedHashMap<>();
+  private final Map<TxnId, Applicant> admitted = new LinkedHashMap<>();
+  private long poolDeadlineMs = Long.MAX_VALUE;
+
+  ContentionAdmission(Leadership leadership, LockTable<?> table, Listener listener) {
+    this.leadership = leadership;
+    this.loop = leadership.loop;
+    this.table = table;
+    this.listener = listener;
+    this.ownPool = new PermitPool(loop, leadership.shardId);
+  }
+
+  /**
+   * Returns whether {@code call} must wait for the {@link Listener} before it requests its locks.
+   */
+  boolean deferCall(ShardTransaction transaction, ShardMessage.Acquire call) {
+    if (call.waitId() != 1
+        || call.mode() != LockMode.EXCLUSIVE
+        || call.options().timeoutMs() < MIN_LOCK_TIMEOUT_MS) {
+      return false;
+    }
+    for (Key key : call.keys()) {
+      // A repeated call may have its locks already.
+      if (congestedKeys.containsKey(key) && !transaction.hasHolds()) {
+        Applicant applicant = new Applicant(transaction, call, key, findPoolShardId());
+        deferred.put(call.txnId(), applicant);
+        sendRequest(applicant);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void recordRequest(ShardMessage.Acquire call, Key key, boolean isQueued) {
+    if (call.mode() == LockMode.EXCLUSIVE && (isQueued || !call.options().first())) {
+      congestedKeys.recordRequest(call, key, isQueued, loop.getMonotonicMs());
+    }
+  }
+
+  /**
+   * Ends any deferral of {@code txnId}, which has other requests and so may be part of a deadlock.
+   */
+  void admitWithoutPermit(TxnId txnId) {
+    Applicant applicant = deferred.get(txnId);
+    if (applicant != null) {
+      releasePermit(txnId);
+      listener.onCallAdmitted(applicant.transaction, applicant.call);
+    }
+  }
+
+  /** Returns the permit of {@code txnId}, or cancels its request for one. */
+  void releasePermit(TxnId txnId) {
+    if (!admitted.isEmpty()) {
+      sendRelease(admitted.remove(txnId));
+    }
+    if (!deferred.isEmpty()) {
+      sendRelease(deferred.remove(txnId));
+    }
+  }
+
+  void handleMessage(int senderId, PermitMessage message) {
+    if (message instanceof PermitMessage.RequestPermit request) {
+      ownPool.requestPermit(senderId, request);
+    } else if (message instanceof PermitMessage.ReleasePermit release) {
+      ownPool.releasePermit(release);
+    } else {
+      handleReply((PermitMessage.PermitReply) message);
+    }
+  }
+
+  void tick() {
+    long nowMs = loop.getMonotonicMs();
+    congestedKeys.removeExpiredKeys(nowMs);
+    ownPool.tick();
+    if (!resendInterval.tryStart(nowMs)) {
+      return;
+    }
+    for (Applicant applicant : deferred.values()) {
+      if (nowMs - applicant.sinceMs >= RESEND_INTERVAL_MS) {
+        congestedKeys.recordLongDeferral(applicant.key, nowMs);
+        sendRequest(applicant);
+      }
+    }
+    for (Applicant applicant : admitted.values()) {
+      long elapsedMs = nowMs - applicant.sinceMs;
+      if (nowMs - applicant.transaction.createdMs >= RESEND_INTERVAL_MS
+          && elapsedMs < MAX_RENEWAL_MS) {
+        sendToPool(createRequest(applicant, true));
+      }
+    }
+  }
+
+  private PermitMessage.RequestPermit createRequest(Applicant applicant, boolean isRenewal) {
+    return new PermitMessage.RequestPermit(
+        applicant.poolShardId,
+        leadership.shardId,
+        applicant.call.txnId(),
+        congestedKeys.getKeyCount(),
+        isRenewal,
+        applicant.takeConflictSample());
+  }
+
+  private void handleReply(PermitMessage.PermitReply reply) {
+    if (reply.senderShardId() != leadership.shardId) {
+      poolDeadlineMs = Long.MAX_VALUE;
+    }
+    Applicant applicant =
+        reply.status() == PermitMessage.Status.QUEUED ? null : deferred.get(reply.txnId());
+    if (applicant == null) {
+      return;
+    }
+    if (reply.status() == PermitMessage.Status.REFUSED) {
+      congestedKeys.recordLongDeferral(applicant.key, loop.getMonotonicMs());
+      listener.onCallRefused(applicant.transaction, applicant.key);
+      return;
+    }
+    deferred.remove(reply.txnId());
+    applicant.sinceMs = loop.getMonotonicMs();
+    admitted.put(reply.txnId(), applicant);
+    listener.onCallAdmitted(applicant.transaction, applicant.call);
+    Lock lock = table.findLock(applicant.key);
+    if (lock != null && lock.getWaiterCount() > MAX_QUEUE_LENGTH_WITH_PERMIT) {
+      releasePermit(reply.txnId());
+    } else {
+      applicant.conflictSample =
+          applicant.transaction.hasWaiters() ? congestedKeys.getLastDeepWaitId() : 0;
+    }
+  }
+
+  private void sendRequest(Applicant applicant) {
+    long nowMs = loop.getMonotonicMs();
+    PermitMessage.RequestPermit request = createRequest(applicant, false);
+    sendToPool(request);
+    poolDeadlineMs = Math.min(poolDeadlineMs, nowMs + POOL_TIMEOUT_MS);
+    if (nowMs >= poolDeadlineMs && applicant.poolShardId != leadership.shardId) {
+      ownPool.requestPermit(loop.getServerId(), request);
+    }
+  }
+
+  private void sendRelease(@Nullable Applicant applicant) {
+    if (applicant != null) {
+      PermitMessage.ReleasePermit release =
+          new PermitMessage.ReleasePermit(
+              applicant.poolShardId,
+              leadership.shardId,
+              applicant.call.txnId(),
+              applicant.takeConflictSample());
+      sendToPool(release);
+      ownPool.releasePermit(release);
+    }
+  }
+
+  private void sendToPool(PermitMessage message) {
+    int leaderId = leadership.environment.router.getLeader(message.shardId());
+    if (leaderId != 0) {
+      loop.send(leaderId, message);
+    }
+  }
+
+  /**
+   * Divides the slots into equal ranges, and returns the first shard of the range in which this
+   * shard ends.
+   */
+  private int findPoolShardId() {
+    ClusterMap map = leadership.environment.router.getClusterMap();
+    int rangeSlotCount =
+        Key.SLOT_COUNT / Math.max(1, Integer.highestOneBit(map.shards().size() / SHARDS_PER_POOL));
+    return map.findShard((leadership.endSlot - 1) / rangeSlotCount * rangeSlotCount).id();
+  }
+}

@@ -1,0 +1,144 @@
+package io.probekv.core.shard;
+
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.ShardMessage.PermitMessage;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Limits the transactions that run on the congested keys of a group of shards, and adapts the limit
+ * to their conflict rate. It affects only throughput, so it lives in one leader's memory.
+ */
+final class PermitPool {
+  private static final int MIN_PERMIT_COUNT = 4;
+  private static final double MIN_PERMITS_PER_KEY = 0.02;
+  private static final double INITIAL_PERMITS_PER_KEY = 0.13;
+  private static final double MAX_PERMITS_PER_KEY = 2;
+
+  /** Throughput peaks when transactions wait about this often. */
+  private static final double TARGET_CONFLICTS_PER_TRANSACTION = 0.75;
+
+  private static final double ADAPTATION_GAIN = 0.003;
+
+  /** Requests and permits expire unless their shard repeats them. */
+  private static final long LEASE_MS = 1000;
+
+  /** Bounds the backlog that lasting overload leaves, and so the time to recover from it. */
+  private static final long MAX_BACKLOG_MS = 2000;
+
+  /** On slow links a few requests reach {@code MAX_BACKLOG_MS} without any overload. */
+  private static final int MIN_REFUSED_BACKLOG_SIZE = 128;
+
+  private static final int MAX_BACKLOG_SIZE = 50_000;
+
+  private record Entry(
+      int serverId, PermitMessage.RequestPermit request, long firstSeenMs, long lastSeenMs) {}
+
+  private final Loop loop;
+  private final int shardId;
+
+  private final Map<TxnId, Entry> backlog = new LinkedHashMap<>();
+  private final Map<TxnId, Entry> permits = new LinkedHashMap<>();
+  private final Map<Integer, Entry> lastRequestByShard = new LinkedHashMap<>();
+  private int congestedKeyCount;
+  private double permitsPerKey = INITIAL_PERMITS_PER_KEY;
+
+  PermitPool(Loop loop, int shardId) {
+    this.shardId = shardId;
+    this.loop = loop;
+  }
+
+  void requestPermit(int senderId, PermitMessage.RequestPermit request) {
+    long nowMs = loop.getMonotonicMs();
+    Entry queued = backlog.get(request.txnId());
+    Entry entry =
+        new Entry(senderId, request, queued == null ? nowMs : queued.firstSeenMs(), nowMs);
+    Entry previous = lastRequestByShard.remove(request.senderShardId());
+    lastRequestByShard.put(request.senderShardId(), entry);
+    congestedKeyCount +=
+        request.congestedKeyCount()
+            - (previous == null ? 0 : previous.request().congestedKeyCount());
+    if (request.isRenewal()) {
+      backlog.remove(request.txnId());
+      adaptLimit(request.conflictSample());
+      permits.put(request.txnId(), entry);
+    } else if (permits.containsKey(request.txnId())) {
+      sendReply(entry, PermitMessage.Status.GRANTED);
+    } else if (queued != null) {
+      backlog.put(request.txnId(), entry);
+      sendReply(entry, PermitMessage.Status.QUEUED);
+    } else if (isOverloaded()) {
+      sendReply(entry, PermitMessage.Status.REFUSED);
+    } else {
+      backlog.put(request.txnId(), entry);
+      grantPermits();
+    }
+  }
+
+  void releasePermit(PermitMessage.ReleasePermit release) {
+    backlog.remove(release.txnId());
+    permits.remove(release.txnId());
+    adaptLimit(release.conflictSample());
+    grantPermits();
+  }
+
+  private void adaptLimit(int conflictSample) {
+    // A limit that delays no request has no effect on the conflict rate.
+    if (conflictSample != PermitMessage.NO_SAMPLE && !backlog.isEmpty()) {
+      double factor = 1 + ADAPTATION_GAIN * (TARGET_CONFLICTS_PER_TRANSACTION - conflictSample);
+      permitsPerKey =
+          Math.max(MIN_PERMITS_PER_KEY, Math.min(MAX_PERMITS_PER_KEY, permitsPerKey * factor));
+    }
+  }
+
+  void tick() {
+    long nowMs = loop.getMonotonicMs();
+    permits.values().removeIf(this::hasExpired);
+    while (!lastRequestByShard.isEmpty()
+        && nowMs - getFirst(lastRequestByShard).lastSeenMs() >= CongestedKeys.TTL_MS) {
+      congestedKeyCount -= removeFirst(lastRequestByShard).request().congestedKeyCount();
+    }
+    grantPermits();
+  }
+
+  private boolean isOverloaded() {
+    return backlog.size() >= MAX_BACKLOG_SIZE
+        || (backlog.size() >= MIN_REFUSED_BACKLOG_SIZE
+            && loop.getMonotonicMs() - getFirst(backlog).firstSeenMs() >= MAX_BACKLOG_MS);
+  }
+
+  private void grantPermits() {
+    while (!backlog.isEmpty()
+        && permits.size() < MIN_PERMIT_COUNT + (int) (permitsPerKey * congestedKeyCount)) {
+      Entry entry = removeFirst(backlog);
+      if (!hasExpired(entry)) {
+        permits.put(entry.request().txnId(), entry);
+        sendReply(entry, PermitMessage.Status.GRANTED);
+      }
+    }
+  }
+
+  private void sendReply(Entry entry, PermitMessage.Status status) {
+    loop.send(
+        entry.serverId(),
+        new PermitMessage.PermitReply(
+            entry.request().senderShardId(), shardId, entry.request().txnId(), status));
+  }
+
+  private boolean hasExpired(Entry entry) {
+    return loop.getMonotonicMs() - entry.lastSeenMs() >= LEASE_MS;
+  }
+
+  private static Entry getFirst(Map<?, Entry> entries) {
+    return entries.values().iterator().next();
+  }
+
+  private static Entry removeFirst(Map<?, Entry> entries) {
+    Iterator<Entry> iterator = entries.values().iterator();
+    Entry first = iterator.next();
+    iterator.remove();
+    return first;
+  }
+}

@@ -1,0 +1,101 @@
+package io.probekv.deadlock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Six congested keys of shard 2 get four permits from shard 1. Each test starts with all of them in
+ * use.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // ScriptedTransaction records every reply.
+class ContentionAdmissionTest {
+  private final DeadlockFixture fixture = DeadlockFixture.createWithFixedLeaders(1);
+  private final List<Key> keys = new ArrayList<>();
+  private final List<ScriptedTransaction> holders = new ArrayList<>();
+  private final Key plainKey = fixture.cluster.findKey(3, "plain");
+  private final ScriptedTransaction deferred;
+  private final CompletableFuture<Reply> deferredRead;
+
+  ContentionAdmissionTest() {
+    ScriptedTransaction deep = fixture.beginHolder(Key.of("first"));
+    fixture.awaitGrant(deep.lockExclusive(Key.of("second")));
+    for (int i = 0; i < 6; i++) {
+      keys.add(fixture.cluster.findKey(2, "wallet" + i));
+      fixture.awaitGrant(deep.lockExclusive(keys.get(i)));
+    }
+    deep.rollBack();
+    for (Key key : keys.subList(0, 4)) {
+      ScriptedTransaction holder = beginTransaction();
+      fixture.awaitGrant(holder.lockExclusive(key));
+      holders.add(holder);
+    }
+    deferred = beginTransaction();
+    deferredRead = deferred.lockExclusive(keys.get(4));
+    fixture.simulator.runForMs(1500);
+    assertThat(deferredRead).isNotDone();
+  }
+
+  @Test
+  void endOfATransactionAdmitsTheNext() {
+    holders.get(0).rollBack();
+    assertGrantWithin(20);
+  }
+
+  @Test
+  void requestOfALockHolderIsNotDeferred() {
+    assertThat(
+            fixture.awaitFirstGrant(
+                List.of(fixture.beginHolder(plainKey).lockExclusive(keys.get(5)))))
+        .isLessThan(10);
+  }
+
+  @Test
+  void deferredTransactionThatBlocksAPermitHolderIsAdmitted() {
+    fixture.awaitGrant(deferred.lockExclusive(plainKey));
+    holders.get(0).lockExclusive(plainKey);
+    assertGrantWithin(20);
+  }
+
+  @Test
+  void stalledTransactionsLoseTheirPermits() {
+    assertGrantWithin(5000);
+  }
+
+  @Test
+  void permitWhoseReleaseIsLostExpires() {
+    fixture
+        .cluster
+        .getNetwork()
+        .addFilter(
+            envelope -> !(envelope.message() instanceof ShardMessage.PermitMessage.ReleasePermit));
+    holders.get(0).rollBack();
+    assertGrantWithin(1100);
+  }
+
+  @Test
+  void shardUsesItsOwnPoolWhileTheSharedOneIsUnreachable() {
+    fixture
+        .cluster
+        .getNetwork()
+        .addFilter(
+            envelope ->
+                !(envelope.message() instanceof ShardMessage.PermitMessage message
+                    && message.shardId() == 1));
+    assertGrantWithin(2200);
+  }
+
+  private ScriptedTransaction beginTransaction() {
+    return fixture.beginTransaction(fixture.cluster.getLeaderId(2), fixture.allocateAge());
+  }
+
+  private void assertGrantWithin(double limitMs) {
+    assertThat(fixture.awaitFirstGrant(List.of(deferredRead))).isLessThan(limitMs);
+  }
+}

@@ -1,0 +1,120 @@
+package io.probekv.deadlock;
+
+import io.probekv.protocol.ErrorCode;
+import io.probekv.sim.SimProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Open-loop lock contention on a simulated cluster of any size. Simulated CPUs are infinitely fast.
+ */
+@Command(
+    name = "contention",
+    description = "Measure goodput and latency of group transfers or locking checkouts.")
+public final class ContentionSimulation implements Runnable {
+  private static final long STALL_INTERVAL_MS = 5000;
+
+  @Option(names = "--servers")
+  int serverCount = 399;
+
+  @Option(names = "--shards")
+  int shardCount = 798;
+
+  @Option(names = "--wallets")
+  int walletCount = 2000;
+
+  @Option(names = "--fee-accounts")
+  int feeAccountCount = 64;
+
+  @Option(
+      names = "--checkouts",
+      description = "Lock a customer, merchants and a fee account instead of wallets.")
+  boolean runsCheckouts;
+
+  @Option(names = "--rate", description = "Arrivals per second.")
+  int rate = 1500;
+
+  @Option(names = "--hop-ms", description = "The one-way delay between servers.")
+  int hopMs = 8;
+
+  @Option(names = "--stall-ms", description = "Pause a random server this long, every 5 s.")
+  int stallMs;
+
+  @Option(
+      names = "--cap",
+      description = "If positive, replace admission by this global limit on concurrency.")
+  int concurrencyCap;
+
+  @Option(names = "--seconds", description = "The first third is not measured.")
+  int durationSeconds = 15;
+
+  @Option(names = "--seed")
+  long seed = 1;
+
+  @Override
+  public void run() {
+    System.out.println(measureLoad());
+  }
+
+  /**
+   * The commits per second and latency percentiles of the measured part, and the commits of every
+   * second.
+   */
+  record Result(
+      long commitRate,
+      long p50Ms,
+      long p90Ms,
+      long p99Ms,
+      Map<ErrorCode, Integer> abortCounts,
+      List<Long> timeline) {}
+
+  Result measureLoad() {
+    DeadlockFixture fixture =
+        DeadlockFixture.createWithClientDefaults(seed, hopMs, serverCount, shardCount);
+    LockingLoad load =
+        runsCheckouts
+            ? LockingLoad.createCheckouts(fixture, feeAccountCount)
+            : LockingLoad.createGroupTransfers(fixture, walletCount);
+    load.finalCodes = List.of(ErrorCode.OVERLOADED, ErrorCode.LOCK_TIMEOUT);
+    load.concurrencyCap = concurrencyCap;
+    load.scheduleArrivals(rate, durationSeconds * 1000L);
+    if (stallMs > 0) {
+      scheduleStall(fixture);
+    }
+    List<Long> timeline = new ArrayList<>();
+    for (int second = 0; second < durationSeconds; second++) {
+      if (second == durationSeconds / 3) {
+        load.latenciesMicros.clear();
+      }
+      long startMs = fixture.simulator.getNowMs();
+      fixture.simulator.runForMs(1000);
+      timeline.add(load.countCommits(startMs, startMs + 1000));
+    }
+    long[] sorted = load.latenciesMicros.longStream().sorted().toArray();
+    return new Result(
+        sorted.length / (durationSeconds - durationSeconds / 3),
+        getPercentileMs(sorted, 50),
+        getPercentileMs(sorted, 90),
+        getPercentileMs(sorted, 99),
+        load.abortCounts,
+        timeline);
+  }
+
+  private static long getPercentileMs(long[] sortedMicros, int percent) {
+    return sortedMicros.length == 0 ? 0 : sortedMicros[sortedMicros.length * percent / 100] / 1000;
+  }
+
+  private void scheduleStall(DeadlockFixture fixture) {
+    fixture.simulator.scheduleMs(
+        STALL_INTERVAL_MS,
+        () -> {
+          SimProcess process = fixture.cluster.getServer(fixture.drawServerId()).getProcess();
+          process.pause();
+          fixture.simulator.scheduleMs(stallMs, process::resume);
+          scheduleStall(fixture);
+        });
+  }
+}

@@ -1,0 +1,116 @@
+package io.probekv.deadlock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.core.deadlock.ShardDetector;
+import io.probekv.core.lock.AcquireResult;
+import io.probekv.core.lock.LockOwner;
+import io.probekv.core.lock.LockTable;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.ProbeAttachment;
+import io.probekv.sim.SimLoop;
+import io.probekv.sim.SimNetwork;
+import io.probekv.sim.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * One lock table and its detector, with scripted coordinators: 500 stalled add holders, a
+ * settlement, and 10,000 adds behind it.
+ */
+final class StalledCounter implements LockTable.Listener<LockOwner> {
+  private static final Key KEY = Key.of("counter");
+  private static final int HOLDER_COUNT = 500;
+  private static final int WAITER_COUNT = 10_000;
+  private static final int TICK_MS = 25;
+  private static final int STALL_TICK_COUNT = 80;
+
+  /** {@code nanosPerAdd} is real time, and includes the simulated delivery of messages. */
+  record Result(long messagesPerSecond, long nanosPerAdd) {}
+
+  private final Simulator simulator = new Simulator(1);
+  private final SimLoop loop = new SimNetwork(simulator).startProcess(1, 1).getLoop(0);
+  private final LockTable<LockOwner> table = new LockTable<>(loop, this);
+  private final ShardDetector detector = new ShardDetector(loop, 1, table);
+  private long ownerCount;
+  private long messageCount;
+
+  /**
+   * {@code waitingShare} of the holders wait elsewhere, and that share of the adds block another
+   * transaction.
+   */
+  Result measureSettlement(double waitingShare) {
+    loop.setMessageHandler(
+        (from, message) -> {
+          messageCount++;
+          if (message instanceof DetectorMessage.HolderQuery query) {
+            detector.handleMessage(
+                1,
+                new DetectorMessage.HolderReply(
+                    1, KEY, query.txnId(), query.txnId().sequence() % 100 < 100 * waitingShare));
+          }
+        });
+    long startNanos = System.nanoTime();
+    LockOwner firstHolder = requestLock(LockMode.ADD, false);
+    LockOwner settlement = requestLock(LockMode.EXCLUSIVE, false);
+    runTick();
+    // The convoy rule lets these pass, but none after the first holder's release.
+    List<LockOwner> owners = new ArrayList<>();
+    for (int i = 0; i < HOLDER_COUNT; i++) {
+      owners.add(requestLock(LockMode.ADD, false));
+    }
+    table.releaseAll(firstHolder, null);
+    owners.add(settlement);
+    for (int i = 1; i <= WAITER_COUNT; i++) {
+      owners.add(requestLock(LockMode.ADD, simulator.drawBoolean(waitingShare)));
+      if (i % (WAITER_COUNT / STALL_TICK_COUNT) == 0) {
+        runTick();
+      }
+    }
+    assertThat(table.findLock(KEY).getWaiterCount()).isEqualTo(WAITER_COUNT + 1);
+    owners.forEach(owner -> table.releaseAll(owner, null));
+    assertThat(table.getLocks()).isEmpty();
+    return new Result(
+        messageCount * 1000 / (STALL_TICK_COUNT * TICK_MS),
+        (System.nanoTime() - startNanos) / (HOLDER_COUNT + WAITER_COUNT));
+  }
+
+  @Override
+  public void onWaitEnded(LockOwner owner, int waitId, Key key, AcquireResult result) {
+    detector.takeBlockingNotice(owner);
+  }
+
+  @Override
+  public OptionalLong readCounter(Key key) {
+    return OptionalLong.of(0);
+  }
+
+  private LockOwner requestLock(LockMode mode, boolean blocksOthers) {
+    ownerCount++;
+    LockOwner owner = new LockOwner(new TxnId(1, 0, 1, ownerCount), ownerCount, "");
+    owner.setFirstRequest(mode != LockMode.ADD);
+    AcquireResult result =
+        mode == LockMode.ADD
+            ? table.acquireAdd(owner, 2, KEY, 1, Write.NO_FLOOR)
+            : table.acquire(owner, 2, KEY, mode);
+    if (result == AcquireResult.QUEUED) {
+      detector.onRequestQueued(
+          owner,
+          2,
+          blocksOthers
+              ? new ProbeAttachment(ownerCount, ownerCount, loop.getWallClockMicros() / 1000)
+              : null);
+    }
+    return owner;
+  }
+
+  private void runTick() {
+    simulator.runForMs(TICK_MS);
+    detector.tick();
+  }
+}
