@@ -27,6 +27,7 @@ final class CommandLog {
     final List<Runnable> callbacks = new ArrayList<>();
     private long index;
     private int payloadBytes;
+    private boolean hasWaitedOneTick;
   }
 
   private final Loop loop;
@@ -66,10 +67,22 @@ final class CommandLog {
     }
   }
 
-  /** Appends {@code command} in order, but proposes it only with the next entry or tick. */
+  /**
+   * Appends {@code command} in order, but proposes it only with the next entry, or after a whole
+   * tick.
+   */
   void appendLazily(ShardCommand command) {
     open.commands.add(command);
     open.callbacks.add(NO_CALLBACK);
+  }
+
+  /** Proposes the lazy commands that no entry has carried since the previous call. */
+  void flushIdleCommands() {
+    if (open.hasWaitedOneTick) {
+      flushCommands();
+    } else {
+      open.hasWaitedOneTick = !open.commands.isEmpty();
+    }
   }
 
   void flushCommands() {

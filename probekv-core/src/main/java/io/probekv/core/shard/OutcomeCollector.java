@@ -1,6 +1,5 @@
 package io.probekv.core.shard;
 
-import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.ShardBroadcast;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.peer.ShardMessage;
@@ -27,10 +26,20 @@ final class OutcomeCollector {
 
   private static final long URGENT_ROUND_PERIOD_MS = 4_000;
 
+  /** Hundreds of queries at once would delay this server's commits. */
+  private static final int MAX_QUERIES_PER_TICK = 3;
+
+  /**
+   * Lengthens the period in a large cluster, so that a shard's query rate does not grow with it.
+   */
+  private static final long PERIOD_PER_SHARD_MS = 50;
+
+  private static final long REPLY_TIMEOUT_MS = 1000;
+
   private final Leadership leadership;
 
-  private final Interval attemptInterval = new Interval(1000);
   private final IntOpenHashSet pendingShardIds = new IntOpenHashSet();
+  private final IntArrayList unsentShardIds = new IntArrayList();
   private final IntArrayList reportedShardIds = new IntArrayList();
   private final LongArrayList unresolvedTimestamps = new LongArrayList();
 
@@ -39,6 +48,8 @@ final class OutcomeCollector {
 
   private long roundStartMs;
   private int attemptCount;
+  private long roundPeriodMs = ROUND_PERIOD_MS;
+  private long nextAttemptMs;
 
   OutcomeCollector(Leadership leadership) {
     this.leadership = leadership;
@@ -50,9 +61,17 @@ final class OutcomeCollector {
 
   void tick() {
     long nowMs = leadership.loop.getMonotonicMs();
-    if (!attemptInterval.tryStart(nowMs)) {
-      return;
+    if (nowMs >= nextAttemptMs && unsentShardIds.isEmpty()) {
+      nextAttemptMs = nowMs + REPLY_TIMEOUT_MS;
+      startAttempt(nowMs);
     }
+    for (int i = 0; i < MAX_QUERIES_PER_TICK && !unsentShardIds.isEmpty(); i++) {
+      sendQuery(unsentShardIds.popInt());
+      nextAttemptMs = nowMs + REPLY_TIMEOUT_MS;
+    }
+  }
+
+  private void startAttempt(long nowMs) {
     if (roundTimestamp == 0 && isRoundDue(nowMs)) {
       startRound(nowMs);
     }
@@ -62,7 +81,7 @@ final class OutcomeCollector {
     if (attemptCount++ == MAX_ROUND_ATTEMPTS) {
       finishRound();
     } else {
-      pendingShardIds.forEach((int shardId) -> sendQuery(shardId));
+      unsentShardIds.addAll(pendingShardIds);
     }
   }
 
@@ -81,7 +100,7 @@ final class OutcomeCollector {
     // Expired keys are deleted below the floor, which only a round raises.
     return (outcomeCount > 0 || leadership.state.hasExpiringKeys())
         && nowMs - roundStartMs
-            >= (outcomeCount > URGENT_OUTCOME_COUNT ? URGENT_ROUND_PERIOD_MS : ROUND_PERIOD_MS);
+            >= (outcomeCount > URGENT_OUTCOME_COUNT ? URGENT_ROUND_PERIOD_MS : roundPeriodMs);
   }
 
   private void startRound(long nowMs) {
@@ -93,6 +112,7 @@ final class OutcomeCollector {
       roundStartMs = nowMs;
       attemptCount = 0;
       pendingShardIds.addAll(collectShardsToAsk());
+      roundPeriodMs = Math.max(ROUND_PERIOD_MS, pendingShardIds.size() * PERIOD_PER_SHARD_MS);
     }
   }
 
@@ -128,6 +148,7 @@ final class OutcomeCollector {
             roundTimestamp, silentShardIds.toIntArray(), unresolvedTimestamps.toLongArray()));
     roundTimestamp = 0;
     pendingShardIds.clear();
+    unsentShardIds.clear();
     reportedShardIds.clear();
     unresolvedTimestamps.clear();
   }

@@ -111,7 +111,7 @@ final class ShardLeader {
     collector.tick();
     splitter.tick();
     snapshots.expireReads();
-    leadership.log.flushCommands();
+    leadership.log.flushIdleCommands();
   }
 
   void close() {

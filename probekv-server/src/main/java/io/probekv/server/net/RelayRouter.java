@@ -1,7 +1,6 @@
 package io.probekv.server.net;
 
 import io.micrometer.core.instrument.Counter;
-import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.PeerMessage;
@@ -24,7 +23,10 @@ import java.util.function.IntFunction;
  */
 public final class RelayRouter {
   private static final long TICK_MS = 100;
-  private static final long LEASE_RENEWAL_MS = 1000;
+
+  /** Each tick renews a share of the leases, so that a relay never forwards all at once. */
+  private static final int TICKS_PER_RENEWAL = 10;
+
   private static final long LEASE_MS = 1500;
 
   /** How long messages between a hot server and a relay are collected into one frame. */
@@ -42,8 +44,9 @@ public final class RelayRouter {
   private final RelaySelector selector;
   private final Int2ObjectOpenHashMap<Lease> leasesByTargetId = new Int2ObjectOpenHashMap<>();
   private final List<DelayedMessage> batch = new ArrayList<>();
-  private final Interval renewalInterval = new Interval(LEASE_RENEWAL_MS);
+
   private final Counter forwardedCounter;
+  private long tickCount;
   private int servedServerId;
   private long servedUntilMs;
 
@@ -153,12 +156,12 @@ public final class RelayRouter {
     loop.schedule(TICK_MS, this::tick);
     long nowMs = loop.getMonotonicMs();
     leasesByTargetId.values().removeIf(lease -> lease.expiryMs() <= nowMs);
-    if (selector.updateRelays(nowMs, TICK_MS) || renewalInterval.tryStart(nowMs)) {
-      for (int peerId : selector.listPeerIds()) {
-        int relayId = selector.getRelayId(peerId);
-        if (relayId != 0) {
-          network.handleMessage(relayId, new RelayedMessage(loop.getServerId(), peerId, LEASE));
-        }
+    boolean haveRelaysChanged = selector.updateRelays(nowMs, TICK_MS);
+    tickCount++;
+    for (int peerId : selector.listPeerIds()) {
+      int relayId = selector.getRelayId(peerId);
+      if (relayId != 0 && (haveRelaysChanged || (tickCount + peerId) % TICKS_PER_RENEWAL == 0)) {
+        network.handleMessage(relayId, new RelayedMessage(loop.getServerId(), peerId, LEASE));
       }
     }
   }

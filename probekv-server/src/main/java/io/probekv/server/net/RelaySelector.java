@@ -16,7 +16,7 @@ final class RelaySelector {
   /** With fewer senders, direct frames batch well enough. */
   private static final int MIN_SENDER_COUNT = 24;
 
-  private static final int START_MESSAGES_PER_SECOND = 2400;
+  private static final int START_MESSAGES_PER_SECOND = 4800;
   private static final int MESSAGES_PER_SECOND_PER_RELAY = 2000;
   private static final int MESSAGES_PER_PREPARE = 2;
   private static final int MAX_RELAYS_PER_ZONE = 5;
