@@ -15,6 +15,7 @@ final class LinkMonitor {
 
   private long firstPingMs = NOT_WAITING;
   private long nextPingMs;
+  private long lastInputMs;
 
   /** Returns whether a ping must accompany {@code message}, and if so records it as sent. */
   boolean tryStartPing(PeerMessage message, long nowMs) {
@@ -30,8 +31,20 @@ final class LinkMonitor {
     firstPingMs = NOT_WAITING;
   }
 
+  void recordInput(long nowMs) {
+    lastInputMs = nowMs;
+  }
+
+  long getLastInputMs() {
+    return lastInputMs;
+  }
+
+  /**
+   * A connection that delivers other messages is only slow: TCP soon stops if either direction is
+   * cut.
+   */
   boolean isSilent(long nowMs) {
-    return nowMs - firstPingMs >= REPLY_TIMEOUT_MS;
+    return nowMs - Math.max(firstPingMs, lastInputMs) >= REPLY_TIMEOUT_MS;
   }
 
   private static boolean indicatesDelay(PeerMessage message) {

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.probekv.client.transport.FrameWriter;
+import io.probekv.protocol.peer.LinkPing;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.WireReader;
@@ -108,7 +109,12 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     loop.beginTurn();
     WireReader input = (WireReader) frame;
     while (input.hasRemaining()) {
-      receiver.handleMessage(peerId, CODEC.read(input));
+      PeerMessage message = CODEC.read(input);
+      if (message instanceof LinkPing ping && !ping.isReply()) {
+        sendMessage(new LinkPing(true));
+      } else {
+        receiver.handleMessage(peerId, message);
+      }
     }
   }
 

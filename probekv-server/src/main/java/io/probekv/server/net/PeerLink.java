@@ -81,12 +81,11 @@ final class PeerLink {
   }
 
   private void receiveMessage(int senderId, PeerMessage message) {
-    if (!(message instanceof LinkPing ping)) {
-      receiver.handleMessage(senderId, message);
-    } else if (ping.isReply()) {
+    monitor.recordInput(loop.getMonotonicMs());
+    if (message instanceof LinkPing) {
       monitor.recordReply();
     } else {
-      sendMessage(new LinkPing(true));
+      receiver.handleMessage(senderId, message);
     }
   }
 
@@ -101,8 +100,8 @@ final class PeerLink {
     }
   }
 
-  void delayAcknowledgements() {
-    if (connection != null && connection.isOpen()) {
+  void delayAcknowledgements(long minInputMs) {
+    if (monitor.getLastInputMs() >= minInputMs && connection != null && connection.isOpen()) {
       connection.delayAcknowledgements();
     }
   }

@@ -89,7 +89,9 @@ public final class PeerTransport {
 
   private void delayAcknowledgements() {
     loop.schedule(ACKNOWLEDGEMENT_MODE_PERIOD_MS, this::delayAcknowledgements);
-    linksByServerId.values().forEach(PeerLink::delayAcknowledgements);
+    // The kernel changes the mode when its 40 ms timer for an acknowledgement expires.
+    long minInputMs = loop.getMonotonicMs() - 3 * ACKNOWLEDGEMENT_MODE_PERIOD_MS;
+    linksByServerId.values().forEach(link -> link.delayAcknowledgements(minInputMs));
   }
 
   private PeerLink getLink(int serverId) {

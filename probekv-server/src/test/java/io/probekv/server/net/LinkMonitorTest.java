@@ -15,6 +15,14 @@ class LinkMonitorTest {
   private final LinkMonitor monitor = new LinkMonitor();
 
   @Test
+  void linkThatDeliversOtherMessagesIsNotSilent() {
+    assertThat(monitor.tryStartPing(SEARCH, 1000)).isTrue();
+    monitor.recordInput(1150);
+    assertThat(monitor.isSilent(1349)).isFalse();
+    assertThat(monitor.isSilent(1350)).isTrue();
+  }
+
+  @Test
   void ordinaryCommitTrafficSendsNoPing() {
     assertThat(monitor.tryStartPing(DECISION, 1000)).isFalse();
     assertThat(monitor.isSilent(9000)).isFalse();
