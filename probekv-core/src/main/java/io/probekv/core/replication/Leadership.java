@@ -39,6 +39,7 @@ final class Leadership {
   private final long firstIndex;
   private final List<LogSender> senders = new ArrayList<>();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+  private final AppendScheduler scheduler;
   private boolean isConfirmationScheduled;
   private int removedServerId;
   private @Nullable LogSender transferTarget;
@@ -51,6 +52,7 @@ final class Leadership {
     context = replica.context;
     log = replica.log;
     firstIndex = log.getLastIndex() + 1;
+    scheduler = new AppendScheduler(replica, senders);
     for (int memberId : log.getMembership().getMembers()) {
       if (memberId != context.serverId) {
         senders.add(new LogSender(replica, memberId, 0));
@@ -103,6 +105,7 @@ final class Leadership {
       replica.becomeFollower();
       return;
     }
+    scheduler.tick();
     senders.forEach(LogSender::tick);
     if (transferTarget != null && !applier.isServing() && !replica.isTransferring()) {
       transferTarget = null;
@@ -116,7 +119,7 @@ final class Leadership {
   long appendEntry(int type, byte[] payload) {
     log.appendEntries(
         log.getLastIndex() + 1, List.of(new LogEntry(replica.getTerm(), type, payload)));
-    senders.forEach(LogSender::sendEntries);
+    scheduler.sendEntry(payload.length);
     return log.getLastIndex();
   }
 
@@ -129,16 +132,21 @@ final class Leadership {
     if (sender != null) {
       sender.handleReply(reply);
       continueTransfer();
-      advanceCommitIndex();
+      advanceCommitIndex(sender);
     }
   }
 
   void advanceCommitIndex() {
+    advanceCommitIndex(null);
+  }
+
+  private void advanceCommitIndex(@Nullable LogSender answeredSender) {
     long index = getQuorumValue(log.getDurableIndex(), LogSender::getMatchIndex);
     // Counting replicas commits only entries of the leader's own term.
     if (index >= firstIndex) {
       log.advanceCommitIndex(index);
     }
+    scheduler.recordProgress(answeredSender, getConfirmedSequence());
     if (removedServerId != 0 && !isMembershipChanging()) {
       replica.notifyIfRemoved(removedServerId);
       removedServerId = 0;
@@ -190,12 +198,7 @@ final class Leadership {
     if (confirmations.isEmpty()) {
       return;
     }
-    for (LogSender sender : senders) {
-      if (!sender.isProbing()
-          && sender.getLastSentSequence() < confirmations.getLast().sequence()) {
-        sender.sendHeartbeat();
-      }
-    }
+    scheduler.sendConfirmation(confirmations.getLast().sequence());
     completeConfirmations();
   }
 
@@ -203,12 +206,16 @@ final class Leadership {
     if (confirmations.isEmpty()) {
       return;
     }
-    long confirmedSequence = getQuorumValue(Long.MAX_VALUE, LogSender::getAcknowledgedSequence);
+    long confirmedSequence = getConfirmedSequence();
     while (!confirmations.isEmpty()
         && confirmations.getFirst().sequence() < confirmedSequence
         && confirmations.getFirst().readIndex() <= applier.getAppliedIndex()) {
       confirmations.removeFirst().onConfirmed().run();
     }
+  }
+
+  private long getConfirmedSequence() {
+    return getQuorumValue(Long.MAX_VALUE, LogSender::getAcknowledgedSequence);
   }
 
   boolean isMembershipChanging() {
@@ -272,6 +279,7 @@ final class Leadership {
   }
 
   private void proposeMembership(List<Integer> voters, List<Integer> learners) {
+    scheduler.startTrial();
     appendEntry(
         EntryTypes.MEMBERSHIP,
         EntryTypes.MEMBERSHIP_CODEC.encode(
@@ -336,11 +344,13 @@ final class Leadership {
   }
 
   private void stopServing() {
+    scheduler.startTrial();
     confirmations.clear();
     applier.stopServing();
   }
 
   void close() {
+    scheduler.close();
     senders.forEach(LogSender::close);
     stopServing();
   }

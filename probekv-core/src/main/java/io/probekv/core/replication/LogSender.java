@@ -37,7 +37,7 @@ final class LogSender {
   private final Replica replica;
   private final HostContext context;
   private final RaftLog log;
-  private final RoundTripEstimator roundTrip = new RoundTripEstimator();
+  private final RoundTripEstimator roundTrip;
   private final ArrayDeque<SentAppend> inFlight = new ArrayDeque<>();
   private long inFlightBytes;
   private long nextIndex;
@@ -59,6 +59,11 @@ final class LogSender {
 
   private long recoveryNonce;
   private Condition condition = Condition.IMPAIRED;
+  private boolean isDeferred;
+
+  /** While deferred, entries after this index wait for the next flush. */
+  private long flushedIndex;
+
   private boolean isProbing;
   private boolean isReading;
   private boolean isClosed;
@@ -70,6 +75,7 @@ final class LogSender {
     this.catchUpId = catchUpId;
     context = replica.context;
     log = replica.log;
+    roundTrip = new RoundTripEstimator(context);
     nextIndex = log.getLastIndex() + 1;
     firstValidSequence = replica.drawSequence();
     lastReplyAtMs = context.nowMs;
@@ -113,7 +119,7 @@ final class LogSender {
         2L * Timeouts.HEARTBEAT_MS + Math.min(roundTrip.getEstimateMs(), Timeouts.HEARTBEAT_MS);
     return condition == Condition.HEALTHY
         && !isProbing
-        && nextIndex > log.getLastIndex()
+        && nextIndex > getLastDueIndex()
         && matchIndex >= log.getMembership().index()
         && getSilenceMs() <= limitMs
         && (inFlight.isEmpty() || context.nowMs - inFlight.getFirst().sentAtMs() <= limitMs);
@@ -139,9 +145,10 @@ final class LogSender {
     if (!isProbing && getSilenceMs() > Timeouts.UNRESPONSIVE_MS) {
       rewindTo(nextIndex);
     }
+
     // Recent entries and replies do the work of a heartbeat. Stalled ones need it to reveal a loss.
     boolean isStreaming =
-        getSilenceMs() <= Timeouts.TICK_MS
+        (isDeferred || getSilenceMs() <= Timeouts.TICK_MS)
             && !inFlight.isEmpty()
             && context.nowMs - inFlight.getLast().sentAtMs() <= Timeouts.TICK_MS;
     if (context.isHeartbeatTick() && !isStreaming) {
@@ -153,10 +160,25 @@ final class LogSender {
     sendAppend(List.of());
   }
 
+  void setDeferred(boolean isDeferred) {
+    this.isDeferred = isDeferred;
+    flushDeferredEntries();
+  }
+
+  void flushDeferredEntries() {
+    flushedIndex = log.getLastIndex();
+    sendEntries();
+  }
+
+  private long getLastDueIndex() {
+    return isDeferred ? flushedIndex : log.getLastIndex();
+  }
+
   void sendEntries() {
     while (!isProbing
         && !isReading
-        && nextIndex <= log.getLastIndex()
+        && !isClosed
+        && nextIndex <= getLastDueIndex()
         && inFlightBytes < WINDOW_BYTES
         && inFlight.size() < WINDOW_APPENDS) {
       List<LogEntry> entries = collectCachedEntries();
@@ -213,7 +235,7 @@ final class LogSender {
     }
     RaftMessage.Header header = createHeader();
     lastSentSequence = header.sequence();
-    roundTrip.onRequestSent(lastSentSequence, context.nowMs);
+    roundTrip.onRequestSent(lastSentSequence);
     context.loop.send(
         peerId,
         new RaftMessage.Append(
@@ -266,7 +288,7 @@ final class LogSender {
 
   private void recordContact(long sequence, Condition reported) {
     lastReplyAtMs = context.nowMs;
-    roundTrip.onReplyReceived(sequence, context.nowMs);
+    roundTrip.onReplyReceived(sequence);
     if (sequence >= acknowledgedSequence) {
       acknowledgedSequence = sequence;
       condition = reported;

@@ -29,12 +29,18 @@ public interface Loop {
   long getWallClockMicros();
 
   /**
-   * Returns how long input has recently had to wait for this loop. A single long turn or pause does
-   * not count.
+   * Returns how long input has recently had to wait for this loop or its network. A single long
+   * turn or pause does not count.
    */
   default int getQueueingDelayMicros() {
     return 0;
   }
+
+  /**
+   * Takes the excess of one round trip over the shortest to the same peer, for {@link
+   * #getQueueingDelayMicros}.
+   */
+  default void recordNetworkDelay(long delayMicros) {}
 
   /** Returns a source whose sequence differs on every loop and after every restart. */
   RandomGenerator getRandom();

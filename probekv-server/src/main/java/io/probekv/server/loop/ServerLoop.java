@@ -49,6 +49,7 @@ public final class ServerLoop implements Loop, Executor {
   private final Thread thread;
   private final ManualIoEventLoop eventLoop;
   private final TurnPacer pacer;
+  private final NetworkDelayFilter networkDelay = new NetworkDelayFilter();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
   /** Indexed by the target loop; this loop's own element is its local queue. */
@@ -159,7 +160,15 @@ public final class ServerLoop implements Loop, Executor {
 
   @Override
   public int getQueueingDelayMicros() {
-    return (int) (pacer.getShortestRecentTurnNanos() / 1000);
+    return (int)
+        Math.max(
+            pacer.getShortestRecentTurnNanos() / 1000,
+            networkDelay.getDelayMicros(getMonotonicMicros()));
+  }
+
+  @Override
+  public void recordNetworkDelay(long delayMicros) {
+    networkDelay.recordSample(delayMicros, getMonotonicMicros());
   }
 
   @Override

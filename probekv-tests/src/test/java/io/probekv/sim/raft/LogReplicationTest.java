@@ -75,6 +75,9 @@ class LogReplicationTest {
   @Test
   void commitIndexRidesOnTheNextAppend() {
     cluster.commitValue();
+    // Server 3 is then the deferred follower.
+    delayDisks(2, 3);
+    cluster.commitValues(0, 200, 0);
     List<Envelope> appends = cluster.network.recordMessages(sent -> sent.to() == 2);
     long startedAtMs = cluster.simulator.getNowMs();
     cluster.commitValues(0, 1000, 0);

@@ -1,0 +1,41 @@
+# Deferring the second follower
+
+## Problem
+
+On two-core virtual machines at the fleet's rate per server, half of all messages between servers were Raft's:
+5.9 of 12.2 a payment. An entry holds about one command there, so each costs four packets and three fsyncs.
+An fsync took about 200 µs of CPU on those machines.
+
+## Options
+
+48 servers, `payments` at 18,000/s with 8 fee accounts. Settings changed every 6 s in one warm cluster, in three
+rounds. Each figure is the median over a phase's seconds.
+
+| Variant | p50, ms | p99, ms |
+|---|---|---|
+| Both followers at once | 26.8, 26.9, 27.0 | 65, 67, 70 |
+| One follower deferred (chosen) | 25.0, 25.1, 25.4 | 59, 64, 69 |
+| Deferred, and at most three small appends in flight | 25.7, 26.8, 26.9 | 56, 62, 63 |
+| Both at once, at 28,000/s | 38.9, 44.8 | 101, 108 |
+| Deferred, at 28,000/s | 37.4, 41.9 | 96, 102 |
+
+One sampled server sent 5,800 packets a second with both followers served at once, and 4,400 to 5,200 with one
+deferred and appends coalesced. The latency gain is much smaller than expected from that.
+
+Limiting the appends in flight trades median for tail within the noise, and a limit of one added 5 ms. It was
+removed; [the patch](deferred-follower-coalescing.patch) restores it.
+
+## The timeout
+
+A request that is overdue goes to both followers, so a failed follower costs one timeout.
+
+| Timeout | Result |
+|---|---|
+| Twice the median latency, 50 ms trials | Jitter started so many trials that only 10% of packets were saved. |
+| Three times the median, 25 ms trials | The table above. In the simulator a crash delayed a commit past `DeferredFollowerTest`'s 10 ms. |
+| 1.5 times the 90th percentile (chosen) | Short on a steady network and long on a noisy one. The test passes unchanged. |
+
+## Cost
+
+A commit stays on two of three disks for up to 100 ms instead of about 1 ms. It was always acknowledged on two.
+After a leader's crash the deferred follower usually cannot win the election.
