@@ -30,6 +30,7 @@ text with version 1. Every other unknown version is refused.
 | `DamagedFilesTest` | With a damaged log, RocksDB had rewritten its manifest before the quarantine. | An existing store is opened last. |
 | Review | A directory of another cluster with a damaged `membership` joined through the seed and saved the new membership, before its identity was compared. | The cluster id is compared before the join, and the server id before any write. |
 | Review | A flipped bit in a table file stayed latent until the block was read, which could be during another replica's rebuild. | A scrubber. |
+| `StoreScrubberTest` | The first scrubber skipped the users' data, because the read-only open listed one column family. The matrix missed it by damaging all table files together. | It opens every column family. |
 
 The counter keeps its file name. Under a new name, the old file would remain, and after a rollback it would prove a
 copy from the moment of the upgrade current.

@@ -52,7 +52,10 @@ public final class ServerStorage implements Closeable {
       resources.push(files::close);
       boolean logExists = files.listSegments().length > 0;
       StoreScrubber scrubber =
-          new StoreScrubber(checkStore(logExists).tableFiles(), this::reportFailure);
+          new StoreScrubber(
+              checkStore(logExists).tableFiles(),
+              StoreScrubber.STARTUP_BUDGET_BYTES,
+              this::reportFailure);
       // An existing store is opened last, so that damaged state is quarantined unchanged.
       RocksDatabase newDatabase = logExists ? null : openDatabase(settings);
       log =

@@ -4,6 +4,7 @@ import io.probekv.core.storage.DamagedStorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.rocksdb.Options;
@@ -37,9 +38,25 @@ final class StoreFiles {
       return new Manifest(0, List.of());
     }
     try (Options options = new Options();
-        RocksDB database =
-            RocksDB.openReadOnly(options.setMaxOpenFiles(MAX_OPEN_FILES), directory.toString())) {
-      return new Manifest(database.getLatestSequenceNumber(), database.getLiveFilesMetaData());
+        org.rocksdb.DBOptions databaseOptions = new org.rocksdb.DBOptions();
+        org.rocksdb.ColumnFamilyOptions familyOptions = new org.rocksdb.ColumnFamilyOptions()) {
+      List<org.rocksdb.ColumnFamilyDescriptor> families =
+          RocksDB.listColumnFamilies(options, directory.toString()).stream()
+              .map(name -> new org.rocksdb.ColumnFamilyDescriptor(name, familyOptions))
+              .toList();
+      // The list is empty after an error, which only the open reports.
+      try (RocksDB database =
+          RocksDB.openReadOnly(
+              databaseOptions.setMaxOpenFiles(MAX_OPEN_FILES),
+              directory.toString(),
+              families.isEmpty()
+                  ? List.of(
+                      new org.rocksdb.ColumnFamilyDescriptor(
+                          RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions))
+                  : families,
+              new ArrayList<>())) {
+        return new Manifest(database.getLatestSequenceNumber(), database.getLiveFilesMetaData());
+      }
     } catch (RocksDBException e) {
       throw RocksDatabase.convertError(e);
     }

@@ -19,7 +19,7 @@ final class StoreScrubber implements AutoCloseable {
    * The newest files, which a power loss is most likely to damage, are verified before the server
    * starts.
    */
-  private static final long STARTUP_BUDGET_BYTES = 128 << 20;
+  static final long STARTUP_BUDGET_BYTES = 128 << 20;
 
   private static final long BYTES_PER_SECOND = 8 << 20;
   private static final Duration PASS_INTERVAL = Duration.ofDays(1);
@@ -34,10 +34,10 @@ final class StoreScrubber implements AutoCloseable {
    * Throws {@link DamagedStorageException} for damage within the start-up budget, and passes later
    * damage to {@code onFailure}.
    */
-  StoreScrubber(List<LiveFileMetaData> tableFiles, Consumer<Throwable> onFailure) {
+  StoreScrubber(
+      List<LiveFileMetaData> tableFiles, long startupBudgetBytes, Consumer<Throwable> onFailure) {
     startPass(tableFiles);
-    for (long verifiedBytes = 0;
-        verifiedBytes < STARTUP_BUDGET_BYTES && !pendingFiles.isEmpty(); ) {
+    for (long verifiedBytes = 0; verifiedBytes < startupBudgetBytes && !pendingFiles.isEmpty(); ) {
       verifiedBytes += verifyNextFile();
     }
     thread = new StorageThread("store-scrub", onFailure);
