@@ -42,3 +42,5 @@ average 80, with the unpipelined run first and on a cold JVM:
   read nothing: the server closed the largest, and another connection's slowest `SET` took 0.19 s.
 - `probekv bench --target resp --rate 1500`: no failed payment, audit passed. Peak throughput was not
   compared with the Java client's, because the machine was saturated.
+
+[RESP throughput](resp-throughput.md) has the later comparison and optimizations.
