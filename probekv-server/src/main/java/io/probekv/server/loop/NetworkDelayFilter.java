@@ -14,7 +14,7 @@ final class NetworkDelayFilter {
   private static final long MAX_AGE_MICROS = 500_000;
 
   /** Jitter and a follower's fsync cause this much without any standing queue. */
-  private static final long TOLERATED_MICROS = 5_000;
+  private static final long TOLERATED_MICROS = 15_000;
 
   private final long[] minimumsMicros = new long[WINDOW_COUNT];
   private int windowIndex;

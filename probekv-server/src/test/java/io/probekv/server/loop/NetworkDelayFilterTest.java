@@ -11,7 +11,7 @@ class NetworkDelayFilterTest {
   @Test
   void standingQueueIsReportedUntilOneRoundTripIsFast() {
     recordSamples(100, 30_000);
-    assertThat(filter.getDelayMicros(nowMicros)).isEqualTo(25_000);
+    assertThat(filter.getDelayMicros(nowMicros)).isEqualTo(15_000);
     filter.recordSample(1000, nowMicros);
     assertThat(filter.getDelayMicros(nowMicros)).isZero();
   }
