@@ -36,6 +36,11 @@ servers, which overstates their gain. Chaining raises the median latency at 22,0
 The unchanged code held the SLO at 35,000/s in one run of short steps, twice the 17,976/s of the published search.
 So part of the improvement over 31% is the method and the machine's load, not these changes.
 
+The first comparison after both changes held the SLO at 60,000/s against the Java client's 80,000/s, although RESP
+missed it at 30,000 and 50,000/s in that run. The three [published rounds](../docs/performance.md#resp) ran at load
+averages of 18 to 46 and gave 71%, 43% and no step within the SLO for either client. Stalls of the machine decide
+a 4 s step, so the goal needs a confirmed search on an idle machine, which has not been run.
+
 ### Not adopted
 
 | Option | Result |
@@ -43,6 +48,11 @@ So part of the improvement over 31% is the method and the machine's load, not th
 | Sockets, parsing and commands on one more thread per loop ([patch](resp-throughput-io-threads.patch) on `4157582`) | One run saturated at 58,000 to 63,000/s and 158 µs a payment. Without it, the next run reached 51,000/s at 135 µs and an earlier one 65,000/s at 113 µs. The loops stayed 87% busy and the new threads took half a CPU each, so the servers used about 10 of their 12 CPUs. It also adds two thread hand-offs to every lock hold. It might gain on servers with idle CPUs. |
 | A coordinator on the first key's leader | Not built. RESP takes about 8 messages a payment against 5, but they are batched, and forwarding the session would add the hop that it saves. |
 | A faster parser | Not built: 2% of CPU. |
+
+## Unpipelined commands
+
+Single `GET`s on 512 connections reach 19% of the Java client's rate, the lowest ratio of `--workload interfaces`.
+It was left: each needs a read and a write on both sides, and the same commands reach 107% when pipelined.
 
 ## Hot keys
 
