@@ -186,7 +186,8 @@ public final class Server {
             PeerTransport transport =
                 new PeerTransport(
                     loop, network, () -> getNode(context).getRouter().getClusterMap());
-            loop.attachNetwork(assignment.serverId(), transport::sendMessage);
+            loop.attachNetwork(
+                assignment.serverId(), transport::sendMessage, transport::checkUnreachable);
             Node node =
                 new Node(
                     loop,
@@ -197,7 +198,9 @@ public final class Server {
             barrier.arriveAndAwaitAdvance();
             loop.attachReceiver(node::handleMessage);
             node.start();
-            warmUp.watchNode(loop, node);
+            if (!assignment.isBootstrapping()) {
+              warmUp.watchNode(loop, node);
+            }
             context.setMember(
                 new LoopContext.Member(
                     assignment.map().clusterId(),

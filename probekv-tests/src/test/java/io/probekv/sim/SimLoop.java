@@ -56,6 +56,11 @@ public final class SimLoop implements Loop {
   }
 
   @Override
+  public boolean isUnreachable(int serverId) {
+    return network.isRefusingConnections(serverId);
+  }
+
+  @Override
   public int getLoopIndex() {
     return index;
   }

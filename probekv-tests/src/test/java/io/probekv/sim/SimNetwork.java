@@ -3,6 +3,7 @@ package io.probekv.sim;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.wire.Codec;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,6 +28,7 @@ public final class SimNetwork {
   private List<Predicate<Envelope>> filters = List.of();
   private NetworkConditions conditions = NetworkConditions.DEFAULT;
   private long remoteMessageCount;
+  private final IntOpenHashSet refusingServerIds = new IntOpenHashSet();
 
   public SimNetwork(Simulator simulator) {
     this.simulator = simulator;
@@ -42,8 +44,20 @@ public final class SimNetwork {
     }
     SimProcess process = new SimProcess(simulator, this, serverId, loopCount);
     processes.put(serverId, process);
+    refusingServerIds.remove(serverId);
     simulator.traceEvent(() -> "start server " + serverId + " with " + loopCount + " loops");
     return process;
+  }
+
+  /**
+   * Until the next start, the machine refuses connections, as it does after its process is killed.
+   */
+  void refuseConnections(int serverId) {
+    refusingServerIds.add(serverId);
+  }
+
+  boolean isRefusingConnections(int serverId) {
+    return refusingServerIds.contains(serverId);
   }
 
   Simulator getSimulator() {

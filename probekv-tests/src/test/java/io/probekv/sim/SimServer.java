@@ -153,6 +153,9 @@ public final class SimServer {
     if (isRunning()) {
       process.crash();
       disk.crash(isPowerLoss);
+      if (!isPowerLoss) {
+        network.refuseConnections(getId());
+      }
       nodes = List.of();
       List.copyOf(connections).forEach(SimConnection::close);
     }

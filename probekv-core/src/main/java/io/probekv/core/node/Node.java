@@ -64,6 +64,10 @@ public final class Node {
     replicaHost =
         new ReplicaHost(
             loop, logStore, store, context.localReplicas, this::openStateMachine, placement);
+    // A deferred follower loses elections. Of three servers, one would inherit every leadership of
+    // a failed one.
+    replicaHost.restrictDeferredFollowers(
+        () -> getRouter().getClusterMap().servers().size() > ClusterMap.REPLICATION_FACTOR);
     context.registerNode(loop.getLoopIndex(), this);
   }
 

@@ -116,6 +116,7 @@ final class AppendScheduler {
 
   private boolean canDefer() {
     return senders.size() == 2
+        && context.allowsDeferredFollowers.getAsBoolean()
         && log.getMembership().learners().isEmpty()
         && senders.get(0).isCaughtUp()
         && senders.get(1).isCaughtUp();

@@ -24,6 +24,12 @@ final class Elector {
 
   private static final int RESEND_MS = 50;
 
+  /**
+   * Scales the random part of the timeout, which is all that remains once the leader is
+   * unreachable.
+   */
+  private static final int SHORT_JITTER_DIVISOR = 3;
+
   private enum Phase {
     IDLE,
     PRE_VOTING,
@@ -44,6 +50,7 @@ final class Elector {
   private int jitterMs;
   private int leaderlessTermCount;
   private boolean hasYielded;
+  private boolean isTimeoutShortened;
 
   Elector(Replica replica) {
     this.replica = replica;
@@ -81,6 +88,7 @@ final class Elector {
   }
 
   private void restartTimer() {
+    isTimeoutShortened = false;
     int backoffFactor = Math.min(Math.max(1, leaderlessTermCount - 1), MAX_BACKOFF_FACTOR);
     deadlineMs =
         context.nowMs + (Timeouts.ELECTION_MS + 2L * roundTripMs + jitterMs) * backoffFactor;
@@ -99,6 +107,10 @@ final class Elector {
     if (phase == Phase.SAVING_TERM) {
       return;
     }
+    if (phase == Phase.IDLE && isLeaderUnreachable() && !isTimeoutShortened) {
+      isTimeoutShortened = true;
+      deadlineMs = context.nowMs + jitterMs / SHORT_JITTER_DIVISOR;
+    }
     if (context.nowMs >= deadlineMs && context.nowMs >= deadlineMs + getYieldMs()) {
       context.campaignBackoffUntilMs = context.nowMs + Timeouts.ELECTION_JITTER_MS;
       startPreVote();
@@ -116,7 +128,8 @@ final class Elector {
       return YIELD_MS;
     }
     return context.nowMs <= context.campaignBackoffUntilMs
-        ? Timeouts.ELECTION_JITTER_MS + Timeouts.TICK_MS - jitterMs
+        ? (Timeouts.ELECTION_JITTER_MS - jitterMs) / (isTimeoutShortened ? SHORT_JITTER_DIVISOR : 1)
+            + Timeouts.TICK_MS
         : 0;
   }
 
@@ -131,6 +144,10 @@ final class Elector {
         context.loop.send(memberId, new RaftMessage.MembershipCheck(replica.groupId));
       }
     }
+  }
+
+  private boolean isLeaderUnreachable() {
+    return replica.getLeaderId() != 0 && context.loop.isUnreachable(replica.getLeaderId());
   }
 
   private boolean canCampaign() {
@@ -235,7 +252,9 @@ final class Elector {
   private boolean grantPreVote(int candidateId, RaftMessage.VoteRequest request) {
     boolean hasLiveLeader =
         replica.getLeadership() != null
-            || (replica.getLeaderId() != 0 && getLeaderSilenceMs() < Timeouts.LEADER_CONTACT_MS);
+            || (replica.getLeaderId() != 0
+                && getLeaderSilenceMs() < Timeouts.LEADER_CONTACT_MS
+                && !isLeaderUnreachable());
     if (hasLiveLeader || request.term() <= replica.getTerm()) {
       return false;
     }

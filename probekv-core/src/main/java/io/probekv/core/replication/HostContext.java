@@ -3,6 +3,7 @@ package io.probekv.core.replication;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** What the replicas of one loop share. */
@@ -28,6 +29,7 @@ final class HostContext {
    */
   long campaignBackoffUntilMs;
 
+  BooleanSupplier allowsDeferredFollowers = () -> true;
   boolean isHandingOver;
   int outgoingSnapshotCount;
 

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,13 @@ public final class ReplicaHost {
       StateMachineFactory factory,
       ReplicaListener listener) {
     context = new HostContext(loop, logStore, store, localReplicas, factory, listener);
+  }
+
+  /**
+   * Lets leaders defer a follower only while {@code isAllowed} holds; see {@link AppendScheduler}.
+   */
+  public void restrictDeferredFollowers(BooleanSupplier isAllowed) {
+    context.allowsDeferredFollowers = isAllowed;
   }
 
   /** Opens the replicas found on disk. */

@@ -52,6 +52,14 @@ public interface Loop {
   void send(int serverId, PeerMessage message);
 
   /**
+   * Returns whether the connection to {@code serverId} has ended and could not be opened again, as
+   * after its process exits. It is a hint that shortens timeouts.
+   */
+  default boolean isUnreachable(int serverId) {
+    return false;
+  }
+
+  /**
    * Runs {@code task} once after {@code delayMs}. Meant for periodic ticks, not for each request.
    */
   void schedule(long delayMs, Runnable task);

@@ -46,7 +46,7 @@ final class OwnerMonitor {
       if (!restored && nowMs - transaction.createdMs < MIN_CHECKED_AGE_MS) {
         break;
       }
-      if (transaction.unansweredCheckCount++ >= MAX_UNANSWERED_CHECKS) {
+      if (transaction.unansweredCheckCount++ >= getCheckLimit(transaction, restored)) {
         expired.add(transaction);
         continue;
       }
@@ -71,6 +71,16 @@ final class OwnerMonitor {
                     address.loopIndex(), leadership.shardId, owners)));
     expired.forEach(this::expireTransaction);
     resolver.recordInDoubt(expired);
+  }
+
+  private int getCheckLimit(ShardTransaction transaction, boolean restored) {
+    if (transaction.unansweredCheckCount > 1
+        && leadership.loop.isUnreachable(transaction.getTxnId().serverId())) {
+      return 1;
+    }
+    // A restored prepare has already waited for an election, and its coordinator was often the
+    // failed leader.
+    return restored ? MAX_UNANSWERED_CHECKS / 2 : MAX_UNANSWERED_CHECKS;
   }
 
   void handleReport(ShardMessage.OwnerReport report) {

@@ -22,6 +22,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -62,6 +63,7 @@ public final class ServerLoop implements Loop, Executor {
   private final Counter droppedMessages;
   private MessageHandler receiver = (senderId, message) -> {};
   private MessageHandler network = (targetId, message) -> {};
+  private IntPredicate unreachablePeers = peerId -> false;
   private int serverId;
   private boolean isTurnOpen;
   private long turnStartNanos;
@@ -110,7 +112,8 @@ public final class ServerLoop implements Loop, Executor {
   }
 
   /** Sets the server's id and the destination of messages to other servers. */
-  public void attachNetwork(int serverId, MessageHandler network) {
+  public void attachNetwork(int serverId, MessageHandler network, IntPredicate unreachablePeers) {
+    this.unreachablePeers = unreachablePeers;
     this.serverId = serverId;
     this.network = network;
   }
@@ -188,6 +191,11 @@ public final class ServerLoop implements Loop, Executor {
     } else {
       network.handleMessage(targetId, message);
     }
+  }
+
+  @Override
+  public boolean isUnreachable(int peerId) {
+    return unreachablePeers.test(peerId);
   }
 
   @Override

@@ -89,6 +89,16 @@ final class PeerLink {
     }
   }
 
+  /**
+   * Like {@link #checkUnreachable}, but also starts the first attempt after a connection has ended.
+   */
+  boolean checkDisconnected() {
+    if (!isOpen()) {
+      startDialing();
+    }
+    return hasDialFailed;
+  }
+
   boolean isOpen() {
     return connection != null && connection.isOpen();
   }

@@ -40,6 +40,12 @@ public final class PeerTransport {
     }
   }
 
+  /** Returns whether a link that was used before has failed to connect again. */
+  public boolean checkUnreachable(int serverId) {
+    PeerLink link = linksByServerId.get(serverId);
+    return link != null && link.checkDisconnected();
+  }
+
   public List<InspectReply.MessageCount> getMessageCounts() {
     return counters.getCounts();
   }

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final long CHECK_INTERVAL_MS = 500;
+  private static final int CHECK_COUNT = 20;
 
   /**
    * A loop that applies fewer commits between two checks could also lead them without compiled
@@ -35,20 +36,23 @@ public final class WarmUp {
   private final AtomicBoolean isDecided = new AtomicBoolean();
 
   /**
-   * Starts the warm-up, once a server, if {@code node} becomes busy before it leads a shard. Runs
-   * on {@code loop}.
+   * Starts the warm-up, once a server, if {@code node} becomes busy within 10 s and before it leads
+   * a shard. Runs on {@code loop}.
    */
   public void watchNode(Loop loop, Node node) {
-    scheduleCheck(loop, node.getShardHost());
+    scheduleCheck(loop, node.getShardHost(), CHECK_COUNT);
   }
 
-  private void scheduleCheck(Loop loop, ShardHost host) {
+  private void scheduleCheck(Loop loop, ShardHost host, int remainingCheckCount) {
+    if (remainingCheckCount == 0) {
+      return;
+    }
     long previousCount = countCommits(host);
     loop.schedule(
         CHECK_INTERVAL_MS,
         () -> {
           if (countCommits(host) - previousCount < MIN_COMMITS_PER_CHECK) {
-            scheduleCheck(loop, host);
+            scheduleCheck(loop, host, remainingCheckCount - 1);
           } else if (!isDecided.getAndSet(true)
               && host.getShards().stream().noneMatch(Shard::isLeader)) {
             Thread thread = new Thread(WarmUp::runCluster, "warm-up");

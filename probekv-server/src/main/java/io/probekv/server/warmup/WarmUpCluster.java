@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  */
 final class WarmUpCluster {
   private static final Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
-  private static final int NODE_COUNT = 3;
+  private static final int SERVER_COUNT = 3;
   private static final int SHARD_COUNT = 6;
   private static final long CACHE_BYTES = 2 << 20;
   private static final long STOP_TIMEOUT_MS = 5000;
@@ -49,11 +49,11 @@ final class WarmUpCluster {
 
   private void startNodes(Runnable onCommitted) {
     List<ServerInfo> servers =
-        IntStream.rangeClosed(1, NODE_COUNT)
+        IntStream.rangeClosed(1, SERVER_COUNT)
             .mapToObj(id -> new ServerInfo(id, "zone-" + id, "warm-up.invalid:" + id))
             .toList();
     ClusterMap map = InitialMap.build(1, servers, SHARD_COUNT);
-    for (int i = 0; i < NODE_COUNT; i++) {
+    for (int i = 0; i < SERVER_COUNT; i++) {
       // The server's type of registry keeps the compiled calls to meters valid.
       loops.addAll(
           ServerLoop.startLoops(1, 0, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT)));
@@ -66,7 +66,8 @@ final class WarmUpCluster {
 
   private void startNode(ServerLoop loop, int serverId, ClusterMap map, Runnable onCommitted) {
     Thread.currentThread().setName("warm-up-" + serverId);
-    loop.attachNetwork(serverId, (targetId, message) -> sendMessage(serverId, targetId, message));
+    loop.attachNetwork(
+        serverId, (targetId, message) -> sendMessage(serverId, targetId, message), peerId -> false);
     Node node =
         new Node(
             loop,
