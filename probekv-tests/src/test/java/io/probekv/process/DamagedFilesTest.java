@@ -54,6 +54,8 @@ final class DamagedFilesTest {
   /** A longer run draws other offsets: {@code -Dprobekv.damage.seeds=30}. */
   private static final int SEED_COUNT = Integer.getInteger("probekv.damage.seeds", 1);
 
+  private static final int SEGMENT_BYTES = 256 << 10;
+
   /** The log and the store must survive any damage to these. */
   private static final List<String> REPLACEABLE_FILES =
       List.of(
@@ -103,6 +105,13 @@ final class DamagedFilesTest {
       Files.copy(
           counter,
           Files.createDirectory(original.resolve("counter")).resolve(counter.getFileName()));
+    }
+    // Only zeros are removed, which each case would otherwise copy and scan.
+    for (Path segment : findFiles(original, ".*/log/.*")) {
+      byte[] bytes = Files.readAllBytes(segment);
+      byte[] prefix = Arrays.copyOf(bytes, SEGMENT_BYTES);
+      assertThat(Arrays.mismatch(bytes, Arrays.copyOf(prefix, bytes.length))).isEqualTo(-1);
+      Files.write(segment, prefix);
     }
     cluster.startServers();
     intactState = openServerFiles(copyOriginal(scratch), cluster.getServer(1));
@@ -222,7 +231,7 @@ final class DamagedFilesTest {
   private static OpenedState openServerFiles(Path root, LocalServer server) throws IOException {
     StorageSettings settings =
         new StorageSettings(
-            16 << 20, new LogSettings(64 << 10, 1 << 30, 100_000), 0, root.resolve("counter"));
+            16 << 20, new LogSettings(SEGMENT_BYTES, 1 << 30, 100_000), 0, root.resolve("counter"));
     List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     try (DataDirectory directory = DataDirectory.open(root.resolve("data"));
         Bootstrapper bootstrapper =
