@@ -93,6 +93,21 @@ class ContentionTest {
   }
 
   @Test
+  void overloadOfAKeyThatIsLockedLastIsRefusedAtTheStartAndKeepsItsGoodput() {
+    ContentionSimulation simulation = new ContentionSimulation();
+    simulation.serverCount = 3;
+    simulation.shardCount = 6;
+    simulation.runsCheckouts = true;
+    simulation.feeAccountCount = 1;
+    simulation.rate = 250;
+    simulation.durationSeconds = 30;
+    ContentionSimulation.Result result = simulation.measureLoad();
+    assertThat(result.commitRate()).isGreaterThan(1000 / (2 * simulation.hopMs));
+    assertThat(result.abortCounts().get(ErrorCode.OVERLOADED))
+        .isGreaterThan(5 * result.abortCounts().getOrDefault(ErrorCode.LOCK_TIMEOUT, 0));
+  }
+
+  @Test
   void throughputHoldsWhenLoadPushesWaitsPastTheRefreshInterval() {
     long peakRate = LockingLoad.createGroupTransfers(fixture, 400).measureCommitRate(32);
     assertThat(LockingLoad.createGroupTransfers(fixture, 400).measureCommitRate(512))

@@ -32,14 +32,14 @@ final class CongestedKeys {
   private final Map<Key, Long> expiryMsByKey = new HashMap<>();
   private final Interval expiryInterval = new Interval(1000);
   private long hasDeepRequestsUntilMs = Long.MIN_VALUE;
-  private int lastDeepWaitId;
+
   private double deepConflictRate = 2 * MIN_CONFLICT_RATE;
 
   /** Records the request of the exclusive {@code call} for {@code key}. */
   void recordRequest(ShardMessage.Acquire call, Key key, boolean isQueued, long nowMs) {
     if (call.waitId() >= MIN_DEEP_WAIT_ID && !call.options().first()) {
       hasDeepRequestsUntilMs = nowMs + TTL_MS;
-      lastDeepWaitId = call.waitId();
+
       deepConflictRate += ((isQueued ? 1 : 0) - deepConflictRate) / CONFLICT_RATE_WINDOW;
       if (isQueued || deepConflictRate > MIN_CONFLICT_RATE) {
         markKey(key, nowMs + TTL_MS);
@@ -56,10 +56,6 @@ final class CongestedKeys {
 
   boolean containsKey(Key key) {
     return expiryMsByKey.containsKey(key);
-  }
-
-  int getLastDeepWaitId() {
-    return lastDeepWaitId;
   }
 
   int getKeyCount() {

@@ -48,6 +48,9 @@ final class ContentionAdmission {
    */
   private static final int MAX_QUEUE_LENGTH_WITH_PERMIT = 4;
 
+  /** Keeps the queues of a few stalled keys from lowering the limit for all. */
+  private static final int MAX_CONFLICT_SAMPLE = 2;
+
   /** A transaction that has, or waits for, a permit. */
   private static final class Applicant {
     final ShardTransaction transaction;
@@ -179,6 +182,7 @@ final class ContentionAdmission {
         applicant.poolShardId,
         leadership.shardId,
         applicant.call.txnId(),
+        applicant.transaction.getAge(),
         congestedKeys.getKeyCount(),
         isRenewal,
         applicant.takeConflictSample());
@@ -207,7 +211,10 @@ final class ContentionAdmission {
       releasePermit(reply.txnId());
     } else {
       applicant.conflictSample =
-          applicant.transaction.hasWaiters() ? congestedKeys.getLastDeepWaitId() : 0;
+          lock == null
+              ? 0
+              : lock.listWaiters(waiter -> waiter.getOwner().mayBlockOthers(), MAX_CONFLICT_SAMPLE)
+                  .size();
     }
   }
 

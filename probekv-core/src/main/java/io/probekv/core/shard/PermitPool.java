@@ -3,9 +3,13 @@ package io.probekv.core.shard;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.ShardMessage.PermitMessage;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the transactions that run on the congested keys of a group of shards, and adapts the limit
@@ -13,14 +17,14 @@ import java.util.Map;
  */
 final class PermitPool {
   private static final int MIN_PERMIT_COUNT = 4;
-  private static final double MIN_PERMITS_PER_KEY = 0.02;
-  private static final double INITIAL_PERMITS_PER_KEY = 0.13;
+  private static final double MIN_PERMITS_PER_KEY = 0.06;
+  private static final double INITIAL_PERMITS_PER_KEY = 0.12;
   private static final double MAX_PERMITS_PER_KEY = 2;
 
-  /** Throughput peaks when transactions wait about this often. */
-  private static final double TARGET_CONFLICTS_PER_TRANSACTION = 0.75;
+  /** Throughput peaks when about this share of the transactions wait while they hold locks. */
+  private static final double TARGET_BLOCKED_SHARE = 0.17;
 
-  private static final double ADAPTATION_GAIN = 0.003;
+  private static final double ADAPTATION_GAIN = 0.002;
 
   /** Requests and permits expire unless their shard repeats them. */
   private static final long LEASE_MS = 1000;
@@ -42,6 +46,16 @@ final class PermitPool {
   private final Map<TxnId, Entry> backlog = new LinkedHashMap<>();
   private final Map<TxnId, Entry> permits = new LinkedHashMap<>();
   private final Map<Integer, Entry> lastRequestByShard = new LinkedHashMap<>();
+
+  /**
+   * The backlog by age. Arrival order would delay retried victims, and cluster each shard's keys
+   * after a failover.
+   */
+  private final TreeSet<PermitMessage.RequestPermit> grantOrder =
+      new TreeSet<>(
+          Comparator.comparingLong(PermitMessage.RequestPermit::age)
+              .thenComparing(PermitMessage.RequestPermit::txnId));
+
   private int congestedKeyCount;
   private double permitsPerKey = INITIAL_PERMITS_PER_KEY;
 
@@ -61,7 +75,7 @@ final class PermitPool {
         request.congestedKeyCount()
             - (previous == null ? 0 : previous.request().congestedKeyCount());
     if (request.isRenewal()) {
-      backlog.remove(request.txnId());
+      removeFromBacklog(request.txnId());
       adaptLimit(request.conflictSample());
       permits.put(request.txnId(), entry);
     } else if (permits.containsKey(request.txnId())) {
@@ -73,12 +87,13 @@ final class PermitPool {
       sendReply(entry, PermitMessage.Status.REFUSED);
     } else {
       backlog.put(request.txnId(), entry);
+      grantOrder.add(request);
       grantPermits();
     }
   }
 
   void releasePermit(PermitMessage.ReleasePermit release) {
-    backlog.remove(release.txnId());
+    removeFromBacklog(release.txnId());
     permits.remove(release.txnId());
     adaptLimit(release.conflictSample());
     grantPermits();
@@ -87,7 +102,7 @@ final class PermitPool {
   private void adaptLimit(int conflictSample) {
     // A limit that delays no request has no effect on the conflict rate.
     if (conflictSample != PermitMessage.NO_SAMPLE && !backlog.isEmpty()) {
-      double factor = 1 + ADAPTATION_GAIN * (TARGET_CONFLICTS_PER_TRANSACTION - conflictSample);
+      double factor = 1 + ADAPTATION_GAIN * (TARGET_BLOCKED_SHARE - conflictSample / permitsPerKey);
       permitsPerKey =
           Math.max(MIN_PERMITS_PER_KEY, Math.min(MAX_PERMITS_PER_KEY, permitsPerKey * factor));
     }
@@ -103,6 +118,14 @@ final class PermitPool {
     grantPermits();
   }
 
+  private @Nullable Entry removeFromBacklog(TxnId txnId) {
+    Entry entry = backlog.remove(txnId);
+    if (entry != null) {
+      grantOrder.remove(entry.request());
+    }
+    return entry;
+  }
+
   private boolean isOverloaded() {
     return backlog.size() >= MAX_BACKLOG_SIZE
         || (backlog.size() >= MIN_REFUSED_BACKLOG_SIZE
@@ -112,7 +135,7 @@ final class PermitPool {
   private void grantPermits() {
     while (!backlog.isEmpty()
         && permits.size() < MIN_PERMIT_COUNT + (int) (permitsPerKey * congestedKeyCount)) {
-      Entry entry = removeFirst(backlog);
+      Entry entry = Objects.requireNonNull(removeFromBacklog(grantOrder.first().txnId()));
       if (!hasExpired(entry)) {
         permits.put(entry.request().txnId(), entry);
         sendReply(entry, PermitMessage.Status.GRANTED);

@@ -36,6 +36,7 @@ public final class Coordinator {
   final HybridClock clock;
   final ShardLinks links;
   final Admission admission;
+  final LabelLimits labelLimits;
   final TxnMetrics metrics;
   final CoordinatorDetector<Transaction> detector;
 
@@ -52,6 +53,7 @@ public final class Coordinator {
     clock = new HybridClock(loop);
     links = new ShardLinks(loop, router, clock);
     admission = new Admission(loop, settings);
+    labelLimits = new LabelLimits(loop);
     metrics = new TxnMetrics(loop.getMeters());
     incarnation = loop.getRandom().nextLong();
     detector = new CoordinatorDetector<>(loop, router, new DetectorHost());
@@ -105,7 +107,9 @@ public final class Coordinator {
   }
 
   void removeTransaction(Transaction transaction) {
-    transactionsBySequence.remove(transaction.getTxnId().sequence());
+    if (transactionsBySequence.remove(transaction.getTxnId().sequence()) != null) {
+      labelLimits.recordEnd(transaction);
+    }
   }
 
   private @Nullable Transaction findOwnTransaction(TxnId txnId) {
@@ -133,6 +137,7 @@ public final class Coordinator {
     loop.schedule(TICK_MS, this::tick);
     links.tick(TICK_MS);
     detector.tick();
+    labelLimits.tick(transactionsBySequence.values());
     checkOldTransactions();
   }
 

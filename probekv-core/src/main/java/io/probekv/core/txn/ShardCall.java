@@ -41,6 +41,7 @@ final class ShardCall {
   private int redirectCount;
   private long resendAtMs;
   private long lastReportMs;
+  private long firstQueuedReportMs = Long.MAX_VALUE;
 
   ShardCall(Operation operation, ShardMessage.Call message, int fixedServerId, boolean takesLocks) {
     this.operation = operation;
@@ -88,6 +89,7 @@ final class ShardCall {
   void recordQueued(int senderId) {
     if (senderId == serverId) {
       lastReportMs = links.getRunningMs();
+      firstQueuedReportMs = Math.min(firstQueuedReportMs, lastReportMs);
       // A prepare that is still queued shows that its cancellation has not arrived.
       resendAtMs = lastReportMs + (message instanceof ShardMessage.Cancel ? 0 : RESEND_AFTER_MS);
       recordAnswer();
@@ -117,6 +119,10 @@ final class ShardCall {
       resendMessage();
     }
     return hasTimedOut() || (fixedServerId == 0 && links.isUnavailable(shardId));
+  }
+
+  long getQueuedMs() {
+    return Math.max(0, lastReportMs - firstQueuedReportMs);
   }
 
   long getSilentMs() {

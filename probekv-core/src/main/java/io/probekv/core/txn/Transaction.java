@@ -33,6 +33,9 @@ final class Transaction extends TrackedTransaction {
   /** Whether it has read a write whose outcome and commit timestamp it does not know. */
   boolean hasDependencies;
 
+  /** Whether {@link LabelLimits} has counted it as slow. */
+  boolean hasWaitedLong;
+
   long handle;
 
   private final long startMicros;
@@ -95,16 +98,19 @@ final class Transaction extends TrackedTransaction {
 
   /** Tells the deadlock detector of a call that takes locks, and returns how the call waits. */
   ShardMessage.LockOptions startLockWait(int waitId, int shardId, boolean first) {
-    int timeoutMs =
-        options.lockTimeoutMs() > 0
-            ? options.lockTimeoutMs()
-            : coordinator.settings.lockTimeoutMs();
+
     return new ShardMessage.LockOptions(
         getAge(),
         getLabel(),
-        timeoutMs,
+        getLockTimeoutMs(),
         first,
         coordinator.detector.onWaitStarted(this, waitId, shardId));
+  }
+
+  private int getLockTimeoutMs() {
+    return options.lockTimeoutMs() > 0
+        ? options.lockTimeoutMs()
+        : coordinator.settings.lockTimeoutMs();
   }
 
   void addOperation(Operation operation) {
@@ -124,6 +130,10 @@ final class Transaction extends TrackedTransaction {
   }
 
   void admit() {
+    if (!coordinator.labelLimits.admitsTransaction(this)) {
+      abort(ErrorCode.OVERLOADED, "most open transactions with this label wait long for locks");
+      return;
+    }
     admitted = true;
     coordinator.addTransaction(this);
     for (Operation operation : operations.toArray(new Operation[0])) {
@@ -184,6 +194,10 @@ final class Transaction extends TrackedTransaction {
     if (call != null) {
       call.recordQueued(senderId);
       coordinator.detector.onWaitQueued(this, waitId);
+      // A shard can refuse a first request by itself.
+      if (waitId > 1) {
+        coordinator.labelLimits.recordQueued(this, call.getQueuedMs(), getLockTimeoutMs());
+      }
     }
   }
 

@@ -210,8 +210,8 @@ public sealed interface ShardMessage extends PeerMessage {
    */
   sealed interface PermitMessage extends Query {
     /**
-     * One message after each admission has a {@code conflictSample}: 0 if the first lock was free,
-     * and otherwise an estimate of a transaction's number of lock requests.
+     * One message after each admission has a {@code conflictSample}: the number of lock holders
+     * that were waiting for its key, up to a small limit.
      */
     int NO_SAMPLE = -1;
 
@@ -230,6 +230,7 @@ public sealed interface ShardMessage extends PeerMessage {
         int shardId,
         int senderShardId,
         TxnId txnId,
+        @Fixed long age,
         int congestedKeyCount,
         boolean isRenewal,
         int conflictSample)
