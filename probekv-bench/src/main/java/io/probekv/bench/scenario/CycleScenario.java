@@ -67,6 +67,7 @@ public final class CycleScenario implements ArrivalHandler {
     private final Map<Integer, ErrorCode> errors = new ConcurrentHashMap<>();
 
     private volatile long closingNanos;
+    private volatile long lastGrantNanos;
 
     Cycle(RandomGenerator random, long arrivalNanos, RunRecorder recorder) {
       length = random.nextInt(settings.minLength(), settings.maxLength() + 1);
@@ -122,7 +123,8 @@ public final class CycleScenario implements ArrivalHandler {
               .thenRun(
                   () -> {
                     if (transactionIndex < length) {
-                      firstGrantNanos.complete(System.nanoTime());
+                      lastGrantNanos = System.nanoTime();
+                      firstGrantNanos.complete(lastGrantNanos);
                     }
                   });
       return TargetErrors.handleFailure(granted, code -> errors.put(transactionIndex, code))
@@ -152,6 +154,10 @@ public final class CycleScenario implements ArrivalHandler {
       } else {
         // A leader change drops unprepared locks, which breaks the cycle with no DEADLOCK.
         countEvent("broken_by_lost_lock");
+        if (firstGrantNanos.isDone()) {
+          recorder.recordDuration(
+              "cycle_lost_lock", arrivalNanos, Math.max(0, lastGrantNanos - closingNanos));
+        }
       }
     }
 
