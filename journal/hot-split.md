@@ -32,3 +32,6 @@ shards were split at once. One run each; times include the start of the command'
 | After | 4.0, 4.0 and 4.2 s | 595/s | 12,004 | Pass |
 
 Clock skew was a wrong guess: the split uses only monotonic time. `SplitUnderLoadTest` splits with clocks 15 minutes apart.
+
+`probekv check` then ran for 230 s with splits, partitions, kills and pauses, beside 130 s of the same benchmark. All 25
+splits succeeded at their first request, and the history check and the audit passed.
