@@ -64,6 +64,18 @@ class ContentionAdmissionTest {
   }
 
   @Test
+  void keyThatOnlyShortTransactionsWaitedForIsNotDeferred() {
+    Key merchant = fixture.cluster.findKey(2, "merchant");
+    ScriptedTransaction holder = fixture.beginHolder(merchant);
+    CompletableFuture<Reply> settlement = beginTransaction().lockAndCommit(merchant);
+    fixture.simulator.runForMs(10);
+    holder.rollBack();
+    fixture.awaitGrant(settlement);
+    assertThat(fixture.awaitFirstGrant(List.of(beginTransaction().lockExclusive(merchant))))
+        .isLessThan(20);
+  }
+
+  @Test
   void stalledTransactionsLoseTheirPermits() {
     assertGrantWithin(5000);
   }

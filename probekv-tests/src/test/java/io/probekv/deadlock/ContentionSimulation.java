@@ -1,6 +1,9 @@
 package io.probekv.deadlock;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.sim.SimNetwork;
 import io.probekv.sim.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +47,17 @@ public final class ContentionSimulation implements Runnable {
   int stallMs;
 
   @Option(
+      names = "--slow-servers",
+      description = "Servers whose messages take 100 ms longer, in both directions.")
+  int slowServerCount;
+
+  @Option(
+      names = "--settlement-rate",
+      description =
+          "Unmeasured settlements per second, each queued behind an add to one of 10,000 merchants.")
+  int settlementRate;
+
+  @Option(
       names = "--cap",
       description = "If positive, replace admission by this global limit on concurrency.")
   int concurrencyCap;
@@ -84,6 +98,10 @@ public final class ContentionSimulation implements Runnable {
     if (stallMs > 0) {
       scheduleStall(fixture);
     }
+    if (settlementRate > 0) {
+      scheduleSettlement(fixture);
+    }
+    delaySlowServers(fixture);
     List<Long> timeline = new ArrayList<>();
     for (int second = 0; second < durationSeconds; second++) {
       if (second == durationSeconds / 3) {
@@ -105,6 +123,31 @@ public final class ContentionSimulation implements Runnable {
 
   private static long getPercentileMs(long[] sortedMicros, int percent) {
     return sortedMicros.length == 0 ? 0 : sortedMicros[sortedMicros.length * percent / 100] / 1000;
+  }
+
+  private void delaySlowServers(DeadlockFixture fixture) {
+    SimNetwork network = fixture.cluster.getNetwork();
+    network.addFilter(
+        envelope -> {
+          boolean isSlow =
+              envelope.from() != envelope.to()
+                  && Math.max(envelope.from(), envelope.to()) > serverCount - slowServerCount;
+          if (isSlow) {
+            fixture.simulator.scheduleMs(hopMs + 100L, () -> network.deliverMessage(envelope));
+          }
+          return !isSlow;
+        });
+  }
+
+  private void scheduleSettlement(DeadlockFixture fixture) {
+    Key merchant = Key.of("merchant:" + fixture.simulator.getRandom().nextInt(10_000));
+    fixture.beginTransaction().commitWrites(new Write.Add(merchant, 1, Write.NO_FLOOR));
+    fixture.simulator.scheduleMs(
+        1,
+        () -> {
+          var unused = fixture.beginTransaction().lockAndCommit(merchant);
+        });
+    fixture.simulator.scheduleMicros(1_000_000 / settlementRate, () -> scheduleSettlement(fixture));
   }
 
   private void scheduleStall(DeadlockFixture fixture) {

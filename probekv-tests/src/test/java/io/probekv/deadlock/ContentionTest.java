@@ -108,6 +108,18 @@ class ContentionTest {
   }
 
   @Test
+  void lastingOverloadOfWalletsKeepsNoLongBacklog() {
+    ContentionSimulation simulation = new ContentionSimulation();
+    simulation.serverCount = 3;
+    simulation.shardCount = 6;
+    simulation.walletCount = 100;
+    simulation.hopMs = 2;
+    simulation.rate = 1000;
+    simulation.durationSeconds = 18;
+    assertThat(simulation.measureLoad().p90Ms()).isBetween(1L, 250L);
+  }
+
+  @Test
   void throughputHoldsWhenLoadPushesWaitsPastTheRefreshInterval() {
     long peakRate = LockingLoad.createGroupTransfers(fixture, 400).measureCommitRate(32);
     assertThat(LockingLoad.createGroupTransfers(fixture, 400).measureCommitRate(512))

@@ -110,6 +110,7 @@ final class ContentionAdmission {
       // A repeated call may have its locks already.
       if (congestedKeys.containsKey(key) && !transaction.hasHolds()) {
         Applicant applicant = new Applicant(transaction, call, key, findPoolShardId());
+        congestedKeys.recordFirstLock(key);
         deferred.put(call.txnId(), applicant);
         sendRequest(applicant);
         return true;
@@ -119,8 +120,8 @@ final class ContentionAdmission {
   }
 
   void recordRequest(ShardMessage.Acquire call, Key key, boolean isQueued) {
-    if (call.mode() == LockMode.EXCLUSIVE && (isQueued || !call.options().first())) {
-      congestedKeys.recordRequest(call, key, isQueued, loop.getMonotonicMs());
+    if (CongestedKeys.isDeepRequest(call)) {
+      congestedKeys.recordDeepRequest(key, isQueued, loop.getMonotonicMs());
     }
   }
 
@@ -183,7 +184,7 @@ final class ContentionAdmission {
         leadership.shardId,
         applicant.call.txnId(),
         applicant.transaction.getAge(),
-        congestedKeys.getKeyCount(),
+        congestedKeys.getFirstLockKeyCount(),
         isRenewal,
         applicant.takeConflictSample());
   }

@@ -29,8 +29,14 @@ final class PermitPool {
   /** Requests and permits expire unless their shard repeats them. */
   private static final long LEASE_MS = 1000;
 
-  /** Bounds the backlog that lasting overload leaves, and so the time to recover from it. */
+  /** The longest backlog of a burst, such as the one after a failover. */
   private static final long MAX_BACKLOG_MS = 2000;
+
+  // A backlog that is longer than OVERLOAD_WAIT_MS for MAX_BURST_MS is cut to that length, until
+  // none has been refused for OVERLOAD_HOLD_MS.
+  private static final long OVERLOAD_WAIT_MS = 100;
+  private static final long MAX_BURST_MS = 5000;
+  private static final long OVERLOAD_HOLD_MS = 1000;
 
   /** On slow links a few requests reach {@code MAX_BACKLOG_MS} without any overload. */
   private static final int MIN_REFUSED_BACKLOG_SIZE = 128;
@@ -57,11 +63,14 @@ final class PermitPool {
               .thenComparing(PermitMessage.RequestPermit::txnId));
 
   private int congestedKeyCount;
+  private long lastShortBacklogMs;
+  private long overloadedUntilMs = Long.MIN_VALUE;
   private double permitsPerKey = INITIAL_PERMITS_PER_KEY;
 
   PermitPool(Loop loop, int shardId) {
     this.shardId = shardId;
     this.loop = loop;
+    this.lastShortBacklogMs = loop.getMonotonicMs();
   }
 
   void requestPermit(int senderId, PermitMessage.RequestPermit request) {
@@ -111,6 +120,7 @@ final class PermitPool {
   void tick() {
     long nowMs = loop.getMonotonicMs();
     permits.values().removeIf(this::hasExpired);
+    refuseLastingBacklog(nowMs);
     while (!lastRequestByShard.isEmpty()
         && nowMs - getFirst(lastRequestByShard).lastSeenMs() >= CongestedKeys.TTL_MS) {
       congestedKeyCount -= removeFirst(lastRequestByShard).request().congestedKeyCount();
@@ -126,10 +136,28 @@ final class PermitPool {
     return entry;
   }
 
+  private long getBacklogMs() {
+    return backlog.isEmpty() ? 0 : loop.getMonotonicMs() - getFirst(backlog).firstSeenMs();
+  }
+
+  private void refuseLastingBacklog(long nowMs) {
+    if (getBacklogMs() <= OVERLOAD_WAIT_MS) {
+      lastShortBacklogMs = nowMs;
+    } else if (nowMs < overloadedUntilMs
+        || (nowMs - lastShortBacklogMs >= MAX_BURST_MS
+            && backlog.size() >= MIN_REFUSED_BACKLOG_SIZE)) {
+      overloadedUntilMs = nowMs + OVERLOAD_HOLD_MS;
+      while (getBacklogMs() > OVERLOAD_WAIT_MS) {
+        Entry entry = getFirst(backlog);
+        removeFromBacklog(entry.request().txnId());
+        sendReply(entry, PermitMessage.Status.REFUSED);
+      }
+    }
+  }
+
   private boolean isOverloaded() {
     return backlog.size() >= MAX_BACKLOG_SIZE
-        || (backlog.size() >= MIN_REFUSED_BACKLOG_SIZE
-            && loop.getMonotonicMs() - getFirst(backlog).firstSeenMs() >= MAX_BACKLOG_MS);
+        || (backlog.size() >= MIN_REFUSED_BACKLOG_SIZE && getBacklogMs() >= MAX_BACKLOG_MS);
   }
 
   private void grantPermits() {
