@@ -23,6 +23,12 @@ from .ledger_rules import check_ledgers
 from .ledger_workload import LedgerWorkload
 from .mutations import MUTATIONS
 from .ordered_locking import run_ordered_locking
+from .plain_commands import (
+    PLAIN_CLIENT_COUNT,
+    check_plain_commands,
+    read_final_hot_keys,
+    run_plain_commands,
+)
 from .recorder import Recorder
 from .report import Report, Rule
 from .rings import check_rings, run_rings
@@ -84,6 +90,8 @@ async def record_history(recorder: Recorder, arguments: argparse.Namespace) -> N
             tasks.create_task(run_expiry(recorder))
             tasks.create_task(run_locked_writes(recorder, contended_key))
         tasks.create_task(ledger.run_scans())
+        for client_index in range(PLAIN_CLIENT_COUNT):
+            tasks.create_task(run_plain_commands(recorder, client_index))
         for key in [contended_key, *arguments.shared_key]:
             tasks.create_task(run_aborting_writes(recorder, key))
             tasks.create_task(run_concurrent_reads(recorder, key))
@@ -93,6 +101,7 @@ async def record_history(recorder: Recorder, arguments: argparse.Namespace) -> N
                 run_backups(recorder, arguments.launcher, arguments.restore_port, ledger.prefix)
             )
     await ledger.read_final_state()
+    await read_final_hot_keys(recorder, arguments.seconds)
 
 
 def check_history(history: list[Attempt], clock_skew_from_s: float) -> Report:
@@ -103,6 +112,7 @@ def check_history(history: list[Attempt], clock_skew_from_s: float) -> Report:
     report.notes.append(f"{len(history)} attempts")
     report.notes += [f"{kind}: {dict(codes)}" for kind, codes in sorted(codes_by_kind.items())]
     check_ledgers(history, report)
+    check_plain_commands(history, report)
     check_rings(history, report)
     check_errors(history, report)
     check_dirty_reads(history, report)
@@ -130,6 +140,7 @@ def main() -> int:
         with gzip.open(arguments.history, "xt", compresslevel=3) as output:
             recorder = Recorder(arguments.connect, arguments.seconds, output)
             print(f"Recording for {arguments.seconds} s under {recorder.prefix}", file=sys.stderr)
+            print(f"Second 0 is Unix time {recorder.origin_unix_s:.3f}", file=sys.stderr)
             asyncio.run(record_history(recorder, arguments))
         return 0
     if arguments.command == "mutate":

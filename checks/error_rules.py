@@ -15,11 +15,11 @@ GENERAL_CODES = (
     "OVERLOADED",
     DISCONNECTED,
 )
-COMMAND_CODES = {
+COMMAND_CODES: dict[str, tuple[str, ...]] = {
     "TXN.BEGIN": ("DUPLICATE",),
     "TXN.ADD": ("CONDITION_FAILED",),
     "TXN.COMMIT": ("CONDITION_FAILED", "OUTCOME_UNKNOWN"),
-    "SET": ("OUTCOME_UNKNOWN",),
+    **dict.fromkeys(["SET", "MSET", "INCRBY", "ADD"], ("OUTCOME_UNKNOWN",)),
 }
 DEFAULT_LOCK_TIMEOUT_MS = 10_000
 TIMER_RESOLUTION_MS = 25
@@ -34,26 +34,47 @@ def check_errors(history: list[Attempt], report: Report) -> None:
     for attempt in history:
         if attempt.kind in ACYCLIC_KINDS:
             report.add_case(Rule.NO_FALSE_DEADLOCK, attempt.code != "DEADLOCK", attempt.label)
+        for rollback in attempt.steps:
+            if rollback.name == "TXN.ROLLBACK" and rollback.code != DISCONNECTED:
+                is_ok = rollback.reply == "OK" and not rollback.error
+                report.add_case(Rule.ERROR_CODE, is_ok, f"{attempt.label}: {rollback}")
+        if "hot_key" in attempt.parameters:
+            # Plain commands fail independently, and their cycles name no attempt.
+            for command in attempt.steps:
+                if command.error:
+                    check_error(attempt, command, [], report)
+            continue
         step = attempt.failed_step
         if not step:
             continue
-        description = f"{attempt.label} at {step.sent_s} s: {step.name}: {step.error[:600]}"
-        is_documented = step.code in GENERAL_CODES + COMMAND_CODES.get(step.name, ())
-        later_steps = attempt.steps[attempt.steps.index(step) :]
-        is_repeated = all(
-            later.code in ("" if later.name == "TXN.ROLLBACK" else step.code, DISCONNECTED)
-            for later in later_steps
-        )
-        report.add_case(Rule.ERROR_CODE, is_documented and is_repeated, description)
-        if step.code == "LOCK_TIMEOUT":
-            limit_ms = attempt.parameters.get("lock_timeout_ms", DEFAULT_LOCK_TIMEOUT_MS)
-            waited_ms = (step.received_s - step.sent_s) * 1000
-            is_due = waited_ms >= limit_ms - TIMER_RESOLUTION_MS
-            report.add_case(Rule.LOCK_TIMEOUT, is_due, f"{description} after {waited_ms:.0f} ms")
+        check_error(attempt, step, attempt.steps[attempt.steps.index(step) :], report)
         # A cycle through a key of another application has members that are not in the history.
         if step.code == "DEADLOCK" and not attempt.parameters.get("is_shared_key"):
             is_true = is_true_cycle(attempt, step, attempts_by_label)
-            report.add_case(Rule.TRUE_CYCLE, is_true, description)
+            report.add_case(Rule.TRUE_CYCLE, is_true, describe_error(attempt, step))
+
+
+def describe_error(attempt: Attempt, step: Step) -> str:
+    return f"{attempt.label} at {step.sent_s} s: {step.name}: {step.error[:600]}"
+
+
+def check_error(attempt: Attempt, step: Step, later_steps: list[Step], report: Report) -> None:
+    """Checks the code of `step`, which `later_steps` must repeat."""
+    description = describe_error(attempt, step)
+    documented_codes = GENERAL_CODES + COMMAND_CODES.get(step.name, ())
+    if "MIN" in step.command:
+        documented_codes += ("CONDITION_FAILED",)
+    is_repeated = all(
+        later.code in (step.code, DISCONNECTED)
+        for later in later_steps
+        if later.name != "TXN.ROLLBACK"
+    )
+    report.add_case(Rule.ERROR_CODE, step.code in documented_codes and is_repeated, description)
+    if step.code == "LOCK_TIMEOUT":
+        limit_ms = attempt.parameters.get("lock_timeout_ms", DEFAULT_LOCK_TIMEOUT_MS)
+        waited_ms = (step.received_s - step.sent_s) * 1000
+        is_due = waited_ms >= limit_ms - TIMER_RESOLUTION_MS
+        report.add_case(Rule.LOCK_TIMEOUT, is_due, f"{description} after {waited_ms:.0f} ms")
 
 
 def list_lock_steps(attempt: Attempt, key: str, mode: str) -> list[Step]:

@@ -8,14 +8,13 @@ import asyncio
 import random
 from typing import Any
 
-from .recorder import REPLY_TIMEOUT_S, Recorder, Session
+from .recorder import FINAL_READ_TIMEOUT_S, REPLY_TIMEOUT_S, Recorder, Session
 
 ACCOUNT_COUNT = 8
 PAYMENTS_PER_LEDGER = 100
 # Accounts start as missing keys, which count as 0.
 FLOOR = -100
 MAX_ATTEMPT_COUNT = 20
-FINAL_READ_TIMEOUT_S = 120
 
 
 async def scan_prefix(session: Session, prefix: str, page_size: int) -> None:

@@ -21,7 +21,7 @@ def create_code_mutation(kind: str, old_code: str, new_code: str) -> Mutation:
     return replace_code
 
 
-def create_read_mutation(kind: str, command_name: str, value: str | None) -> Mutation:
+def create_read_mutation(kind: str, command_name: str, value: object) -> Mutation:
     def replace_value(attempt: Attempt) -> None:
         for step in attempt.steps:
             if attempt.kind == kind and step.name == command_name:
@@ -38,6 +38,12 @@ def drop_scan_page(attempt: Attempt) -> None:
 def return_empty_snapshot(attempt: Attempt) -> None:
     if attempt.kind == "mget" and not attempt.code:
         attempt.steps[0].reply = [None] * len(attempt.steps[0].reply)
+
+
+def repeat_increment_reply(attempt: Attempt) -> None:
+    increments = [step for step in attempt.steps if step.name == "INCRBY" and not step.error]
+    for step in increments:
+        step.reply = increments[-1].reply
 
 
 def delay_ring_break(attempt: Attempt) -> None:
@@ -61,6 +67,8 @@ MUTATIONS: dict[Rule, Mutation] = {
     Rule.DUPLICATE: create_code_mutation("payment", "CONDITION_FAILED", "DUPLICATE"),
     Rule.DECLINE: create_code_mutation("payment", "DUPLICATE", "CONDITION_FAILED"),
     Rule.NO_DIRTY_READ: create_read_mutation("concurrent_read", "TXN.GET", str(ABORTED_VALUE)),
+    Rule.COUNTER: repeat_increment_reply,
+    Rule.REGISTER: create_read_mutation("plain", "MGET", [None, None]),
     Rule.BREAK_TIME: delay_ring_break,
     Rule.ONE_VICTIM: create_code_mutation("ring", "", "DEADLOCK"),
     Rule.TRUE_CYCLE: end_wait_before_cycle,

@@ -16,6 +16,7 @@ CONNECT_TIMEOUT_S = 2
 # Longer than the server's lock timeout and commit timeout, so that their errors are recorded.
 REPLY_TIMEOUT_S = 25
 RECONNECT_DELAY_S = 0.05
+FINAL_READ_TIMEOUT_S = 120
 
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -36,7 +37,9 @@ async def read_reply(reader: asyncio.StreamReader) -> tuple[Any, str]:
     if int(text) < 0:
         return None, ""
     if marker == "$":
-        return (await reader.readexactly(int(text) + 2))[:-2].decode(), ""
+        value = (await reader.readexactly(int(text) + 2))[:-2].decode()
+        # No workload stores "OK", so in the history it always means the simple string +OK.
+        return "$OK" if value == "OK" else value, ""
     return [(await read_reply(reader))[0] for _ in range(int(text))], ""
 
 
@@ -50,6 +53,7 @@ class Recorder:
         self._duration_s = duration_s
         self._output = output
         self._origin_s = time.monotonic()
+        self.origin_unix_s = time.time()
         self._ids = itertools.count()
 
     def get_time_s(self) -> float:
