@@ -11,9 +11,11 @@ import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.DetectorMessage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The periodic part of detection, which covers lost messages, long cycles and queue-order cycles.
@@ -32,6 +34,11 @@ final class StalledLockMonitor {
   private static final int MAX_SAMPLED_SOFT_EDGES = 256;
 
   /**
+   * Bounds one refresh of any hot counter, whose new leader may restore tens of thousands of holds.
+   */
+  private static final int MAX_QUERIED_HOLDERS = 2048;
+
+  /**
    * Holds whose serial is at most {@code lastSerial} are stalled if they remain at {@code dueAtMs}.
    *
    * @param counterConflicts on a hot counter, the waiters that need every holder
@@ -41,7 +48,8 @@ final class StalledLockMonitor {
       long dueAtMs,
       long lastSerial,
       List<Waiter> previousCandidates,
-      List<Waiter> counterConflicts) {}
+      List<Waiter> counterConflicts,
+      Map<TxnId, LockOwner> queriedHolders) {}
 
   private final Loop loop;
   private final int shardId;
@@ -62,11 +70,15 @@ final class StalledLockMonitor {
   /** Monitors {@code lock} until it has no waiters. */
   void monitorLock(Lock lock) {
     if (!refreshByLock.containsKey(lock)) {
-      scheduleRefresh(lock, List.of(), List.of());
+      scheduleRefresh(lock, List.of(), List.of(), Map.of());
     }
   }
 
-  private void scheduleRefresh(Lock lock, List<Waiter> candidates, List<Waiter> counterConflicts) {
+  private void scheduleRefresh(
+      Lock lock,
+      List<Waiter> candidates,
+      List<Waiter> counterConflicts,
+      Map<TxnId, LockOwner> queriedHolders) {
     refreshByLock.put(
         lock,
         new Refresh(
@@ -74,7 +86,8 @@ final class StalledLockMonitor {
             loop.getMonotonicMs() + DetectorLimits.REFRESH_INTERVAL_MS,
             table.getLastSerial(),
             candidates,
-            counterConflicts));
+            counterConflicts,
+            queriedHolders));
   }
 
   void tick() {
@@ -95,10 +108,7 @@ final class StalledLockMonitor {
   /** Sends the edges to a stalled holder as shortcuts, if that holder waits. */
   void handleReply(DetectorMessage.HolderReply reply) {
     Lock lock = table.findLock(reply.key());
-    Hold hold =
-        lock == null
-            ? null
-            : lock.findMatchingHold(next -> next.getOwner().getTxnId().equals(reply.holder()));
+    Hold hold = lock == null ? null : findQueriedHold(lock, reply.holder());
     if (lock == null || hold == null) {
       return;
     }
@@ -115,6 +125,13 @@ final class StalledLockMonitor {
     }
   }
 
+  /** Avoids a scan of the holds for each reply, which would be quadratic. */
+  private @Nullable Hold findQueriedHold(Lock lock, TxnId txnId) {
+    Refresh refresh = refreshByLock.get(lock);
+    LockOwner holder = refresh == null ? null : refresh.queriedHolders().get(txnId);
+    return holder == null ? null : lock.findHold(holder);
+  }
+
   private void refreshLock(Refresh refresh) {
     Lock lock = refresh.lock();
     List<Hold> stalledHolds = lock.listHolds();
@@ -126,12 +143,15 @@ final class StalledLockMonitor {
       counterConflicts = lock.listWaiters(StalledLockMonitor::needsEveryHolder, Integer.MAX_VALUE);
       sendSampledSoftEdges(lock, stalledHolds);
       stalledHolds =
-          counterConflicts.isEmpty() ? drawSample(stalledHolds, MAX_SAMPLED_HOLDERS) : stalledHolds;
+          drawSample(
+              stalledHolds, counterConflicts.isEmpty() ? MAX_SAMPLED_HOLDERS : MAX_QUERIED_HOLDERS);
     }
+    Map<TxnId, LockOwner> queriedHolders = new HashMap<>();
     for (Hold hold : stalledHolds) {
 
       if (!candidates.isEmpty() || !hold.getOwner().hasFlag(Flag.NOTICE_ACKNOWLEDGED)) {
         TxnId holder = hold.getOwner().getTxnId();
+        queriedHolders.put(holder, hold.getOwner());
         loop.send(
             holder.serverId(),
             new DetectorMessage.HolderQuery(holder, shardId, lock.getKey(), !candidates.isEmpty()));
@@ -145,7 +165,7 @@ final class StalledLockMonitor {
     if (!stalledHolds.isEmpty() || departedCount < MAX_QUEUE_ORDER_WAITERS / 2) {
       sendQueueOrderEdges(candidates);
     }
-    scheduleRefresh(lock, candidates, counterConflicts);
+    scheduleRefresh(lock, candidates, counterConflicts, queriedHolders);
   }
 
   /**

@@ -42,15 +42,6 @@ public final class Lock {
     return addCount > MAX_EAGER_ADD_HOLDERS;
   }
 
-  /** Returns the first hold that matches {@code filter}, or null. */
-  public @Nullable Hold findMatchingHold(Predicate<Hold> filter) {
-    Hold hold = firstHold;
-    while (hold != null && !filter.test(hold)) {
-      hold = hold.next;
-    }
-    return hold;
-  }
-
   public int getWaiterCount() {
     return queue == null ? 0 : queue.length;
   }
@@ -102,7 +93,7 @@ public final class Lock {
   }
 
   /** Walks the lock's and the owner's lists together, so the shorter one bounds the cost. */
-  @Nullable Hold findHold(LockOwner owner) {
+  public @Nullable Hold findHold(LockOwner owner) {
     Hold ofLock = firstHold;
     Hold ofOwner = owner.firstHold;
     while (ofLock != null && ofOwner != null) {
