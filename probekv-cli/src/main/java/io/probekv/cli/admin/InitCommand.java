@@ -24,7 +24,7 @@ public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--shards",
       paramLabel = "M",
-      description = "Number of shards. Default: 2 per server, and at least 12.")
+      description = "Number of shards. Default: 4 per server, and at least 12.")
   @Nullable Integer shardCount;
 
   @Option(

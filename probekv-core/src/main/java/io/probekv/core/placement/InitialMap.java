@@ -25,7 +25,7 @@ public final class InitialMap {
   /** Lets three servers with up to four loops lead one shard on each loop. */
   private static final int MIN_DEFAULT_SHARDS = 12;
 
-  static final int SHARDS_PER_SERVER = 2;
+  static final int SHARDS_PER_SERVER = 4;
 
   private final Map<String, List<ServerInfo>> serversByZone = new TreeMap<>();
   private final Map<String, Integer> replicaCountsByZone = new TreeMap<>();

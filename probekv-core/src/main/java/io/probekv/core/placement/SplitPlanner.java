@@ -64,7 +64,7 @@ final class SplitPlanner {
   }
 
   /**
-   * Halves the widest shards until each server has two, or as many as at initialization if that is
+   * Halves the widest shards until each server has four, or as many as at initialization if that is
    * fewer.
    */
   void planGrowthSplits() {

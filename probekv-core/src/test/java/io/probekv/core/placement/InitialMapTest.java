@@ -56,7 +56,7 @@ class InitialMapTest {
     for (ServerInfo server : map.servers()) {
       List<ShardInfo> shards =
           map.shards().stream().filter(shard -> shard.hasMember(server.id())).toList();
-      assertThat(shards).hasSizeBetween(4, 8);
+      assertThat(shards).hasSizeBetween(10, 14);
       assertThat(
               shards.stream()
                   .flatMap(shard -> shard.replicas().stream())
