@@ -22,9 +22,6 @@ final class Admission {
   /** Bounds the starts in one turn. */
   private static final int MAX_PERMITS = 96;
 
-  /** A reported delay counts for this multiple of itself. */
-  private static final int REPORT_LIFETIME_FACTOR = 4;
-
   private static final long MAX_DELAY_MICROS = 50_000;
   private static final long BURST_WAIT_MS = 1500;
   private static final long OVERLOAD_WAIT_MS = 15;
@@ -51,10 +48,10 @@ final class Admission {
   private final Loop loop;
   private final TxnSettings settings;
   private final ArrayDeque<Transaction> queue = new ArrayDeque<>();
+  private final ReportedDelay reportedDelay = new ReportedDelay(MAX_DELAY_MICROS);
   private double permits = MAX_PERMITS;
   private long refilledAtMicros;
-  private long reportedDelayMicros;
-  private long reportExpiryMicros;
+
   private long lastShortWaitMs;
   private long overloadedUntilMs;
   private long failoverUntilMs;
@@ -105,12 +102,8 @@ final class Admission {
   }
 
   /** Takes the queueing delay of a shard's loop. */
-  void recordShardDelay(long delayMicros) {
-    long nowMicros = loop.getMonotonicMicros();
-    if (delayMicros >= reportedDelayMicros || nowMicros >= reportExpiryMicros) {
-      reportedDelayMicros = Math.min(delayMicros, MAX_DELAY_MICROS);
-      reportExpiryMicros = nowMicros + REPORT_LIFETIME_FACTOR * reportedDelayMicros;
-    }
+  void recordShardDelay(int serverId, long delayMicros) {
+    reportedDelay.recordReport(serverId, delayMicros, loop.getMonotonicMicros());
   }
 
   /** Starts {@code transaction} now or later, or aborts it with {@code OVERLOADED}. */
@@ -179,7 +172,7 @@ final class Admission {
       long delayMicros =
           Math.max(
               Math.min(loop.getQueueingDelayMicros(), MAX_DELAY_MICROS),
-              nowMicros < reportExpiryMicros ? reportedDelayMicros : 0);
+              reportedDelay.getDelayMicros(nowMicros));
       double delayMs = Math.max(1, delayMicros) / 1000.0;
       permits =
           Math.min(

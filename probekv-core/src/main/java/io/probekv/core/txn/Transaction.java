@@ -179,7 +179,7 @@ final class Transaction extends TrackedTransaction {
     calls.remove(call);
     call.recordAnswer();
     if (response instanceof CoordinatorMessage.LockResponse lockResponse) {
-      coordinator.admission.recordShardDelay(lockResponse.queueingDelayMicros());
+      coordinator.admission.recordShardDelay(senderId, lockResponse.queueingDelayMicros());
       coordinator.detector.onWaitEnded(this, call.waitId, lockResponse.blocksOthers());
     }
     if (response instanceof CoordinatorMessage.Rejected rejected) {
