@@ -29,7 +29,7 @@ final class AsyncRunner<T extends @Nullable Object> {
     this.loop = loop;
     this.options = options;
     this.function = function;
-    this.retries = new RetryState(options);
+    this.retries = new RetryState(options, loop.getOutageBudget());
   }
 
   CompletableFuture<T> start() {
@@ -51,7 +51,8 @@ final class AsyncRunner<T extends @Nullable Object> {
   private void finishAttempt(
       AsyncTransaction transaction, T value, @Nullable Throwable wrappedFailure) {
     if (wrappedFailure == null) {
-      loop.getRetryBudget().recordCommit();
+      loop.getOverloadBudget().recordCommit();
+      loop.getOutageBudget().recordCommit();
       result.complete(value);
       return;
     }
@@ -71,7 +72,7 @@ final class AsyncRunner<T extends @Nullable Object> {
   }
 
   private boolean tryAcquireOverloadRetry() {
-    return ++overloadRetryCount <= MAX_OVERLOAD_RETRIES && loop.getRetryBudget().tryAcquire();
+    return ++overloadRetryCount <= MAX_OVERLOAD_RETRIES && loop.getOverloadBudget().tryAcquire();
   }
 
   private void retryOrFail(Throwable cause) {

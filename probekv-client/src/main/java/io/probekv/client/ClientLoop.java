@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop of a client, with its connections, routing and retry budget. A transaction stays
+ * One event loop of a client, with its connections, routing and retry budgets. A transaction stays
  * on one loop, so none of this needs a lock. Only {@link #execute} and {@link #getRoutingTable} may
  * be called from other threads.
  */
@@ -30,7 +30,8 @@ final class ClientLoop {
   private final long clusterId;
   private final Map<String, ServerEndpoint> endpointsByAddress = new HashMap<>();
   private final Set<Runnable> delayedTasks = new HashSet<>();
-  private final RetryBudget retryBudget = new RetryBudget();
+  private final RetryBudget overloadBudget = new RetryBudget();
+  private final RetryBudget outageBudget = new RetryBudget();
   private volatile RoutingTable routingTable;
   private long elapsedMs;
   private long refreshedAtMs;
@@ -89,8 +90,12 @@ final class ClientLoop {
     return routingTable;
   }
 
-  RetryBudget getRetryBudget() {
-    return retryBudget;
+  RetryBudget getOverloadBudget() {
+    return overloadBudget;
+  }
+
+  RetryBudget getOutageBudget() {
+    return outageBudget;
   }
 
   void suspectCoordinator(int slot, String address) {
@@ -174,7 +179,8 @@ final class ClientLoop {
     if (elapsedMs % RECONNECT_INTERVAL_MS == 0) {
       endpointsByAddress.values().forEach(ServerEndpoint::allowReconnects);
     }
-    retryBudget.recordElapsed(Connection.TICK_MS);
+    overloadBudget.recordElapsed(Connection.TICK_MS);
+    outageBudget.recordElapsed(Connection.TICK_MS);
     listConnections().forEach(Connection::tick);
   }
 

@@ -1,7 +1,7 @@
 package io.probekv.client;
 
 /**
- * A token bucket that limits one loop's retries after {@code OVERLOADED} to a tenth of its commits.
+ * A token bucket that limits one loop's retries after one kind of error to a tenth of its commits.
  * A small constant refill lets a client with little traffic retry too.
  */
 final class RetryBudget {

@@ -13,14 +13,21 @@ final class RetryState {
   /** A longer failure is an outage, in which frequent retries only multiply the load. */
   private static final long MAX_FAILOVER_MICROS = 2_500_000;
 
+  /** Further retries after {@code UNAVAILABLE} are quick only within the outage budget. */
+  private static final int MAX_UNBUDGETED_FAILURES = 3;
+
+  private static final long MIN_OUTAGE_DELAY_MICROS = 500_000;
+
   private final TransactionOptions options;
+  private final @Nullable RetryBudget outageBudget;
   private final long startNanos = System.nanoTime();
   private long age;
   private int failureCount;
   private boolean outcomeUnknown;
   private boolean requiresCommittedReads;
 
-  RetryState(TransactionOptions options) {
+  RetryState(TransactionOptions options, @Nullable RetryBudget outageBudget) {
+    this.outageBudget = outageBudget;
     this.options = options;
     this.age = options.age();
   }
@@ -75,10 +82,7 @@ final class RetryState {
         switch (failure.getCode()) {
           case DEADLOCK, LOCK_TIMEOUT -> drawBackoffMicros(200, 5_000);
           case OVERLOADED -> drawBackoffMicros(10_000, 500_000);
-          default ->
-              elapsedMicros < MAX_FAILOVER_MICROS
-                  ? drawBackoffMicros(20_000, 250_000)
-                  : drawBackoffMicros(20_000, elapsedMicros / 2);
+          default -> drawUnavailableDelayMicros(elapsedMicros);
         };
     long remainingMicros = options.retryTimeout().toMillis() * 1000 - elapsedMicros;
     return remainingMicros > 0 ? Math.min(delayMicros, remainingMicros) : NO_RETRY;
@@ -93,6 +97,17 @@ final class RetryState {
         "an earlier attempt may have committed; the last failed with " + lastFailure.getMessage();
     return new ProbeKvException(
         Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, message), lastFailure, false);
+  }
+
+  private long drawUnavailableDelayMicros(long elapsedMicros) {
+    if (failureCount > MAX_UNBUDGETED_FAILURES
+        && outageBudget != null
+        && !outageBudget.tryAcquire()) {
+      long minMicros = Math.max(MIN_OUTAGE_DELAY_MICROS, elapsedMicros);
+      return ThreadLocalRandom.current().nextLong(minMicros, minMicros * 3 / 2);
+    }
+    return drawBackoffMicros(
+        20_000, elapsedMicros < MAX_FAILOVER_MICROS ? 250_000 : elapsedMicros / 2);
   }
 
   private long drawBackoffMicros(long initialMicros, long maxMicros) {
