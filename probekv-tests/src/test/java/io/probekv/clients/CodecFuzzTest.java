@@ -48,7 +48,8 @@ public class CodecFuzzTest {
     output.writeFixedInt(Handshake.MAGIC);
     output.writeVarInt(99);
     assertThatThrownBy(() -> Handshake.read(new WireReader(output.toByteArray())))
-        .hasMessage("protocol version 99 is not supported; expected " + Handshake.VERSION);
+        .hasMessage(
+            "protocol version 99 is not supported; expected 1 from a client or 2 from a server");
   }
 
   public static void fuzzerTestOneInput(byte[] input) {

@@ -10,7 +10,8 @@ public sealed interface Handshake {
   /** The ASCII bytes "PBKV". */
   int MAGIC = 0x50424B56;
 
-  int VERSION = 1;
+  int CLIENT_VERSION = 1;
+  int PEER_VERSION = 2;
 
   /** Bounds the first frame, which arrives before the sender is authenticated. */
   int MAX_FRAME_BYTES = 4 << 10;
@@ -41,9 +42,13 @@ public sealed interface Handshake {
       String address)
       implements Handshake {}
 
+  private int getVersion() {
+    return this instanceof Peer ? PEER_VERSION : CLIENT_VERSION;
+  }
+
   static void write(WireWriter output, Handshake handshake) {
     output.writeFixedInt(MAGIC);
-    output.writeVarInt(VERSION);
+    output.writeVarInt(handshake.getVersion());
     CODEC.write(output, handshake);
   }
 
@@ -53,10 +58,24 @@ public sealed interface Handshake {
       throw new MalformedMessageException("the first frame is not a probekv handshake");
     }
     int version = input.readVarInt();
-    if (version != VERSION) {
-      throw new MalformedMessageException(
-          "protocol version " + version + " is not supported; expected " + VERSION);
+    if (version < CLIENT_VERSION || version > PEER_VERSION) {
+      throw createVersionError(version);
     }
-    return CODEC.read(input);
+    Handshake handshake = CODEC.read(input);
+    if (version != handshake.getVersion()) {
+      throw createVersionError(version);
+    }
+    return handshake;
+  }
+
+  private static MalformedMessageException createVersionError(int version) {
+    return new MalformedMessageException(
+        "protocol version "
+            + version
+            + " is not supported; expected "
+            + CLIENT_VERSION
+            + " from a client or "
+            + PEER_VERSION
+            + " from a server");
   }
 }
