@@ -4,6 +4,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,6 +29,15 @@ final class LoadModel {
   /** Rates far below this many commits per second on each server are not worth a move. */
   private static final double MIN_DATA_WEIGHT_PER_SERVER = 50;
 
+  /**
+   * The relative cost of a shard's commits above the median rate. They are a hot key's: batched,
+   * and coordinated elsewhere.
+   */
+  private static final double HOT_COMMIT_FACTOR = 0.25;
+
+  /** Fewer commits per second do not batch, whatever the median. */
+  private static final double MIN_HOT_RATE = 250;
+
   private static final double COMMON_PEER_FACTOR = 0.9;
 
   private static final class ServerLoad {
@@ -49,12 +59,18 @@ final class LoadModel {
   private final ActionTable actions;
   private final Map<Integer, ServerLoad> servers = new HashMap<>();
   private final double weightPerSlot;
+  private final double hotRate;
 
   LoadModel(ClusterMap map, ReportTable reports, ActionTable actions) {
     this.reports = reports;
     this.actions = actions;
-    double totalRate =
-        map.shards().stream().mapToDouble(shard -> reports.getCommitsPerSecond(shard.id())).sum();
+    double[] rates =
+        map.shards().stream()
+            .mapToDouble(shard -> reports.getCommitsPerSecond(shard.id()))
+            .sorted()
+            .toArray();
+    hotRate = Math.max(MIN_HOT_RATE, rates[rates.length / 2]);
+    double totalRate = Arrays.stream(rates).map(this::computeRateWeight).sum();
     weightPerSlot =
         Math.max(totalRate * DATA_SHARE, MIN_DATA_WEIGHT_PER_SERVER * map.servers().size())
             / Key.SLOT_COUNT;
@@ -88,7 +104,13 @@ final class LoadModel {
   }
 
   double getReplicaWeight(ShardInfo shard) {
-    return reports.getCommitsPerSecond(shard.id()) + weightPerSlot * shard.getSlotCount();
+    return computeRateWeight(reports.getCommitsPerSecond(shard.id()))
+        + weightPerSlot * shard.getSlotCount();
+  }
+
+  private double computeRateWeight(double commitsPerSecond) {
+    return Math.min(commitsPerSecond, hotRate)
+        + HOT_COMMIT_FACTOR * Math.max(0, commitsPerSecond - hotRate);
   }
 
   /** Returns the shards that had a replica planned on {@code serverId} when this plan started. */
@@ -106,7 +128,9 @@ final class LoadModel {
    */
   double computeTransferGain(ShardInfo shard, int senderId, int receiverId) {
     return 1
-        - computeEffectiveLoad(
+        - reports.getSlowdown(receiverId)
+            / reports.getSlowdown(senderId)
+            * computeEffectiveLoad(
                 getServer(receiverId).totalWeights, shard, LEADER_FACTOR * getReplicaWeight(shard))
             / computeEffectiveLoad(getServer(senderId).totalWeights, shard, 0);
   }
@@ -136,8 +160,9 @@ final class LoadModel {
   }
 
   private double computeReceiverLoad(ShardInfo shard, int receiverId) {
-    return computeEffectiveLoad(
-        getServer(receiverId).replicaWeights, shard, getReplicaWeight(shard));
+    return reports.getSlowdown(receiverId)
+        * computeEffectiveLoad(
+            getServer(receiverId).replicaWeights, shard, getReplicaWeight(shard));
   }
 
   /**

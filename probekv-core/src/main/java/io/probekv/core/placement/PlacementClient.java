@@ -29,6 +29,7 @@ final class PlacementClient {
   private final ServerMap serverMap;
   private final List<List<GroupReport>> groupsByLoop;
   private final long startMs;
+  private final RateMeter busyMeter;
   private long nextReportMs;
   private int lastRecipientId;
   private int unansweredCount;
@@ -41,6 +42,7 @@ final class PlacementClient {
     this.serverMap = serverMap;
     groupsByLoop = new ArrayList<>(Collections.nCopies(loop.getLoopCount(), List.of()));
     startMs = loop.getMonotonicMs();
+    busyMeter = new RateMeter(startMs, loop.getBusyMs());
   }
 
   /**
@@ -78,6 +80,7 @@ final class PlacementClient {
   private void sendReport() {
     ClusterMap map = serverMap.getMap();
     long nowMs = loop.getMonotonicMs();
+    long busyMsPerSecond = busyMeter.measureRate(nowMs, loop::getBusyMs);
     lastRecipientId = router.getLeader(PLACEMENT_GROUP_ID);
     loop.send(
         lastRecipientId,
@@ -85,6 +88,7 @@ final class PlacementClient {
             map.version(),
             loop.getLoopCount(),
             nowMs - startMs,
+            (int) (busyMsPerSecond / 10),
             isStopping,
             groupsByLoop.stream().flatMap(List::stream).toList()));
     isReportRequested = false;

@@ -34,7 +34,7 @@ final class ReplicaAgent {
   private final LocalShards shards;
   private final MapRouter router;
   private final Map<Integer, Target> targets = new TreeMap<>();
-  private final Map<Integer, CommitRateMeter> rateMeters = new HashMap<>();
+  private final Map<Integer, RateMeter> rateMeters = new HashMap<>();
   private final Map<Integer, Long> orphanedSinceMs = new HashMap<>();
 
   ReplicaAgent(Loop loop, ReplicaHost replicas, LocalShards shards, MapRouter router) {
@@ -74,9 +74,8 @@ final class ReplicaAgent {
     }
     long nowMs = loop.getMonotonicMs();
     LongSupplier commitCount = () -> shards.getCommitCount(group.id());
-    CommitRateMeter meter =
-        rateMeters.computeIfAbsent(
-            group.id(), id -> new CommitRateMeter(nowMs, commitCount.getAsLong()));
+    RateMeter meter =
+        rateMeters.computeIfAbsent(group.id(), id -> new RateMeter(nowMs, commitCount.getAsLong()));
     return new GroupReport(group, meter.measureRate(nowMs, commitCount), listCurrentVoters(status));
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ final class ReportTable {
 
     boolean isUp;
     boolean isActive;
+    final SlowdownEstimate slowdown = new SlowdownEstimate();
   }
 
   private static final class GroupEntry {
@@ -51,6 +53,7 @@ final class ReportTable {
   private final PlacementSettings settings;
   private final Map<Integer, ServerEntry> servers = new HashMap<>();
   private final Map<Integer, GroupEntry> groups = new HashMap<>();
+  private int medianBusyPercent = 100;
 
   ReportTable(Loop loop, PlacementSettings settings) {
     this.loop = loop;
@@ -63,6 +66,10 @@ final class ReportTable {
 
   void recordReport(int serverId, ServerReport report) {
     ServerEntry server = getServer(serverId);
+    if (server.isUp) {
+      server.slowdown.recordUtilization(
+          report.busyPercent(), medianBusyPercent, loop.getMonotonicMs() - server.reportMs);
+    }
     server.report = report;
     server.reportMs = loop.getMonotonicMs();
     server.silentSinceMs = server.reportMs;
@@ -74,7 +81,7 @@ final class ReportTable {
       group.term = groupReport.group().term();
       group.currentVoters = groupReport.currentVoters();
       long sample = groupReport.commitsPerSecond();
-      if (sample != CommitRateMeter.UNKNOWN_RATE) {
+      if (sample != RateMeter.UNKNOWN_RATE) {
         double weight = sample > group.commitsPerSecond ? RISING_RATE_WEIGHT : FALLING_RATE_WEIGHT;
         group.commitsPerSecond =
             group.commitsPerSecond < 0
@@ -107,6 +114,21 @@ final class ReportTable {
         zone.forEach(server -> server.silentSinceMs = nowMs);
       }
     }
+    updateMedianUtilization();
+  }
+
+  private void updateMedianUtilization() {
+    int[] busyPercents =
+        servers.values().stream()
+            .filter(server -> server.isUp)
+            .mapToInt(server -> Objects.requireNonNull(server.report).busyPercent())
+            .sorted()
+            .toArray();
+    medianBusyPercent = busyPercents.length == 0 ? 100 : busyPercents[busyPercents.length / 2];
+  }
+
+  double getSlowdown(int serverId) {
+    return getServer(serverId).slowdown.getFactor();
   }
 
   boolean isUp(int serverId) {

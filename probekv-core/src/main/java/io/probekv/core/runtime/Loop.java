@@ -42,6 +42,19 @@ public interface Loop {
    */
   default void recordNetworkDelay(long delayMicros) {}
 
+  /**
+   * Returns how much longer to wait before asking about a late reply. In a congested cluster every
+   * reply is late, and the questions would multiply its traffic. A commit queues about eight times.
+   */
+  default long getCongestionAllowanceMs() {
+    return Math.min(400, 8L * getQueueingDelayMicros() / 1000);
+  }
+
+  /** Returns the total duration of all turns, including their waits for a CPU. */
+  default long getBusyMs() {
+    return 0;
+  }
+
   /** Returns a source whose sequence differs on every loop and after every restart. */
   RandomGenerator getRandom();
 

@@ -41,9 +41,10 @@ final class OwnerMonitor {
     }
     Map<CoordinatorAddress, List<CoordinatorMessage.OwnerStatus>> checks = new LinkedHashMap<>();
     List<ShardTransaction> expired = new ArrayList<>();
+    long minAgeMs = MIN_CHECKED_AGE_MS + leadership.loop.getCongestionAllowanceMs() / 2;
     for (ShardTransaction transaction : locks.getTransactions()) {
       boolean restored = transaction.prepare != null && transaction.request == null;
-      if (!restored && nowMs - transaction.createdMs < MIN_CHECKED_AGE_MS) {
+      if (!restored && nowMs - transaction.createdMs < minAgeMs) {
         break;
       }
       if (transaction.unansweredCheckCount++ >= getCheckLimit(transaction, restored)) {

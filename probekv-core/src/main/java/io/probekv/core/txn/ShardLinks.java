@@ -36,11 +36,13 @@ final class ShardLinks {
 
   private static final class Silence {
     final long sinceMs;
+    final long suspectedFromMs;
     long nextSearchMs;
 
-    Silence(long sinceMs) {
+    Silence(long sinceMs, long congestionMs) {
       this.sinceMs = sinceMs;
-      this.nextSearchMs = sinceMs + SUSPECT_AFTER_MS / 2;
+      this.suspectedFromMs = sinceMs + congestionMs + SUSPECT_AFTER_MS;
+      this.nextSearchMs = sinceMs + congestionMs + SUSPECT_AFTER_MS / 2;
     }
   }
 
@@ -90,7 +92,8 @@ final class ShardLinks {
   }
 
   boolean isSuspected(int shardId) {
-    return getSilentMs(shardId) >= SUSPECT_AFTER_MS;
+    Silence silence = silences.get(shardId);
+    return silence != null && runningMs >= silence.suspectedFromMs;
   }
 
   boolean isUnavailable(int shardId) {
@@ -158,7 +161,7 @@ final class ShardLinks {
   private Silence getSilence(int shardId) {
     Silence silence = silences.get(shardId);
     if (silence == null) {
-      silence = new Silence(runningMs);
+      silence = new Silence(runningMs, loop.getCongestionAllowanceMs());
       silences.put(shardId, silence);
     }
     return silence;

@@ -41,10 +41,19 @@ public sealed interface PlacementMessage extends PeerMessage {
    */
   record GroupReport(ShardInfo group, long commitsPerSecond, List<Integer> currentVoters) {}
 
-  /** A server's heartbeat to the placement leader, with the groups that it leads. */
+  /**
+   * A server's heartbeat to the placement leader, with the groups that it leads.
+   *
+   * @param busyPercent the recent share of time that its first loop spent in turns
+   */
   @Tag(164)
   record ServerReport(
-      long knownVersion, int loopCount, long uptimeMs, boolean isStopping, List<GroupReport> groups)
+      long knownVersion,
+      int loopCount,
+      long uptimeMs,
+      int busyPercent,
+      boolean isStopping,
+      List<GroupReport> groups)
       implements PlacementMessage {}
 
   /**

@@ -175,6 +175,11 @@ public final class ServerLoop implements Loop, Executor {
   }
 
   @Override
+  public long getBusyMs() {
+    return busyNanos / 1_000_000;
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

@@ -1,0 +1,29 @@
+package io.probekv.core.placement;
+
+import java.util.function.LongSupplier;
+
+/** Measures the increase of a counter per second. */
+final class RateMeter {
+  static final long UNKNOWN_RATE = -1;
+  private static final long WINDOW_MS = 2000;
+
+  private long windowStartMs;
+  private long windowStartCount;
+  private long ratePerSecond = UNKNOWN_RATE;
+
+  RateMeter(long nowMs, long count) {
+    windowStartMs = nowMs;
+    windowStartCount = count;
+  }
+
+  /** Returns the rate in the last complete window. It reads {@code counter} once per window. */
+  long measureRate(long nowMs, LongSupplier counter) {
+    if (nowMs - windowStartMs >= WINDOW_MS) {
+      long count = counter.getAsLong();
+      ratePerSecond = Math.max(0, count - windowStartCount) * 1000 / (nowMs - windowStartMs);
+      windowStartMs = nowMs;
+      windowStartCount = count;
+    }
+    return ratePerSecond;
+  }
+}
