@@ -51,18 +51,19 @@ def list_reads(recorder: Recorder, epoch: int) -> list[list[str]]:
     ]
 
 
-def choose_command(read: list[str], client_index: int, unique_value: str) -> list[str]:
+def choose_command(read: list[str], client_index: int, value: str, is_mixed: bool) -> list[str]:
+    """Unless `is_mixed`, returns one kind of write for `read`, so that a pipeline is one batch."""
     key = read[1]
-    if random.random() < 0.25:
+    if is_mixed and random.random() < 0.25:
         return read
     if read[0] == "MGET":
-        return ["MSET", key, unique_value, read[2], unique_value]
+        return ["MSET", key, value, read[2], value]
     if not key.endswith("counter"):
-        return ["SET", key, unique_value]
+        return ["SET", key, value]
     delta = str(DIGIT_BASE**client_index)
-    if random.random() < 0.1:
+    if is_mixed and random.random() < 0.1:
         return ["ADD", key, f"-{delta}", "MIN", str(UNREACHABLE_FLOOR)]
-    return [random.choice(["INCRBY", "INCRBY", "INCRBY", "ADD"]), key, delta]
+    return ["ADD" if is_mixed and random.random() < 0.25 else "INCRBY", key, delta]
 
 
 async def run_plain_commands(recorder: Recorder, client_index: int) -> None:
@@ -70,11 +71,13 @@ async def run_plain_commands(recorder: Recorder, client_index: int) -> None:
         time_s = recorder.get_time_s()
         epoch = int(time_s / EPOCH_S)
         reads = list_reads(recorder, epoch)
-        read = reads[int(time_s / SEND_INTERVAL_S) % len(reads)]
+        interval_index = int(time_s / SEND_INTERVAL_S)
+        read, is_mixed = reads[interval_index % len(reads)], interval_index % 2 == 0
         server = recorder.servers[(epoch + client_index % 2) % len(recorder.servers)]
         async with recorder.open_session("plain", server, hot_key=read[1]) as session:
             values = [f"{session.attempt.label}.{i}" for i in range(random.choice([1, 1, 3, 6]))]
-            await session.send_commands(*(choose_command(read, client_index, v) for v in values))
+            commands = [choose_command(read, client_index, value, is_mixed) for value in values]
+            await session.send_commands(*commands, read)
         await asyncio.sleep(SEND_INTERVAL_S - recorder.get_time_s() % SEND_INTERVAL_S)
 
 
