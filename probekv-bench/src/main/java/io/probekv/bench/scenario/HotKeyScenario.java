@@ -28,10 +28,10 @@ import java.util.stream.IntStream;
  */
 public record HotKeyScenario(ProbeKvClient client, Ledger ledger, Settings settings)
     implements Scenario {
+  /** It has no label, because coordinators would limit that label and so shorten the queue. */
   private static final TransactionOptions WAITER =
-      TransactionOptions.DEFAULT
-          .withLabel("hot_key waiter")
-          .withLockTimeout(Duration.ofSeconds(60));
+      TransactionOptions.DEFAULT.withLockTimeout(Duration.ofSeconds(60));
+
   private static final TransactionOptions DEPENDENT = WAITER.withLabel("hot_key dependent");
   private static final long STALL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long CYCLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * The periodic part of detection, which covers lost messages, long cycles and queue-order cycles.
@@ -164,6 +165,7 @@ final class StalledLockMonitor {
             .count();
     if (!stalledHolds.isEmpty() || departedCount < MAX_QUEUE_ORDER_WAITERS / 2) {
       sendQueueOrderEdges(candidates);
+      sendDirectEdges(candidates);
     }
     scheduleRefresh(lock, candidates, counterConflicts, queriedHolders);
   }
@@ -225,8 +227,7 @@ final class StalledLockMonitor {
       if (earlier != null && earlier.getOwner() != waiter.getOwner()) {
         pathRouter.sendSegment(List.of(graph.createQueueOrderEdge(waiter, earlier)));
       }
-      // The owner of an upgrade is a holder, so later waiters have an edge to it already.
-      if (waiter.getOwner().hasParallelWaits() && !waiter.isUpgrade()) {
+      if (isQueueOrderTarget(waiter)) {
         earlier = waiter;
       }
     }
@@ -234,16 +235,15 @@ final class StalledLockMonitor {
 
   /**
    * Sorts the waiters with parallel waits by age, so that all queues agree on their order without
-   * any message. The first is not passed, or retried victims would keep joining its blockers. Nor
-   * is one of them that blocks others, which a reorder may have moved. See
+   * any message. The first is not passed, or retried victims would keep joining its blockers. One
+   * that blocks others, which a reorder may have moved, is passed only by another such. See
    * journal/deadlock-oracle.md.
    */
   private void sortParallelWaiters(Lock lock) {
     int waiterCount = lock.getWaiterCount();
     List<Waiter> sorted = new ArrayList<>();
     for (Waiter waiter :
-        lock.listWaiters(
-            next -> next.getOwner().hasParallelWaits() && !next.isUpgrade(), MAX_SORTED_WAITERS)) {
+        lock.listWaiters(StalledLockMonitor::isQueueOrderTarget, MAX_SORTED_WAITERS)) {
       int index = sorted.size();
       while (index > 1 && mayPass(waiter.getOwner(), sorted.get(index - 1).getOwner())) {
         index--;
@@ -259,8 +259,41 @@ final class StalledLockMonitor {
     }
   }
 
+  /**
+   * Queues that are out of age order have many cycles, and chained edges reveal only a few in each
+   * period. So each waiter that is older than an earlier one, or blocks others, also gets a direct
+   * edge to it.
+   */
+  private void sendDirectEdges(List<Waiter> waiters) {
+    List<Waiter> targets = waiters.stream().filter(StalledLockMonitor::isQueueOrderTarget).toList();
+    if (IntStream.range(1, targets.size())
+        .noneMatch(
+            i -> targets.get(i).getOwner().getAge() < targets.get(i - 1).getOwner().getAge())) {
+      return;
+    }
+    int earlierCount = 0;
+    for (Waiter waiter : waiters) {
+      LockOwner owner = waiter.getOwner();
+      // The nearest target has a chained edge.
+      for (Waiter earlier : targets.subList(0, Math.max(0, earlierCount - 1))) {
+        if (earlier.getOwner() != owner
+            && (owner.hasFlag(Flag.BLOCKS_OTHERS)
+                || owner.getAge() < earlier.getOwner().getAge())) {
+          pathRouter.sendSegment(List.of(graph.createQueueOrderEdge(waiter, earlier)));
+        }
+      }
+      earlierCount += isQueueOrderTarget(waiter) ? 1 : 0;
+    }
+  }
+
+  /** The owner of an upgrade is a holder, so later waiters have an edge to it already. */
+  private static boolean isQueueOrderTarget(Waiter waiter) {
+    return waiter.getOwner().hasParallelWaits() && !waiter.isUpgrade();
+  }
+
   private static boolean mayPass(LockOwner owner, LockOwner earlier) {
-    return owner.getAge() < earlier.getAge() && !earlier.hasFlag(Flag.BLOCKS_OTHERS);
+    return owner.getAge() < earlier.getAge()
+        && (owner.hasFlag(Flag.BLOCKS_OTHERS) || !earlier.hasFlag(Flag.BLOCKS_OTHERS));
   }
 
   /** Returns whether any edge can point to the owner of {@code waiter}. */

@@ -1,0 +1,50 @@
+# Starvation and long queue-order cycles
+
+All figures are simulated.
+
+## Problem
+
+On `e6feb9a`, oracle seeds 104 and 1366 had unfinished transactions 100 s after the load: 48 clients on 3 and
+5 keys, mostly shared and parallel requests, 50 ms links. Seed 1366 had 2,215 victims and 16 commits. Promotions
+and the convoy rule each had a bound, but reorders and victims' successors had none. Each retried victim joined
+the readers again through a soft-edge reorder, so the writer's lock was never free.
+
+## Options
+
+One limit at the grant covers every rule that reorders a queue. It protects the earliest waiter rather than the
+oldest, because the oldest also depends on the waits of younger holders. A refused reorder would leave its cycle
+in place, so the request becomes exclusive. Its edges are then hard, and validation needs no change.
+
+The table gives the simulated second at which the last transaction finished, on `e6feb9a` with each rule.
+
+| Rule | Seed 104 | Seed 1366 |
+|---|---|---|
+| None | over 110 | over 110 |
+| Bypass limit: 16 handovers, one generation of joining holders | 81 | over 110 |
+| Bypass limit with two generations; the rows below add to this one | 73 | 69 |
+| After 3 victims in a row, the oldest waiter goes first | 71 | over 110 |
+| After 3 victims, the queue is sorted by age | 78 | over 110 |
+| After 2 victims, no request joins the holders past an older head | 59 | 63 |
+| No such join after 1 victim, and the oldest first after 2 | 56 | 46 |
+
+The wrong guess was that age order would help; stopping the joins did. The kept rule is the bypass limit with two
+generations, and no join after one victim. That ends after 1 s, or it would suspend the convoy rule behind an
+in-doubt holder. `StarvationTest` scripts each way of passing.
+
+## Queue-order cycles over 2 s
+
+With everything finishing, both seeds failed again on `adfbf7b`, the only two of 5,000: a two-member queue-order
+cycle lasted up to 2,340 ms. Queue dumps showed 30 waiters in partly opposite orders, with the sort stopped by
+blockers. Edges only led to the nearest waiter, so each period revealed few of the hundreds of cycles. These
+variants ran on 24 seeds forced to that workload:
+
+| Variant | Seeds with a cycle of 1,980 ms | Longest, ms |
+|---|---|---|
+| None | 5 | 3,000 |
+| Edges for 64 waiters instead of 32 | 5 | 3,000 |
+| The sort passes all but reordered waiters | 4 | 3,160 |
+| Blockers sort first | 20 | 7,360 |
+| An older blocker passes a younger one | 3 | 2,620 |
+| The last, and direct edges from older waiters and blockers | 0 | 1,240 |
+
+The last is kept, with direct edges only in a queue that is out of age order, so that a plain hot key sends none.
