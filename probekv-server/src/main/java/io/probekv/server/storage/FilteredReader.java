@@ -33,7 +33,7 @@ final class FilteredReader implements AutoCloseable {
       nextScannedKey = new byte[] {StoreKeys.DATA_PREFIX};
     }
     thread = new StorageThread("key-filter", onFailure);
-    thread.startInBackground(this::scanKeys);
+    thread.start(this::scanKeys);
   }
 
   byte @Nullable [] readValue(byte[] key) {

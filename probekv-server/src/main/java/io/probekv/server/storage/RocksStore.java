@@ -51,7 +51,7 @@ final class RocksStore implements AutoCloseable {
     flusher = new StoreFlusher(database, onSequenceDurable, onFailure);
     metrics = new StoreMetrics(database, meters);
     thread = new StorageThread("store-write", onFailure);
-    thread.startInBackground(this::runCycle);
+    thread.start(this::runCycle);
   }
 
   Store openHandle(Executor loopExecutor) {

@@ -26,19 +26,8 @@ final class StorageThread implements Executor, AutoCloseable {
 
   /** Starts the thread. {@code cycle} returns whether it must run again without waiting. */
   void start(BooleanSupplier cycle) {
-    startThread(cycle, Thread.NORM_PRIORITY);
-  }
-
-  /** Like {@link #start}, for work that no commit waits for. */
-  void startInBackground(BooleanSupplier cycle) {
-    startThread(cycle, Thread.MIN_PRIORITY);
-  }
-
-  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
-  private void startThread(BooleanSupplier cycle, int priority) {
     Thread thread = new Thread(() -> runCycles(cycle), "probekv-" + name);
     thread.setDaemon(true);
-    thread.setPriority(priority);
     thread.setUncaughtExceptionHandler((failedThread, error) -> onFailure.accept(error));
     thread.start();
   }

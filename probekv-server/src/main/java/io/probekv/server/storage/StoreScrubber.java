@@ -45,7 +45,7 @@ final class StoreScrubber implements AutoCloseable {
 
   /** Continues in the background until {@link #close}. */
   void start(RocksDatabase database) {
-    thread.startInBackground(() -> runCycle(database));
+    thread.start(() -> runCycle(database));
   }
 
   @Override

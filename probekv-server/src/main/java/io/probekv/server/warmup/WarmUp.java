@@ -43,8 +43,6 @@ public final class WarmUp {
     scheduleCheck(loop, node.getShardHost(), CHECK_COUNT);
   }
 
-  @SuppressWarnings(
-      "ThreadPriorityCheck") // Only latency depends on the priority, which the loops inherit.
   private void scheduleCheck(Loop loop, ShardHost host, int remainingCheckCount) {
     if (remainingCheckCount == 0) {
       return;
@@ -59,7 +57,6 @@ public final class WarmUp {
               && host.getShards().stream().noneMatch(Shard::isLeader)) {
             Thread thread = new Thread(WarmUp::runCluster, "warm-up");
             thread.setDaemon(true);
-            thread.setPriority(Thread.MIN_PRIORITY);
             thread.start();
           }
         });
