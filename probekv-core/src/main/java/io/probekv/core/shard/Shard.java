@@ -10,11 +10,9 @@ import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -122,15 +120,7 @@ public final class Shard implements StateMachine {
 
   private List<ShardCommand> decodeCommands(byte[] entry) {
     List<ShardCommand> commands = ShardCommand.Batch.CODEC.decode(entry).commands();
-    List<Key> writtenKeys = new ArrayList<>(commands.size());
-    for (ShardCommand command : commands) {
-      if (command instanceof ShardCommand.Prepare prepare) {
-        for (Write write : prepare.writes()) {
-          writtenKeys.add(write.key());
-        }
-      }
-    }
-    state.getData().prefetchKeys(writtenKeys);
+    state.prefetchCommits(commands);
     return commands;
   }
 

@@ -232,6 +232,32 @@ public final class ShardState {
     return startTimestamp < floor ? TOO_OLD_VOTE : null;
   }
 
+  /**
+   * Loads what {@code commands} will commit into the CPU's cache, in short loops whose misses
+   * overlap. It changes no state.
+   */
+  public void prefetchCommits(List<ShardCommand> commands) {
+    ArrayList<ShardCommand.Prepare> commits = new ArrayList<>(commands.size());
+    for (int i = 0; i < commands.size(); i++) {
+      if (commands.get(i) instanceof ShardCommand.Outcome outcome) {
+        PreparedTransaction transaction = prepared.get(outcome.txnId());
+        if (transaction != null) {
+          commits.add(transaction.prepare);
+        }
+      } else if (commands.get(i) instanceof ShardCommand.Prepare prepare && prepare.isCommit()) {
+        commits.add(prepare);
+      }
+    }
+    ArrayList<Key> keys = new ArrayList<>(2 * commits.size());
+    for (int i = 0; i < commits.size(); i++) {
+      List<Write> writes = commits.get(i).writes();
+      for (int j = 0; j < writes.size(); j++) {
+        keys.add(writes.get(j).key());
+      }
+    }
+    data.prefetchKeys(keys);
+  }
+
   /** Applies any command but a split. */
   public void applyCommand(ShardCommand command) {
     if (command instanceof ShardCommand.Prepare prepare) {
