@@ -57,7 +57,7 @@ public final class SimLoop implements Loop {
 
   @Override
   public boolean isUnreachable(int serverId) {
-    return network.isRefusingConnections(serverId);
+    return network.isRefusingConnections(getServerId(), serverId);
   }
 
   @Override

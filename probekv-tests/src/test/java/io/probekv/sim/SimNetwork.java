@@ -56,8 +56,13 @@ public final class SimNetwork {
     refusingServerIds.add(serverId);
   }
 
-  boolean isRefusingConnections(int serverId) {
-    return refusingServerIds.contains(serverId);
+  /**
+   * In a quarter of the seeds a blocked link refuses connections too, as a firewall may while the
+   * server runs.
+   */
+  boolean isRefusingConnections(int from, int to) {
+    return refusingServerIds.contains(to)
+        || (simulator.getSeed() % 4 == 0 && getLink(from, to).blockCount > 0);
   }
 
   Simulator getSimulator() {

@@ -30,6 +30,10 @@ final class HostContext {
   long campaignBackoffUntilMs;
 
   BooleanSupplier allowsDeferredFollowers = () -> true;
+
+  /** The next transfer prefers another server, so that a hand-over spreads its leaderships. */
+  int lastTransferTargetId;
+
   boolean isHandingOver;
   int outgoingSnapshotCount;
 

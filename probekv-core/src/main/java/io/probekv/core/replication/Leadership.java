@@ -317,12 +317,16 @@ final class Leadership {
                     (targetId == 0 || sender.peerId == targetId)
                         && log.getMembership().isVoter(sender.peerId)
                         && sender.isCaughtUp())
-            .max(Comparator.comparingLong(LogSender::getMatchIndex))
+            .max(
+                Comparator.comparing(
+                        (LogSender sender) -> sender.peerId != context.lastTransferTargetId)
+                    .thenComparingLong(LogSender::getMatchIndex))
             .orElse(null);
     if (transferTarget == null) {
       return false;
     }
     replica.restartTransferTimer();
+    context.lastTransferTargetId = transferTarget.peerId;
     applier
         .getStateMachine()
         .drainLeadership(

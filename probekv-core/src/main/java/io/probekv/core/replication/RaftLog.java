@@ -24,6 +24,12 @@ final class RaftLog {
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
   /**
+   * A slow disk that completes syncs counts as stalled once it is this far behind. Followers commit
+   * without it meanwhile.
+   */
+  private static final int MAX_SYNC_LAG_MS = 3000;
+
+  /**
    * A requested fsync. A truncation lowers {@code lastIndex}, so replacement entries wait for their
    * own.
    */
@@ -40,6 +46,7 @@ final class RaftLog {
   private final Long2ObjectOpenHashMap<LogEntry> cache = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
   private final CatchUpPacer pacer = new CatchUpPacer();
+  private long lastSyncEndMs;
   private long firstCachedIndex;
   private long cachedBytes;
   private long unsyncedBytes;
@@ -149,8 +156,12 @@ final class RaftLog {
   }
 
   boolean isSyncStalled() {
-    return !pendingSyncs.isEmpty()
-        && context.nowMs - pendingSyncs.getFirst().requestedAtMs > Timeouts.STALLED_SYNC_MS;
+    if (pendingSyncs.isEmpty()) {
+      return false;
+    }
+    long requestedAtMs = pendingSyncs.getFirst().requestedAtMs;
+    return context.nowMs - Math.max(requestedAtMs, lastSyncEndMs) > Timeouts.STALLED_SYNC_MS
+        || context.nowMs - requestedAtMs > MAX_SYNC_LAG_MS;
   }
 
   /**
@@ -192,6 +203,7 @@ final class RaftLog {
   private void finishSync() {
     PendingSync sync = pendingSyncs.removeFirst();
     unsyncedBytes -= sync.bytes;
+    lastSyncEndMs = context.nowMs;
     durableIndex = Math.max(durableIndex, sync.lastIndex);
     onDurable.run();
   }

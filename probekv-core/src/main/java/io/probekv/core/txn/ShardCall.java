@@ -67,6 +67,9 @@ final class ShardCall {
   }
 
   private void resendMessage() {
+    if (coordinator.loop.isUnreachable(serverId)) {
+      coordinator.admission.recordFailover();
+    }
     if (takesLocks) {
       // The receiver may know nothing of what the detector told the previous one.
       coordinator.detector.onWaitStarted(operation.transaction, waitId, shardId);
