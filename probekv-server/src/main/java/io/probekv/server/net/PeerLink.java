@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerLink {
   private static final long REDIAL_DELAY_MS = 100;
+  private static final long SIMULTANEOUS_DIAL_MS = 500;
   private static final int MAX_MESSAGES_WHILE_DIALING = 4096;
   private final ServerLoop loop;
   private final NetworkSettings settings;
@@ -29,6 +30,8 @@ final class PeerLink {
   private final List<PeerMessage> waitingMessages = new ArrayList<>();
   private @Nullable PeerConnection connection;
   private final LinkMonitor monitor = new LinkMonitor();
+  private int connectionDialerId;
+  private long connectedAtMs;
   private boolean isDialing;
   private boolean hasDialFailed;
   private long nextDialMs;
@@ -116,8 +119,8 @@ final class PeerLink {
     }
   }
 
-  void attachChannel(Channel channel, String peerZone) {
-    connection =
+  void attachChannel(Channel channel, String peerZone, int dialerId) {
+    PeerConnection attached =
         new PeerConnection(
             loop,
             channel,
@@ -125,9 +128,17 @@ final class PeerLink {
             peerZone.equals(settings.zone()) ? 0 : settings.zoneDelayNanos(),
             this::receiveMessage);
     monitor.recordReply();
-    channel.pipeline().addLast(connection);
+    channel.pipeline().addLast(attached);
+    // Two servers that dial at once must choose the same connection.
+    if (!isOpen()
+        || dialerId <= connectionDialerId
+        || loop.getMonotonicMs() - connectedAtMs >= SIMULTANEOUS_DIAL_MS) {
+      connection = attached;
+      connectionDialerId = dialerId;
+      connectedAtMs = loop.getMonotonicMs();
+    }
     hasDialFailed = false;
-    waitingMessages.forEach(connection::sendMessage);
+    waitingMessages.forEach(attached::sendMessage);
     waitingMessages.clear();
   }
 
@@ -156,7 +167,7 @@ final class PeerLink {
     writer.flush();
     // If the peer has reset the connection, the failed write has closed the channel.
     if (channel.isActive()) {
-      attachChannel(channel, peer.zone());
+      attachChannel(channel, peer.zone(), loop.getServerId());
     }
     endDialing();
   }

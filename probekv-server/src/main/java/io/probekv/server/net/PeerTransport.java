@@ -52,7 +52,7 @@ public final class PeerTransport {
 
   /** Starts to use an accepted connection in both directions. */
   void acceptConnection(Channel channel, Handshake.Peer handshake) {
-    getLink(handshake.serverId()).attachChannel(channel, handshake.zone());
+    getLink(handshake.serverId()).attachChannel(channel, handshake.zone(), handshake.serverId());
   }
 
   private void sendOnLink(int serverId, PeerMessage message) {
