@@ -47,6 +47,7 @@ public final class RelayRouter {
 
   private final Counter forwardedCounter;
   private long tickCount;
+  private long busyMs;
   private int servedServerId;
   private long servedUntilMs;
 
@@ -156,6 +157,8 @@ public final class RelayRouter {
     loop.schedule(TICK_MS, this::tick);
     long nowMs = loop.getMonotonicMs();
     leasesByTargetId.values().removeIf(lease -> lease.expiryMs() <= nowMs);
+    selector.recordUtilization((double) (loop.getBusyMs() - busyMs) / TICK_MS, nowMs);
+    busyMs = loop.getBusyMs();
     boolean haveRelaysChanged = selector.updateRelays(nowMs, TICK_MS);
     tickCount++;
     for (int peerId : selector.listPeerIds()) {

@@ -16,7 +16,16 @@ final class RelaySelector {
   /** With fewer senders, direct frames batch well enough. */
   private static final int MIN_SENDER_COUNT = 24;
 
-  private static final int START_MESSAGES_PER_SECOND = 4800;
+  // Relays add latency and packets, so a loop that keeps up uses them only at a higher rate.
+  private static final int START_MESSAGES_PER_SECOND = 5400;
+  private static final int STOP_MESSAGES_PER_SECOND = 4800;
+  private static final int SATURATED_MESSAGES_PER_SECOND = 2400;
+
+  private static final double SATURATED_UTILIZATION = 0.85;
+
+  /** Relays end the saturation, so the direct path is tried again only after this long. */
+  private static final long SATURATION_HOLD_MS = 60_000;
+
   private static final int MESSAGES_PER_SECOND_PER_RELAY = 2000;
   private static final int MESSAGES_PER_PREPARE = 2;
   private static final int MAX_RELAYS_PER_ZONE = 5;
@@ -54,6 +63,8 @@ final class RelaySelector {
   private long receivedCount;
   private long totalReceivedCount;
   private double messagesPerSecond;
+  private double utilization;
+  private long saturatedUntilMs;
   private boolean active;
 
   RelaySelector(IntFunction<String> zoneLookup, RandomGenerator random) {
@@ -107,6 +118,21 @@ final class RelaySelector {
     return peer == null || peer.relay == null || peer.relay == peer ? 0 : peer.relay.id;
   }
 
+  /** Takes the share of one tick that the loop was busy. */
+  void recordUtilization(double sample, long nowMs) {
+    utilization += (Math.min(1, sample) - utilization) / 10;
+    if (utilization >= SATURATED_UTILIZATION) {
+      saturatedUntilMs = nowMs + SATURATION_HOLD_MS;
+    }
+  }
+
+  private int getThreshold(long nowMs) {
+    if (nowMs < saturatedUntilMs) {
+      return SATURATED_MESSAGES_PER_SECOND;
+    }
+    return active ? STOP_MESSAGES_PER_SECOND : START_MESSAGES_PER_SECOND;
+  }
+
   boolean isActive() {
     return active;
   }
@@ -126,9 +152,7 @@ final class RelaySelector {
     messagesPerSecond += change / (change > 0 ? 10 : 100);
     receivedCount = 0;
     boolean wasActive = active;
-    active =
-        messagesPerSecond
-            >= (wasActive ? START_MESSAGES_PER_SECOND / 2 : START_MESSAGES_PER_SECOND);
+    active = messagesPerSecond >= getThreshold(nowMs);
     if (!active) {
       return false;
     }
