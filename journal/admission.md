@@ -53,3 +53,15 @@ runs on an idle machine, with 16 CPUs for the generator, eight kept over 110,000
 | The demo on 2 CPUs | No payment fails; p50 33 and 115 ms in two runs |
 
 `AdmissionTest` models one busy loop with up to 100 coordinators.
+
+## Network queues and many servers
+
+A loop's turn duration misses packets that queue in the kernel. The signal now includes the excess of Raft's round
+trips over their recent minimum, taking the least over all peers and 75 ms.
+
+| Tolerated excess | Zone cut on 48 servers at 18,000/s |
+|---|---|
+| 5 ms | 23,368 payments refused, mostly by a server that had restarted 19 s earlier |
+| 15 ms (chosen) | 566 refused, in a run without a restart. At 54,000/s offered, 52,660/s committed. |
+
+The runs differ in more than the tolerance. [Fleet runs](fleet-runs.md) explains why reports are weighted by share.

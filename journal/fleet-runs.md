@@ -1,7 +1,7 @@
 # Runs on 12, 48 and 400 machines
 
 All figures are single runs on two-core virtual machines whose traffic goes through user-space tunnels on
-the same cores. [Performance](../docs/performance.md) has the final figures. The runs used about 875 core-hours.
+the same cores. [Performance](../docs/performance.md) has the final figures. The first series used about 875 core-hours.
 
 ## 12 servers
 
@@ -44,7 +44,7 @@ were destroyed and every server killed before its result was read. Runs 2 and 6 
 - The admission signal is a loop's turn duration. It does not see packets that queue in the kernel or a
   tunnel, which is why the runs needed `--max-open-transactions`.
 
-## Open
+## Open after the first series
 
 - Group transfers hold their locks for about 250 ms at 100,000/s. That is past the thrashing point of 2,000
   wallets, and contention admission then completes only 50 a second, far below what the wallets allow.
@@ -52,3 +52,70 @@ were destroyed and every server killed before its result was read. Runs 2 and 6 
   load lasts. A settlement of that merchant, which drains hundreds of add holders, is the suspected
   trigger; it was not isolated.
 - The balancer, the default JIT compiler and the default `--max-open-transactions` were not run together at this size.
+
+## Second series
+
+### The machines' limits
+
+A C program on 24 machines echoed 128-byte messages between random pairs, with no disk and no other work.
+
+| Packets/s each way | Machine busy | Round trip p50 | p99 |
+|---|---|---|---|
+| 1,000 (UDP) | 10 to 17% | 1.8 to 2.3 ms | 5 to 6 ms |
+| 4,000 (TCP; UDP took about the same CPU, with p99 7 ms) | 38% | 1.9 to 3.8 ms | 15 to 18 ms |
+| 8,000 | 53% | 2.1 to 3.7 ms | 17 to 18 ms |
+| 13,000 | 58%, and 13% steal | 4 to 7 ms | 31 to 36 ms |
+
+A server at the fleet's rate sends 4,000 to 5,800 packets a second, of which 20 to 30% are bare TCP acknowledgements,
+and a checkout takes four round trips in sequence. The loop takes only 25% of one core, and waits for a CPU for three
+quarters as long as it runs.
+
+### 48 servers at 18,000/s
+
+Settings changed every 6 to 8 s in a warm cluster. Figures are medians over a phase's seconds.
+
+| Change | p50, ms | p99, ms | Kept |
+|---|---|---|---|
+| C1 only, against the default compilers after 80 s (separate runs) | 29, 21 | 76, 57 | The defaults. C1 only was a mistake of the first series. |
+| [Deferred follower](deferred-follower.md) | 26.9 to 25.1 | 67 to 64 | Yes |
+| No relays at 2,000 adds/s (both with 2 ms turns) | 34.2 to 26.8 | 68 to 59 | Yes, unless the loop is saturated |
+| At least 2 ms between turns | 25.1 to 34.2 | 64 to 68 | No, although the machine fell from 65% to 50% busy |
+| The same at 28,000/s | 37, 42 to 41, 43 | 96, 102 to 88, 100 | No |
+| 0 or 2 ms between fsyncs instead of 1 | 22.7, 23.6 against 22.3 | 59, 65 against 54 | No |
+| Nice -10 or real-time priority for the loop | 22.3, 22.5 against 21 | 59, 65 against 57 | No |
+| Heap starts at its maximum | Not measured alone. It removed a marking cycle, with a pause of 20 to 36 ms, every 17 s. | | Yes |
+| Forget queries and lease renewals spread over ticks; outcomes wait a whole tick; one connection per pair | Not measured alone | | Yes |
+| Bench omits the fee add (the audit then fails, as it must) | 22.3 to 15.9 | 54 to 43; 55 in a second run | Experiment |
+| Bench omits all adds | 9.3 | 29 | Experiment |
+
+The last two rows bound the gain of striping counters, where a credit is logged on the payer's shard and collected
+when the counter is read. It was not built. A read would have to reach every shard, so one shard without a quorum
+would block it. Each merchant is settled every 6 s, so only the fee accounts would gain, and the top merchants would
+still set the tail.
+
+One fee account took 54,000 payments/s at 60,000/s offered, so a single key's fan-in is not the limit. With the top
+merchant at 11,000 adds/s, a 3 s pause of its leader cost one second with p99 0.7 s and failed nothing.
+
+With two of one shard's three servers cut off for 15 s, clients made 16 attempts per affected payment, and p50 of
+the others rose from 21 to 55 ms. Quick retries now have a budget; the run was not repeated.
+
+### 400 servers
+
+| Run | Build | Result | Cause |
+|---|---|---|---|
+| 9 | Defaults, 800 shards, 2 billion keys; 2 ms turns from second 180 | 144,989/s of 150,000/s for 120 s, p50 71 ms, p99 2.2 s. 220,402/s of 300,000/s. Audit passed. | See 1 and 2 below. |
+| 10 | Fixes for both, 1,600 shards, accounts only | p99 140 ms at 100,000/s. From 125,000/s p50 was 200 to 1,800 ms, and then the top merchant's shard stayed unavailable. Stopped before the audit. | See 3 and 4. |
+
+1. **The balancer overloaded slow machines.** It weighed a fee shard as 4.6 ordinary ones, made 143 moves of full
+   shards under load, and gave some servers 4 or 5 leaderships instead of 2. Those with 20% steal time refused
+   thousands of starts a second while the median server was 60% busy. Hot commits now count a quarter, a saturated
+   server loses leaderships, and shards are half as large.
+2. **Settlements joined the wallets' permit pools**, which then stayed full even at 25,000/s. See
+   [contention admission](contention-admission.md).
+3. **Probably, every coordinator obeyed the slowest server.** A reported delay of 50 ms cut a coordinator to 51 starts a
+   second for 200 ms, and it hears from each of 400 servers about once a second. This was found by reading, not
+   measured. Reports are now weighted by share. That run also had young collections of 90 to 140 ms, because no bulk
+   load had touched the heaps.
+4. **A quadratic scan.** 89% of the top merchant's loop was a search of its holders for each detector reply. Turns of
+   seconds cost it its leadership ten times, and each successor restored the same holds. This may also have been the
+   first series' collapse.
