@@ -89,7 +89,7 @@ final class GrantScheduler {
       }
     }
     if (lock.queue != null) {
-      lock.queue.isClosedUntilMs =
+      lock.queue.bypassClosedUntilMs =
           successor == null ? Long.MIN_VALUE : loop.getMonotonicMs() + VICTIM_EXCLUSION_MS;
     }
     Waiter preferred = successor == null ? null : lock.findWaiter(successor);
@@ -163,7 +163,7 @@ final class GrantScheduler {
         && queue.head != null
         && !queue.head.isUpgrade
         && queue.bypassLimit.allowsBypass(oldestHold)
-        && loop.getMonotonicMs() >= queue.isClosedUntilMs
+        && loop.getMonotonicMs() >= queue.bypassClosedUntilMs
         && loop.getMonotonicMs() - queue.blockedSinceMs >= LockTable.CONVOY_DELAY_MS;
   }
 
@@ -242,7 +242,7 @@ final class GrantScheduler {
     }
     WaitQueue queue = lock.requireQueue();
     return !queue.bypassLimit.allowsBypass(lock.firstHold)
-        || (loop.getMonotonicMs() < queue.isClosedUntilMs
+        || (loop.getMonotonicMs() < queue.bypassClosedUntilMs
             && waiter.owner.getAge() > Objects.requireNonNull(queue.head).owner.getAge());
   }
 

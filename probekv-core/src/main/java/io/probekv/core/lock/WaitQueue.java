@@ -35,7 +35,7 @@ final class WaitQueue {
    * Until this time, after a victim has released the lock, no request joins the holders past an
    * older head.
    */
-  long isClosedUntilMs = Long.MIN_VALUE;
+  long bypassClosedUntilMs = Long.MIN_VALUE;
 
   private int exclusiveCount;
 

@@ -68,7 +68,7 @@ final class Applier implements ReplicatedLog {
       LogEntry entry = log.findCachedEntry(appliedIndex + 1);
       if (entry == null) {
         isStepPending = true;
-        log.readEntriesNow(
+        log.readEntries(
             appliedIndex + 1, log.getCommitIndex(), STEP_BYTES, this::applyStoredEntries);
       } else if (stepBytes >= STEP_BYTES) {
         isStepPending = true;

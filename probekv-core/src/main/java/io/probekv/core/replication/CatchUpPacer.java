@@ -3,7 +3,7 @@ package io.probekv.core.replication;
 import java.util.ArrayDeque;
 
 /**
- * Limits the stored entries that a busy group reads for its followers to a multiple of what it
+ * Limits the stored entries that a busy group reads for each follower to a multiple of what it
  * appends. Catching up then takes about as long as the outage, and leaves the servers' CPUs to the
  * clients. A group that is idle, or whose commits wait for the follower, is not limited. See
  * journal/failure-at-peak.md.
@@ -15,6 +15,9 @@ final class CatchUpPacer {
 
   /** At most one for each follower. */
   private final ArrayDeque<Runnable> waitingReads = new ArrayDeque<>();
+
+  /** The reads that wait or are in progress, and so the followers that share the credit. */
+  private int pendingReadCount;
 
   private long creditBytes;
   private long periodBytes;
@@ -28,10 +31,12 @@ final class CatchUpPacer {
   }
 
   void recordRead(long byteCount) {
-    creditBytes = isLimited ? creditBytes - byteCount : 0;
+    creditBytes = isLimited ? creditBytes - byteCount / pendingReadCount : 0;
+    pendingReadCount--;
   }
 
   void submitRead(Runnable read) {
+    pendingReadCount++;
     waitingReads.add(read);
     startPermittedReads();
   }

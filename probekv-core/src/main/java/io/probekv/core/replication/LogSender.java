@@ -210,7 +210,7 @@ final class LogSender {
     }
     isReading = true;
     long firstIndex = nextIndex;
-    log.readEntries(
+    log.readEntriesPaced(
         firstIndex,
         log.getLastIndex(),
         BATCH_BYTES,

@@ -260,17 +260,17 @@ final class RaftLog {
   }
 
   /** Reads entries that have left the cache. The list is empty if the first one was deleted. */
-  void readEntriesNow(
-      long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
+  void readEntries(long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
     context.logStore.readEntries(
         groupId, firstIndex, Math.min(lastIndex, firstCachedIndex - 1), maxBytes, onRead);
   }
 
-  /** Like {@link #readEntriesNow}, for a follower, at the rate of the {@link CatchUpPacer}. */
-  void readEntries(long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
+  /** Like {@link #readEntries}, for a follower, at the rate of the {@link CatchUpPacer}. */
+  void readEntriesPaced(
+      long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
     pacer.submitRead(
         () ->
-            readEntriesNow(
+            readEntries(
                 firstIndex,
                 lastIndex,
                 maxBytes,

@@ -1,7 +1,6 @@
 package io.probekv.server.resp;
 
 import io.probekv.client.ProbeKvException;
-import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -172,13 +171,24 @@ final class GroupCommitter {
     }
 
     private void handleFailure(ProbeKvException failure) {
-      boolean isSpecificToCommand =
-          failure.getCode() == ErrorCode.CONDITION_FAILED || failure.getCode() == ErrorCode.ERR;
+
       for (AutocommitAttempt member : members) {
         member.coordinator.schedule(
-            0, isSpecificToCommand ? member::runAlone : () -> member.onFailure.accept(failure));
+            0,
+            mayBeCausedByOthers(failure, member)
+                ? member::runAlone
+                : () -> member.onFailure.accept(failure));
       }
       finish();
+    }
+
+    private boolean mayBeCausedByOthers(ProbeKvException failure, AutocommitAttempt member) {
+      return switch (failure.getCode()) {
+        case CONDITION_FAILED, ERR -> true;
+        // The group has its first member's label, which the coordinator may be limiting.
+        case OVERLOADED -> !member.options.label().equals(members.get(0).options.label());
+        default -> false;
+      };
     }
 
     private void finish() {

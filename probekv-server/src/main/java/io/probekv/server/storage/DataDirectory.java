@@ -2,6 +2,7 @@ package io.probekv.server.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
@@ -133,7 +134,7 @@ public final class DataDirectory implements Closeable {
     if (Files.notExists(file)) {
       return "";
     }
-    try (java.io.InputStream input = Files.newInputStream(file)) {
+    try (InputStream input = Files.newInputStream(file)) {
       return new String(input.readNBytes(MAX_IDENTITY_BYTES), StandardCharsets.ISO_8859_1);
     }
   }

@@ -7,6 +7,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -20,7 +24,7 @@ final class StoreFiles {
   private static final int MAX_OPEN_FILES = 20;
 
   /** The sequence number and the table files with which a store would open. */
-  record Manifest(long sequence, List<org.rocksdb.LiveFileMetaData> tableFiles) {}
+  record Manifest(long sequence, List<LiveFileMetaData> tableFiles) {}
 
   private StoreFiles() {}
 
@@ -38,11 +42,11 @@ final class StoreFiles {
       return new Manifest(0, List.of());
     }
     try (Options options = new Options();
-        org.rocksdb.DBOptions databaseOptions = new org.rocksdb.DBOptions();
-        org.rocksdb.ColumnFamilyOptions familyOptions = new org.rocksdb.ColumnFamilyOptions()) {
-      List<org.rocksdb.ColumnFamilyDescriptor> families =
+        DBOptions databaseOptions = new DBOptions();
+        ColumnFamilyOptions familyOptions = new ColumnFamilyOptions()) {
+      List<ColumnFamilyDescriptor> families =
           RocksDB.listColumnFamilies(options, directory.toString()).stream()
-              .map(name -> new org.rocksdb.ColumnFamilyDescriptor(name, familyOptions))
+              .map(name -> new ColumnFamilyDescriptor(name, familyOptions))
               .toList();
       // The list is empty after an error, which only the open reports.
       try (RocksDB database =
@@ -51,8 +55,7 @@ final class StoreFiles {
               directory.toString(),
               families.isEmpty()
                   ? List.of(
-                      new org.rocksdb.ColumnFamilyDescriptor(
-                          RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions))
+                      new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions))
                   : families,
               new ArrayList<>())) {
         return new Manifest(database.getLatestSequenceNumber(), database.getLiveFilesMetaData());

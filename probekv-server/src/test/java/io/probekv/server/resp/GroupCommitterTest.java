@@ -55,6 +55,21 @@ class GroupCommitterTest {
   }
 
   @Test
+  void refusalOfOneClientsLabelDoesNotFailAnotherClient() {
+    Client limited = new Client("CLIENT SETNAME limited\nINCR hot");
+    limited.interpreter.startNextCommand();
+    Client unnamed = new Client("INCR hot");
+    coordinator.answerRequests();
+    coordinator.advanceClock(1);
+
+    coordinator.answerNextRequest(Reply.Failure.of(ErrorCode.OVERLOADED, "injected"));
+    runToCompletion();
+
+    assertThat(limited.replies).containsExactly("+OK", "-OVERLOADED");
+    assertThat(unnamed.replies).containsExactly(":2");
+  }
+
+  @Test
   void readOnlyConnectionCannotWriteThroughAGroup() {
     Client reader = new Client(Role.READ_ONLY, "SET hot 100");
     Client writer = new Client("INCR hot");

@@ -39,36 +39,6 @@ public final class ShardState {
       new Vote.Refused(ErrorCode.UNAVAILABLE, "aborted the transaction during recovery");
   private static final Vote.Refused TOO_OLD_VOTE =
       new Vote.Refused(ErrorCode.UNAVAILABLE, "received the prepare too late");
-  private static final long UNDECIDED = 0;
-
-  private static final class PreparedTransaction {
-    ShardCommand.Prepare prepare;
-    long commitTimestamp = UNDECIDED;
-    @Nullable List<PreparedTransaction> dependents;
-
-    PreparedTransaction(ShardCommand.Prepare prepare) {
-      this.prepare = prepare;
-    }
-
-    void addDependent(PreparedTransaction dependent) {
-      if (dependents == null) {
-        dependents = new ArrayList<>(2);
-      }
-      dependents.add(dependent);
-      resolveDependents();
-    }
-
-    void resolveDependents() {
-      if (dependents != null
-          && commitTimestamp != UNDECIDED
-          && commitTimestamp != ShardMessage.ABORTED) {
-        for (PreparedTransaction dependent : dependents) {
-          dependent.prepare = dependent.prepare.resolveDependency(prepare.txnId(), commitTimestamp);
-        }
-        dependents = null;
-      }
-    }
-  }
 
   private final int shardId;
   private final HybridClock clock;
@@ -188,7 +158,7 @@ public final class ShardState {
   /** Returns the outcomes that were applied ahead of the log. */
   public List<ShardCommand.Outcome> listUnloggedOutcomes() {
     return prepared.values().stream()
-        .filter(transaction -> transaction.commitTimestamp != UNDECIDED)
+        .filter(PreparedTransaction::isDecided)
         .map(
             transaction ->
                 new ShardCommand.Outcome(transaction.prepare.txnId(), transaction.commitTimestamp))
@@ -219,8 +189,7 @@ public final class ShardState {
     PreparedTransaction transaction = prepared.get(txnId);
     if (transaction != null) {
       // A dependent is refused before its outcome is logged, and the floor may have removed its
-      // fence.
-      // One that the caller no longer tracks, but that still has dependencies, was aborted too.
+      // fence. One that the caller no longer tracks, but that has dependencies, was aborted too.
       return transaction.commitTimestamp == ShardMessage.ABORTED
               || !transaction.prepare.dependencies().isEmpty()
           ? ABORTED_VOTE
@@ -360,7 +329,7 @@ public final class ShardState {
       return;
     }
     ShardCommand.Prepare prepare = transaction.prepare;
-    if (transaction.commitTimestamp != UNDECIDED) {
+    if (transaction.isDecided()) {
       throw new IllegalStateException(
           "transaction "
               + prepare.txnId()

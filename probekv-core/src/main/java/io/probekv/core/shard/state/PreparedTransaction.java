@@ -1,0 +1,40 @@
+package io.probekv.core.shard.state;
+
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A logged prepare, its outcome once known, and the later prepares that depend on it. */
+final class PreparedTransaction {
+  private static final long UNDECIDED = 0;
+
+  ShardCommand.Prepare prepare;
+  long commitTimestamp = UNDECIDED;
+  @Nullable List<PreparedTransaction> dependents;
+
+  PreparedTransaction(ShardCommand.Prepare prepare) {
+    this.prepare = prepare;
+  }
+
+  boolean isDecided() {
+    return commitTimestamp != UNDECIDED;
+  }
+
+  void addDependent(PreparedTransaction dependent) {
+    if (dependents == null) {
+      dependents = new ArrayList<>(2);
+    }
+    dependents.add(dependent);
+    resolveDependents();
+  }
+
+  void resolveDependents() {
+    if (dependents != null && isDecided() && commitTimestamp != ShardMessage.ABORTED) {
+      for (PreparedTransaction dependent : dependents) {
+        dependent.prepare = dependent.prepare.resolveDependency(prepare.txnId(), commitTimestamp);
+      }
+      dependents = null;
+    }
+  }
+}
