@@ -85,6 +85,28 @@ final class BinaryPortTest {
   }
 
   @Test
+  void serverWithPeerProtocolOneGetsNoReplyThatItCouldMisread() throws IOException {
+    try (Socket socket = openSocket()) {
+      RawFrames.sendFrame(
+          socket,
+          frame -> {
+            frame.writeFixedInt(Handshake.MAGIC);
+            frame.writeVarInt(1);
+            Handshake.CODEC.write(
+                frame,
+                new Handshake.Peer(
+                    client.getClusterMap().clusterId(),
+                    2,
+                    0,
+                    "b",
+                    1,
+                    cluster.getServer(1).address()));
+          });
+      assertThat(readUntilClosed(socket)).isEmpty();
+    }
+  }
+
+  @Test
   void unknownRequestTagIsRefused() throws IOException {
     try (Socket socket = openSession(0)) {
       RawFrames.sendFrame(

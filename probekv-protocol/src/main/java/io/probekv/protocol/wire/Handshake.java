@@ -17,6 +17,10 @@ public sealed interface Handshake {
   int MAX_FRAME_BYTES = 4 << 10;
 
   long REFUSAL_REQUEST_ID = 0;
+
+  /** Starts the refusal of another version, in every release. */
+  String VERSION_ERROR_PREFIX = "protocol version ";
+
   Codec<Handshake> CODEC = Codec.of(Handshake.class);
 
   /**
@@ -63,14 +67,16 @@ public sealed interface Handshake {
     }
     Handshake handshake = CODEC.read(input);
     if (version != handshake.getVersion()) {
-      throw createVersionError(version);
+      throw handshake instanceof Peer peer
+          ? new PeerVersionException(peer.serverId(), version)
+          : createVersionError(version);
     }
     return handshake;
   }
 
   private static MalformedMessageException createVersionError(int version) {
     return new MalformedMessageException(
-        "protocol version "
+        VERSION_ERROR_PREFIX
             + version
             + " is not supported; expected "
             + CLIENT_VERSION

@@ -1,7 +1,7 @@
 package io.probekv.protocol.wire;
 
 /** The input is not a valid encoding of the expected type. */
-public final class MalformedMessageException extends RuntimeException {
+public class MalformedMessageException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   public MalformedMessageException(String message) {

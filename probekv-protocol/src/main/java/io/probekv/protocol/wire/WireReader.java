@@ -20,6 +20,11 @@ public final class WireReader {
     this.limit = offset + length;
   }
 
+  /** Returns a reader of the remaining bytes, with a position of its own. */
+  public WireReader duplicate() {
+    return new WireReader(buffer, position, getRemainingBytes());
+  }
+
   public int getPosition() {
     return position;
   }

@@ -77,7 +77,9 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     Throwable error = cause instanceof DecoderException ? cause.getCause() : cause;
-    if (error instanceof MalformedMessageException) {
+    if (error instanceof io.probekv.protocol.wire.PeerVersionException) {
+      ChannelErrors.closeWithWarning(channel, String.valueOf(error.getMessage()));
+    } else if (error instanceof MalformedMessageException) {
       refuseClient(String.valueOf(error.getMessage()));
     } else {
       ChannelErrors.closeAfterError(channel, cause);

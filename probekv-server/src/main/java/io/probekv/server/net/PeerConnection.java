@@ -8,13 +8,17 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.probekv.client.transport.FrameWriter;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.LinkPing;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.Handshake;
+import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.server.loop.ServerLoop;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An established connection between two servers, which carries peer messages in both directions.
@@ -43,6 +47,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final Counter droppedMessages;
   private final Runnable flushTask = this::flushTurn;
   private List<PeerMessage> turnMessages = new ArrayList<>();
+  private boolean hasReadFrame;
 
   PeerConnection(
       ServerLoop loop,
@@ -108,6 +113,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object frame) {
     loop.beginTurn();
     WireReader input = (WireReader) frame;
+    String refusal = hasReadFrame ? null : findVersionRefusal(input);
+    hasReadFrame = true;
+    if (refusal != null) {
+      ChannelErrors.closeWithWarning(
+          channel, "server " + peerId + " runs another release and replied: " + refusal);
+      return;
+    }
     while (input.hasRemaining()) {
       PeerMessage message = CODEC.read(input);
       if (message instanceof LinkPing ping && !ping.isReply()) {
@@ -115,6 +127,23 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       } else {
         receiver.handleMessage(peerId, message);
       }
+    }
+  }
+
+  /**
+   * Returns the reason if {@code frame}, the first from a dialed server, refuses this protocol
+   * version, and otherwise null. It consumes nothing.
+   */
+  private static @Nullable String findVersionRefusal(WireReader frame) {
+    WireReader input = frame.duplicate();
+    try {
+      return input.readVarLong() == Handshake.REFUSAL_REQUEST_ID
+              && Reply.CODEC.read(input) instanceof Reply.Failure failure
+              && failure.message().startsWith(Handshake.VERSION_ERROR_PREFIX)
+          ? failure.message()
+          : null;
+    } catch (MalformedMessageException notAReply) {
+      return null;
     }
   }
 
