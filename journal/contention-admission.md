@@ -74,3 +74,53 @@ from the lack of CPU.
 A first lock on a key with constant adds timed out: permits were used only on a free lock, and that
 key was never free. A permit is now withheld only behind an exclusive holder, and at most 4 times.
 The figures above predate this fix.
+
+## Redesign: shared permit pools
+
+Everything above describes permits by shard. With 2.5 wallets a shard, that is a fraction of one permit. On 400
+servers 50 of 1,500 group transfers a second committed; `bin/simulate deadlocks contention --hop-ms 12` gave 53.
+Rules for one key or shard see too few transactions to react before all wallets are held, and wait-depth limits
+abort holders, so neither was built. Neighbouring shards now share one adaptive limit.
+
+| Commits a second, one seed | By shard | Best global cap tried | Pools |
+|---|---|---|---|
+| 2,000 wallets, 12 ms hops | 53 | 1,470, p90 251 ms | 1,451, p90 700 ms |
+| 8 ms hops, with 1 s stalls | 936, falling to 5 | 1,471, p90 132 ms | 1,472, p90 146 ms |
+| 20 ms hops | not run | 934 | 869 |
+| 8 ms hops, 1 of 99 servers 100 ms slower | not run | 815 | 780 |
+| 200 wallets, 3 servers, 3,000 offered | 1,211 | 2,203 | 1,976 |
+| The same at 1,500, with a 1 s pause every 5 s, four seeds | 1,172 to 1,422 | 1,436 (one seed) | 1,271 to 1,425 |
+
+The pools' first four rows used a target of 17% and a floor of 0.06 permits a key; the final values are 18% and
+0.08. With the former, two closed-loop cases were worse than by shard: 512 clients that start at once on 400
+wallets committed 1,068 instead of 1,781, and 256 on 3 of 1,000 keys 5,613 instead of 6,771.
+
+| Step | Before | After |
+|---|---|---|
+| Deep requests mark keys before they conflict, and permits are renewed (20 ms hops; measured together) | 42 | 602 |
+| The signal is first locks that queue, not first locks that block a holder, and refusals renew marks (together) | 602 | 783 to 947 |
+| The signal is the share of blocked holders; the last one stays flat while locking thrashes (12 ms, 2,000 offered) | 1,088 | 1,438 to 1,553 |
+| A lasting backlog is cut to 100 ms (p50 on 200 wallets) | 1,610 ms | 119 ms |
+| A new leader defers requests for held keys for 2 s (pauses, four seeds) | 793 to 1,255 | 1,271 to 1,425 |
+
+Granting by age, and keeping permits in a stalled queue, showed no gain of their own beyond the seeds' spread.
+
+One wrong rule reached 400 real servers: any queued exclusive request marked its key. Settlements behind adds
+marked thousands of merchants, which delayed settlements by 3 s and multiplied the wallets' permits. The
+simulation had only group transfers. Now only deep requests mark, and only keys on which transactions start count.
+
+## Overloaded keys that are locked last
+
+`payments-locking` already ran at its keys' capacity: 16 fee accounts, held for one round trip each. The excess
+timed out because it reaches those keys holding a customer's lock, when it may not be refused. `LabelLimits`
+refuses at the start instead.
+
+| 1,500 checkouts a second for 45 s | Commits/s | p50, ms | `LOCK_TIMEOUT` | `OVERLOADED` |
+|---|---|---|---|---|
+| 25 ms hops, before | 355 | 7,162 | 36,789 | 0 |
+| After | 336 | 809 | 3,694 | 46,826 |
+| 10 ms hops, before | 840 | 2,523 | 20,223 | 0 |
+| After | 826 | 514 | 6,404 | 20,353 |
+
+With 64 fee accounts only the top merchants are overloaded. A first version limited that too, and fell from 1,189
+to 918, so the limit now needs a slow majority for 3 s. Those merchants' excess still times out.

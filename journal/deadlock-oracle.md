@@ -117,7 +117,9 @@ Two earlier attempts, with 1,000 and 3,000 wallets at 5,000 a second, collapsed 
 (20,000 to 90,000 a second) and were stopped without an audit. So the long runs have far less
 contention than the workload's default of 64 wallets.
 
-## Open: starvation under dense shared locking
+## Starvation under dense shared locking
+
+Since fixed: see [starvation](starvation.md).
 
 On `2863f53`, `bin/simulate deadlocks oracle --seed 104` and `--seed 1366` end with unfinished transactions,
 although no single cycle lasts 2 s. The other 3,198 seeds of that run pass. In seed 104 a writer holds two keys

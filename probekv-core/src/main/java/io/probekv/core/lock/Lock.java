@@ -42,6 +42,14 @@ public final class Lock {
     return addCount > MAX_EAGER_ADD_HOLDERS;
   }
 
+  /**
+   * Returns whether the lock was handed to one of its waiters after the monotonic time {@code
+   * startMicros}.
+   */
+  public boolean hasHandoverSince(long startMicros) {
+    return queue != null && queue.lastHandoverMicros != 0 && queue.lastHandoverMicros > startMicros;
+  }
+
   public int getWaiterCount() {
     return queue == null ? 0 : queue.length;
   }

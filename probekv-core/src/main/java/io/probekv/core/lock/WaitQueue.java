@@ -49,7 +49,7 @@ final class WaitQueue {
   @Nullable Waiter blockedHead;
   long blockedSinceMs;
   long blockedSinceSerial;
-  private long lastHandoverMicros;
+  long lastHandoverMicros;
   private long meanHandoverIntervalMicros;
 
   void recordBlockedHead(long nowMs, long lastSerial) {

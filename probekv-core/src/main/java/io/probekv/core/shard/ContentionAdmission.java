@@ -34,8 +34,13 @@ final class ContentionAdmission {
   /** Bounds how long stalled transactions keep others out. */
   private static final long MAX_RENEWAL_MS = 5000;
 
-  /** After this much silence, which exceeds an election, the shard also uses its own pool. */
-  private static final long POOL_TIMEOUT_MS = 1500;
+  /**
+   * After this many rounds of resends without a reply, which exceeds an election, the shard also
+   * uses its own pool.
+   */
+  private static final int MAX_SILENT_ROUNDS = 7;
+
+  private static final long LEARNING_MS = 2000;
 
   /**
    * Shorter lock timeouts limit thrashing by themselves, and deferring such requests only makes
@@ -47,6 +52,12 @@ final class ContentionAdmission {
    * Further back, a request returns its permit: the queue already admits one transaction at a time.
    */
   private static final int MAX_QUEUE_LENGTH_WITH_PERMIT = 4;
+
+  /**
+   * A queue without a handover for this long keeps its permits, or a stall would admit the whole
+   * backlog.
+   */
+  private static final long STALLED_QUEUE_MICROS = 200_000;
 
   /** Keeps the queues of a few stalled keys from lowering the limit for all. */
   private static final int MAX_CONFLICT_SAMPLE = 2;
@@ -87,12 +98,16 @@ final class ContentionAdmission {
   private final Interval resendInterval = new Interval(RESEND_INTERVAL_MS);
   private final Map<TxnId, Applicant> deferred = new LinkedHashMap<>();
   private final Map<TxnId, Applicant> admitted = new LinkedHashMap<>();
-  private long poolDeadlineMs = Long.MAX_VALUE;
+  private final long learnsUntilMs;
+  private int silentRoundCount;
 
   ContentionAdmission(Leadership leadership, LockTable<?> table, Listener listener) {
     this.leadership = leadership;
     this.loop = leadership.loop;
     this.table = table;
+    // A shard without commits has had no marks to lose.
+    this.learnsUntilMs =
+        loop.getMonotonicMs() + (leadership.state.getCommitCount() > 0 ? LEARNING_MS : 0);
     this.listener = listener;
     this.ownPool = new PermitPool(loop, leadership.shardId);
   }
@@ -107,10 +122,13 @@ final class ContentionAdmission {
       return false;
     }
     for (Key key : call.keys()) {
+      boolean isMarked = congestedKeys.containsKey(key);
       // A repeated call may have its locks already.
-      if (congestedKeys.containsKey(key) && !transaction.hasHolds()) {
+      if ((isMarked || isHeldAtNewLeader(key)) && !transaction.hasHolds()) {
         Applicant applicant = new Applicant(transaction, call, key, findPoolShardId());
-        congestedKeys.recordFirstLock(key);
+        if (isMarked) {
+          congestedKeys.recordFirstLock(key);
+        }
         deferred.put(call.txnId(), applicant);
         sendRequest(applicant);
         return true;
@@ -163,6 +181,9 @@ final class ContentionAdmission {
     if (!resendInterval.tryStart(nowMs)) {
       return;
     }
+    if (!deferred.isEmpty() && silentRoundCount < MAX_SILENT_ROUNDS) {
+      silentRoundCount++;
+    }
     for (Applicant applicant : deferred.values()) {
       if (nowMs - applicant.sinceMs >= RESEND_INTERVAL_MS) {
         congestedKeys.recordLongDeferral(applicant.key, nowMs);
@@ -189,9 +210,17 @@ final class ContentionAdmission {
         applicant.takeConflictSample());
   }
 
+  /** A new leader has no marks, and gets the failover's whole backlog before any deep request. */
+  private boolean isHeldAtNewLeader(Key key) {
+    Lock lock = loop.getMonotonicMs() < learnsUntilMs ? table.findLock(key) : null;
+    return lock != null
+        && lock.getHoldCount() == 1
+        && lock.listHolds().get(0).getMode() == LockMode.EXCLUSIVE;
+  }
+
   private void handleReply(PermitMessage.PermitReply reply) {
     if (reply.senderShardId() != leadership.shardId) {
-      poolDeadlineMs = Long.MAX_VALUE;
+      silentRoundCount = 0;
     }
     Applicant applicant =
         reply.status() == PermitMessage.Status.QUEUED ? null : deferred.get(reply.txnId());
@@ -208,7 +237,9 @@ final class ContentionAdmission {
     admitted.put(reply.txnId(), applicant);
     listener.onCallAdmitted(applicant.transaction, applicant.call);
     Lock lock = table.findLock(applicant.key);
-    if (lock != null && lock.getWaiterCount() > MAX_QUEUE_LENGTH_WITH_PERMIT) {
+    if (lock != null
+        && lock.getWaiterCount() > MAX_QUEUE_LENGTH_WITH_PERMIT
+        && lock.hasHandoverSince(loop.getMonotonicMicros() - STALLED_QUEUE_MICROS)) {
       releasePermit(reply.txnId());
     } else {
       applicant.conflictSample =
@@ -220,11 +251,10 @@ final class ContentionAdmission {
   }
 
   private void sendRequest(Applicant applicant) {
-    long nowMs = loop.getMonotonicMs();
     PermitMessage.RequestPermit request = createRequest(applicant, false);
     sendToPool(request);
-    poolDeadlineMs = Math.min(poolDeadlineMs, nowMs + POOL_TIMEOUT_MS);
-    if (nowMs >= poolDeadlineMs && applicant.poolShardId != leadership.shardId) {
+
+    if (silentRoundCount == MAX_SILENT_ROUNDS && applicant.poolShardId != leadership.shardId) {
       ownPool.requestPermit(loop.getServerId(), request);
     }
   }

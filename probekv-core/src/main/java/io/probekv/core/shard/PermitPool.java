@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class PermitPool {
   private static final int MIN_PERMIT_COUNT = 4;
-  private static final double MIN_PERMITS_PER_KEY = 0.06;
+  private static final double MIN_PERMITS_PER_KEY = 0.08;
   private static final double INITIAL_PERMITS_PER_KEY = 0.12;
   private static final double MAX_PERMITS_PER_KEY = 2;
 
   /** Throughput peaks when about this share of the transactions wait while they hold locks. */
-  private static final double TARGET_BLOCKED_SHARE = 0.17;
+  private static final double TARGET_BLOCKED_SHARE = 0.18;
 
   private static final double ADAPTATION_GAIN = 0.002;
 
@@ -160,9 +160,17 @@ final class PermitPool {
         || (backlog.size() >= MIN_REFUSED_BACKLOG_SIZE && getBacklogMs() >= MAX_BACKLOG_MS);
   }
 
+  /**
+   * A new leader asks without evidence of congestion, so a pool without congested keys has no
+   * limit.
+   */
+  private boolean hasFreePermit() {
+    return congestedKeyCount == 0
+        || permits.size() < MIN_PERMIT_COUNT + (int) (permitsPerKey * congestedKeyCount);
+  }
+
   private void grantPermits() {
-    while (!backlog.isEmpty()
-        && permits.size() < MIN_PERMIT_COUNT + (int) (permitsPerKey * congestedKeyCount)) {
+    while (!backlog.isEmpty() && hasFreePermit()) {
       Entry entry = Objects.requireNonNull(removeFromBacklog(grantOrder.first().txnId()));
       if (!hasExpired(entry)) {
         permits.put(entry.request().txnId(), entry);
