@@ -33,8 +33,7 @@ final class TargetOptions {
   @Nullable Integer connectionCount;
 
   // Models an application with an ordinary connection pool. It saves a commit's latency per
-  // payment, but
-  // is off because it doubles the system calls. See journal/resp-throughput.md.
+  // payment, but is off because it doubles the system calls. See journal/resp-throughput.md.
   @Option(
       names = "--resp-no-chaining",
       description = "Do not send a commit and the next transaction's first read in one pipeline.")

@@ -63,7 +63,7 @@ final class ContentionAdmission {
   private static final int MAX_CONFLICT_SAMPLE = 2;
 
   /** A transaction that has, or waits for, a permit. */
-  private static final class Applicant {
+  private static final class Requester {
     final ShardTransaction transaction;
     final ShardMessage.Acquire call;
     final Key key;
@@ -74,7 +74,7 @@ final class ContentionAdmission {
 
     int conflictSample = PermitMessage.NO_SAMPLE;
 
-    Applicant(ShardTransaction transaction, ShardMessage.Acquire call, Key key, int poolShardId) {
+    Requester(ShardTransaction transaction, ShardMessage.Acquire call, Key key, int poolShardId) {
       this.transaction = transaction;
       this.call = call;
       this.key = key;
@@ -96,8 +96,8 @@ final class ContentionAdmission {
   private final PermitPool ownPool;
   private final CongestedKeys congestedKeys = new CongestedKeys();
   private final Interval resendInterval = new Interval(RESEND_INTERVAL_MS);
-  private final Map<TxnId, Applicant> deferred = new LinkedHashMap<>();
-  private final Map<TxnId, Applicant> admitted = new LinkedHashMap<>();
+  private final Map<TxnId, Requester> deferred = new LinkedHashMap<>();
+  private final Map<TxnId, Requester> admitted = new LinkedHashMap<>();
   private final long learnsUntilMs;
   private int silentRoundCount;
 
@@ -125,12 +125,12 @@ final class ContentionAdmission {
       boolean isMarked = congestedKeys.containsKey(key);
       // A repeated call may have its locks already.
       if ((isMarked || isHeldAtNewLeader(key)) && !transaction.hasHolds()) {
-        Applicant applicant = new Applicant(transaction, call, key, findPoolShardId());
+        Requester requester = new Requester(transaction, call, key, findPoolShardId());
         if (isMarked) {
           congestedKeys.recordFirstLock(key);
         }
-        deferred.put(call.txnId(), applicant);
-        sendRequest(applicant);
+        deferred.put(call.txnId(), requester);
+        sendRequest(requester);
         return true;
       }
     }
@@ -147,10 +147,10 @@ final class ContentionAdmission {
    * Ends any deferral of {@code txnId}, which has other requests and so may be part of a deadlock.
    */
   void admitWithoutPermit(TxnId txnId) {
-    Applicant applicant = deferred.get(txnId);
-    if (applicant != null) {
+    Requester requester = deferred.get(txnId);
+    if (requester != null) {
       releasePermit(txnId);
-      listener.onCallAdmitted(applicant.transaction, applicant.call);
+      listener.onCallAdmitted(requester.transaction, requester.call);
     }
   }
 
@@ -184,30 +184,30 @@ final class ContentionAdmission {
     if (!deferred.isEmpty() && silentRoundCount < MAX_SILENT_ROUNDS) {
       silentRoundCount++;
     }
-    for (Applicant applicant : deferred.values()) {
-      if (nowMs - applicant.sinceMs >= RESEND_INTERVAL_MS) {
-        congestedKeys.recordLongDeferral(applicant.key, nowMs);
-        sendRequest(applicant);
+    for (Requester requester : deferred.values()) {
+      if (nowMs - requester.sinceMs >= RESEND_INTERVAL_MS) {
+        congestedKeys.recordLongDeferral(requester.key, nowMs);
+        sendRequest(requester);
       }
     }
-    for (Applicant applicant : admitted.values()) {
-      long elapsedMs = nowMs - applicant.sinceMs;
-      if (nowMs - applicant.transaction.createdMs >= RESEND_INTERVAL_MS
+    for (Requester requester : admitted.values()) {
+      long elapsedMs = nowMs - requester.sinceMs;
+      if (nowMs - requester.transaction.createdMs >= RESEND_INTERVAL_MS
           && elapsedMs < MAX_RENEWAL_MS) {
-        sendToPool(createRequest(applicant, true));
+        sendToPool(createRequest(requester, true));
       }
     }
   }
 
-  private PermitMessage.RequestPermit createRequest(Applicant applicant, boolean isRenewal) {
+  private PermitMessage.RequestPermit createRequest(Requester requester, boolean isRenewal) {
     return new PermitMessage.RequestPermit(
-        applicant.poolShardId,
+        requester.poolShardId,
         leadership.shardId,
-        applicant.call.txnId(),
-        applicant.transaction.getAge(),
+        requester.call.txnId(),
+        requester.transaction.getAge(),
         congestedKeys.getFirstLockKeyCount(),
         isRenewal,
-        applicant.takeConflictSample());
+        requester.takeConflictSample());
   }
 
   /** A new leader has no marks, and gets the failover's whole backlog before any deep request. */
@@ -222,27 +222,27 @@ final class ContentionAdmission {
     if (reply.senderShardId() != leadership.shardId) {
       silentRoundCount = 0;
     }
-    Applicant applicant =
+    Requester requester =
         reply.status() == PermitMessage.Status.QUEUED ? null : deferred.get(reply.txnId());
-    if (applicant == null) {
+    if (requester == null) {
       return;
     }
     if (reply.status() == PermitMessage.Status.REFUSED) {
-      congestedKeys.recordLongDeferral(applicant.key, loop.getMonotonicMs());
-      listener.onCallRefused(applicant.transaction, applicant.key);
+      congestedKeys.recordLongDeferral(requester.key, loop.getMonotonicMs());
+      listener.onCallRefused(requester.transaction, requester.key);
       return;
     }
     deferred.remove(reply.txnId());
-    applicant.sinceMs = loop.getMonotonicMs();
-    admitted.put(reply.txnId(), applicant);
-    listener.onCallAdmitted(applicant.transaction, applicant.call);
-    Lock lock = table.findLock(applicant.key);
+    requester.sinceMs = loop.getMonotonicMs();
+    admitted.put(reply.txnId(), requester);
+    listener.onCallAdmitted(requester.transaction, requester.call);
+    Lock lock = table.findLock(requester.key);
     if (lock != null
         && lock.getWaiterCount() > MAX_QUEUE_LENGTH_WITH_PERMIT
         && lock.hasHandoverSince(loop.getMonotonicMicros() - STALLED_QUEUE_MICROS)) {
       releasePermit(reply.txnId());
     } else {
-      applicant.conflictSample =
+      requester.conflictSample =
           lock == null
               ? 0
               : lock.listWaiters(waiter -> waiter.getOwner().mayBlockOthers(), MAX_CONFLICT_SAMPLE)
@@ -250,23 +250,23 @@ final class ContentionAdmission {
     }
   }
 
-  private void sendRequest(Applicant applicant) {
-    PermitMessage.RequestPermit request = createRequest(applicant, false);
+  private void sendRequest(Requester requester) {
+    PermitMessage.RequestPermit request = createRequest(requester, false);
     sendToPool(request);
 
-    if (silentRoundCount == MAX_SILENT_ROUNDS && applicant.poolShardId != leadership.shardId) {
+    if (silentRoundCount == MAX_SILENT_ROUNDS && requester.poolShardId != leadership.shardId) {
       ownPool.requestPermit(loop.getServerId(), request);
     }
   }
 
-  private void sendRelease(@Nullable Applicant applicant) {
-    if (applicant != null) {
+  private void sendRelease(@Nullable Requester requester) {
+    if (requester != null) {
       PermitMessage.ReleasePermit release =
           new PermitMessage.ReleasePermit(
-              applicant.poolShardId,
+              requester.poolShardId,
               leadership.shardId,
-              applicant.call.txnId(),
-              applicant.takeConflictSample());
+              requester.call.txnId(),
+              requester.takeConflictSample());
       sendToPool(release);
       ownPool.releasePermit(release);
     }

@@ -6,8 +6,8 @@ import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.ShardMessage;
 
 /**
- * Detects a connection that delivers nothing, seconds before TCP does. Pings ride only on messages
- * that a delay causes, so ordinary commits pay for none.
+ * Detects a connection that delivers nothing, seconds before TCP does. Pings accompany only
+ * messages that a delay causes, so ordinary commits pay for none.
  */
 final class LinkMonitor {
   private static final long REPLY_TIMEOUT_MS = 200;
