@@ -13,7 +13,12 @@ the readers again through a soft-edge reorder, so the writer's lock was never fr
 
 One limit at the grant covers every rule that reorders a queue. It protects the earliest waiter rather than the
 oldest, because the oldest also depends on the waits of younger holders. A refused reorder would leave its cycle
-in place, so the request becomes exclusive. Its edges are then hard, and validation needs no change.
+in place, so the request fails with `UNAVAILABLE`. Every wait ends, but nothing bounds how often one
+transaction gets that error.
+
+The first version, which the tables measure, made such a request exclusive instead. The oracle reads modes from
+the lock table and accepted that. The independent check on nine machines did not: a reader got `DEADLOCK` for a
+conflict that no client had requested.
 
 The table gives the simulated second at which the last transaction finished, on `e6feb9a` with each rule.
 

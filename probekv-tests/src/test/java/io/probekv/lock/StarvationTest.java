@@ -63,14 +63,15 @@ class StarvationTest {
   }
 
   @Test
-  void readerWhoseReorderIsRefusedBecomesExclusiveSoThatItsCycleIsHard() {
+  void readerWhoseReorderIsRefusedLeavesItsCycleWithoutBecomingExclusive() {
     LockOwner victim = requestLock(SHARED);
     requestLock(SHARED);
     table.acquire(oldest, 1, KEY, EXCLUSIVE);
     table.releaseAll(victim, oldest.getTxnId());
     Waiter retry = getWaiter(requestLock(SHARED));
-    assertThat(table.grantOutOfOrder(retry)).isFalse();
-    assertThat(retry.getMode()).isEqualTo(EXCLUSIVE);
+    assertThat(table.grantOutOfOrder(retry)).isTrue();
+    assertThat(fixture.endedWaits).containsExactly("younger BYPASS_REFUSED");
+    assertThat(retry.getMode()).isEqualTo(SHARED);
   }
 
   /** {@code replaceHolder} receives the holder and the request that should follow it. */

@@ -6,5 +6,10 @@ public enum AcquireResult {
   /** The request waits; {@link LockTable.Listener#onWaitEnded} reports its result. */
   QUEUED,
   /** The add crosses its floor under every outcome of the pending adds. No lock was taken. */
-  CONDITION_FAILED
+  CONDITION_FAILED,
+  /**
+   * Only passing a waiter that may not be passed again would break the request's cycle. No lock was
+   * taken.
+   */
+  BYPASS_REFUSED
 }

@@ -235,7 +235,7 @@ final class GrantScheduler {
    * Returns whether only the {@link BypassLimit} or a recent victim keeps {@code waiter} from being
    * granted.
    */
-  boolean exceedsBypassLimit(Waiter waiter) {
+  private boolean exceedsBypassLimit(Waiter waiter) {
     Lock lock = waiter.lock;
     if (waiter.earlier == null || waiter.isUpgrade || !lock.isCompatible(waiter.mode, null)) {
       return false;
@@ -244,6 +244,18 @@ final class GrantScheduler {
     return !queue.bypassLimit.allowsBypass(lock.firstHold)
         || (loop.getMonotonicMs() < queue.bypassClosedUntilMs
             && waiter.owner.getAge() > Objects.requireNonNull(queue.head).owner.getAge());
+  }
+
+  /**
+   * Ends the wait of a request that needs a reorder but may not have it, and returns whether it
+   * did.
+   */
+  boolean refuseAtBypassLimit(Waiter waiter) {
+    boolean isRefused = exceedsBypassLimit(waiter);
+    if (isRefused) {
+      endWait(waiter, AcquireResult.BYPASS_REFUSED);
+    }
+    return isRefused;
   }
 
   boolean tryEndWait(Waiter waiter) {

@@ -124,8 +124,7 @@ public final class LockTable<O extends LockOwner> {
    * ended.
    */
   public boolean grantOutOfOrder(Waiter waiter) {
-    raiseModeAtBypassLimit(waiter);
-    boolean hasEnded = scheduler.tryEndWait(waiter);
+    boolean hasEnded = scheduler.refuseAtBypassLimit(waiter) || scheduler.tryEndWait(waiter);
     scheduler.grantWaiters(waiter.lock);
     return hasEnded;
   }
@@ -142,8 +141,11 @@ public final class LockTable<O extends LockOwner> {
     if (target == null) {
       return false;
     }
-    raiseModeAtBypassLimit(waiter);
-    moveBefore(waiter, target);
+    if (scheduler.refuseAtBypassLimit(waiter)) {
+      scheduler.grantWaiters(waiter.lock);
+    } else {
+      moveBefore(waiter, target);
+    }
     return true;
   }
 
@@ -153,16 +155,6 @@ public final class LockTable<O extends LockOwner> {
     queue.remove(waiter);
     queue.insertBehindUpgrades(waiter, target);
     scheduler.grantWaiters(waiter.lock);
-  }
-
-  /**
-   * A waiter that may not join the holders waits for them. In exclusive mode its edges to them are
-   * hard, so its cycle gets a victim.
-   */
-  private void raiseModeAtBypassLimit(Waiter waiter) {
-    if (scheduler.exceedsBypassLimit(waiter)) {
-      waiter.mode = LockMode.EXCLUSIVE;
-    }
   }
 
   /** Sets the callback for an owner whose {@code HANDOVER_PENDING} flag has just been set. */

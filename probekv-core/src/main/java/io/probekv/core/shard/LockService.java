@@ -316,6 +316,14 @@ final class LockService
       if (ended.result() == AcquireResult.CONDITION_FAILED) {
         failCall(
             transaction, wait.call, ErrorCode.CONDITION_FAILED, describeFailedAdd(ended.key()));
+      } else if (ended.result() == AcquireResult.BYPASS_REFUSED) {
+        failCall(
+            transaction,
+            wait.call,
+            ErrorCode.UNAVAILABLE,
+            "aborted the transaction so that an earlier request for "
+                + ended.key()
+                + " does not starve");
       } else if (wait.queuedKeyCount > 1) {
         wait.queuedKeyCount--;
       } else if (!awaitCommittedValues(transaction, wait.call)) {
