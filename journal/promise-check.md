@@ -14,7 +14,7 @@ The history check was written together with the product. It also does not judge 
 
 ## Can it fail?
 
-`python3 -m checks mutate` corrupts a real record once per rule, and all 19 rules report it. Bugs were also planted in a scratch copy of commit `1bdeff5`, and run for 40 s on six servers with pauses and splits. The first five shared one build.
+`python3 -m checks mutate` corrupts a real record once per rule, and all 21 rules report it. Bugs were also planted in a scratch copy of commit `1bdeff5`, and run for 40 s on six servers with pauses and splits. The first five shared one build.
 
 | Planted bug | Violations |
 |---|---|
@@ -27,11 +27,14 @@ The history check was written together with the product. It also does not judge 
 
 `probekv check` passed beside both builds. The last bug is weak evidence: its cycles name a placeholder for each ended edge, which is easy to notice. The simulator's oracle is the stronger check of promise 4.
 
+`COUNTER` and `REGISTER` came with the group commit of plain RESP writes. Each client adds its own base-1000 digit, so every reply shows how many adds of each client it contains. The planted bug ran each member's commands in reverse order within a group. In 20 s on three servers it first caused only 2 `REGISTER` violations and no `COUNTER` violation, probably because mixed pipelines break into small batches. With half of the pipelines of one kind, and a read after each, it caused 13 and 31.
+
 ## Mistakes in the checker
 
 - `ERROR_CODE` first expected `TXN.ROLLBACK` to repeat an error, and reported 87 violations. The documented reply is `+OK`. The rule now requires a reply without an error, and the same record passes.
   - A second model, which wrote neither the product nor the checker, reviewed this against the interface specification. **The correction is right.** The specification gives `+OK` for `TXN.ROLLBACK`, and repeats an error "until `TXN.COMMIT` (which gets it too) or `TXN.ROLLBACK`". Only the commit gets the error.
   - Editing one rollback in a record to repeat its error adds one violation. Editing its reply to another string adds none, because the rule does not compare the text with `OK`. In the first run on nine machines, 4,422 rollbacks after an error got `+OK`, and the other 3 were disconnected.
+  - The rule has since been tightened: every answered rollback must get exactly `+OK`. Editing one reply now adds one violation.
 - The planted uncommitted read first went unnoticed. The aborting writer waited for another lock, and such a writer never releases early. Writers that hold every lock, and have lost one to a leader change, were added.
 
 ## Findings in the product
@@ -130,7 +133,7 @@ The first run's fault schedule was not saved, so it was reconstructed from the d
 
 ### Third run: `2cde061` fails
 
-A model that wrote none of the code ran the check once after the fix in `52d1ebf`, with `checks/` unchanged. docs/testing.md has the counts. The run was not repeated, and the record was not verified with other options.
+A model that wrote none of the code ran the check once after the fix in `52d1ebf`, with `checks/` unchanged. The run was not repeated, and the record was not verified with other options.
 
 The second run's schedule was not found either, and was reconstructed from its logs. Fault times, some targets, the smaller clock offsets and the method of copying the old directory are estimates.
 
@@ -147,9 +150,95 @@ The second run's schedule was not found either, and was reconstructed from its l
 | Split | 48, 57, 68, 226, 242, 292 |
 | Clock step | 200 (1: +300 s, 3: +45 s, 5: -600 s, 7: +3 s), 265 (3: -90 s) |
 
+| Check | Cases | Violations |
+|---|---|---|
+| `RECOVERED` | 40 final reads | **40** |
+| `NOT_EXPIRED` | 2,793 | **13** |
+| `DURABLE`, `EXACTLY_ONCE`, `DUPLICATE`, `DECLINE` | 0; they need a final read | Not checked |
+| `ABORTED` | 922, without the ledgers' final state | 0 |
+| `ATOMIC`, `CURRENT`, `ORDERED` | 1,739 snapshots, including those of 18 scans and 3 backups; 1,699 for `ORDERED` | 0 |
+| `NO_DIRTY_READ` | 6,417 | 0 |
+| `BREAK_TIME` | 1,452 rings; p50 34 ms, p99 429 ms, maximum 1.19 s | 0 |
+| `ONE_VICTIM`, `TRUE_CYCLE` | 1,463 rings, 1,680 victims | 0 |
+| `NO_FALSE_DEADLOCK` | 34,339 | 0 |
+| `LOCK_TIMEOUT`, `ERROR_CODE` | 928 and 58,792 | 0 |
+| `EXPIRED`, `STAYS_EXPIRED` | 2,361 and 3,833 | 0 |
+| History check | Its final read failed for 120 s | **`FAIL`** |
+| Benchmark audits | Neither completed | Not checked |
+
 - **Two mistakes in the test** probably explain the violations. The copy at second 27 had no fsync, and the clock step preceded second 200 of the record.
 - **In the product,** a damaged `identity.properties` is refused as an unknown version, and the server is not rebuilt. After power loss of the other replicas, its shards stay unavailable while it is down.
 - The fix in `52d1ebf` remains unconfirmed on nine machines.
+
+Both suspicions were later confirmed, and that run's verdict remains `FAIL`:
+
+- In its record, nine of ten power losses and pauses begin 0.61 to 0.65 s before their scheduled second, and the tenth 0.79 s. So the clock step began at about second 199.4. The four affected keys were all present at 199.49 or later, and the first was absent at 199.60.
+- An unsynced copy at the same second of the fourth run came back as 19 files of length 0.
+
+### Fourth run: `61498e3` fails
+
+A model that wrote none of the product ran the check once. docs/testing.md has the counts. The run was not repeated, and no rule was changed after it.
+
+#### Schedule
+
+The third run's table applies, with these details. Servers 1 to 3 are zone a, 4 to 6 zone b, and 7 to 9 zone c.
+
+- Servers have default options, servers 1 and 4 as seeds, and no supervisor. `init --shards 18` keeps the earlier shard count. The sync counter is deleted after every power loss.
+- The directory of second 27 is copied with `cp -a` and no fsync. **Added:** server 7's directory is copied and synced at second 130, and restored after power losses at 158-162 and 338-342.
+- A one-way partition drops what its zone sends to the other zones. Clients are never partitioned.
+- The splits are at slots 1820, 27306, 52792, 9102, 34588 and 60074.
+- Clients start 1 s before the faults' second 0; splits and drains count from the clients' start. `--clock-skew-from-s` is the first clock step's measured Unix time, less the recording's, less 0.1 s for the machines' clock difference. That gave 200.793, later and so stricter than 200.
+
+```sh
+python3 -m checks record --connect $ALL --seconds 355 --launcher probekv --shared-key '{merchant:0}:balance' history.gz &
+probekv check --connect $ALL --seconds 355 --seed 1
+# On the other client machine:
+probekv bench --connect $ALL --customers 100000 --workload payments --rate 5000 --seconds 155 --seed 1
+probekv bench --connect $ALL --customers 100000 --workload payments-locking --rate 1500 --seconds 160 --seed 2 --skip-load
+```
+
+#### The violation
+
+One `TRUE_CYCLE` violation, before the first fault:
+
+| Second | `t4844` | `t4937` |
+|---|---|---|
+| 15.294 | Holds `a2` shared | |
+| 15.420 | | Holds `a4` shared, and sends `TXN.GET a2`, its only request for that key |
+| 15.425 | Holds `a4` shared, and commits writes to both | |
+| 15.609 | | `DEADLOCK`: "waits for EXCLUSIVE on `a2`, held SHARED by `t4844`" |
+| 15.615 | `DEADLOCK`, which the rule accepts | |
+
+The read was compatible with `t4844`'s hold. It waited behind a third transaction's upgrade of `a2`, so its edge came from queue order. The design and that commit's docs/deadlock-detection.md say that such a cycle aborts nobody. In `72289b3`, the fix for starvation, `LockTable.raiseModeAtBypassLimit` made a waiter exclusive when its reorder was refused, so that the cycle got a victim. The attribution comes from reading the code; the servers do not log it.
+
+The transaction probably was in a wait cycle if queue order counts, and the abort was safe. But the behaviour was in no document, and the error names a mode that the client never requested. Three local recordings of about 20 s each before the run had not shown it.
+
+#### Other results
+
+- Server 1 started twice on the copy whose files were all empty, quarantined it and was rebuilt. No server exited by itself, and the cluster ended healthy with 24 shards.
+- The six splits took 3 to 7 s, and the drains 13 and 11 s. Three of the splits ran under overload and clock skew.
+- One backup failed at about second 153, with "the server is starting", 3 s after all servers were restarted. The command reports that instead of waiting.
+- After each power loss of all machines, commits resumed about 5 to 7 s after the restart.
+- `payments` committed 4,383 of 5,000 a second. 90,957 of its 91,021 failures were `OVERLOADED`. Its p99 was 23.8 s, against 13.8 s in the second run, which lacked the fault at second 158. The cause of the difference was not isolated.
+- `payments-locking` committed 424 of 1,500 a second. 167,115 failed with `OVERLOADED` and 3,229 with `LOCK_TIMEOUT`; the median failure took 15 ms.
+
+## Review of tests changed since `e6feb9a`
+
+The verdicts are model-labelled, by a model that wrote none of the changes. They cover the commits up to `61498e3`. "Fails" and "passes" mean that the old form was run on `475a4da`.
+
+| Test and change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `ServerStorageTest.damagedDataBlockIsFatal...` damages the file after opening, not before | Outdated; it fails because a start now finds the damage. | Stricter. The assertions are the same, and `bitFlipQuarantinesLogAndStore` takes over the old timing. |
+| `BootstrapperTest.repeatedInit...` deletes three files, not one | Yes. It passes, but with the copy left it no longer wipes the server. | Yes |
+| `BootstrapperTest.damageToAnyByte...` deletes the copy first | Outdated; it fails because the copy is read. | Yes, and a new case covers the copy. |
+| `CycleLimitTest` expects a timeout for 4,096 members, not 2,049, after 10 s, not 120 s | Yes. It required a real deadlock to go undetected, which no promise needs. The old form was never committed, so this rests on the account below. | Yes for detection up to 2,048. The documented limit is weaker, and sizes in between have no test. |
+| `GroupCommitterTest.deadlockedBatches...` expects one commit, not two | Probably: two batches that are retried whole can share a commit. The old form was never committed and could not be compared. | The count and all four replies are exact, so a lost or repeated increment fails. |
+| `LogReplicationTest.commitIndexRidesOnTheNextAppend` slows server 3's disk and warms up | It was right for the old design. It fails because server 2 is deferred and gets 43 appends, not 1,000. | Yes for the other follower, with the same bounds. `DeferredFollowerTest` covers the deferred one. |
+| `InitialMapTest` expects 10 to 14 replicas a server, not 4 to 8 | Outdated: the default's mean went from 6 to 12. | Yes; the tolerance is still 2. |
+| Three admission cases of `LockTableTest` were deleted | They tested a mechanism that was replaced. | **Not quite.** `ContentionAdmissionTest` covers two. `retryOfADeferredRequestWithAShortTimeoutIsNotDeferred` has no successor there. In a scratch test, a request with a 100 ms timeout was granted at its first attempt while every permit was in use. |
+| `CodecFuzzTest` expects another version message | Outdated by peer protocol 2. | Yes; the text is exact. |
+
+The other edits to existing tests add cases, seeds, faults or assertions, or follow a changed signature.
 
 ## Checks for the remaining promises
 
