@@ -76,6 +76,14 @@ class ContentionAdmissionTest {
   }
 
   @Test
+  void retryWithAShortLockTimeoutIsNotDeferred() {
+    fixture.lockTimeoutMs = 100;
+    deferred.rollBack();
+    assertThat(fixture.awaitFirstGrant(List.of(beginTransaction().lockExclusive(keys.get(4)))))
+        .isLessThan(10);
+  }
+
+  @Test
   void stalledTransactionsLoseTheirPermits() {
     assertGrantWithin(5000);
   }
