@@ -82,3 +82,50 @@ On two CPUs shared with other work, `.ci/run` first took 11 min 11 s. With only 
 the test servers it took 8 min 42 s, with more tests but less background load, so the gain is not
 isolated. Both runs had a warm Maven repository. In Maven's own JVM, the client compiler and the serial
 collector cut compiling protocol and core from 53 s to 26 s of CPU (one run each).
+
+## Second review
+
+A model that had written none of it read every change to the main sources from `65655a5` to `8a80f36`.
+
+### Bugs found
+
+Each test failed before its fix.
+
+| Bug | Found by | Fix and test |
+|---|---|---|
+| A server refused another release's handshake with a client reply, and the dialing server decoded its text as peer messages: `TimeoutNow` for group 1, and `PinSnapshot` for shard 112 with a timestamp 240,000 years ahead. By the code, that shard's leader would adopt the timestamp and every expiring key would expire; this was not run. The log said "unknown tag". | A mixed cluster | The dialer recognizes the refusal, and an older server gets none. `refusalByAnotherReleaseIsNotDeliveredAsAPeerMessage`, `serverWithPeerProtocolOneGetsNoReplyThatItCouldMisread` |
+| Two lagging followers, such as a restarted voter and a learner, shared one credit of twice the append rate. Each read at 1.0 times that rate, so neither caught up while the group was busy. | Reading | Each gets twice the rate. `CatchUpPacerTest` |
+| A RESP commit group has its first client's label, so a limit on that label gave the other clients `OVERLOADED`. | Reading | They run alone. `refusalOfOneClientsLabelDoesNotFailAnotherClient` |
+
+Reading found no bug in deferred followers, leadership transfers, fast elections, damaged-file recovery, the key
+filter, cache renewal, permit pools, the warm-up, splits or the choice of connection.
+
+### Risks left
+
+- The hybrid clock adopts any timestamp from a peer, so one wrong value is permanent.
+- The daily verification turns damage to an unread block into a quarantine of the whole state. A cluster of one
+  server then stays down.
+- A permit pool lives on one shard. While that shard has no leader, first locks on other shards' congested keys wait
+  about 2 s before a local pool takes over.
+- A RESP batch can share another client's `OUTCOME_UNKNOWN`, and one failing command makes its whole group run alone.
+- The warm-up runs on ordinary loops, so an exception in it stops the server.
+- `status` shows a server of another release as up but silent. Only the servers' logs name the cause.
+
+### Structure
+
+- `PreparedTransaction` left `ShardState`, which had grown to 431 lines. `Replica` has 424 and one job, and stays.
+- Of 25 similar pairs of code, all matched by shape alone and 19 were boilerplate. None was merged. No unused code was found.
+- Renamed: `Applicant` to `Requester`, the time `isClosedUntilMs` to `bypassClosedUntilMs`, and `readEntriesNow` and
+  `readEntries` to `readEntries` and `readEntriesPaced`.
+
+### Upgrade from 0.1.0
+
+Three servers built from `e6feb9a` ran `probekv bench --customers 20000 --merchants 500 --rate 500`. Data was compared
+by a digest of a full scan, and every key was also read with `MGET`.
+
+| Step | Result |
+|---|---|
+| Stop all, start all on `c0189b8` | 23,565 keys with the same digest. The old and the new client each passed an audit. |
+| One new server and two old, 128 shards | The old pair served, and the audit passed. The new one answered `UNAVAILABLE`, and logged "server 2 runs another release". |
+| Two new and one old | Every shard was `UNAVAILABLE`, since an upgraded server needs all its peers once. |
+| Then the third | 25,865 keys with the same digest. |
