@@ -31,10 +31,43 @@ lowered p50 from 31 ms. The C2 compiler took 20 to 30% of a core for minutes, so
 | 3, 4 | New cluster, C1 only, 120 open transactions per loop | Collapsed at 75,000/s and at 100,000/s | The top merchant's leader spent seconds per turn. Every forget query scanned all prepares (16% of its CPU) and every vote query scanned a chunk of commits (12%). |
 | 5 | Both indexed; all non-Raft traffic relayed; 150 open transactions | 122,000/s of 125,000/s. 145,000/s of 150,000/s for 10 s, then 38,000 to 79,000/s | The top merchant's loop saturates; then detector messages (up to 36,000/s from one server) and recovery add to it. |
 | 6 | The same at 100,000/s, stopped after 2 minutes | p99 4 s | More machines lost links. A settlement kept a merchant's lock with 6,428 waiters, apparently in doubt over such a link. |
-| 7, 8 | Messages detour through a third server; 396 servers | The published figures | |
+| 7, 8 | Messages detour through a third server; 396 servers | The figures below | |
 
 The audit passed in runs 1, 3, 4, 5, 7 and 8. Run 1's resolved 218,338 unknown outcomes, and four machines
 were destroyed and every server killed before its result was read. Runs 2 and 6 were stopped before their audit.
+
+### Figures of the first series
+
+The 400-server runs used C1 only, `--no-balancing` and `--max-open-transactions 150`.
+
+| Servers | Keys | Offered/s | Seconds | Committed/s | p50 ms | p99 ms | Failed |
+|---|---|---|---|---|---|---|---|
+| 12 | 1 million | 15,000 | 20 | 14,995 | 34 | 99 | 0 |
+| 12 | 1 million | 30,000 | 20 | 29,913 | 56 | 566 | 0 |
+| 48 | 0.2 million | 18,000 | 20 | 17,940 | 26 | 68 | 0 |
+| 48 | 0.2 million | 80,000 | 15 | 69,638 | 181 | 1,134 | 12% |
+| 396 | 2 billion | 25,000 | 10 | 24,888 | 15 | 45 | 0; **SLO met** |
+| 400 | 2 billion | 75,000 | 15 | 74,811 | 34 | 130 | 0 |
+| 396 | 2 billion | 100,000 | 300 | 98,855 | 60 | 392 | 1.2% |
+| 400 | 2 billion | 125,000 | 20 | 122,395 | 80 | 888 | 1.9% |
+| 400 | 2 billion | 150,000 | 30 | 95,608 | 137 | 5,194 | 37% |
+| 395 | 2 billion | 300,000 | 15 | 121,447 | 158 | 8,344 | 63% |
+
+The rows with 12, 48 and 400 servers are from earlier builds, and the 12 had no relays. The rows with 396 leave out
+four machines with broken links. Loading 2 billion keys took 108 s.
+
+The five-minute run included 100 constructed cycles a second and a hot key with 500 waiters. All 29,342 cycles
+broke with one victim, the slowest in 1,010 ms, and none of 7,401 near-cycles had a victim. Its failures were
+mostly group transfers, of which only 5% committed.
+
+Failures at 75,000/s on 396 servers, where p99 was about 75 ms beforehand:
+
+| Second | Event | Effect |
+|---|---|---|
+| 20 | One server loses power | No failed payment; p99 at most 92 ms |
+| 34 to 38 | One zone is cut off | 57,000 and 66,000/s for 2 s, then the offered rate; p99 about 120 ms |
+| 44 to 61 | The zone stays cut off | 63,000 to 79,000/s, p99 up to 4 s, up to 15% refused in a second |
+| 62 to 66 | The zone returns | 68,000 to 76,000/s; the audit finds nothing lost |
 
 ## Wrong guesses
 
@@ -119,3 +152,26 @@ the others rose from 21 to 55 ms. Quick retries now have a budget; the run was n
 4. **A quadratic scan.** 89% of the top merchant's loop was a search of its holders for each detector reply. Turns of
    seconds cost it its leadership ten times, and each successor restored the same holds. This may also have been the
    first series' collapse.
+
+### Run 11
+
+[Performance](../docs/performance.md#400-servers) has its figures. With all four fixes and default settings, 150,000/s held
+for 400 s. The busiest loop was 80% busy instead of 98%, and relayed messages fell from 570,000/s to 280,000/s. The
+balancer made 108 moves and 1,890 transfers, and p99 was still falling when the overload began: 96 to 148 ms in
+each of the last 30 s.
+
+- **The planned faults missed the peak.** The schedule of a power loss and a zone cut started 140 s late. The power
+  loss came at second 560, at 25,000/s, and the cut at second 586, after the last arrival. They show only that the audit
+  passes. There was no machine time for another run.
+- **The overload step collapsed for about 7 s,** after three seconds at 255,000 to 286,000/s. Messages per payment
+  doubled, and rose further as the load fell, since retries waited for locks in doubt. One machine had lost links before
+  the step, two by its end, and 17 after the zone cut. Which came first is unknown.
+- Group transfers near their capacity cost 15,000 refusals a second for about 200 failures a second, because the client
+  retries each up to 16 times.
+
+The second series used about 900 core-hours.
+
+### Open
+
+- Lock steps take two round trips, through the coordinator. One would raise the wallets' capacity by about a third (estimated).
+- The overload collapse needs a reproduction with many coordinators. 48 servers took four times the fleet's rate each without one.
