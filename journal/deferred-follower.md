@@ -39,3 +39,15 @@ A request that is overdue goes to both followers, so a failed follower costs one
 
 A commit stays on two of three disks for up to 100 ms instead of about 1 ms. It was always acknowledged on two.
 After a leader's crash the deferred follower usually cannot win the election.
+
+## On three servers
+
+At 63,000/s on one machine, one run each:
+
+| | Leaderships of the killed server | Slowest payment after a kill | After a pause |
+|---|---|---|---|
+| One follower deferred | All four to one survivor | 2.3 s | 4.3 s |
+| Both at once | Two to each | 1.6 s | 1.7 s |
+
+Clusters of three servers therefore defer no follower. The effect on the peak, and that of the network-delay signal,
+were not measured.
