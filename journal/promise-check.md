@@ -222,6 +222,47 @@ The transaction probably was in a wait cycle if queue order counts, and the abor
 - `payments` committed 4,383 of 5,000 a second. 90,957 of its 91,021 failures were `OVERLOADED`. Its p99 was 23.8 s, against 13.8 s in the second run, which lacked the fault at second 158. The cause of the difference was not isolated.
 - `payments-locking` committed 424 of 1,500 a second. 167,115 failed with `OVERLOADED` and 3,229 with `LOCK_TIMEOUT`; the median failure took 15 ms.
 
+### Fifth run: `b141341` is incomplete
+
+A model that wrote none of the product started the fourth run's schedule once, with the same workload, seeds and `checks/`. Setup took about 6 of the 11 minutes of machine time allowed, which left too little for the schedule. The run was stopped after 99 s of recording, before any result was read, and was not repeated. It covered three power losses of one machine, a pause, three partitions, a damaged disk and three splits. It reached no drain, clock step, or power loss of a zone or of all machines.
+
+`verify` ran on the truncated record, less its last line: 23,807 attempts. It printed `FAIL`.
+
+| Check | Cases | Violations |
+|---|---|---|
+| `RECOVERED` | 285 | **285** |
+| `ATOMIC` | 1,186 | **14** |
+| `REGISTER` | 1,796 | **2** |
+| `TRUE_CYCLE`, `ONE_VICTIM`, `NO_FALSE_DEADLOCK` | 691, 602 and 4,569 | 0 |
+| `BREAK_TIME` | 597 rings; p50 113 ms, p99 607 ms, maximum 1.08 s | 0 |
+| `ABORTED`, `ORDERED`, `CURRENT` | 283, 1,163 and 1,186 | 0 |
+| `NO_DIRTY_READ`, `COUNTER` | 1,387 and 1,820 | 0 |
+| `LOCK_TIMEOUT`, `ERROR_CODE` | 365 and 10,317 | 0 |
+| `NOT_EXPIRED`, `EXPIRED`, `STAYS_EXPIRED` | 1,418, 1,169 and 1,260 | 0 |
+| `DURABLE`, `EXACTLY_ONCE`, `DUPLICATE`, `DECLINE`, history check, audits | 0; they need a final read | Not checked |
+
+- No final read was sent, which explains `RECOVERED`.
+- The recorder writes an attempt when it ends, so a truncated record lacks those in progress. All 14 `ATOMIC` snapshots contain the payment record of `t23988`, which is missing, and differ from the expected balances by one transfer of 40 from `a2` to `a6`. The two `REGISTER` reads returned writes of `t25021` and `t25290`, which are missing too. Truncation is the probable cause, but without those attempts the reads cannot be verified.
+- As a control, the fourth run's record was truncated 3.45 s after each of its first six scheduled power losses. All six failed `RECOVERED`, one gained two `REGISTER` violations, and one a `TRUE_CYCLE` violation. None failed `ATOMIC`.
+- No recorded attempt got the new `UNAVAILABLE` for a refused reorder, so the record is no evidence for the fix.
+
+## Review of `6e18851` and of tests changed since `61498e3`
+
+The verdicts are model-labelled, by a model that wrote none of the changes, and cover the commits up to `b141341`.
+
+By its code, `6e18851` keeps promise 4. A refused reorder no longer changes the request's mode, so it creates no hard edge, and the abort has a separate code and message. Three weaknesses remain:
+
+- A reorder is not validated. One for a cycle that has ended can now abort a waiter with `UNAVAILABLE`, where it once cost only fairness.
+- The bypass limit ignores age, so even the oldest transaction can get that error repeatedly.
+- No test asserts the code that the client receives, or the refusal in `LockTable.moveBefore`.
+
+| Test and change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `StarvationTest.readerWhoseReorderIsRefused...` expects `BYPASS_REFUSED` and `SHARED`, not `EXCLUSIVE` | Yes. It required the mode change that caused the violation. | Yes. The script is the same, with one more assertion, and the other four cases are unchanged. It fails with the fix reverted. It reproduces the cause in the lock table, not the `DEADLOCK` reply. |
+| `SimNetwork`: in seeds divisible by 4, a blocked link also refuses connections | No, but it lacked that fault. | **Different.** Those seeds, including 5 of the 13 in `failed-seeds.csv`, no longer have silent partitions. With the old behaviour restored, all 175 cases of `FaultSimulationTest` and 344 commit, Raft and placement cases pass, so the change hides no failure in them. |
+
+The other edits add cases or extract fixtures. `ContentionAdmissionTest.retryWithAShortLockTimeoutIsNotDeferred` is the successor that the review below found missing.
+
 ## Review of tests changed since `e6feb9a`
 
 The verdicts are model-labelled, by a model that wrote none of the changes. They cover the commits up to `61498e3`. "Fails" and "passes" mean that the old form was run on `475a4da`.
