@@ -21,3 +21,9 @@ for an abort. The old leader's check for conflicting outcomes caught it. Each pr
 when it is restored.
 
 After the fix, 100,000 new seeds passed on `52d1ebf`: 50,000 from 5000000 and 50,000 from -6050000.
+
+## The batch on `b141341`
+
+100,000 new seeds passed: 12,000 from 21,000,000, 16,500 each from 31,000,000 and 32,000,000, 12,000 from -22,000,000,
+10,000 each from -33,000,000 and -34,000,000, and 11,500 early-release seeds of each sign (2,500 from 1,000,023,000,000
+and -1,000,024,000,000, and 9,000 from 1,000,035,000,000 and -1,000,036,000,000).

@@ -218,7 +218,10 @@ public final class ShardDetector {
             status.waiter(), status.waitId(), status.blocksOthers(), status.waitsElsewhere()));
   }
 
-  /** Needs no validation: a reorder for a cycle that has ended costs only fairness. */
+  /**
+   * Not validated: a reorder for a cycle that has ended costs fairness, or at the bypass limit one
+   * retryable {@code UNAVAILABLE}.
+   */
   private void reorderQueue(WaitEdge edge) {
     Waiter waiter = graph.findWaiter(edge);
     if (waiter == null) {

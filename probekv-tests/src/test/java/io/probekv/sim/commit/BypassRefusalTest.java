@@ -1,0 +1,38 @@
+package io.probekv.sim.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.Reply;
+import io.probekv.sim.SimTransaction;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class BypassRefusalTest extends TwoShardFixture {
+  @Test
+  void thirdGenerationOfReadersGetsUnavailableAndTheWriterIsGranted() {
+    SimTransaction writer = beginTransaction(coordinator);
+    SimTransaction holder = beginTransaction(coordinator);
+    awaitValues(holder.readKeys(firstKey));
+    CompletableFuture<Reply> write = writer.readForUpdate(firstKey);
+    for (int generation = 1; generation <= 3; generation++) {
+      // The reader is only queued behind the writer, so its cycle with the holder has a soft edge.
+      Key readerKey = cluster.findKey(2, "generation" + generation);
+      SimTransaction reader = beginTransaction(observer);
+      awaitValues(reader.readForUpdate(readerKey));
+      CompletableFuture<Reply> holderRequest = holder.readForUpdate(readerKey);
+      CompletableFuture<Reply> read = reader.readKeys(firstKey);
+      if (generation < 3) {
+        awaitValues(read);
+      } else {
+        assertThat(awaitErrorCode(read)).isEqualTo(ErrorCode.UNAVAILABLE);
+        awaitValues(holderRequest);
+      }
+      assertThat(write).isNotDone();
+      cluster.awaitReply(holder.rollback());
+      holder = reader;
+    }
+    awaitValues(write);
+  }
+}
