@@ -63,6 +63,14 @@ of `b141341`, which ran on another instance of it. Two of these four runs had th
 | Pause | 1.3, 2.2, 1.6, 2.8 | 0 | 2, 3, 2, 3 |
 | Resume | 0.2, 0.2, 0.4, 0.3 | 0 | 1 |
 
+Running the two commits alternately did not settle whether that is a regression. The host was oversubscribed: the
+virtual CPUs waited 141 to 356 s in each 80 s run, and every run missed the SLO before its first fault. The audits passed.
+
+| Commit | Slowest payment, s | Failed, of 3.7 million |
+|---|---|---|
+| `255271d` | 11.1, 14.5, 8.0 | 2,097,422, 622,035, 1,251,333 |
+| `b141341` | 5.7, 5.4, 7.0 | 794,859, 1,280,176, 521,548 |
+
 ## A slow disk
 
 A server option could be set by accident, and could not reach RocksDB's own syncs. `bin/bench-slow-disk` preloads a
