@@ -177,7 +177,24 @@ Both suspicions were later confirmed, and that run's verdict remains `FAIL`:
 
 ### Fourth run: `61498e3` fails
 
-A model that wrote none of the product ran the check once. docs/testing.md has the counts. The run was not repeated, and no rule was changed after it.
+A model that wrote none of the product ran the check once. The run was not repeated, and no rule was changed after it.
+
+| Check | Cases | Violations |
+|---|---|---|
+| `TRUE_CYCLE` | 2,167 victims | **1** |
+| `DURABLE`, `ABORTED` | 4,992 commits, 6,337 aborts | 0 |
+| `ATOMIC`, `CURRENT`, `ORDERED` | 4,077 snapshots, including those of 32 scans and 7 backups; 4,002 for `ORDERED` | 0 |
+| `EXACTLY_ONCE`, `DUPLICATE` | 3,099 resent payments, 1,915 refusals | 0 |
+| `DECLINE` | 2,487 | 0 |
+| `NO_DIRTY_READ` | 3,847 | 0 |
+| `COUNTER`, `REGISTER` | 5,914 and 6,509 | 0 |
+| `BREAK_TIME` | 1,817 rings; p50 111 ms, p99 677 ms, maximum 1.26 s | 0 |
+| `ONE_VICTIM`, `NO_FALSE_DEADLOCK` | 1,842 rings, 16,882 attempts | 0 |
+| `LOCK_TIMEOUT`, `ERROR_CODE` | 1,274 and 40,714 | 0 |
+| `NOT_EXPIRED`, `EXPIRED`, `STAYS_EXPIRED` | 2,942, 2,305 and 4,275 | 0 |
+| `RECOVERED` | 1,143 final reads | 0 |
+| History check | 78,884 attempts | 0 |
+| Benchmark audits | 727,359 and 75,703 payments | 0 |
 
 #### Schedule
 
@@ -224,7 +241,7 @@ The transaction probably was in a wait cycle if queue order counts, and the abor
 
 ### Fifth run: `b141341` is incomplete
 
-A model that wrote none of the product started the fourth run's schedule once, with the same workload, seeds and `checks/`. Setup took about 6 of the 11 minutes of machine time allowed, which left too little for the schedule. The run was stopped after 99 s of recording, before any result was read, and was not repeated. It covered three power losses of one machine, a pause, three partitions, a damaged disk and three splits. It reached no drain, clock step, or power loss of a zone or of all machines.
+A model that wrote none of the product started the fourth run's schedule once, with the same workload, seeds and `checks/`. Setup took about 6 of the 11 minutes of machine time allowed, which left too little for the schedule. The run was stopped after 99 s of recording, before any result was read. It covered three power losses of one machine, a pause, three partitions, a damaged disk and three splits. It reached no drain, clock step, or power loss of a zone or of all machines.
 
 `verify` ran on the truncated record, less its last line: 23,807 attempts. It printed `FAIL`.
 
@@ -246,15 +263,28 @@ A model that wrote none of the product started the fourth run's schedule once, w
 - As a control, the fourth run's record was truncated 3.45 s after each of its first six scheduled power losses. All six failed `RECOVERED`, one gained two `REGISTER` violations, and one a `TRUE_CYCLE` violation. None failed `ATOMIC`.
 - No recorded attempt got the new `UNAVAILABLE` for a refused reorder, so the record is no evidence for the fix.
 
+### Sixth run: `b38f718` passes
+
+After the fifth run's results were known, more machine time was allowed for one complete run. The same model ran it, with the same schedule, workload, seeds and `checks/`. Only documents differ between `b141341` and `b38f718`. docs/testing.md has the counts; `--clock-skew-from-s` was 200.867.
+
+- No rule had a violation in 86,885 attempts. The history check and both audits passed.
+- No recorded attempt got the `UNAVAILABLE` for a refused reorder. The fourth run had one violation in 2,167 victims, so this pass alone does not show that it is fixed.
+- Server 1 started twice on the copy whose files were all empty, quarantined it and was rebuilt. No server exited by itself, and the cluster ended healthy with 24 shards.
+- The six splits took 2 to 6 s, and the drains 9 and 8 s.
+- `payments` committed 4,421 of 5,000 a second, with a p99 of 23.5 s. All 82,359 failures were `OVERLOADED`.
+- `payments-locking` committed 442 of 1,500 a second. Of 166,218 failures, 161,497 were `OVERLOADED` and 3,546 `LOCK_TIMEOUT`.
+
 ## Review of `6e18851` and of tests changed since `61498e3`
 
-The verdicts are model-labelled, by a model that wrote none of the changes, and cover the commits up to `b141341`.
+The verdicts are model-labelled, by a model that wrote none of the changes, and cover the commits up to `4143447`.
 
 By its code, `6e18851` keeps promise 4. A refused reorder no longer changes the request's mode, so it creates no hard edge, and the abort has a separate code and message. Three weaknesses remain:
 
 - A reorder is not validated. One for a cycle that has ended can now abort a waiter with `UNAVAILABLE`, where it once cost only fairness.
 - The bypass limit ignores age, so even the oldest transaction can get that error repeatedly.
-- No test asserts the code that the client receives, or the refusal in `LockTable.moveBefore`.
+- No test targets the refusal in `LockTable.moveBefore`.
+
+The fix had no test of the code that the client receives. `4143447` added `BypassRefusalTest`, which reproduces the violation: with the fix reverted, its reader gets `DEADLOCK`.
 
 | Test and change | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
