@@ -71,6 +71,14 @@ virtual CPUs waited 141 to 356 s in each 80 s run, and every run missed the SLO 
 | `255271d` | 11.1, 14.5, 8.0 | 2,097,422, 622,035, 1,251,333 |
 | `b141341` | 5.7, 5.4, 7.0 | 794,859, 1,280,176, 521,548 |
 
+A second alternating comparison, on the busy machine's hardware with no other work, shows no regression. The restart
+spike varies more between runs than between the commits. The audits passed.
+
+| Commit | Failed after the kill | Failed after the restart | Slowest payment in the pause, s | Failed in the pause |
+|---|---|---|---|---|
+| `255271d` | 0, 0, 11,368 | 17,763, 0, 2,849 | 5.2, 3.6, 3.2 | 19,682, 0, 158 |
+| `f778608`, the code of `b141341` | 0, 0, 0 | 0, 35,006, 0 | 1.7, 2.6, 2.2 | 0, 12,593, 0 |
+
 ## A slow disk
 
 A server option could be set by accident, and could not reach RocksDB's own syncs. `bin/bench-slow-disk` preloads a
