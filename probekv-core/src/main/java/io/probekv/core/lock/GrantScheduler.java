@@ -82,13 +82,11 @@ final class GrantScheduler {
   private void releaseHold(Hold hold, @Nullable LockOwner successor) {
     Lock lock = hold.lock;
     lock.removeHold(hold);
-    if (lock.firstHold == null) {
-      if (lock.queue != null) {
+    if (lock.queue != null) {
+      if (lock.firstHold == null) {
         lock.queue.recordHandover(loop.getMonotonicMicros());
         lock.queue.promoteMostUrgentWaiter();
       }
-    }
-    if (lock.queue != null) {
       lock.queue.bypassClosedUntilMs =
           successor == null ? Long.MIN_VALUE : loop.getMonotonicMs() + VICTIM_EXCLUSION_MS;
     }

@@ -14,8 +14,6 @@ final class LeaderSearches {
 
   private static final int MAX_COORDINATORS = 4096;
 
-  private record CoordinatorAddress(int serverId, int loopIndex) {}
-
   private final int shardId;
   private final ShardEnvironment environment;
   private final Set<CoordinatorAddress> coordinators = new LinkedHashSet<>();

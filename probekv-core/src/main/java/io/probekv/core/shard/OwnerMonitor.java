@@ -21,8 +21,6 @@ final class OwnerMonitor {
   private static final long CHECK_PERIOD_MS = 250;
   private static final int MAX_UNANSWERED_CHECKS = 4;
 
-  private record CoordinatorAddress(int serverId, int loopIndex) {}
-
   private final Leadership leadership;
   private final LockService locks;
   private final InDoubtResolver resolver;

@@ -11,6 +11,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
+import io.probekv.protocol.wire.PeerVersionException;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.server.security.Role;
 import java.util.ArrayList;
@@ -77,7 +78,7 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     Throwable error = cause instanceof DecoderException ? cause.getCause() : cause;
-    if (error instanceof io.probekv.protocol.wire.PeerVersionException) {
+    if (error instanceof PeerVersionException) {
       ChannelErrors.closeWithWarning(channel, String.valueOf(error.getMessage()));
     } else if (error instanceof MalformedMessageException) {
       refuseClient(String.valueOf(error.getMessage()));
