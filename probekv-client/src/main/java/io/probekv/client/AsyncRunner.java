@@ -29,7 +29,7 @@ final class AsyncRunner<T extends @Nullable Object> {
     this.loop = loop;
     this.options = options;
     this.function = function;
-    this.retries = new RetryState(options, loop.getOutageBudget());
+    this.retries = new RetryState(loop.getRuntime(), options, loop.getOutageBudget());
   }
 
   CompletableFuture<T> start() {

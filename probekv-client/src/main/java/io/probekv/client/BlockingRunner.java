@@ -14,7 +14,7 @@ final class BlockingRunner {
   static <T extends @Nullable Object> T run(
       ClientLoop loop, TransactionOptions options, Function<Transaction, T> function) {
     ClientThreads.requireBlockingAllowed();
-    RetryState retries = new RetryState(options, null);
+    RetryState retries = new RetryState(loop.getRuntime(), options, null);
     while (true) {
       try (AsyncTransaction transaction =
           new AsyncTransaction(loop, retries.getAttemptOptions(), options.idempotent())) {

@@ -1,6 +1,5 @@
 package io.probekv.client;
 
-import io.netty.channel.EventLoop;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
@@ -11,20 +10,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop of a client, with its connections, routing and retry budgets. A transaction stays
- * on one loop, so none of this needs a lock. Only {@link #execute} and {@link #getRoutingTable} may
- * be called from other threads.
+ * on one loop, so none of this needs a lock. Only {@link #execute}, {@link #getRuntime} and {@link
+ * #getRoutingTable} may be called from other threads.
  */
 final class ClientLoop {
   private static final long RECONNECT_INTERVAL_MS = 200;
   private static final long REFRESH_INTERVAL_MS = 30_000;
   private static final long STALE_REFRESH_INTERVAL_MS = 2_000;
 
-  private final EventLoop eventLoop;
+  private final ClientRuntime runtime;
   private final ClientOptions options;
   private final List<String> seeds;
   private final long clusterId;
@@ -40,50 +38,50 @@ final class ClientLoop {
   private boolean closed;
 
   ClientLoop(
-      EventLoop eventLoop, ClientOptions options, List<String> seeds, RoutingTable routingTable) {
+      ClientRuntime runtime, ClientOptions options, List<String> seeds, RoutingTable routingTable) {
 
-    this.eventLoop = eventLoop;
+    this.runtime = runtime;
     this.options = options;
     this.seeds = seeds;
     this.routingTable = routingTable;
     this.clusterId = routingTable.getMap().clusterId();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the event loop.
   void start() {
-    eventLoop.scheduleWithFixedDelay(
-        this::tick, Connection.TICK_MS, Connection.TICK_MS, TimeUnit.MILLISECONDS);
+    scheduleTick();
   }
 
   /** Runs {@code task} on this loop, or fails {@code result} if the loop has stopped. */
   void execute(Runnable task, CompletableFuture<?> result) {
-    if (eventLoop.inEventLoop()) {
+    if (runtime.isOnLoop()) {
       task.run();
       return;
     }
     try {
-      eventLoop.execute(task);
+      runtime.execute(task);
     } catch (RejectedExecutionException e) {
       result.completeExceptionally(new ProbeKvException(ClientThreads.CLIENT_CLOSED));
     }
   }
 
   /** Runs {@code task} after {@code delayMicros}, or as soon as the client closes. */
-  @SuppressWarnings("FutureReturnValueIgnored") // Tasks report through their own futures.
   void schedule(long delayMicros, Runnable task) {
     if (closed) {
       task.run();
       return;
     }
     delayedTasks.add(task);
-    eventLoop.schedule(
+    runtime.schedule(
+        delayMicros,
         () -> {
           if (delayedTasks.remove(task)) {
             task.run();
           }
-        },
-        delayMicros,
-        TimeUnit.MICROSECONDS);
+        });
+  }
+
+  ClientRuntime getRuntime() {
+    return runtime;
   }
 
   RoutingTable getRoutingTable() {
@@ -120,7 +118,9 @@ final class ClientLoop {
     Connection connection = leaderAddress == null ? null : getConnection(leaderAddress, shardId);
     if (connection == null || !connection.isResponsive()) {
       mapSuspected = true;
-      connection = selectAlternative(routingTable.listAlternatives(slot, seeds), shardId);
+      connection =
+          selectAlternative(
+              routingTable.listAlternatives(slot, seeds, runtime.getRandom()), shardId);
     }
     if (elapsedMs - refreshedAtMs
             >= (mapSuspected ? STALE_REFRESH_INTERVAL_MS : REFRESH_INTERVAL_MS)
@@ -151,7 +151,7 @@ final class ClientLoop {
   private Connection getConnection(String address, int shardId) {
     return endpointsByAddress
         .computeIfAbsent(
-            address, unused -> new ServerEndpoint(eventLoop, address, options, clusterId))
+            address, unused -> new ServerEndpoint(runtime, address, options, clusterId))
         .selectConnection(shardId);
   }
 
@@ -174,7 +174,15 @@ final class ClientLoop {
     }
   }
 
+  private void scheduleTick() {
+    runtime.schedule(Connection.TICK_MS * 1000, this::tick);
+  }
+
   private void tick() {
+    if (closed) {
+      return;
+    }
+    scheduleTick();
     elapsedMs += Connection.TICK_MS;
     if (elapsedMs % RECONNECT_INTERVAL_MS == 0) {
       endpointsByAddress.values().forEach(ServerEndpoint::allowReconnects);

@@ -55,7 +55,11 @@ final class ClusterDiscovery {
     if (!result.isDone() && connections.size() < seeds.size()) {
       Connection connection =
           new Connection(
-              loop, seeds.get(connections.size()), options, new Handshake.Client(0, 0), true);
+              new NettyRuntime(loop, options.sslContext()),
+              seeds.get(connections.size()),
+              options,
+              new Handshake.Client(0, 0),
+              true);
       connections.add(connection);
       connection.send(new ClusterRequest.GetMap(), false, this::handleReply);
     }

@@ -1,30 +1,14 @@
 package io.probekv.client;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.SslContext;
-import io.probekv.client.transport.Addresses;
-import io.probekv.client.transport.FrameDecoder;
-import io.probekv.client.transport.FrameWriter;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.wire.Handshake;
-import io.probekv.protocol.wire.WireReader;
-import io.probekv.protocol.wire.WireWriter;
-import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A lock wait and a paused server both look like silence, so a silent connection sends pings.
  * Requests are written only after the first ping is answered; until then a failure is definite.
  */
-final class Connection {
+final class Connection implements Transport.Listener {
   static final long TICK_MS = 50;
   private static final long PING_AFTER_MS = 150;
 
@@ -43,11 +27,9 @@ final class Connection {
 
   private record PendingRequest(Request request, boolean abandonable, Consumer<Reply> callback) {}
 
-  private final EventLoop loop;
   private final String address;
   private final ClientOptions options;
-  private final Channel channel;
-  private final FrameWriter writer;
+  private final Transport transport;
   private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
   private long lastRequestId;
 
@@ -59,7 +41,7 @@ final class Connection {
   private boolean established;
   private boolean responsive;
   private boolean pingPending;
-  private boolean flushScheduled;
+
   private Reply.@Nullable Failure closeCause;
 
   /**
@@ -67,32 +49,17 @@ final class Connection {
    * its first reply.
    */
   Connection(
-      EventLoop loop,
+      ClientRuntime runtime,
       String address,
       ClientOptions options,
       Handshake.Client handshake,
       boolean presumedResponsive) {
-    this.loop = loop;
+
     this.address = address;
     this.options = options;
     this.responsive = presumedResponsive;
-    InetSocketAddress socketAddress = Addresses.parseAddress(address);
-    ChannelFuture connecting =
-        new Bootstrap()
-            .group(loop)
-            .channel(NioSocketChannel.class)
-            .option(ChannelOption.TCP_NODELAY, true)
-            .option(ChannelOption.SO_KEEPALIVE, true)
-            .handler(new InboundHandler(socketAddress, handshake))
-            .connect(socketAddress);
-    this.channel = connecting.channel();
-    this.writer = new FrameWriter(channel);
-    connecting.addListener(
-        result -> {
-          if (!result.isSuccess()) {
-            close(result.cause());
-          }
-        });
+    transport = runtime.createTransport(address, handshake, this);
+    transport.connect();
   }
 
   int getServerLoopCount() {
@@ -123,7 +90,7 @@ final class Connection {
     }
     pendingRequests.put(++lastRequestId, new PendingRequest(request, abandonable, callback));
     if (established) {
-      writeRequest(lastRequestId, request);
+      transport.writeRequest(lastRequestId, request);
     }
   }
 
@@ -144,18 +111,13 @@ final class Connection {
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the socket's release.
   void close(Reply.Failure cause) {
     if (closeCause == null) {
       closeCause = cause;
       responsive = false;
-      channel.close();
+      transport.close();
       failRequests(request -> true, cause);
     }
-  }
-
-  private void close(Throwable cause) {
-    close(createUnavailable(Objects.toString(cause.getMessage(), cause.toString())));
   }
 
   private Reply.Failure createUnavailable(String reason) {
@@ -185,7 +147,7 @@ final class Connection {
   private void sendPing() {
     pingPending = true;
     pendingRequests.put(++lastRequestId, new PendingRequest(PING, false, this::handlePingReply));
-    writeRequest(lastRequestId, PING);
+    transport.writeRequest(lastRequestId, PING);
   }
 
   private void handlePingReply(Reply reply) {
@@ -199,25 +161,28 @@ final class Connection {
     responsive = true;
     if (!established) {
       established = true;
-      pendingRequests.forEach((requestId, pending) -> writeRequest(requestId, pending.request()));
+      pendingRequests.forEach(
+          (requestId, pending) -> transport.writeRequest(requestId, pending.request()));
     }
   }
 
-  private void writeRequest(long requestId, Request request) {
-    WireWriter output = writer.beginMessage();
-    output.writeVarLong(requestId);
-    Request.CODEC.write(output, request);
-    if (!flushScheduled) {
-      flushScheduled = true;
-      loop.execute(
-          () -> {
-            flushScheduled = false;
-            writer.flush();
-          });
-    }
+  @Override
+  public void onConnected() {
+    sendPing();
   }
 
-  private void handleReply(long requestId, Reply reply) {
+  @Override
+  public void onInput() {
+    silentMs = 0;
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    close(createUnavailable(reason));
+  }
+
+  @Override
+  public void onReply(long requestId, Reply reply) {
     if (requestId == Handshake.REFUSAL_REQUEST_ID && reply instanceof Reply.Failure refusal) {
       close(
           Reply.Failure.of(
@@ -228,64 +193,6 @@ final class Connection {
     PendingRequest pending = pendingRequests.remove(requestId);
     if (pending != null) {
       pending.callback().accept(reply);
-    }
-  }
-
-  private final class InboundHandler extends SimpleChannelInboundHandler<WireReader> {
-    private final InetSocketAddress socketAddress;
-    private final Handshake handshake;
-
-    InboundHandler(InetSocketAddress socketAddress, Handshake handshake) {
-      this.socketAddress = socketAddress;
-      this.handshake = handshake;
-    }
-
-    @Override
-    public void handlerAdded(ChannelHandlerContext context) {
-      context.pipeline().addFirst(new FrameDecoder(Handshake.MAX_FRAME_BYTES));
-      SslContext sslContext = options.sslContext();
-      if (sslContext != null) {
-        context
-            .pipeline()
-            .addFirst(
-                sslContext.newHandler(
-                    context.alloc(), socketAddress.getHostString(), socketAddress.getPort()));
-      }
-    }
-
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-      Handshake.write(writer.beginMessage(), handshake);
-      // The handshake must be alone in the first frame.
-      writer.flush();
-      sendPing();
-    }
-
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, WireReader frame) {
-      while (frame.hasRemaining()) {
-        handleReply(frame.readVarLong(), Reply.CODEC.read(frame));
-      }
-    }
-
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-      silentMs = 0;
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-      boolean mayNeedTls = !established && options.sslContext() == null;
-      close(
-          createUnavailable(
-              mayNeedTls
-                  ? "connection closed before the first reply; the server may require TLS"
-                  : "connection closed"));
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      close(cause);
     }
   }
 }

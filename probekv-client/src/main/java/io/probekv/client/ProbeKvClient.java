@@ -44,7 +44,12 @@ public final class ProbeKvClient implements AutoCloseable {
                 new ClusterDiscovery(eventLoops.next(), seeds, options)::fetchMap));
 
     for (int i = 0; i < options.threadCount(); i++) {
-      loops.add(new ClientLoop(eventLoops.next(), options, seeds, routingTable));
+      loops.add(
+          new ClientLoop(
+              new NettyRuntime(eventLoops.next(), options.sslContext()),
+              options,
+              seeds,
+              routingTable));
     }
     loops.forEach(ClientLoop::start);
   }

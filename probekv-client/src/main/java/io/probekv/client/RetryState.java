@@ -3,7 +3,6 @@ package io.probekv.client;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether and when one transaction is retried, and what it reports when it is not. */
@@ -20,13 +19,17 @@ final class RetryState {
 
   private final TransactionOptions options;
   private final @Nullable RetryBudget outageBudget;
-  private final long startNanos = System.nanoTime();
+  private final ClientRuntime runtime;
+  private final long startMicros;
   private long age;
   private int failureCount;
   private boolean outcomeUnknown;
   private boolean requiresCommittedReads;
 
-  RetryState(TransactionOptions options, @Nullable RetryBudget outageBudget) {
+  RetryState(
+      ClientRuntime runtime, TransactionOptions options, @Nullable RetryBudget outageBudget) {
+    this.runtime = runtime;
+    this.startMicros = runtime.getMonotonicMicros();
     this.outageBudget = outageBudget;
     this.options = options;
     this.age = options.age();
@@ -77,7 +80,7 @@ final class RetryState {
         || failureCount >= options.maxAttempts()) {
       return NO_RETRY;
     }
-    long elapsedMicros = (System.nanoTime() - startNanos) / 1000;
+    long elapsedMicros = runtime.getMonotonicMicros() - startMicros;
     long delayMicros =
         switch (failure.getCode()) {
           case DEADLOCK, LOCK_TIMEOUT -> drawBackoffMicros(200, 5_000);
@@ -104,7 +107,7 @@ final class RetryState {
         && outageBudget != null
         && !outageBudget.tryAcquire()) {
       long minMicros = Math.max(MIN_OUTAGE_DELAY_MICROS, elapsedMicros);
-      return ThreadLocalRandom.current().nextLong(minMicros, minMicros * 3 / 2);
+      return runtime.getRandom().nextLong(minMicros, minMicros * 3 / 2);
     }
     return drawBackoffMicros(
         20_000, elapsedMicros < MAX_FAILOVER_MICROS ? 250_000 : elapsedMicros / 2);
@@ -112,6 +115,6 @@ final class RetryState {
 
   private long drawBackoffMicros(long initialMicros, long maxMicros) {
     long limitMicros = Math.min(maxMicros, initialMicros << Math.min(failureCount - 1, 20));
-    return ThreadLocalRandom.current().nextLong(limitMicros / 2, limitMicros);
+    return runtime.getRandom().nextLong(limitMicros / 2, limitMicros);
   }
 }

@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,7 @@ final class RoutingTable {
   /**
    * Returns the addresses of the slot's replicas, then of a few other servers and {@code seeds}.
    */
-  List<String> listAlternatives(int slot, List<String> seeds) {
+  List<String> listAlternatives(int slot, List<String> seeds, RandomGenerator random) {
     List<String> addresses = new ArrayList<>();
     for (int serverId : map.findShard(slot).replicas()) {
       String address = addressesByServer.get(serverId);
@@ -54,8 +54,8 @@ final class RoutingTable {
         addresses.add(address);
       }
     }
-    sampleRange(map.servers(), server -> addresses.add(server.address()));
-    sampleRange(seeds, addresses::add);
+    sampleRange(map.servers(), random, server -> addresses.add(server.address()));
+    sampleRange(seeds, random, addresses::add);
     return addresses;
   }
 
@@ -89,8 +89,8 @@ final class RoutingTable {
     return merged;
   }
 
-  private static <T> void sampleRange(List<T> items, Consumer<T> consumer) {
-    int offset = ThreadLocalRandom.current().nextInt(items.size());
+  private static <T> void sampleRange(List<T> items, RandomGenerator random, Consumer<T> consumer) {
+    int offset = random.nextInt(items.size());
     for (int i = 0; i < Math.min(items.size(), RANDOM_ALTERNATIVE_COUNT); i++) {
       consumer.accept(items.get((offset + i) % items.size()));
     }

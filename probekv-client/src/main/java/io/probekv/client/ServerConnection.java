@@ -25,7 +25,14 @@ public final class ServerConnection implements AutoCloseable {
     Handshake.Client handshake = new Handshake.Client(0, 0);
     connection =
         CompletableFuture.supplyAsync(
-                () -> new Connection(loop, address, options, handshake, true), loop)
+                () ->
+                    new Connection(
+                        new NettyRuntime(loop, options.sslContext()),
+                        address,
+                        options,
+                        handshake,
+                        true),
+                loop)
             .join();
     timer =
         loop.scheduleWithFixedDelay(

@@ -1,6 +1,5 @@
 package io.probekv.client;
 
-import io.netty.channel.EventLoop;
 import io.probekv.protocol.wire.Handshake;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -13,15 +12,15 @@ import java.util.Map;
  * per round trip.
  */
 final class ServerEndpoint {
-  private final EventLoop eventLoop;
+  private final ClientRuntime runtime;
   private final String address;
   private final ClientOptions options;
   private final long clusterId;
   private final Map<Integer, Connection> connectionsByLoopIndex = new HashMap<>();
   private final BitSet recentlyReconnectedLoops = new BitSet();
 
-  ServerEndpoint(EventLoop eventLoop, String address, ClientOptions options, long clusterId) {
-    this.eventLoop = eventLoop;
+  ServerEndpoint(ClientRuntime runtime, String address, ClientOptions options, long clusterId) {
+    this.runtime = runtime;
     this.address = address;
     this.options = options;
     this.clusterId = clusterId;
@@ -55,7 +54,7 @@ final class ServerEndpoint {
 
       connection =
           new Connection(
-              eventLoop,
+              runtime,
               address,
               options,
               new Handshake.Client(clusterId, loopIndex),

@@ -18,7 +18,8 @@ class RetryStateTest {
   }
 
   private long drawDelayMicros(int failureCount) {
-    RetryState retries = new RetryState(TransactionOptions.DEFAULT, budget);
+    RetryState retries =
+        new RetryState(new NettyRuntime(null, null), TransactionOptions.DEFAULT, budget);
     long delayMicros = 0;
     for (int i = 0; i < failureCount; i++) {
       delayMicros = retries.recordFailure(new ProbeKvException(ErrorCode.UNAVAILABLE, "no leader"));

@@ -1,0 +1,28 @@
+package io.probekv.client;
+
+import io.probekv.protocol.wire.Handshake;
+import java.util.random.RandomGenerator;
+
+/**
+ * The thread, clock, random source and network of one {@link ClientLoop}. The simulator has its own
+ * implementation.
+ */
+interface ClientRuntime {
+  boolean isOnLoop();
+
+  /**
+   * Queues {@code task} for the loop, or throws {@code RejectedExecutionException} if that has
+   * stopped.
+   */
+  void execute(Runnable task);
+
+  void schedule(long delayMicros, Runnable task);
+
+  long getMonotonicMicros();
+
+  /** Returns a random source for the calling thread. */
+  RandomGenerator getRandom();
+
+  Transport createTransport(
+      String address, Handshake.Client handshake, Transport.Listener listener);
+}

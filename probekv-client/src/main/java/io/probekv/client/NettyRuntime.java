@@ -1,0 +1,45 @@
+package io.probekv.client;
+
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import io.probekv.client.transport.Addresses;
+import io.probekv.protocol.wire.Handshake;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The production {@link ClientRuntime}. {@code sslContext} is null for plain TCP. */
+record NettyRuntime(EventLoop eventLoop, @Nullable SslContext sslContext) implements ClientRuntime {
+  @Override
+  public boolean isOnLoop() {
+    return eventLoop.inEventLoop();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    eventLoop.execute(task);
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // Tasks report through their own futures.
+  public void schedule(long delayMicros, Runnable task) {
+    eventLoop.schedule(task, delayMicros, TimeUnit.MICROSECONDS);
+  }
+
+  @Override
+  public long getMonotonicMicros() {
+    return System.nanoTime() / 1000;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return ThreadLocalRandom.current();
+  }
+
+  @Override
+  public Transport createTransport(
+      String address, Handshake.Client handshake, Transport.Listener listener) {
+    return new NettyTransport(this, Addresses.parseAddress(address), handshake, listener);
+  }
+}

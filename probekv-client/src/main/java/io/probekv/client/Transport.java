@@ -1,0 +1,28 @@
+package io.probekv.client;
+
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.Request;
+
+/** An ordered stream of requests to one server, and of its replies. Used only on its loop. */
+interface Transport {
+  /** Receives the events of one transport, on its loop. */
+  interface Listener {
+    void onConnected();
+
+    /** Bytes have arrived, possibly less than a reply. */
+    void onInput();
+
+    void onReply(long requestId, Reply reply);
+
+    /** The transport has failed or closed. It may be called more than once. */
+    void onClosed(String reason);
+  }
+
+  /** Starts to connect. The listener may be called before this returns. */
+  void connect();
+
+  /** Sends {@code request} with the current batch. The transport must have connected. */
+  void writeRequest(long requestId, Request request);
+
+  void close();
+}
