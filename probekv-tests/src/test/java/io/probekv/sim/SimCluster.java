@@ -8,6 +8,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,13 +44,7 @@ public final class SimCluster {
     this.settings = settings;
     this.network = new SimNetwork(simulator);
     network.addFilter(new RaftMessageInvariants());
-    List<ServerInfo> members =
-        IntStream.rangeClosed(1, settings.serverCount())
-            .mapToObj(
-                id ->
-                    new ServerInfo(
-                        id, List.of("a", "b", "c").get((id - 1) % 3), "server" + id + ":7400"))
-            .toList();
+    List<ServerInfo> members = listMembers(settings.serverCount());
     ClusterMap map =
         InitialMap.build(simulator.getRandom().nextLong(), members, settings.shardCount());
     for (ServerInfo member : members) {
@@ -62,6 +57,15 @@ public final class SimCluster {
     SimCluster cluster = new SimCluster(new Simulator(seed), settings);
     cluster.waitUntilHealthy();
     return cluster;
+  }
+
+  public static List<ServerInfo> listMembers(int serverCount) {
+    return IntStream.rangeClosed(1, serverCount)
+        .mapToObj(
+            id ->
+                new ServerInfo(
+                    id, List.of("a", "b", "c").get((id - 1) % 3), "server" + id + ":7400"))
+        .toList();
   }
 
   public Simulator getSimulator() {
@@ -188,7 +192,9 @@ public final class SimCluster {
   }
 
   private SimServer createServer(ServerInfo info, ClusterMap map) {
-    SimServer server = new SimServer(this, info, map);
+    SimServer server =
+        new SimServer(
+            network, info, map, settings.node(), settings.loopCount(), new SimDisk(simulator));
     if (servers.putIfAbsent(info.id(), server) != null) {
       throw new AssertionError("server id reused: " + info);
     }

@@ -24,6 +24,7 @@ public final class SimLoop implements Loop {
   private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
   private final ArrayDeque<Envelope> output = new ArrayDeque<>();
   private MessageHandler handler = (from, message) -> {};
+  private CpuModel cpu = CpuModel.INFINITE;
   private boolean turnScheduled;
 
   SimLoop(Simulator simulator, SimNetwork network, SimProcess process, int index) {
@@ -36,6 +37,10 @@ public final class SimLoop implements Loop {
 
   public void setMessageHandler(MessageHandler handler) {
     this.handler = handler;
+  }
+
+  public void setCpuModel(CpuModel cpu) {
+    this.cpu = cpu;
   }
 
   /** Runs {@code task} in this loop's next turn. */
@@ -78,6 +83,21 @@ public final class SimLoop implements Loop {
   @Override
   public long getWallClockMicros() {
     return process.getWallClockMicros();
+  }
+
+  @Override
+  public int getQueueingDelayMicros() {
+    return cpu.getQueueingDelayMicros();
+  }
+
+  @Override
+  public void recordNetworkDelay(long delayMicros) {
+    cpu.recordNetworkDelay(delayMicros);
+  }
+
+  @Override
+  public long getBusyMs() {
+    return cpu.getBusyMs();
   }
 
   @Override
@@ -132,6 +152,24 @@ public final class SimLoop implements Loop {
       turnScheduled = false;
       return;
     }
+    if (cpu.getBusyUntilMicros() > simulator.getNowMicros()) {
+      simulator.scheduleMicros(cpu.getBusyUntilMicros() - simulator.getNowMicros(), this::runTurn);
+      return;
+    }
+    int inputCount = 0;
+    int roundCount = 0;
+    do {
+      inputCount += input.size();
+      runRound();
+    } while (++roundCount < cpu.getMaxRoundsPerTurn() && !input.isEmpty());
+    cpu.finishTurn(inputCount);
+    turnScheduled = false;
+    if (!input.isEmpty() || !turnEndTasks.isEmpty()) {
+      scheduleTurn();
+    }
+  }
+
+  private void runRound() {
     for (int remaining = input.size(); remaining > 0 && process.isRunning(); remaining--) {
       input.remove().run();
     }
@@ -143,10 +181,6 @@ public final class SimLoop implements Loop {
     }
     while (!output.isEmpty() && process.isRunning() && !process.isPaused()) {
       network.sendMessage(output.remove());
-    }
-    turnScheduled = false;
-    if (!input.isEmpty() || !turnEndTasks.isEmpty()) {
-      scheduleTurn();
     }
   }
 }

@@ -29,13 +29,19 @@ public final class SimServer {
   private SimProcess process;
   private List<Node> nodes = List.of();
 
-  SimServer(SimCluster cluster, ServerInfo info, ClusterMap map) {
-    this.network = cluster.getNetwork();
+  public SimServer(
+      SimNetwork network,
+      ServerInfo info,
+      ClusterMap map,
+      NodeSettings settings,
+      int loopCount,
+      SimDisk disk) {
+    this.network = network;
     this.info = info;
     this.map = map;
-    this.settings = cluster.getSettings().node();
-    this.loopCount = cluster.getSettings().loopCount();
-    this.disk = new SimDisk(cluster.getSimulator());
+    this.settings = settings;
+    this.loopCount = loopCount;
+    this.disk = disk;
   }
 
   public int getId() {
@@ -126,7 +132,7 @@ public final class SimServer {
     return connection;
   }
 
-  void startProcess(boolean isBootstrapping) {
+  public void startProcess(boolean isBootstrapping) {
     process = network.startProcess(getId(), loopCount);
     process.setClockSkewMs(clockSkewMs);
     disk.open(process);

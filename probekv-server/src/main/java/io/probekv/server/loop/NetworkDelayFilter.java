@@ -6,7 +6,7 @@ package io.probekv.server.loop;
  *
  * <p>It takes their minimum, so a slow peer or a single pause does not count.
  */
-final class NetworkDelayFilter {
+public final class NetworkDelayFilter {
   private static final long WINDOW_MICROS = 25_000;
   private static final int WINDOW_COUNT = 3;
 
@@ -20,7 +20,7 @@ final class NetworkDelayFilter {
   private int windowIndex;
   private long windowStartMicros;
 
-  void recordSample(long delayMicros, long nowMicros) {
+  public void recordSample(long delayMicros, long nowMicros) {
     if (nowMicros - windowStartMicros >= WINDOW_MICROS) {
       windowStartMicros = nowMicros;
       windowIndex = (windowIndex + 1) % WINDOW_COUNT;
@@ -29,7 +29,7 @@ final class NetworkDelayFilter {
     minimumsMicros[windowIndex] = Math.min(minimumsMicros[windowIndex], delayMicros);
   }
 
-  long getDelayMicros(long nowMicros) {
+  public long getDelayMicros(long nowMicros) {
     long delayMicros = nowMicros - windowStartMicros < MAX_AGE_MICROS ? Integer.MAX_VALUE : 0;
     for (long minimumMicros : minimumsMicros) {
       delayMicros = Math.min(delayMicros, minimumMicros);

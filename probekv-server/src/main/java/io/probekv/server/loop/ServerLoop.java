@@ -39,7 +39,7 @@ public final class ServerLoop implements Loop, Executor {
   }
 
   /** Bounds the local message exchanges of one turn, so that they cannot starve the sockets. */
-  private static final int MAX_ROUNDS_PER_TURN = 16;
+  public static final int MAX_ROUNDS_PER_TURN = 16;
 
   private static final int MAX_QUEUED_MESSAGES = 1 << 18;
   private static final long START_NANOS = System.nanoTime();

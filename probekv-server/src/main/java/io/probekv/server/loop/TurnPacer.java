@@ -7,7 +7,7 @@ package io.probekv.server.loop;
  * starts each turn at once, for the lowest latency. Above the target utilization the interval
  * grows, so that each turn handles a larger batch. See journal/event-loop.md.
  */
-final class TurnPacer {
+public final class TurnPacer {
   private static final long WINDOW_NANOS = 10_000_000;
   private static final int TARGET_UTILIZATION_PERCENT = 40;
   private static final int STEP_COUNT = 20;
@@ -18,13 +18,13 @@ final class TurnPacer {
   private long windowStartNanos;
   private long windowBusyNanos;
 
-  TurnPacer(long maxIntervalNanos, long nowNanos) {
+  public TurnPacer(long maxIntervalNanos, long nowNanos) {
     this.maxIntervalNanos = maxIntervalNanos;
     this.windowStartNanos = nowNanos;
   }
 
   /** Records a turn and returns the nanoseconds to sleep before the next one. */
-  long recordTurn(long startNanos, long endNanos) {
+  public long recordTurn(long startNanos, long endNanos) {
     long busyNanos = endNanos - startNanos;
     recentTurnNanos[nextTurnIndex] = busyNanos;
     nextTurnIndex = (nextTurnIndex + 1) % recentTurnNanos.length;
@@ -42,7 +42,7 @@ final class TurnPacer {
     return Math.max(0, getIntervalNanos() - busyNanos);
   }
 
-  long getShortestRecentTurnNanos() {
+  public long getShortestRecentTurnNanos() {
     return Math.min(recentTurnNanos[0], Math.min(recentTurnNanos[1], recentTurnNanos[2]));
   }
 

@@ -13,15 +13,18 @@ import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.sim.PoissonArrivals;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * The benchmark's payments mix as Poisson arrivals on the virtual clock, with a per-account audit.
  */
-final class SimPayments {
+public final class SimPayments {
 
   private final SimCluster cluster;
   private final Simulator simulator;
@@ -30,13 +33,8 @@ final class SimPayments {
   private final Ledger ledger;
   private final PaymentWorkload workload;
 
-  /** The workload needs a recorder, but its figures are in real time and are not used. */
-  private final RunRecorder recorder =
-      new RunRecorder(
-          new Schedule(0, List.of(new Schedule.Step(1, 1))), System.currentTimeMillis());
-
-  private double meanGapMicros;
-  private double nextArrivalMicros;
+  private final RunRecorder recorder = createUnusedRecorder();
+  private final PoissonArrivals arrivals;
   private int pendingCount;
 
   SimPayments(SimCluster cluster, Accounts accounts) {
@@ -46,6 +44,13 @@ final class SimPayments {
     target = new SimTarget(cluster, accounts);
     ledger = new Ledger(accounts);
     workload = new PaymentWorkload(target, new PaymentFactory(mix, 1), ledger, false);
+    arrivals = new PoissonArrivals(simulator, this::handleArrival);
+  }
+
+  /** The workload needs a recorder, but its figures are in real time. */
+  public static RunRecorder createUnusedRecorder() {
+    return new RunRecorder(
+        new Schedule(0, List.of(new Schedule.Step(1, 1))), System.currentTimeMillis());
   }
 
   SimTarget getTarget() {
@@ -58,25 +63,15 @@ final class SimPayments {
 
   /** Starts the arrivals, or changes their rate. */
   void setRate(double paymentsPerSecond) {
-    boolean isRunning = meanGapMicros > 0;
-    meanGapMicros = 1e6 / (paymentsPerSecond * mix.computeArrivalsPerPayment());
-    if (!isRunning) {
-      nextArrivalMicros = (double) simulator.getNowMicros();
-      handleArrival();
-    }
+    arrivals.setRate(paymentsPerSecond * mix.computeArrivalsPerPayment());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // An unexpected error leaves pendingCount above 0.
   private void handleArrival() {
-    if (meanGapMicros > 0) {
-      pendingCount++;
-      workload
-          .handleArrival(simulator.getRandom(), System.nanoTime(), recorder)
-          .thenRun(() -> pendingCount--);
-      nextArrivalMicros += simulator.getRandom().nextExponential() * meanGapMicros;
-      simulator.scheduleMicros(
-          (long) nextArrivalMicros - simulator.getNowMicros(), this::handleArrival);
-    }
+    pendingCount++;
+    workload
+        .handleArrival(simulator.getRandom(), System.nanoTime(), recorder)
+        .thenRun(() -> pendingCount--);
   }
 
   /**
@@ -84,18 +79,32 @@ final class SimPayments {
    * ledger's balances.
    */
   void stopAndAudit() {
-    meanGapMicros = 0;
+    arrivals.setRate(0);
     simulator.runUntil("the last payments", 60_000, () -> pendingCount == 0);
     simulator.runForMs(3_000);
     assertThat(ledger.getCommitCount()).isPositive();
     assertThat(target.getFailureCount()).as("failed payments").isZero();
     assertThat(ledger.getViolationExamples()).isEmpty();
-    ClusterMap map = cluster.getMap();
-    for (int accountId : target.getWrittenAccountIds()) {
-      Key key = mix.accounts().getBalanceKey(accountId);
+    checkBalances(
+        cluster.getMap(),
+        cluster::getServer,
+        mix.accounts(),
+        ledger,
+        target.getWrittenAccountIds());
+  }
+
+  /** Requires that every running voter has the ledger's balances of {@code accountIds}. */
+  public static void checkBalances(
+      ClusterMap map,
+      IntFunction<SimServer> serverLookup,
+      Accounts accounts,
+      Ledger ledger,
+      IntOpenHashSet accountIds) {
+    for (int accountId : accountIds) {
+      Key key = accounts.getBalanceKey(accountId);
       ShardInfo shard = map.findShard(key.getSlot());
       for (int serverId : shard.replicas()) {
-        SimServer server = cluster.getServer(serverId);
+        SimServer server = serverLookup.apply(serverId);
         if (server.isRunning()) {
           assertThat(Decimals.parseLong(server.findShard(shard.id()).readAppliedValue(key)))
               .as("%s on server %d", key, serverId)

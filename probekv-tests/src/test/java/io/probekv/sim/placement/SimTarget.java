@@ -1,12 +1,10 @@
 package io.probekv.sim.placement;
 
 import io.probekv.bench.driver.Accounts;
-import io.probekv.bench.driver.RecordId;
 import io.probekv.bench.driver.Target;
 import io.probekv.bench.driver.TargetErrors;
 import io.probekv.bench.driver.TargetTransaction;
 import io.probekv.client.ProbeKvException;
-import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
@@ -32,8 +30,6 @@ import java.util.function.Function;
 /**
  * Runs the benchmark's transactions on a simulated cluster, coordinated by the leader of the first
  * key.
- *
- * <p>A key stores its account's difference from the initial balance, so no data has to be loaded.
  */
 final class SimTarget implements Target {
   private static final long RETRY_TIMEOUT_MS = 20_000;
@@ -89,7 +85,8 @@ final class SimTarget implements Target {
       long startMicros,
       long backoffMs) {
     Attempt attempt = new Attempt();
-    body.apply(attempt)
+    body.apply(
+            new DeltaAttempt(accounts, attempt::lockKeys, attempt.writes::add, writtenAccountIds))
         .thenCompose(value -> attempt.commit().thenApply(reply -> value))
         .whenComplete(
             (value, error) -> {
@@ -125,7 +122,8 @@ final class SimTarget implements Target {
     Key key = accounts.getBalanceKey(accountId);
     return getConnection(key)
         .sendRequest(new TxnRequest.Get(List.of(key)))
-        .thenApply(reply -> parseBalance(accountId, getValues(reply).get(0)));
+        .thenApply(
+            reply -> DeltaAttempt.parseBalance(accounts, accountId, getValues(reply).get(0)));
   }
 
   @Override
@@ -147,14 +145,6 @@ final class SimTarget implements Target {
         (index, open) -> open != null && open.isOpen() ? open : leader.openConnection(shard.id()));
   }
 
-  private long getInitialBalance(int accountId) {
-    return accounts.getKind(accountId).getInitialBalance();
-  }
-
-  private long parseBalance(int accountId, byte[] value) {
-    return getInitialBalance(accountId) + Decimals.parseLong(value).orElseThrow();
-  }
-
   private static Reply requireSuccess(Reply reply) {
     if (reply instanceof Reply.Failure failure) {
       throw new ProbeKvException(failure.code(), failure.message());
@@ -166,63 +156,19 @@ final class SimTarget implements Target {
     return ((TxnReply.Values) requireSuccess(reply)).values();
   }
 
-  private final class Attempt implements TargetTransaction {
+  private final class Attempt {
     private final List<Write> writes = new ArrayList<>();
     private SimTransaction transaction;
 
-    private CompletableFuture<List<byte[]>> lockKeys(Key... keys) {
+    private CompletableFuture<List<byte[]>> lockKeys(List<Key> keys) {
       if (transaction == null) {
-        transaction = getConnection(keys[0]).beginTransaction();
+        transaction = getConnection(keys.get(0)).beginTransaction();
       }
-      return transaction.readForUpdate(keys).thenApply(SimTarget::getValues);
+      return transaction.readForUpdate(keys.toArray(Key[]::new)).thenApply(SimTarget::getValues);
     }
 
     CompletableFuture<Reply> commit() {
       return transaction.commit(writes.toArray(Write[]::new)).thenApply(SimTarget::requireSuccess);
-    }
-
-    @Override
-    public CompletableFuture<FirstRead> lockBalanceAndRecord(int accountId, RecordId recordId) {
-      return lockKeys(accounts.getBalanceKey(accountId), accounts.getRecordKey(recordId))
-          .thenApply(
-              values -> new FirstRead(parseBalance(accountId, values.get(0)), values.get(1)));
-    }
-
-    @Override
-    public CompletableFuture<FirstRead> lockRecord(RecordId recordId) {
-      return lockKeys(accounts.getRecordKey(recordId))
-          .thenApply(values -> new FirstRead(0, values.get(0)));
-    }
-
-    @Override
-    public CompletableFuture<Long> lockBalance(int accountId) {
-      return lockKeys(accounts.getBalanceKey(accountId))
-          .thenApply(values -> parseBalance(accountId, values.get(0)));
-    }
-
-    @Override
-    public void putBalance(int accountId, long balance) {
-      writtenAccountIds.add(accountId);
-      writes.add(
-          new Write.Put(
-              accounts.getBalanceKey(accountId),
-              Decimals.formatLong(balance - getInitialBalance(accountId)),
-              0));
-    }
-
-    @Override
-    public void addToBalance(int accountId, long delta, long floor) {
-      writtenAccountIds.add(accountId);
-      writes.add(
-          new Write.Add(
-              accounts.getBalanceKey(accountId),
-              delta,
-              floor == Write.NO_FLOOR ? floor : floor - getInitialBalance(accountId)));
-    }
-
-    @Override
-    public void insertRecord(RecordId recordId, byte[] value) {
-      writes.add(new Write.Put(accounts.getRecordKey(recordId), value, 0));
     }
   }
 }

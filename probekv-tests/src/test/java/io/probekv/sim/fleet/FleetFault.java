@@ -1,0 +1,37 @@
+package io.probekv.sim.fleet;
+
+/** The events of a {@link TimelineSimulation}. The zone that is cut off is the first server's. */
+enum FleetFault {
+  /** The leader of the top merchant loses power. */
+  POWER_LOSS,
+  /** Every stopped server starts. */
+  RESTART,
+  /** The leader of the top merchant becomes three times slower. */
+  SLOW_SERVER,
+  /** A zone loses the other zones and the clients. */
+  CUT_ZONE,
+  /** A zone loses the other zones, but clients still reach it. */
+  CUT_PEERS,
+  HEAL;
+
+  void applyTo(SimFleet fleet) {
+    String zone = fleet.getServer(1).machine.zone;
+    switch (this) {
+      case POWER_LOSS -> fleet.findTopMerchantLeader().server.cutPower();
+      case RESTART ->
+          fleet.servers.stream()
+              .filter(server -> !server.server.isRunning())
+              .forEach(server -> server.startProcess(false));
+      case SLOW_SERVER -> fleet.findTopMerchantLeader().machine.slowdown *= 3;
+      case CUT_ZONE ->
+          fleet.network.setZoneCut((first, second) -> first.equals(zone) && !second.equals(zone));
+      case CUT_PEERS ->
+          fleet.network.setZoneCut(
+              (first, second) ->
+                  first.equals(zone)
+                      && !second.equals(zone)
+                      && !second.equals(SimFleet.CLIENT_ZONE));
+      case HEAL -> fleet.network.setZoneCut((first, second) -> false);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.probekv.sim.fleet;
+
+import io.probekv.core.node.NodeSettings;
+import io.probekv.core.storage.log.LogSettings;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.server.net.RelayRouter;
+import io.probekv.sim.SimLoop;
+import io.probekv.sim.SimNetwork;
+import io.probekv.sim.SimServer;
+import io.probekv.sim.disk.SimDisk;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntFunction;
+
+/**
+ * A one-loop {@link SimServer} on its own {@link Machine}, with the production relays between it
+ * and its peers.
+ */
+final class FleetServer {
+  private static final LogSettings LOG_SETTINGS = new LogSettings(256 << 10, 16 << 20, 1_000_000);
+
+  /** The cost of storing and applying replicated entries. */
+  private static final double MICROS_PER_ENTRY_BYTE = 0.05;
+
+  final Machine machine;
+  final SimServer server;
+  private final IntFunction<FleetServer> peerLookup;
+  private final Map<Class<?>, long[]> sentCountsByType = new HashMap<>();
+  private RelayRouter relays;
+
+  FleetServer(
+      Machine machine, ServerInfo info, ClusterMap map, IntFunction<FleetServer> peerLookup) {
+    this.machine = machine;
+    this.peerLookup = peerLookup;
+    SimNetwork network = new SimNetwork(machine.simulator);
+    server =
+        new SimServer(
+            network,
+            info,
+            map,
+            NodeSettings.DEFAULT.withCacheBytes(1 << 20),
+            1,
+            new SimDisk(machine.simulator, LOG_SETTINGS));
+    network.addFilter(
+        envelope -> {
+          boolean isLocal = envelope.to() == info.id();
+          if (!isLocal && envelope.to() > 0) {
+            sentCountsByType
+                .computeIfAbsent(envelope.message().getClass(), type -> new long[1])[0]++;
+            relays.sendMessage(envelope.to(), envelope.message());
+          }
+          return isLocal;
+        });
+  }
+
+  void startProcess(boolean isBootstrapping) {
+    server.startProcess(isBootstrapping);
+    getLoop().setCpuModel(machine);
+    relays =
+        new RelayRouter(
+            getLoop(),
+            serverId -> peerLookup.apply(serverId).machine.zone,
+            this::sendToPeer,
+            server.getNode(0)::handleMessage);
+  }
+
+  SimLoop getLoop() {
+    return server.getProcess().getLoop(0);
+  }
+
+  /** Adds the messages sent since the previous call to {@code countsByType}. */
+  void drainMessageCounts(Map<String, Long> countsByType) {
+    sentCountsByType.forEach(
+        (type, count) -> countsByType.merge(type.getSimpleName(), count[0], Long::sum));
+    sentCountsByType.clear();
+  }
+
+  private void sendToPeer(int peerId, PeerMessage message) {
+    FleetServer peer = peerLookup.apply(peerId);
+    int senderId = server.getId();
+    machine.sendPayload(
+        peer.machine,
+        () -> peer.getLoop().submitTask(() -> peer.receiveMessage(senderId, message)));
+  }
+
+  private void receiveMessage(int senderId, PeerMessage message) {
+    if (message instanceof RaftMessage.Append append) {
+      append
+          .entries()
+          .forEach(entry -> machine.addWork(entry.payload().length * MICROS_PER_ENTRY_BYTE));
+    }
+    relays.receiveMessage(senderId, message);
+  }
+}

@@ -1,0 +1,210 @@
+package io.probekv.sim.fleet;
+
+import io.probekv.server.loop.NetworkDelayFilter;
+import io.probekv.server.loop.ServerLoop;
+import io.probekv.server.loop.TurnPacer;
+import io.probekv.sim.CpuModel;
+import io.probekv.sim.Simulator;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * A simulated machine with its own clock, one loop thread and one first-in, first-out packet
+ * processor. The costs imitate two-core virtual machines whose packets go through user-space
+ * tunnels. See journal/fleet-simulation.md.
+ */
+final class Machine implements CpuModel {
+  private static final double TURN_MICROS = 30;
+  private static final double TASK_MICROS = 18;
+  private static final double SOCKET_WRITE_MICROS = 30;
+  private static final double PACKET_MICROS = 42;
+  private static final double MEAN_JITTER_MICROS = 700;
+
+  // The host stops the whole machine, and the collector stops the loop.
+  private static final double MEAN_STEAL_INTERVAL_MICROS = 40_000;
+  private static final double MEAN_STEAL_MICROS = 2_500;
+  private static final double MEAN_COLLECTION_INTERVAL_MICROS = 2_000_000;
+  private static final double MEAN_COLLECTION_MICROS = 10_000;
+
+  /** One packet. Its payloads run on the receiver. */
+  static final class Packet {
+    final Machine sender;
+    final Machine receiver;
+    final List<Runnable> payloads = new ArrayList<>(2);
+    long processingStartMicros = Long.MAX_VALUE;
+    long arrivalMicros;
+
+    Packet(Machine sender, Machine receiver, long minArrivalMicros) {
+      this.sender = sender;
+      this.receiver = receiver;
+      this.arrivalMicros = minArrivalMicros;
+    }
+  }
+
+  final int index;
+  final String zone;
+  final Simulator simulator;
+
+  /** Multiplies every cost; 1 for a machine of the reference speed. */
+  double slowdown;
+
+  private final SplittableRandom random;
+  private final TurnPacer pacer = new TurnPacer(0, 0);
+  private final NetworkDelayFilter networkDelay = new NetworkDelayFilter();
+  private final Int2ObjectOpenHashMap<Packet> lastPacketsByReceiver = new Int2ObjectOpenHashMap<>();
+  private final List<Packet> turnPackets = new ArrayList<>();
+  private final List<Packet> sentPackets = new ArrayList<>();
+  private double turnWorkMicros;
+  private long loopBusyUntilMicros;
+  private long packetsBusyUntilMicros;
+  private long loopBusyMicros;
+  private long packetBusyMicros;
+
+  Machine(int index, String zone, long seed, double slowdown) {
+    this.index = index;
+    this.zone = zone;
+    this.slowdown = slowdown;
+    simulator = new Simulator(seed);
+    random = simulator.getRandom().split();
+    schedulePause(MEAN_STEAL_INTERVAL_MICROS, MEAN_STEAL_MICROS, true);
+    schedulePause(MEAN_COLLECTION_INTERVAL_MICROS, MEAN_COLLECTION_MICROS, false);
+  }
+
+  /**
+   * Runs {@code payload} on {@code receiver}. As in TCP, it joins a packet that still waits on this
+   * machine.
+   */
+  void sendPayload(Machine receiver, Runnable payload) {
+    Packet packet = lastPacketsByReceiver.get(receiver.index);
+    if (packet == null || packet.processingStartMicros <= simulator.getNowMicros()) {
+      packet = new Packet(this, receiver, packet == null ? 0 : packet.arrivalMicros);
+      lastPacketsByReceiver.put(receiver.index, packet);
+      turnPackets.add(packet);
+    }
+    packet.payloads.add(payload);
+  }
+
+  /** Lengthens the current turn. */
+  void addWork(double micros) {
+    turnWorkMicros += micros;
+  }
+
+  @Override
+  public void finishTurn(int taskCount) {
+    long startMicros = simulator.getNowMicros();
+    long durationMicros =
+        (long)
+            (slowdown
+                * (turnWorkMicros
+                    + TURN_MICROS
+                    + taskCount * TASK_MICROS
+                    + turnPackets.size() * SOCKET_WRITE_MICROS));
+    turnWorkMicros = 0;
+    loopBusyMicros += durationMicros;
+    loopBusyUntilMicros = startMicros + durationMicros;
+    loopBusyUntilMicros += pacer.recordTurn(startMicros * 1000, loopBusyUntilMicros * 1000) / 1000;
+    if (!turnPackets.isEmpty()) {
+      List<Packet> packets = List.copyOf(turnPackets);
+      turnPackets.clear();
+      simulator.scheduleMicros(durationMicros, () -> packets.forEach(this::sendPacket));
+    }
+  }
+
+  /** Passes on, and forgets, the packets sent since the previous call. */
+  void drainSentPackets(Consumer<Packet> consumer) {
+    sentPackets.forEach(consumer);
+    sentPackets.clear();
+  }
+
+  void scheduleArrival(Packet packet) {
+    simulator.scheduleMicros(
+        packet.arrivalMicros - simulator.getNowMicros(),
+        () -> {
+          reservePacketProcessor();
+          simulator.scheduleMicros(
+              packetsBusyUntilMicros - simulator.getNowMicros(),
+              () -> {
+                packet.payloads.forEach(Runnable::run);
+                packet.payloads.clear();
+              });
+        });
+  }
+
+  long getPacketBusyMs() {
+    return packetBusyMicros / 1000;
+  }
+
+  long getPacketQueueMs() {
+    return Math.max(0, packetsBusyUntilMicros - simulator.getNowMicros()) / 1000;
+  }
+
+  @Override
+  public long getBusyUntilMicros() {
+    return loopBusyUntilMicros;
+  }
+
+  @Override
+  public int getMaxRoundsPerTurn() {
+    return ServerLoop.MAX_ROUNDS_PER_TURN;
+  }
+
+  @Override
+  public int getQueueingDelayMicros() {
+    return (int)
+        Math.max(
+            pacer.getShortestRecentTurnNanos() / 1000,
+            networkDelay.getDelayMicros(simulator.getNowMicros()));
+  }
+
+  @Override
+  public void recordNetworkDelay(long delayMicros) {
+    networkDelay.recordSample(delayMicros, simulator.getNowMicros());
+  }
+
+  @Override
+  public long getBusyMs() {
+    return loopBusyMicros / 1000;
+  }
+
+  private void sendPacket(Packet packet) {
+    packet.processingStartMicros = reservePacketProcessor();
+    packet.arrivalMicros =
+        Math.max(
+            packet.arrivalMicros,
+            packetsBusyUntilMicros
+                + MachineNetwork.MIN_DELAY_MICROS
+                + drawMicros(MEAN_JITTER_MICROS));
+    sentPackets.add(packet);
+  }
+
+  /** Queues one packet, and returns when its processing starts. */
+  private long reservePacketProcessor() {
+    long startMicros = Math.max(packetsBusyUntilMicros, simulator.getNowMicros());
+    long costMicros = (long) (slowdown * PACKET_MICROS);
+    packetsBusyUntilMicros = startMicros + costMicros;
+    packetBusyMicros += costMicros;
+    return startMicros;
+  }
+
+  private void schedulePause(double meanIntervalMicros, double meanMicros, boolean stopsPackets) {
+    simulator.scheduleMicros(
+        drawMicros(meanIntervalMicros),
+        () -> {
+          long pauseMicros = drawMicros(meanMicros * slowdown);
+          loopBusyUntilMicros =
+              Math.max(loopBusyUntilMicros, simulator.getNowMicros()) + pauseMicros;
+          if (stopsPackets) {
+            packetsBusyUntilMicros =
+                Math.max(packetsBusyUntilMicros, simulator.getNowMicros()) + pauseMicros;
+          }
+          schedulePause(meanIntervalMicros, meanMicros, stopsPackets);
+        });
+  }
+
+  private long drawMicros(double meanMicros) {
+    return (long) (random.nextExponential() * meanMicros);
+  }
+}

@@ -1,0 +1,87 @@
+package io.probekv.sim.fleet;
+
+import io.probekv.bench.driver.Accounts;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command {@code bin/simulate timeline}. */
+@Command(
+    name = "timeline",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description =
+        "Run payments and faults on simulated machines of finite speed, and print each second.")
+public final class TimelineSimulation implements Runnable {
+  /** The cluster size for which the data set and the lock scenarios have their full size. */
+  private static final int FULL_SERVER_COUNT = 400;
+
+  @Option(names = "--servers")
+  int serverCount = FULL_SERVER_COUNT;
+
+  @Option(
+      names = "--rate",
+      split = ",",
+      paramLabel = "RATE:SECONDS",
+      description = "The steps of the offered load.")
+  List<String> steps = List.of("150000:10");
+
+  @Option(
+      names = "--fault",
+      split = ",",
+      paramLabel = "SECOND=EVENT",
+      description = "POWER_LOSS, RESTART, SLOW_SERVER, CUT_ZONE, CUT_PEERS or HEAL.")
+  Map<Integer, FleetFault> faults = Map.of();
+
+  @Option(names = "--max-slowdown", description = "How many times slower the slowest servers are.")
+  double maxSlowdown = 1.7;
+
+  @Option(names = "--messages", description = "List each second's most frequent message types.")
+  boolean listsMessages;
+
+  @Option(names = "--seed")
+  long seed = 1;
+
+  @Override
+  public void run() {
+    SimFleet fleet =
+        new SimFleet(
+            seed,
+            serverCount,
+            maxSlowdown,
+            new Accounts(scaleCount(40_000_000), 10_000, scaleCount(64), scaleCount(2_000)));
+    fleet.setCycleRate(scaleCount(100));
+    fleet.startHotKeyWaiters(scaleCount(500));
+    TimelineReport report = new TimelineReport(fleet, listsMessages);
+    int second = 0;
+    for (String text : steps) {
+      int rate = Integer.parseInt(text.split(":", -1)[0]);
+      int seconds = Integer.parseInt(text.split(":", -1)[1]);
+      fleet.setPaymentRate(rate);
+      ClientResults stepResults = new ClientResults();
+      for (int endSecond = second + seconds; second < endSecond; second++) {
+        if (faults.containsKey(second)) {
+          System.out.println(faults.get(second));
+          faults.get(second).applyTo(fleet);
+        }
+        ClientResults results = fleet.runForMs(1000);
+        report.printSecond(second, results);
+        stepResults.addResults(results);
+      }
+      report.printStep(rate, seconds, stepResults);
+    }
+    FleetFault.HEAL.applyTo(fleet);
+    int unknownCount = FleetAudit.stopAndAudit(fleet);
+    System.out.println(
+        "audit of "
+            + fleet.ledger.getCommitCount()
+            + " payments and "
+            + unknownCount
+            + " unknown outcomes: PASS");
+  }
+
+  private int scaleCount(long fullCount) {
+    return (int) ((fullCount * serverCount + FULL_SERVER_COUNT - 1) / FULL_SERVER_COUNT);
+  }
+}
