@@ -6,34 +6,13 @@ import gzip
 import math
 import re
 import sys
-from collections import Counter, defaultdict
 from pathlib import Path
 
-from .backups import run_backups
-from .dirty_reads import (
-    check_dirty_reads,
-    run_aborting_writes,
-    run_concurrent_reads,
-    run_locked_writes,
-)
-from .error_rules import check_errors
-from .expiry import check_expiry, run_expiry
-from .history import Attempt, read_history
-from .ledger_rules import check_ledgers
-from .ledger_workload import LedgerWorkload
+from .history import read_history
 from .mutations import MUTATIONS
-from .ordered_locking import run_ordered_locking
-from .plain_commands import (
-    PLAIN_CLIENT_COUNT,
-    check_plain_commands,
-    read_final_hot_keys,
-    run_plain_commands,
-)
 from .recorder import Recorder
-from .report import Report, Rule
-from .rings import check_rings, run_rings
-
-CLIENTS_PER_WORKLOAD = 8
+from .report import Rule
+from .suite import check_history, record_history
 
 
 def parse_servers(text: str) -> list[str]:
@@ -78,48 +57,6 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-async def record_history(recorder: Recorder, arguments: argparse.Namespace) -> None:
-    ledger = LedgerWorkload(recorder)
-    contended_key = f"{recorder.prefix}contended"
-    async with asyncio.TaskGroup() as tasks:
-        for _ in range(CLIENTS_PER_WORKLOAD):
-            tasks.create_task(ledger.run_payments())
-            tasks.create_task(ledger.run_snapshots())
-            tasks.create_task(run_rings(recorder))
-            tasks.create_task(run_ordered_locking(recorder))
-            tasks.create_task(run_expiry(recorder))
-            tasks.create_task(run_locked_writes(recorder, contended_key))
-        tasks.create_task(ledger.run_scans())
-        for client_index in range(PLAIN_CLIENT_COUNT):
-            tasks.create_task(run_plain_commands(recorder, client_index))
-        for key in [contended_key, *arguments.shared_key]:
-            tasks.create_task(run_aborting_writes(recorder, key))
-            tasks.create_task(run_concurrent_reads(recorder, key))
-            tasks.create_task(run_concurrent_reads(recorder, key))
-        if arguments.launcher:
-            tasks.create_task(
-                run_backups(recorder, arguments.launcher, arguments.restore_port, ledger.prefix)
-            )
-    await ledger.read_final_state()
-    await read_final_hot_keys(recorder, arguments.seconds)
-
-
-def check_history(history: list[Attempt], clock_skew_from_s: float) -> Report:
-    report = Report()
-    codes_by_kind: defaultdict[str, Counter[str]] = defaultdict(Counter)
-    for attempt in history:
-        codes_by_kind[attempt.kind][attempt.code or "OK"] += 1
-    report.notes.append(f"{len(history)} attempts")
-    report.notes += [f"{kind}: {dict(codes)}" for kind, codes in sorted(codes_by_kind.items())]
-    check_ledgers(history, report)
-    check_plain_commands(history, report)
-    check_rings(history, report)
-    check_errors(history, report)
-    check_dirty_reads(history, report)
-    check_expiry(history, report, clock_skew_from_s)
-    return report
-
-
 def check_mutations(path: Path, clock_skew_from_s: float) -> bool:
     """Returns whether every rule reports more violations after its mutation."""
     original = check_history(read_history(path), clock_skew_from_s)
@@ -141,7 +78,11 @@ def main() -> int:
             recorder = Recorder(arguments.connect, arguments.seconds, output)
             print(f"Recording for {arguments.seconds} s under {recorder.prefix}", file=sys.stderr)
             print(f"Second 0 is Unix time {recorder.origin_unix_s:.3f}", file=sys.stderr)
-            asyncio.run(record_history(recorder, arguments))
+            asyncio.run(
+                record_history(
+                    recorder, arguments.shared_key, arguments.launcher, arguments.restore_port
+                )
+            )
         return 0
     if arguments.command == "mutate":
         return 0 if check_mutations(arguments.history, arguments.clock_skew_from_s) else 1

@@ -50,7 +50,7 @@ class Recorder:
         self.servers = servers
         self.prefix = f"promise:{secrets.token_hex(3)}:"
         self.idle_connections: defaultdict[str, list[Connection]] = defaultdict(list)
-        self._duration_s = duration_s
+        self.duration_s = duration_s
         self._output = output
         self._origin_s = time.monotonic()
         self.origin_unix_s = time.time()
@@ -60,7 +60,7 @@ class Recorder:
         return round(time.monotonic() - self._origin_s, 6)
 
     def is_running(self) -> bool:
-        return self.get_time_s() < self._duration_s
+        return self.get_time_s() < self.duration_s
 
     def allocate_id(self) -> int:
         return next(self._ids)

@@ -31,12 +31,13 @@ class Rule(Enum):
 
 
 class Report:
-    def __init__(self) -> None:
-        self.case_counts: Counter[Rule] = Counter()
-        self.violations: defaultdict[Rule, list[str]] = defaultdict(list)
+    def __init__(self, rules: type[Enum] = Rule) -> None:
+        self.rules = rules
+        self.case_counts: Counter[Enum] = Counter()
+        self.violations: defaultdict[Enum, list[str]] = defaultdict(list)
         self.notes: list[str] = []
 
-    def add_case(self, rule: Rule, is_satisfied: bool, description: str) -> None:
+    def add_case(self, rule: Enum, is_satisfied: bool, description: str) -> None:
         self.case_counts[rule] += 1
         if not is_satisfied:
             self.violations[rule].append(description)
@@ -45,11 +46,11 @@ class Report:
         """Returns FAIL after any violation, and INCONCLUSIVE if a rule had no case."""
         if any(self.violations.values()):
             return "FAIL"
-        return "PASS" if all(self.case_counts[rule] for rule in Rule) else "INCONCLUSIVE"
+        return "PASS" if all(self.case_counts[rule] for rule in self.rules) else "INCONCLUSIVE"
 
     def format_text(self) -> str:
         lines = [*self.notes, "   cases violations rule"]
-        for rule in Rule:
+        for rule in self.rules:
             violations = self.violations[rule]
             counts = f"{self.case_counts[rule]:8} {len(violations):10}"
             lines.append(f"{counts} {rule.name}: {rule.value}")
