@@ -59,6 +59,11 @@ public class TrackedTransaction {
     return label;
   }
 
+  /** Returns whether a shard has reported a waiter for one of its locks. */
+  public final boolean isBlocker() {
+    return isBlocker;
+  }
+
   final boolean hasSeveralPendingWaits() {
     return firstPendingWait != null && firstPendingWait.next != null;
   }

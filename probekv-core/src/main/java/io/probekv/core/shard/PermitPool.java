@@ -1,6 +1,7 @@
 package io.probekv.core.shard;
 
 import io.probekv.core.runtime.Loop;
+import io.probekv.core.runtime.OverloadDetector;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.ShardMessage.PermitMessage;
 import java.util.Comparator;
@@ -62,15 +63,17 @@ final class PermitPool {
           Comparator.comparingLong(PermitMessage.RequestPermit::age)
               .thenComparing(PermitMessage.RequestPermit::txnId));
 
+  private final OverloadDetector overload;
   private int congestedKeyCount;
-  private long lastShortBacklogMs;
-  private long overloadedUntilMs = Long.MIN_VALUE;
+
   private double permitsPerKey = INITIAL_PERMITS_PER_KEY;
 
   PermitPool(Loop loop, int shardId) {
     this.shardId = shardId;
     this.loop = loop;
-    this.lastShortBacklogMs = loop.getMonotonicMs();
+    overload =
+        new OverloadDetector(
+            OVERLOAD_WAIT_MS, MAX_BURST_MS, OVERLOAD_HOLD_MS, loop.getMonotonicMs());
   }
 
   void requestPermit(int senderId, PermitMessage.RequestPermit request) {
@@ -141,12 +144,9 @@ final class PermitPool {
   }
 
   private void refuseLastingBacklog(long nowMs) {
-    if (getBacklogMs() <= OVERLOAD_WAIT_MS) {
-      lastShortBacklogMs = nowMs;
-    } else if (nowMs < overloadedUntilMs
-        || (nowMs - lastShortBacklogMs >= MAX_BURST_MS
-            && backlog.size() >= MIN_REFUSED_BACKLOG_SIZE)) {
-      overloadedUntilMs = nowMs + OVERLOAD_HOLD_MS;
+    if (overload.recordWait(getBacklogMs(), nowMs)
+        && (overload.isOverloaded(nowMs) || backlog.size() >= MIN_REFUSED_BACKLOG_SIZE)) {
+      overload.recordRefusal(nowMs);
       while (getBacklogMs() > OVERLOAD_WAIT_MS) {
         Entry entry = getFirst(backlog);
         removeFromBacklog(entry.request().txnId());

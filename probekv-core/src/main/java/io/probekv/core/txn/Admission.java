@@ -1,6 +1,7 @@
 package io.probekv.core.txn;
 
 import io.probekv.core.runtime.Loop;
+import io.probekv.core.runtime.OverloadDetector;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import java.util.ArrayDeque;
@@ -49,11 +50,10 @@ final class Admission {
   private final TxnSettings settings;
   private final ArrayDeque<Transaction> queue = new ArrayDeque<>();
   private final ReportedDelay reportedDelay = new ReportedDelay(MAX_DELAY_MICROS);
+  private final OverloadDetector overload;
   private double permits = MAX_PERMITS;
   private long refilledAtMicros;
 
-  private long lastShortWaitMs;
-  private long overloadedUntilMs;
   private long failoverUntilMs;
   private boolean retryScheduled;
   private boolean starting;
@@ -62,6 +62,9 @@ final class Admission {
   Admission(Loop loop, TxnSettings settings) {
     this.loop = loop;
     this.settings = settings;
+    overload =
+        new OverloadDetector(
+            OVERLOAD_WAIT_MS, MAX_BURST_MS, OVERLOAD_HOLD_MS, loop.getMonotonicMs());
   }
 
   int getQueueLength() {
@@ -86,7 +89,7 @@ final class Admission {
               + settings.maxOpenTransactions());
     }
     // A refusal on arrival costs less than one from the queue.
-    if (isOverloaded()) {
+    if (overload.isOverloaded(loop.getMonotonicMs())) {
       return queue.size() >= MAX_PERMITS ? recordRefusal() : null;
     }
     boolean hasExcessBacklog =
@@ -138,11 +141,8 @@ final class Admission {
     if (transaction.hasEnded()) {
       return true;
     }
-    long nowMs = loop.getMonotonicMs();
     long waitMs = transaction.getElapsedMs();
-    if (waitMs <= OVERLOAD_WAIT_MS) {
-      lastShortWaitMs = nowMs;
-    } else if (isOverloaded() || nowMs - lastShortWaitMs > MAX_BURST_MS) {
+    if (overload.recordWait(waitMs, loop.getMonotonicMs())) {
       transaction.abort(ErrorCode.OVERLOADED, recordRefusal().message());
       return true;
     } else if (waitMs > BURST_WAIT_MS) {
@@ -157,12 +157,8 @@ final class Admission {
     return true;
   }
 
-  private boolean isOverloaded() {
-    return loop.getMonotonicMs() < overloadedUntilMs;
-  }
-
   private Reply.Failure recordRefusal() {
-    overloadedUntilMs = loop.getMonotonicMs() + OVERLOAD_HOLD_MS;
+    overload.recordRefusal(loop.getMonotonicMs());
     return TOO_BUSY;
   }
 

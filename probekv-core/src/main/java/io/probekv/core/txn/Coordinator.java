@@ -37,6 +37,7 @@ public final class Coordinator {
   final ShardLinks links;
   final Admission admission;
   final LabelLimits labelLimits;
+  final CounterWindows counterWindows;
   final TxnMetrics metrics;
   final CoordinatorDetector<Transaction> detector;
 
@@ -54,6 +55,7 @@ public final class Coordinator {
     links = new ShardLinks(loop, router, clock);
     admission = new Admission(loop, settings);
     labelLimits = new LabelLimits(loop);
+    counterWindows = new CounterWindows(loop, router);
     metrics = new TxnMetrics(loop.getMeters());
     incarnation = loop.getRandom().nextLong();
     detector = new CoordinatorDetector<>(loop, router, new DetectorHost());

@@ -62,6 +62,8 @@ abstract class Operation {
   /** Called periodically on a commit. */
   void checkProgress() {}
 
+  void onTransactionEnded() {}
+
   private ShardCall startCall(ShardCall call) {
     pendingCallCount++;
     transaction.addCall(call);

@@ -107,7 +107,7 @@ final class Transaction extends TrackedTransaction {
         coordinator.detector.onWaitStarted(this, waitId, shardId));
   }
 
-  private int getLockTimeoutMs() {
+  int getLockTimeoutMs() {
     return options.lockTimeoutMs() > 0
         ? options.lockTimeoutMs()
         : coordinator.settings.lockTimeoutMs();
@@ -306,6 +306,7 @@ final class Transaction extends TrackedTransaction {
       coordinator.metrics.recordFailure(failure.code());
     }
     for (Operation operation : operations) {
+      operation.onTransactionEnded();
       session.sendReply(operation.requestId, reply);
     }
   }

@@ -18,13 +18,22 @@ import org.jspecify.annotations.Nullable;
  * logged its prepare, so an abort needs one participant's durable refusal.
  */
 final class WriteCommit extends Operation {
+  private record Slot(int shardId, CounterWindows.Window window) {}
+
   private final List<Write> writes;
+  private final List<Slot> slots = new ArrayList<>(2);
   private final Int2ObjectOpenHashMap<List<Write>> writesByShard = new Int2ObjectOpenHashMap<>(4);
   private int[] participants = {};
+
+  /** The window that it waits for, which is that of the write at {@code awaitedWriteIndex}. */
+  private CounterWindows.@Nullable Window awaitedWindow;
+
+  private int awaitedWriteIndex;
 
   /** 0 until the prepares are sent. */
   private long startTimestamp;
 
+  private long preparesSentMs;
   private long maxPrepareTimestamp;
   private int forgottenShardId;
   private Reply.@Nullable Failure cancellation;
@@ -53,34 +62,32 @@ final class WriteCommit extends Operation {
     checkProgress();
   }
 
-  /**
-   * Sends the prepares once every participant answers. One that does not would leave the others in
-   * doubt.
-   */
   @Override
   void checkProgress() {
     if (startTimestamp != 0) {
       return;
     }
-    for (int shardId : participants) {
-      if (coordinator.links.isDiskFull(shardId)) {
-        transaction.abort(
-            ErrorCode.UNAVAILABLE,
-            "shard " + shardId + " refuses writes because its leader's disk is full");
-        return;
-      }
-      if (coordinator.links.isSuspected(shardId)) {
-        if (coordinator.links.isUnavailable(shardId)) {
-          transaction.abortAsUnreachable(shardId);
-        }
-        return;
-      }
+    CounterWindows.Window window = awaitedWindow;
+    if (transaction.isBlocker()) {
+      // It may be part of a deadlock, and the detector cannot see a wait for a window.
+      leaveWindowQueue();
+      trySendPrepares(writes.size());
+    } else if (window == null) {
+      trySendPrepares(0);
+    } else if (checkParticipants() && window.getWaitMs(this) >= transaction.getLockTimeoutMs()) {
+      transaction.abort(
+          ErrorCode.LOCK_TIMEOUT,
+          "earlier adds to "
+              + window.getKey()
+              + " did not finish within "
+              + transaction.getLockTimeoutMs()
+              + " ms");
     }
-    if (coordinator.links.isClockCurrent()) {
-      sendPrepares();
-    } else {
-      coordinator.links.findLeader(participants[0]);
-    }
+  }
+
+  void onSlotFree() {
+    leaveWindowQueue();
+    trySendPrepares(awaitedWriteIndex + 1);
   }
 
   /**
@@ -98,6 +105,7 @@ final class WriteCommit extends Operation {
 
   @Override
   void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
+    releaseSlots(call.shardId);
     Vote vote = ((CoordinatorMessage.Voted) response).vote();
     if (vote instanceof Vote.Prepared prepared) {
       maxPrepareTimestamp = Math.max(maxPrepareTimestamp, prepared.timestamp());
@@ -127,7 +135,84 @@ final class WriteCommit extends Operation {
     }
   }
 
+  @Override
+  void onTransactionEnded() {
+    leaveWindowQueue();
+    slots.forEach(slot -> slot.window().releaseSlot());
+    slots.clear();
+  }
+
+  /**
+   * Sends the prepares, unless it must wait for a participant, or for the window of a write from
+   * {@code firstWriteIndex} on.
+   */
+  private void trySendPrepares(int firstWriteIndex) {
+    if (!checkParticipants()) {
+      return;
+    }
+    for (int index = firstWriteIndex; index < writes.size(); index++) {
+      if (needsSlot(writes.get(index))) {
+        awaitedWindow = coordinator.counterWindows.enqueueIfFull(writes.get(index).key(), this);
+        if (awaitedWindow != null) {
+          awaitedWriteIndex = index;
+          return;
+        }
+      }
+    }
+    sendPrepares();
+  }
+
+  /**
+   * Returns whether every participant answers. One that does not would leave the others in doubt.
+   */
+  private boolean checkParticipants() {
+    for (int shardId : participants) {
+      if (coordinator.links.isDiskFull(shardId)) {
+        transaction.abort(
+            ErrorCode.UNAVAILABLE,
+            "shard " + shardId + " refuses writes because its leader's disk is full");
+        return false;
+      }
+      if (coordinator.links.isSuspected(shardId)) {
+        if (coordinator.links.isUnavailable(shardId)) {
+          transaction.abortAsUnreachable(shardId);
+        }
+        return false;
+      }
+    }
+    if (!coordinator.links.isClockCurrent()) {
+      coordinator.links.findLeader(participants[0]);
+      return false;
+    }
+    return true;
+  }
+
+  /** A commit on one shard is normally coordinated there, so {@link Admission} limits it. */
+  private boolean needsSlot(Write write) {
+    return participants.length > 1 && write instanceof Write.Add;
+  }
+
+  private void leaveWindowQueue() {
+    if (awaitedWindow != null) {
+      awaitedWindow.removeFromQueue(this);
+      awaitedWindow = null;
+    }
+  }
+
+  private void releaseSlots(int votedShardId) {
+    long latencyMs = coordinator.loop.getMonotonicMs() - preparesSentMs;
+    coordinator.counterWindows.recordVoteLatency(latencyMs);
+    for (int index = slots.size() - 1; index >= 0; index--) {
+      if (slots.get(index).shardId() == votedShardId) {
+        CounterWindows.Window window = slots.remove(index).window();
+        window.recordVote(latencyMs);
+        window.releaseSlot();
+      }
+    }
+  }
+
   private void sendPrepares() {
+    preparesSentMs = coordinator.loop.getMonotonicMs();
     startTimestamp = coordinator.clock.nextTimestamp();
     transaction.markPreparesSent(this);
     // After a split, a locked key's write may go to a shard that granted no lock.
@@ -135,6 +220,11 @@ final class WriteCommit extends Operation {
         participants.length == transaction.lockTokens.size()
             && transaction.lockedKeys.coversWrites(writes);
     for (int shardId : participants) {
+      for (Write write : writesByShard.get(shardId)) {
+        if (needsSlot(write)) {
+          slots.add(new Slot(shardId, coordinator.counterWindows.acquireSlot(write.key())));
+        }
+      }
       int waitId = transaction.allocateWaitId();
       ShardMessage.LockOptions options =
           transaction.startLockWait(waitId, shardId, transaction.lockTokens.isEmpty());

@@ -1,0 +1,188 @@
+package io.probekv.txn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.core.node.NodeSettings;
+import io.probekv.core.placement.PlacementSettings;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.sim.NetworkConditions;
+import io.probekv.sim.SimCluster;
+import io.probekv.sim.SimConnection;
+import io.probekv.sim.SimTransaction;
+import io.probekv.sim.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** One of 48 coordinators pays into a hot counter, so its window has at least 21 slots. */
+class CounterWindowTest {
+  private static final int MIN_WINDOW_SIZE = 21;
+  private static final int HOT_SHARD_ID = 1;
+  private static final int COLD_SHARD_ID = 2;
+  private static final Reply OK = new Reply.Ok();
+
+  private final SimCluster cluster =
+      SimCluster.startCluster(
+          1,
+          new SimCluster.Settings(
+              12,
+              2,
+              4,
+              NodeSettings.DEFAULT.withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
+  private final Simulator simulator = cluster.getSimulator();
+  private final SimConnection connection =
+      cluster.openConnection(cluster.getLeaderId(COLD_SHARD_ID));
+  private final Key hotKey = cluster.findKey(HOT_SHARD_ID, "hot");
+  private int paymentCount;
+
+  @Test
+  void addsBehindAnExclusiveHolderWaitAtTheCoordinatorAndAllCommit() {
+    SimTransaction settlement = lockHotKey();
+    List<CompletableFuture<Reply>> replies = startPayments(500);
+    simulator.runForMs(6000);
+    assertThat(getLockOwnerCount(HOT_SHARD_ID)).isEqualTo(1 + MIN_WINDOW_SIZE);
+    assertThat(getLockOwnerCount(COLD_SHARD_ID)).isEqualTo(MIN_WINDOW_SIZE);
+    assertThat(
+            cluster.awaitReply(
+                commitPayment(
+                    connection.beginTransaction(), cluster.findKey(HOT_SHARD_ID, "other"))))
+        .isEqualTo(OK);
+
+    cluster.awaitReply(settlement.rollback());
+    assertThat(replies).map(cluster::awaitReply).containsOnly(OK);
+    assertThat(readHotKey()).isEqualTo(500);
+  }
+
+  @Test
+  void deadlockThroughAFullWindowIsDetected() {
+    Key customerKey = cluster.findKey(COLD_SHARD_ID, "customer");
+    SimTransaction settlement = lockHotKey();
+    startPayments(100);
+    SimTransaction payment = connection.beginTransaction();
+    cluster.awaitReply(payment.readForUpdate(customerKey));
+    CompletableFuture<Reply> commit = commitPayment(payment, hotKey);
+    simulator.runForMs(100);
+
+    CompletableFuture<Reply> closingRead = settlement.readForUpdate(customerKey);
+    simulator.runUntil("the end of the deadlock", 200, closingRead::isDone);
+    assertThat(closingRead.join()).isInstanceOf(TxnReply.Values.class);
+    assertThat(SimTransaction.getErrorCode(cluster.awaitReply(commit)))
+        .isEqualTo(ErrorCode.DEADLOCK);
+  }
+
+  @Test
+  void waitForAWindowEndsAtTheLockTimeout() {
+    SimTransaction settlement = lockHotKey();
+    List<CompletableFuture<Reply>> replies = startPayments(100);
+    CompletableFuture<Reply> commit =
+        commitPayment(connection.beginTransaction(new TxnOptions(false, 0, 300, "")), hotKey);
+    simulator.runUntil("the timeout", 400, commit::isDone);
+    assertThat(SimTransaction.getErrorCode(commit.join())).isEqualTo(ErrorCode.LOCK_TIMEOUT);
+
+    cluster.awaitReply(settlement.rollback());
+    replies.forEach(cluster::awaitReply);
+    assertThat(readHotKey()).isEqualTo(100);
+  }
+
+  @Test
+  void slowShardRefusesOnlyTheExcessOfItsCounterAndRecovers() {
+    setHotShardDiskLatencyMs(150);
+    List<CompletableFuture<Reply>> hotReplies = new ArrayList<>();
+    List<CompletableFuture<Reply>> otherReplies = new ArrayList<>();
+    for (int step = 0; step < 80; step++) {
+      hotReplies.addAll(startPayments(30));
+      otherReplies.add(
+          commitPayment(connection.beginTransaction(), cluster.findKey(HOT_SHARD_ID, "other")));
+      for (int i = 0; i < 30; i++) {
+        otherReplies.add(
+            commitPayment(connection.beginTransaction(), cluster.findKey(COLD_SHARD_ID, "other")));
+      }
+      simulator.runForMs(100);
+      assertThat(getLockOwnerCount(HOT_SHARD_ID)).isLessThan(2 * MIN_WINDOW_SIZE);
+    }
+    assertThat(hotReplies).filteredOn(reply -> !reply.isDone()).hasSizeLessThan(200);
+    assertThat(otherReplies).map(cluster::awaitReply).containsOnly(OK);
+    assertThat(hotReplies)
+        .map(cluster::awaitReply)
+        .map(SimTransaction::getErrorCode)
+        .containsOnly(null, ErrorCode.OVERLOADED);
+
+    setHotShardDiskLatencyMs(0);
+    simulator.runForMs(1000);
+    assertThat(startPayments(2000)).map(cluster::awaitReply).containsOnly(OK);
+    assertThat(readHotKey())
+        .isEqualTo(2000 + hotReplies.stream().filter(reply -> reply.join().equals(OK)).count());
+  }
+
+  @Test
+  void windowGrowsWhenEveryLinkIsSlow() {
+    cluster.getNetwork().setConditions(NetworkConditions.createReliable(30_000));
+    SimConnection remote = cluster.openConnection(12);
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (int i = 0; i < 8000; i++) {
+      replies.add(commitPayment(remote.beginTransaction(), hotKey));
+      simulator.runForMs(1);
+    }
+    assertThat(replies).filteredOn(reply -> !reply.isDone()).hasSizeLessThan(200);
+    assertThat(replies).map(cluster::awaitReply).containsOnly(OK);
+  }
+
+  @Test
+  void queuedCommitsContinueOnTheNextLeader() {
+    cluster.awaitReply(startPayments(1).get(0));
+    cluster.getServer(cluster.getLeaderId(HOT_SHARD_ID)).cutPower();
+    assertThat(startPayments(500)).map(cluster::awaitReply).containsOnly(OK);
+    assertThat(readHotKey()).isEqualTo(501);
+  }
+
+  private SimTransaction lockHotKey() {
+    SimTransaction transaction = connection.beginTransaction();
+    cluster.awaitReply(transaction.readForUpdate(hotKey));
+    return transaction;
+  }
+
+  private List<CompletableFuture<Reply>> startPayments(int count) {
+    return Stream.generate(() -> commitPayment(connection.beginTransaction(), hotKey))
+        .limit(count)
+        .toList();
+  }
+
+  private CompletableFuture<Reply> commitPayment(SimTransaction transaction, Key counterKey) {
+    return transaction.commit(
+        SimTransaction.createPut(cluster.findKey(COLD_SHARD_ID, "record" + paymentCount++), "paid"),
+        new Write.Add(counterKey, 1, Write.NO_FLOOR));
+  }
+
+  private void setHotShardDiskLatencyMs(long latencyMs) {
+    cluster
+        .findLeaderStatus(HOT_SHARD_ID)
+        .membership()
+        .voters()
+        .forEach(
+            serverId ->
+                cluster.getServer(serverId).getDisk().setExtraLatencyMicros(latencyMs * 1000));
+  }
+
+  private int getLockOwnerCount(int shardId) {
+    return cluster
+        .getServer(cluster.getLeaderId(shardId))
+        .findShard(shardId)
+        .getStats()
+        .lockOwnerCount();
+  }
+
+  private long readHotKey() {
+    return Long.parseLong(
+        SimTransaction.decodeValues(
+                cluster.awaitReply(connection.sendRequest(new TxnRequest.Get(List.of(hotKey)))))
+            .get(0));
+  }
+}
