@@ -47,7 +47,11 @@ public interface Loop {
    * reply is late, and the questions would multiply its traffic. A commit queues about eight times.
    */
   default long getCongestionAllowanceMs() {
-    return Math.min(400, 8L * getQueueingDelayMicros() / 1000);
+    return computeCongestionAllowanceMs(getQueueingDelayMicros());
+  }
+
+  static long computeCongestionAllowanceMs(long queueingDelayMicros) {
+    return Math.min(400, 8 * queueingDelayMicros / 1000);
   }
 
   /** Returns the total duration of all turns, including their waits for a CPU. */

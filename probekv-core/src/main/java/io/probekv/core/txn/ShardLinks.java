@@ -54,6 +54,7 @@ final class ShardLinks {
   private final Int2ObjectOpenHashMap<Silence> silences = new Int2ObjectOpenHashMap<>();
 
   private final Int2LongOpenHashMap diskFullUntilMs = new Int2LongOpenHashMap();
+  private final Int2LongOpenHashMap delayMicrosByShard = new Int2LongOpenHashMap();
   private long runningMs;
   private long clockObservedMs = NEVER;
 
@@ -73,6 +74,14 @@ final class ShardLinks {
 
   void recordCall(int shardId) {
     getSilence(shardId);
+  }
+
+  /**
+   * Takes the queueing delay of the shard's loop. The longer it is, the later a silence counts as a
+   * failure.
+   */
+  void recordDelay(int shardId, long delayMicros) {
+    delayMicrosByShard.put(shardId, delayMicros);
   }
 
   void recordAnswer(int shardId) {
@@ -161,7 +170,11 @@ final class ShardLinks {
   private Silence getSilence(int shardId) {
     Silence silence = silences.get(shardId);
     if (silence == null) {
-      silence = new Silence(runningMs, loop.getCongestionAllowanceMs());
+      silence =
+          new Silence(
+              runningMs,
+              Loop.computeCongestionAllowanceMs(
+                  Math.max(loop.getQueueingDelayMicros(), delayMicrosByShard.get(shardId))));
       silences.put(shardId, silence);
     }
     return silence;

@@ -180,6 +180,7 @@ final class Transaction extends TrackedTransaction {
     call.recordAnswer();
     if (response instanceof CoordinatorMessage.LockResponse lockResponse) {
       coordinator.admission.recordShardDelay(senderId, lockResponse.queueingDelayMicros());
+      coordinator.links.recordDelay(call.shardId, lockResponse.queueingDelayMicros());
       coordinator.detector.onWaitEnded(this, call.waitId, lockResponse.blocksOthers());
     }
     if (response instanceof CoordinatorMessage.Rejected rejected) {
