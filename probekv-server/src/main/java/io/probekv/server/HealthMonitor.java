@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Derives a server's readiness and gauges from its status. Only the HTTP thread reads them. */
 final class HealthMonitor {
@@ -26,9 +28,11 @@ final class HealthMonitor {
   private static final long MAX_STATUS_AGE_NANOS = 50_000_000;
 
   private static final long LOOP_TIMEOUT_MS = 1000;
+  private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private volatile @Nullable Inspector inspector;
+  private volatile boolean isRemoved;
   private volatile String lifecycleReason =
       "waiting for 'probekv init' or for a seed that is a member";
   private InspectReply.@Nullable Status status;
@@ -77,6 +81,15 @@ final class HealthMonitor {
     lifecycleReason = reason;
   }
 
+  void checkMembership(ClusterMap map, int serverId) {
+    if (!isRemoved && map.isRemoved(serverId)) {
+      isRemoved = true;
+      LOG.warn(
+          "Server {} was removed from the cluster and refuses transactions. Stop it once 'probekv remove' has finished; it can join again with an empty data directory",
+          serverId);
+    }
+  }
+
   void markRunning(Inspector runningInspector) {
     inspector = runningInspector;
     lifecycleReason = "";
@@ -94,7 +107,7 @@ final class HealthMonitor {
   }
 
   private String findUnreadyReason() {
-    String reason = lifecycleReason;
+    String reason = isRemoved ? Server.REMOVED_REASON : lifecycleReason;
     if (!reason.isEmpty()) {
       return reason;
     }

@@ -45,6 +45,9 @@ import org.slf4j.LoggerFactory;
  * order.
  */
 public final class Server {
+  /** The cause with which {@code /ready} fails on a removed server. */
+  public static final String REMOVED_REASON = "removed from the cluster";
+
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final long HANDOVER_TIMEOUT_MS = 5000;
 
@@ -141,6 +144,7 @@ public final class Server {
     startNodes(assignment, openedStorage);
     storage = openedStorage;
     inspector = new Inspector(loops, List.of(nodes), openedStorage::isDiskFull);
+    monitor.checkMembership(assignment.map(), assignment.serverId());
     monitor.markRunning(inspector);
     LOG.info(
         "Running as server {} of cluster {}",
@@ -175,7 +179,13 @@ public final class Server {
   private void startNodes(Assignment assignment, ServerStorage openedStorage) {
     ServerContext shared =
         new ServerContext(
-            settings.node(), assignment.map(), assignment.isBootstrapping(), bootstrapper::saveMap);
+            settings.node(),
+            assignment.map(),
+            assignment.isBootstrapping(),
+            map -> {
+              bootstrapper.saveMap(map);
+              monitor.checkMembership(map, assignment.serverId());
+            });
     // All nodes exist before any starts, and all have started before any loop ends its turn.
     Phaser barrier = new Phaser(loops.size() + 1);
     WarmUp warmUp = new WarmUp();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.cli.cluster.LocalServer;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
@@ -57,6 +58,33 @@ final class MembershipCommandsTest {
       cluster.healPartition();
       split.join().assertExitCode(0);
     }
+  }
+
+  @Test
+  void removedServerIsUnreadyEvenAfterARestart() throws Exception {
+    try (LocalCluster cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(4, 4))) {
+      assertThat(runCommand(cluster, "remove --server 4")).isZero();
+      assertRemoved(cluster.getServer(4));
+      cluster.killServer(4);
+      cluster.startServer(4);
+      cluster.waitUntilReady();
+      assertRemoved(cluster.getServer(4));
+    }
+  }
+
+  /** The server learns of its removal with its next report to the placement leader. */
+  private static void assertRemoved(LocalServer server) throws Exception {
+    java.net.http.HttpRequest request =
+        java.net.http.HttpRequest.newBuilder(
+                java.net.URI.create("http://" + server.httpAddress() + "/ready"))
+            .build();
+    java.net.http.HttpClient client = java.net.http.HttpClient.newHttpClient();
+    java.net.http.HttpResponse<String> response;
+    do {
+      Thread.sleep(100);
+      response = client.send(request, java.net.http.HttpResponse.BodyHandlers.ofString());
+    } while (!response.body().contains("removed from the cluster"));
+    assertThat(response.statusCode()).isEqualTo(503);
   }
 
   private static void changeMembership(LocalCluster cluster) throws IOException {

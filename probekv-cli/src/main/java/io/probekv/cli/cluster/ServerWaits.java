@@ -1,10 +1,12 @@
 package io.probekv.cli.cluster;
 
+import io.probekv.server.Server;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.stream.IntStream;
 
@@ -58,7 +60,7 @@ final class ServerWaits {
           if (ProcessHandle.of(server.pid()).isEmpty()) {
             throw new IOException(ServerProcesses.describeExit(server));
           }
-          return returnsOk(uri);
+          return isOkOrRemoved(uri);
         };
     if (!waitUntil(START_TIMEOUT, isServing)) {
       throw new IOException(
@@ -70,12 +72,19 @@ final class ServerWaits {
     }
   }
 
-  private static boolean returnsOk(URI uri) throws IOException {
+  /** A removed server never becomes ready. */
+  private static boolean isOkOrRemoved(URI uri) throws IOException {
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     connection.setConnectTimeout(2000);
     connection.setReadTimeout(2000);
     try {
-      return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+      if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
+        return true;
+      }
+      java.io.InputStream cause = connection.getErrorStream();
+      return cause != null
+          && new String(cause.readAllBytes(), StandardCharsets.UTF_8)
+              .contains(Server.REMOVED_REASON);
     } catch (IOException e) {
       return false;
     } finally {

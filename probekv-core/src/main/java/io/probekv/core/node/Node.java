@@ -82,7 +82,10 @@ public final class Node {
    * loop.
    */
   public void start() {
-    placement.start(replicaHost, new ShardHostAdapter(shardHost), coordinator::startDraining);
+    placement.start(
+        replicaHost,
+        new ShardHostAdapter(shardHost),
+        () -> coordinator.startDraining("was removed from the cluster"));
     replicaHost.start();
     if (!context.isBootstrapping) {
       return;
@@ -198,7 +201,7 @@ public final class Node {
    */
   public void handOver(Runnable onDone) {
     placement.markStopping();
-    coordinator.startDraining();
+    coordinator.startDraining("is shutting down");
     replicaHost.startHandover();
     pollHandover(onDone);
   }

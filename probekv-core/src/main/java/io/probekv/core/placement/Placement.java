@@ -14,7 +14,6 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
-import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
@@ -151,8 +150,7 @@ public final class Placement implements ReplicaListener {
   }
 
   private void tick(Runnable onRemoving) {
-    ServerInfo self = router.getClusterMap().findServer(loop.getServerId());
-    if (self == null || self.state() == ServerState.REMOVING) {
+    if (router.getClusterMap().isRemoved(loop.getServerId())) {
       onRemoving.run();
     }
     loop.schedule(TICK_MS, () -> tick(onRemoving));

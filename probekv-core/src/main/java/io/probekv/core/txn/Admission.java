@@ -57,7 +57,7 @@ final class Admission {
   private long failoverUntilMs;
   private boolean retryScheduled;
   private boolean starting;
-  private boolean draining;
+  private @Nullable String drainReason;
 
   Admission(Loop loop, TxnSettings settings) {
     this.loop = loop;
@@ -71,14 +71,14 @@ final class Admission {
     return queue.size();
   }
 
-  void startDraining() {
-    draining = true;
+  void startDraining(String reason) {
+    drainReason = reason;
   }
 
   Reply.@Nullable Failure findRefusal(int openTransactionCount) {
-    if (draining) {
+    if (drainReason != null) {
       return Reply.Failure.of(
-          ErrorCode.UNAVAILABLE, "server " + loop.getServerId() + " is shutting down");
+          ErrorCode.UNAVAILABLE, "server " + loop.getServerId() + " " + drainReason);
     }
     if (openTransactionCount >= settings.maxOpenTransactions()) {
       return Reply.Failure.of(

@@ -74,9 +74,12 @@ public final class Coordinator {
     return transactionsBySequence.size() + admission.getQueueLength();
   }
 
-  /** Refuses new transactions with {@code UNAVAILABLE}, and lets the open ones finish. */
-  public void startDraining() {
-    admission.startDraining();
+  /**
+   * Refuses new transactions with {@code UNAVAILABLE} and {@code reason}, and lets the open ones
+   * finish.
+   */
+  public void startDraining(String reason) {
+    admission.startDraining(reason);
   }
 
   public void handleMessage(int senderId, CoordinatorMessage message) {

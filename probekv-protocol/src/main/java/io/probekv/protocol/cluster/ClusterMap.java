@@ -81,6 +81,12 @@ public record ClusterMap(
     return shards.get(low);
   }
 
+  /** Returns whether the removal of {@code serverId} has started or finished. */
+  public boolean isRemoved(int serverId) {
+    ServerInfo server = findServer(serverId);
+    return server == null || server.state() == ServerState.REMOVING;
+  }
+
   public @Nullable ServerInfo findServer(int serverId) {
     // Ids are distinct, positive and sorted, so a server's index is less than its id.
     for (int i = Math.min(Math.max(serverId, 0), servers.size()) - 1;
