@@ -262,7 +262,7 @@ final class StalledLockMonitor {
   /**
    * Queues that are out of age order have many cycles, and chained edges reveal only a few in each
    * period. So each waiter that is older than an earlier one, or blocks others, also gets a direct
-   * edge to it.
+   * edge to it. Compatible waiters get none: they are granted together in any order.
    */
   private void sendDirectEdges(List<Waiter> waiters) {
     List<Waiter> targets = waiters.stream().filter(StalledLockMonitor::isQueueOrderTarget).toList();
@@ -277,6 +277,7 @@ final class StalledLockMonitor {
       // The nearest target has a chained edge.
       for (Waiter earlier : targets.subList(0, Math.max(0, earlierCount - 1))) {
         if (earlier.getOwner() != owner
+            && waiter.getMode().conflictsWith(earlier.getMode())
             && (owner.hasFlag(Flag.BLOCKS_OTHERS)
                 || owner.getAge() < earlier.getOwner().getAge())) {
           pathRouter.sendSegment(List.of(graph.createQueueOrderEdge(waiter, earlier)));

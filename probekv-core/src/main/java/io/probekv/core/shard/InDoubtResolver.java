@@ -1,17 +1,24 @@
 package io.probekv.core.shard;
 
 import io.micrometer.core.instrument.Counter;
+import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.LockOwner;
+import io.probekv.core.lock.Waiter;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +35,12 @@ final class InDoubtResolver {
 
   /** A participant that is slow to answer must not get the same query at every owner check. */
   private static final int CHECKS_PER_QUERY = 3;
+
+  /**
+   * After this many owner checks without its coordinator, a failover no longer explains why a
+   * transaction is in doubt.
+   */
+  private static final int MAX_FAILOVER_CHECKS = 4;
 
   private static final Vote.Refused FENCED =
       new Vote.Refused(
@@ -93,6 +106,41 @@ final class InDoubtResolver {
           });
     }
     participant.setUnresolvedShards(unresolvedShardIds);
+    abortBlockingWaiters(transactions);
+  }
+
+  /**
+   * Aborts the waiters of lasting in-doubt locks that block others. Their locks, and those of their
+   * own waiters in turn, would be held until the lock timeout.
+   */
+  private void abortBlockingWaiters(List<ShardTransaction> inDoubt) {
+    Set<Key> keys = new LinkedHashSet<>();
+    for (ShardTransaction holder : inDoubt) {
+      if (holder.inDoubtCheckCount > MAX_FAILOVER_CHECKS) {
+        locks.getTable().forEachHeldLock(holder, (key, mode) -> keys.add(key));
+      }
+    }
+    for (Key key : keys) {
+      Lock lock = locks.getTable().findLock(key);
+      if (lock != null) {
+        for (Waiter waiter :
+            lock.listWaiters(
+                next ->
+                    next.getOwner().hasFlag(LockOwner.Flag.BLOCKS_OTHERS)
+                        && next.getMode() != LockMode.ADD,
+                Integer.MAX_VALUE)) {
+          ShardTransaction owner = (ShardTransaction) waiter.getOwner();
+          if (!owner.released) {
+            locks.failTransaction(
+                owner,
+                ErrorCode.UNAVAILABLE,
+                "cannot grant "
+                    + key
+                    + " because its holder is in doubt, and other transactions wait for this one");
+          }
+        }
+      }
+    }
   }
 
   void answerQuery(int senderId, ShardMessage.QueryVote query) {
