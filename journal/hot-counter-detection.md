@@ -30,3 +30,65 @@ were measured only together, and this set-up exercises neither the first nor the
 
 A linear search for the holder of each reply was kept, as harmless with 500 holders. On 400 servers a new leader
 restored tens of thousands of prepares, and that search took 89% of its loop.
+
+## Sampling missed cycles
+
+`DetectorMeasurements counter-cycles` builds one cycle through a counter with many other stalled holders. The gap
+was wider than documented: a soft cycle needed its holder in a sample of 32, so 1,000 holders were enough. The
+shape that `payments` can form is the last, two checkouts that each pay the same two merchants.
+
+The table has the worst of 10 seeds on 1 ms links, in ms. A run stops at 5,000.
+
+| Cycle | Other holders wait for | 1,000 before | After | 30,000 (votes) or 9,000 (lock) before | After |
+|---|---|---|---|---|---|
+| Hard, 2 members | Votes | 213 | 438 | over 5,000 | 444 |
+| | A lock | 212 | 609 | 1,239 | 651 |
+| Hard, 80 members | Votes | 409 | 436 | 4,663 | 415 |
+| | A lock | 410 | 650 | 1,332 | 708 |
+| Soft | Votes | over 5,000 | 187 | over 5,000 | 205 |
+| | A lock | over 5,000 | 599 | over 5,000 | 606 |
+| Two counters | Votes | over 5,000 | 755 | over 5,000 | 738 |
+| | A lock | over 5,000 | 906 | over 5,000 | 3,897 |
+
+Hard cycles among 1,000 holders became slower, because a period now queries 256 holders instead of 2,048.
+
+### Options
+
+Only the last was built.
+
+| Option | Assessment |
+|---|---|
+| Larger samples | Linear in all holders in every period, which is the storm above. |
+| Query each holder once, and let its coordinator report later waits | 60,000 messages within a second for a new leader with 30,000 restored prepares, and new state at coordinators. |
+| Grant every queued add that blocks others, without finding a cycle | No messages, but at the bypass limit it aborts transactions that are on no cycle. |
+| Ask in the owner check, probe from the waiting holders, and close by lookup | No message for a holder that waits for no lock. Linear in the others. |
+
+The statement above, that a shard needs a message for each holder, was wrong: `CheckOwners` already lists them all.
+Peer protocol 2 is released, and an unknown message closes a connection. So the question is wait id 0 in that list,
+the answer is a `WaiterStatus` for it, and a counter probe is a `HolderProbe` with a reserved priority. An earlier
+build ignores the first two and forwards the third.
+
+### Cost
+
+`DetectorMeasurements hot-counter`, with 10,000 queued adds. Messages are those that the shard sends, and now also
+the one answer of each waiting holder; replies to queries are not counted. CPU is the range of three warm runs on
+shared CPUs, old build first, and includes the harness's scan of all owners. The changes were measured only together.
+
+| Holders | Waiting for a lock | Blocking writers | Messages/s before | After | CPU for each add before, µs | After |
+|---|---|---|---|---|---|---|
+| 500 | 0 | 0 | 110 | 110 | 1.0 | 0.8-1.1 |
+| 500 | 10% | 0 | 1,168 | 1,390 | 0.9-1.2 | 1.0 |
+| 5,000 | 0 | 0 | 140 | 140 | 0.4 | 0.3-0.4 |
+| 5,000 | 10% | 0 | 1,168 | 2,438 | 0.4-0.6 | 0.3-0.4 |
+| 5,000 | All | 0 | 1,168 | 10,320 | 0.4-0.5 | 0.6-0.8 |
+| 5,000 | 0 | 100 | 13,216 | 1,152 | 3.3-3.4 | 0.4 |
+| 5,000 | 10% | 100 | 33,202 | 15,621 | 4.2-4.4 | 0.7-1.6 |
+| 5,000 | All | 100 | 33,216 | 24,752 | 11.5-12.2 | 0.8-0.9 |
+| 30,000 | 0 | 100 | 13,216 | 1,152 | 12.9-14.1 | 0.5 |
+| 30,000 | All | 0 | 1,168 | 28,440 | 0.5 | 0.8-0.9 |
+| 30,000 | All | 100 | 33,216 | 42,872 | 14.4-15.3 | 0.8 |
+
+Messages rise where thousands of holders are in lock queues, since any of them may be on a cycle. In the last two
+rows, about half or a third are the answers, which are sent once. The old code had two quadratic parts, now gone:
+each probe of a writer visited every holder, and each reply made an edge from every writer. Each validation also
+scanned the holders.

@@ -68,7 +68,12 @@ final class DeadlockFixture {
 
   /** Disables load balancing, whose leader transfers abort queued transactions with UNAVAILABLE. */
   static DeadlockFixture createWithFixedLeaders(long seed) {
-    return new DeadlockFixture(seed, FAST_LINK_MS, createFixedSettings(SERVER_COUNT, SERVER_COUNT));
+    return createWithFixedLeaders(seed, FAST_LINK_MS);
+  }
+
+  static DeadlockFixture createWithFixedLeaders(long seed, int oneWayDelayMs) {
+    return new DeadlockFixture(
+        seed, oneWayDelayMs, createFixedSettings(SERVER_COUNT, SERVER_COUNT));
   }
 
   /**

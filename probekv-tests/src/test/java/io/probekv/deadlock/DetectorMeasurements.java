@@ -21,13 +21,14 @@ public final class DetectorMeasurements {
         case "hot-key" -> measureHotKey();
         case "thrash" -> measureThrashing();
         case "hot-counter" -> measureHotCounter();
+        case "counter-cycles" -> measureCounterCycles();
         case "bursts" -> measureBursts();
         case "transfers" -> IntStream.of(2, 3).forEach(DetectorMeasurements::measureTransfers);
         default ->
             throw new IllegalArgumentException(
                 "measurement "
                     + name
-                    + " is not rings, dense, hot-key, hot-counter, thrash, bursts or transfers");
+                    + " is not rings, dense, hot-key, hot-counter, counter-cycles, thrash, bursts or transfers");
       }
     }
   }
@@ -91,15 +92,52 @@ public final class DetectorMeasurements {
   }
 
   private static void measureHotCounter() {
-    for (double waitingShare : new double[] {0, 0.1}) {
-      for (int run = 1; run <= 30; run++) {
-        StalledCounter.Result result = new StalledCounter().measureSettlement(waitingShare);
-        // Earlier runs are the JIT compiler's warm-up.
-        if (run > 27) {
-          System.out.println("hot counter, waiting share " + waitingShare + ": " + result);
+    for (int holderCount : new int[] {500, 5000, 30_000}) {
+      for (int writerCount : new int[] {0, 100}) {
+        for (double waitingShare : new double[] {0, 0.1, 1}) {
+          measureHotCounter(holderCount, writerCount, waitingShare);
         }
       }
     }
+  }
+
+  private static void measureHotCounter(int holderCount, int writerCount, double waitingShare) {
+    for (int run = 1; run <= 30; run++) {
+      StalledCounter.Result result =
+          new StalledCounter(holderCount, writerCount).measureSettlement(waitingShare);
+      // Earlier runs are the JIT compiler's warm-up.
+      if (run > 27) {
+        System.out.println(
+            holderCount
+                + " holders, "
+                + writerCount
+                + " writers, waiting share "
+                + waitingShare
+                + ": "
+                + result);
+      }
+    }
+  }
+
+  private static void measureCounterCycles() {
+    for (HotCounterCycle.Shape shape : HotCounterCycle.Shape.values()) {
+      for (int delayMs : new int[] {1, 50}) {
+        for (int holderCount : new int[] {1000, 5000, 30_000}) {
+          measureCounterCycle(shape, delayMs, HotCounterCycle.Stall.LOST_VOTES, holderCount);
+        }
+        for (int holderCount : new int[] {1000, 3000, 9000}) {
+          measureCounterCycle(shape, delayMs, HotCounterCycle.Stall.LOCK_WAIT, holderCount);
+        }
+      }
+    }
+  }
+
+  private static void measureCounterCycle(
+      HotCounterCycle.Shape shape, int delayMs, HotCounterCycle.Stall stall, int holderCount) {
+    printRange(
+        shape + ", " + delayMs + " ms links, " + holderCount + " holders in " + stall + ", ms",
+        10,
+        seed -> new HotCounterCycle(seed, delayMs, stall, holderCount).measureResolutionMs(shape));
   }
 
   private static void measureThrashing() {
@@ -171,7 +209,7 @@ public final class DetectorMeasurements {
 
   private static void printRange(String name, int seedCount, IntToDoubleFunction measureSeed) {
     DoubleSummaryStatistics values =
-        IntStream.range(0, seedCount).mapToDouble(measureSeed).summaryStatistics();
+        IntStream.range(0, seedCount).parallel().mapToDouble(measureSeed).summaryStatistics();
     System.out.printf(
         "%-72s min %7.1f  mean %7.1f  max %7.1f%n",
         name, values.getMin(), values.getAverage(), values.getMax());

@@ -22,6 +22,29 @@ class HotCounterTest {
   }
 
   @Test
+  void stalledHoldersThatWaitForNoLockAddNoMessages() {
+    assertThat(new StalledCounter(30_000, 100).measureSettlement(0).messagesPerSecond())
+        .isBetween(1L, 2000L);
+  }
+
+  @org.junit.jupiter.params.ParameterizedTest
+  @org.junit.jupiter.params.provider.EnumSource
+  void cycleThroughOneOf20000HoldersWithLostVotesBreaksWithin2Seconds(HotCounterCycle.Shape shape) {
+    assertResolution(
+        new HotCounterCycle(
+            1, DeadlockFixture.SLOW_LINK_MS, HotCounterCycle.Stall.LOST_VOTES, 20_000),
+        shape);
+  }
+
+  @org.junit.jupiter.params.ParameterizedTest
+  @org.junit.jupiter.params.provider.EnumSource
+  void cycleThroughOneOf3000HoldersInLockQueuesBreaksWithin2Seconds(HotCounterCycle.Shape shape) {
+    assertResolution(
+        new HotCounterCycle(1, DeadlockFixture.SLOW_LINK_MS, HotCounterCycle.Stall.LOCK_WAIT, 3000),
+        shape);
+  }
+
+  @Test
   void cycleThroughTheLastOf300StalledAddHoldersBreaksWithOneVictim() {
     DeadlockFixture fixture = DeadlockFixture.createWithFixedLeaders(1);
     Key counter = fixture.cluster.findKey(1, "counter");
@@ -58,6 +81,18 @@ class HotCounterTest {
     assertThat(fixture.awaitFirstGrant(List.of(read))).isLessThan(2000);
     transactions.addAll(List.of(secondBlocker, settlement));
     assertThat(fixture.awaitErrorCodes(transactions)).containsOnlyNulls();
+  }
+
+  private static void assertResolution(HotCounterCycle cycle, HotCounterCycle.Shape shape) {
+    assertThat(cycle.measureResolutionMs(shape)).isBetween(1L, 2000L);
+    boolean isHard =
+        shape == HotCounterCycle.Shape.HARD || shape == HotCounterCycle.Shape.LONG_HARD;
+    assertThat(cycle.members)
+        .filteredOn(ScriptedTransaction::hasEnded)
+        .extracting(ScriptedTransaction::getErrorCode)
+        .containsOnly(isHard ? ErrorCode.DEADLOCK : null);
+    assertThat(cycle.stalledHolders.stream().filter(ScriptedTransaction::hasEnded).count())
+        .isZero();
   }
 
   private static List<ScriptedTransaction> startAdds(

@@ -10,13 +10,16 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ProbeAttachment;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 
 /**
@@ -25,7 +28,7 @@ import java.util.OptionalLong;
  */
 final class StalledCounter implements LockTable.Listener<LockOwner> {
   private static final Key KEY = Key.of("counter");
-  private static final int HOLDER_COUNT = 500;
+  private static final int TICKS_PER_OWNER_CHECK = 10;
   private static final int WAITER_COUNT = 10_000;
   private static final int TICK_MS = 25;
   private static final int STALL_TICK_COUNT = 80;
@@ -36,9 +39,23 @@ final class StalledCounter implements LockTable.Listener<LockOwner> {
   private final Simulator simulator = new Simulator(1);
   private final SimLoop loop = new SimNetwork(simulator).startProcess(1, 1).getLoop(0);
   private final LockTable<LockOwner> table = new LockTable<>(loop, this);
-  private final ShardDetector detector = new ShardDetector(loop, 1, table);
+  private final Map<TxnId, LockOwner> ownersByTxnId = new LinkedHashMap<>();
+  private final ShardDetector detector = new ShardDetector(loop, 1, table, ownersByTxnId::get);
+  private final int holderCount;
+  private final int writerCount;
+  private int tickCount;
   private long ownerCount;
   private long messageCount;
+
+  StalledCounter() {
+    this(500, 0);
+  }
+
+  /** {@code writerCount} exclusive requests that block other transactions follow the settlement. */
+  StalledCounter(int holderCount, int writerCount) {
+    this.holderCount = holderCount;
+    this.writerCount = writerCount;
+  }
 
   /**
    * {@code waitingShare} of the holders wait elsewhere, and that share of the adds block another
@@ -52,7 +69,7 @@ final class StalledCounter implements LockTable.Listener<LockOwner> {
             detector.handleMessage(
                 1,
                 new DetectorMessage.HolderReply(
-                    1, KEY, query.txnId(), query.txnId().sequence() % 100 < 100 * waitingShare));
+                    1, KEY, query.txnId(), isWaiting(query.txnId(), waitingShare)));
           }
         });
     long startNanos = System.nanoTime();
@@ -61,23 +78,29 @@ final class StalledCounter implements LockTable.Listener<LockOwner> {
     runTick();
     // The convoy rule lets these pass, but none after the first holder's release.
     List<LockOwner> owners = new ArrayList<>();
-    for (int i = 0; i < HOLDER_COUNT; i++) {
+    for (int i = 0; i < holderCount; i++) {
       owners.add(requestLock(LockMode.ADD, false));
     }
     table.releaseAll(firstHolder, null);
     owners.add(settlement);
+    for (int i = 0; i < writerCount; i++) {
+      owners.add(requestLock(LockMode.EXCLUSIVE, true));
+    }
     for (int i = 1; i <= WAITER_COUNT; i++) {
       owners.add(requestLock(LockMode.ADD, simulator.drawBoolean(waitingShare)));
       if (i % (WAITER_COUNT / STALL_TICK_COUNT) == 0) {
         runTick();
+        if (++tickCount % TICKS_PER_OWNER_CHECK == 0) {
+          answerWaitQueries(waitingShare);
+        }
       }
     }
-    assertThat(table.findLock(KEY).getWaiterCount()).isEqualTo(WAITER_COUNT + 1);
+    assertThat(table.findLock(KEY).getWaiterCount()).isEqualTo(WAITER_COUNT + 1 + writerCount);
     owners.forEach(owner -> table.releaseAll(owner, null));
     assertThat(table.getLocks()).isEmpty();
     return new Result(
         messageCount * 1000 / (STALL_TICK_COUNT * TICK_MS),
-        (System.nanoTime() - startNanos) / (HOLDER_COUNT + WAITER_COUNT));
+        (System.nanoTime() - startNanos) / (holderCount + WAITER_COUNT));
   }
 
   @Override
@@ -93,6 +116,7 @@ final class StalledCounter implements LockTable.Listener<LockOwner> {
   private LockOwner requestLock(LockMode mode, boolean blocksOthers) {
     ownerCount++;
     LockOwner owner = new LockOwner(new TxnId(1, 0, 1, ownerCount), ownerCount, "");
+    ownersByTxnId.put(owner.getTxnId(), owner);
     owner.setFirstRequest(mode != LockMode.ADD);
     AcquireResult result =
         mode == LockMode.ADD
@@ -107,6 +131,24 @@ final class StalledCounter implements LockTable.Listener<LockOwner> {
               : null);
     }
     return owner;
+  }
+
+  private static boolean isWaiting(TxnId holder, double waitingShare) {
+    return holder.sequence() % 100 < 100 * waitingShare;
+  }
+
+  /** Stands in for the shard's owner check. The answers count as messages. */
+  private void answerWaitQueries(double waitingShare) {
+    ownersByTxnId.forEach(
+        (txnId, owner) -> {
+          if (owner.needsWaitQuery() && isWaiting(txnId, waitingShare)) {
+            messageCount++;
+            detector.handleMessage(
+                1,
+                new DetectorMessage.WaiterStatus(
+                    1, txnId, CoordinatorMessage.OwnerStatus.WAIT_QUERY_ID, true, true));
+          }
+        });
   }
 
   private void runTick() {

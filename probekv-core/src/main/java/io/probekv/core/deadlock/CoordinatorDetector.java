@@ -6,6 +6,7 @@ import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ProbeAttachment;
 import io.probekv.protocol.peer.WaitEdge;
@@ -92,6 +93,22 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
       wait.mayBeQueued = true;
       sendWaiterStatus(txn);
       scheduleStatus(txn);
+    }
+  }
+
+  /**
+   * Answers the owner check of a shard on which {@code txn} blocks a hot counter, unless it waits
+   * for no lock.
+   */
+  public void answerWaitQuery(TrackedTransaction txn, int serverId, int shardId) {
+    if (txn.mayBeQueued()) {
+      if (markBlocker(txn)) {
+        sendWaiterStatus(txn);
+      }
+      loop.send(
+          serverId,
+          new DetectorMessage.WaiterStatus(
+              shardId, txn.getTxnId(), CoordinatorMessage.OwnerStatus.WAIT_QUERY_ID, true, true));
     }
   }
 
@@ -186,7 +203,10 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   }
 
   private void handleProbe(TrackedTransaction txn, DetectorMessage.HolderProbe probe) {
-    txn.probePriority = Math.max(txn.probePriority, probe.header().priority());
+    // A counter repeats its own probes.
+    if (!DetectorLimits.isCounterProbe(probe.header())) {
+      txn.probePriority = Math.max(txn.probePriority, probe.header().priority());
+    }
     if (markBlocker(txn)) {
       startProbe(txn, txn.getAge());
     }

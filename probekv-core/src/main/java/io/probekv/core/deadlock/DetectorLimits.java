@@ -1,5 +1,7 @@
 package io.probekv.core.deadlock;
 
+import io.probekv.protocol.peer.ProbeAttachment;
+
 /** The intervals and bounds that both sides of the detector share. */
 final class DetectorLimits {
   /**
@@ -20,5 +22,15 @@ final class DetectorLimits {
   /** The longest path of a shortcut, and so the longest cycle that is detected. */
   static final int MAX_CYCLE_EDGES = 2048;
 
+  /**
+   * The probes that hot counters start have priorities from here to below {@code Long.MAX_VALUE},
+   * above every age.
+   */
+  static final long MIN_COUNTER_PRIORITY = Long.MAX_VALUE - Long.SIZE;
+
   private DetectorLimits() {}
+
+  static boolean isCounterProbe(ProbeAttachment header) {
+    return header.priority() >= MIN_COUNTER_PRIORITY && header.priority() != Long.MAX_VALUE;
+  }
 }

@@ -1,6 +1,7 @@
 package io.probekv.core.deadlock;
 
 import io.probekv.core.lock.Hold;
+import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
@@ -9,6 +10,7 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.WaitEdge;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Translates between one lock table and the edges that messages carry. */
@@ -16,11 +18,17 @@ final class LocalWaitGraph {
   private final int serverId;
   private final int shardId;
   private final LockTable<?> table;
+  private final Function<TxnId, @Nullable LockOwner> findOwner;
 
-  LocalWaitGraph(int serverId, int shardId, LockTable<?> table) {
+  LocalWaitGraph(
+      int serverId,
+      int shardId,
+      LockTable<?> table,
+      Function<TxnId, @Nullable LockOwner> findOwner) {
     this.serverId = serverId;
     this.shardId = shardId;
     this.table = table;
+    this.findOwner = findOwner;
   }
 
   WaitEdge createHolderEdge(Waiter waiter, Hold hold) {
@@ -31,6 +39,29 @@ final class LocalWaitGraph {
 
   WaitEdge createQueueOrderEdge(Waiter waiter, Waiter earlier) {
     return createEdge(WaitEdge.Kind.QUEUE_ORDER, waiter, earlier.getOwner(), earlier.getSerial());
+  }
+
+  @Nullable LockOwner findOwner(TxnId txnId) {
+    return findOwner.apply(txnId);
+  }
+
+  @Nullable Hold findHold(Lock lock, TxnId txnId) {
+    LockOwner owner = findOwner(txnId);
+    return owner == null ? null : lock.findHold(owner);
+  }
+
+  /**
+   * Returns the edge from {@code waiter} to the last waiter of {@code path} that holds its lock, or
+   * null.
+   */
+  @Nullable WaitEdge findClosingEdge(Waiter waiter, List<WaitEdge> path) {
+    for (int i = path.size() - 1; i >= 0; i--) {
+      Hold hold = findHold(waiter.getLock(), path.get(i).waiter());
+      if (hold != null && hold.getOwner() != waiter.getOwner()) {
+        return createHolderEdge(waiter, hold);
+      }
+    }
+    return null;
   }
 
   /** Returns the queued requests of one wait. */
@@ -56,23 +87,24 @@ final class LocalWaitGraph {
   }
 
   /**
-   * Describes the conflict of {@code waiter} with the hold {@code holdSerial}, or returns null if
-   * there is none.
+   * Describes the conflict of {@code waiter} with the hold that {@code edge} names, or returns null
+   * if there is none.
    */
-  DeadlockCycle.@Nullable Member describeConflict(Waiter waiter, long holdSerial) {
-    for (Hold hold : waiter.getLock().listHolds()) {
-      if (hold.getSerial() == holdSerial && waiter.getMode().conflictsWith(hold.getMode())) {
-        LockOwner owner = waiter.getOwner();
-        return new DeadlockCycle.Member(
-            owner.getTxnId(),
-            owner.getLabel(),
-            waiter.getLock().getKey(),
-            waiter.getMode(),
-            hold.getMode(),
-            shardId);
-      }
+  DeadlockCycle.@Nullable Member describeConflict(Waiter waiter, WaitEdge edge) {
+    Hold hold = findHold(waiter.getLock(), edge.blocker());
+    if (hold == null
+        || hold.getSerial() != edge.blockerSerial()
+        || !waiter.getMode().conflictsWith(hold.getMode())) {
+      return null;
     }
-    return null;
+    LockOwner owner = waiter.getOwner();
+    return new DeadlockCycle.Member(
+        owner.getTxnId(),
+        owner.getLabel(),
+        waiter.getLock().getKey(),
+        waiter.getMode(),
+        hold.getMode(),
+        shardId);
   }
 
   private WaitEdge createEdge(

@@ -49,7 +49,7 @@ final class PathRouter {
   }
 
   /** Overlapping cycles select the same edge many times, so it is sent once per interval. */
-  private void sendReorder(WaitEdge edge) {
+  void sendReorder(WaitEdge edge) {
     long nowMs = loop.getMonotonicMs();
     if (nowMs >= recentReordersExpireAtMs || recentReorders.size() == MAX_RECENT_REORDERS) {
       recentReorders.clear();

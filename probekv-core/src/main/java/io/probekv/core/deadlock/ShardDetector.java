@@ -10,6 +10,7 @@ import io.probekv.core.lock.Waiter;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ProbeAttachment;
 import io.probekv.protocol.peer.WaitEdge;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,22 +27,36 @@ import org.jspecify.annotations.Nullable;
  * from waiters to holders, and answers validation checks. It lives as long as its lock table.
  */
 public final class ShardDetector {
+  /**
+   * In one period, notices and ordinary probes visit this many holds of hot counters. Counter
+   * probes cover the rest.
+   */
+  private static final int MAX_COUNTER_HOLD_VISITS = 2048;
+
   private final Loop loop;
   private final LockTable<?> table;
   private final LocalWaitGraph graph;
   private final PathRouter pathRouter;
   private final StalledLockMonitor monitor;
+  private final HotCounterMonitor hotCounters;
   private final MessageBudget probeBudget;
   private final Counter reorderCounter;
   private final List<LockOwner> newHolders = new ArrayList<>();
+  private int counterHoldVisitCount;
+  private long counterHoldVisitsExpireAtMs;
 
-  public ShardDetector(Loop loop, int shardId, LockTable<?> table) {
+  /**
+   * {@code findOwner} returns a transaction's owner in {@code table}, or null, in constant time.
+   */
+  public ShardDetector(
+      Loop loop, int shardId, LockTable<?> table, Function<TxnId, @Nullable LockOwner> findOwner) {
     this.loop = loop;
     this.table = table;
-    this.graph = new LocalWaitGraph(loop.getServerId(), shardId, table);
+    this.graph = new LocalWaitGraph(loop.getServerId(), shardId, table, findOwner);
     this.pathRouter = new PathRouter(loop);
-    this.monitor = new StalledLockMonitor(loop, shardId, table, graph, pathRouter);
     this.probeBudget = MessageBudget.createForProbes(loop);
+    this.hotCounters = new HotCounterMonitor(loop, graph, pathRouter, probeBudget);
+    this.monitor = new StalledLockMonitor(loop, shardId, table, graph, pathRouter, hotCounters);
     this.reorderCounter = loop.getMeters().counter("probekv.deadlock.reorders");
     table.setHandoverListener(this::recordHandover);
   }
@@ -58,7 +74,7 @@ public final class ShardDetector {
       monitor.monitorLock(lock);
       // Holders that are granted after the first waiter arrived get a handover notice instead.
       // The second waiter notifies the first if that is an upgrade.
-      if (lock.getWaiterCount() <= 2 && StalledLockMonitor.needsEveryHolder(waiter)) {
+      if (lock.getWaiterCount() <= 2 && tryVisitHolders(waiter)) {
         notifyHolders(lock, owner);
       }
     }
@@ -98,6 +114,60 @@ public final class ShardDetector {
   /** Drops unsent notices at the end of the leadership. */
   public void close() {
     newHolders.clear();
+  }
+
+  /**
+   * Returns whether the edges from {@code waiter} to all holders are followed now, and counts those
+   * of a hot counter.
+   */
+  private boolean tryVisitHolders(Waiter waiter) {
+    Lock lock = waiter.getLock();
+    if (!lock.hasManyAddHolders()) {
+      return true;
+    }
+    long nowMs = loop.getMonotonicMs();
+    if (nowMs >= counterHoldVisitsExpireAtMs) {
+      counterHoldVisitCount = 0;
+      counterHoldVisitsExpireAtMs = nowMs + DetectorLimits.REFRESH_INTERVAL_MS;
+    }
+    if (!HotCounterMonitor.mayBeOnHardCycle(waiter)
+        || counterHoldVisitCount + lock.getHoldCount() > MAX_COUNTER_HOLD_VISITS) {
+      return false;
+    }
+    counterHoldVisitCount += lock.getHoldCount();
+    return true;
+  }
+
+  /**
+   * Returns whether {@code waiter} is queued on a hot counter that has closed or forwarded the
+   * probe.
+   */
+  private boolean tryHandleAtCounter(Waiter waiter, ProbeAttachment header, List<WaitEdge> path) {
+    if (!waiter.getLock().hasManyAddHolders()) {
+      return false;
+    }
+    WaitEdge edge = graph.findClosingEdge(waiter, path);
+    if (edge == null) {
+      boolean isCounterProbe = DetectorLimits.isCounterProbe(header);
+      if (isCounterProbe && path.size() + 1 < getMaxEdgeCount(header)) {
+        hotCounters.forwardProbe(waiter, header, path);
+      }
+      return isCounterProbe;
+    }
+    if (edge.kind() == WaitEdge.Kind.SOFT) {
+      // The cycles of one round share their earlier soft edges, so only this one breaks each of
+      // them.
+      pathRouter.sendReorder(edge);
+    } else {
+      closeCycle(path, edge);
+    }
+    return true;
+  }
+
+  private void closeCycle(List<WaitEdge> path, WaitEdge lastEdge) {
+    pathRouter.resolveCycle(
+        Objects.requireNonNull(
+            WaitPaths.findCycle(WaitPaths.concatenatePaths(path, List.of(lastEdge)))));
   }
 
   private void notifyHolders(Lock lock, LockOwner waitingOwner) {
@@ -146,13 +216,13 @@ public final class ShardDetector {
     LockOwner owner = waiters.get(0).getOwner();
     owner.setFlag(Flag.BLOCKS_OTHERS);
     TxnId initiator = path.isEmpty() ? owner.getTxnId() : WaitPaths.getSource(path);
-    collectEdges(waiters, header.priority())
+    collectEdges(waiters, header, path)
         .forEach(
             (holder, edge) -> {
-              List<WaitEdge> extended = WaitPaths.concatenatePaths(path, List.of(edge));
               if (edge.blocker().equals(initiator)) {
-                pathRouter.resolveCycle(Objects.requireNonNull(WaitPaths.findCycle(extended)));
-              } else if (extended.size() < getMaxEdgeCount(header)) {
+                closeCycle(path, edge);
+              } else if (path.size() + 1 < getMaxEdgeCount(header)) {
+                List<WaitEdge> extended = WaitPaths.concatenatePaths(path, List.of(edge));
                 holder.setFlag(Flag.NOTICE_SENT);
                 probeBudget.sendOrDrop(
                     edge.blocker().serverId(),
@@ -163,16 +233,18 @@ public final class ShardDetector {
   }
 
   /**
-   * Returns one edge per holder whose age is at most {@code priority}: a hard one if there is one.
+   * Returns one edge per holder whose age is at most the probe's priority: a hard one if there is
+   * one.
    */
-  private Map<LockOwner, WaitEdge> collectEdges(List<Waiter> waiters, long priority) {
+  private Map<LockOwner, WaitEdge> collectEdges(
+      List<Waiter> waiters, ProbeAttachment header, List<WaitEdge> path) {
     Map<LockOwner, WaitEdge> edges = new LinkedHashMap<>();
     for (Waiter waiter : waiters) {
-      if (!StalledLockMonitor.needsEveryHolder(waiter)) {
+      if (tryHandleAtCounter(waiter, header, path) || !tryVisitHolders(waiter)) {
         continue;
       }
       for (Hold hold : waiter.getLock().listHolds()) {
-        if (hold.getOwner() != waiter.getOwner() && hold.getOwner().getAge() <= priority) {
+        if (hold.getOwner() != waiter.getOwner() && hold.getOwner().getAge() <= header.priority()) {
           edges.merge(
               hold.getOwner(),
               graph.createHolderEdge(waiter, hold),
@@ -195,12 +267,19 @@ public final class ShardDetector {
     if (waiter == null) {
       return new DetectorMessage.CheckResult(check.checkId(), false, null, 0);
     }
-    DeadlockCycle.Member member = graph.describeConflict(waiter, check.edge().blockerSerial());
+    DeadlockCycle.Member member = graph.describeConflict(waiter, check.edge());
     return new DetectorMessage.CheckResult(
         check.checkId(), member != null, member, loop.getMonotonicMs() - waiter.getQueuedAtMs());
   }
 
   private void handleStatus(int from, DetectorMessage.WaiterStatus status) {
+    if (status.waitId() == CoordinatorMessage.OwnerStatus.WAIT_QUERY_ID) {
+      LockOwner holder = graph.findOwner(status.waiter());
+      if (holder != null) {
+        holder.setFlag(Flag.REPORTED_WAITING);
+      }
+      return;
+    }
     List<Waiter> waiters = graph.listWaiters(status.waiter(), status.waitId());
     if (waiters.isEmpty()) {
       return;

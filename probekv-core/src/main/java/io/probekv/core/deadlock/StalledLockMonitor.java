@@ -7,16 +7,13 @@ import io.probekv.core.lock.LockOwner.Flag;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
 import io.probekv.core.runtime.Loop;
-import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.DetectorMessage;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The periodic part of detection, which covers lost messages, long cycles and queue-order cycles.
@@ -30,65 +27,50 @@ final class StalledLockMonitor {
   /** Bounds the quadratic cost of one sort. */
   private static final int MAX_SORTED_WAITERS = 256;
 
-  // The samples of one refresh of a hot counter that can be on no hard cycle.
-  private static final int MAX_SAMPLED_HOLDERS = 32;
-  private static final int MAX_SAMPLED_SOFT_EDGES = 256;
-
-  /**
-   * Bounds one refresh of any hot counter, whose new leader may restore tens of thousands of holds.
-   */
-  private static final int MAX_QUERIED_HOLDERS = 2048;
-
   /**
    * Holds whose serial is at most {@code lastSerial} are stalled if they remain at {@code dueAtMs}.
-   *
-   * @param counterConflicts on a hot counter, the waiters that need every holder
    */
   private record Refresh(
-      Lock lock,
-      long dueAtMs,
-      long lastSerial,
-      List<Waiter> previousCandidates,
-      List<Waiter> counterConflicts,
-      Map<TxnId, LockOwner> queriedHolders) {}
+      Lock lock, long dueAtMs, long lastSerial, List<Waiter> previousCandidates) {}
 
   private final Loop loop;
   private final int shardId;
   private final LockTable<?> table;
   private final LocalWaitGraph graph;
   private final PathRouter pathRouter;
+  private final HotCounterMonitor hotCounters;
   private final Map<Lock, Refresh> refreshByLock = new LinkedHashMap<>();
 
   StalledLockMonitor(
-      Loop loop, int shardId, LockTable<?> table, LocalWaitGraph graph, PathRouter pathRouter) {
+      Loop loop,
+      int shardId,
+      LockTable<?> table,
+      LocalWaitGraph graph,
+      PathRouter pathRouter,
+      HotCounterMonitor hotCounters) {
     this.loop = loop;
     this.shardId = shardId;
     this.table = table;
     this.graph = graph;
     this.pathRouter = pathRouter;
+    this.hotCounters = hotCounters;
   }
 
   /** Monitors {@code lock} until it has no waiters. */
   void monitorLock(Lock lock) {
     if (!refreshByLock.containsKey(lock)) {
-      scheduleRefresh(lock, List.of(), List.of(), Map.of());
+      scheduleRefresh(lock, List.of());
     }
   }
 
-  private void scheduleRefresh(
-      Lock lock,
-      List<Waiter> candidates,
-      List<Waiter> counterConflicts,
-      Map<TxnId, LockOwner> queriedHolders) {
+  private void scheduleRefresh(Lock lock, List<Waiter> candidates) {
     refreshByLock.put(
         lock,
         new Refresh(
             lock,
             loop.getMonotonicMs() + DetectorLimits.REFRESH_INTERVAL_MS,
             table.getLastSerial(),
-            candidates,
-            counterConflicts,
-            queriedHolders));
+            candidates));
   }
 
   void tick() {
@@ -102,6 +84,8 @@ final class StalledLockMonitor {
       if (refresh.lock().getWaiterCount() > 0) {
         sortParallelWaiters(refresh.lock());
         refreshLock(refresh);
+      } else {
+        hotCounters.removeCounter(refresh.lock());
       }
     }
   }
@@ -109,28 +93,25 @@ final class StalledLockMonitor {
   /** Sends the edges to a stalled holder as shortcuts, if that holder waits. */
   void handleReply(DetectorMessage.HolderReply reply) {
     Lock lock = table.findLock(reply.key());
-    Hold hold = lock == null ? null : findQueriedHold(lock, reply.holder());
+    Hold hold = lock == null ? null : graph.findHold(lock, reply.holder());
     if (lock == null || hold == null) {
       return;
     }
     hold.getOwner().setFlag(Flag.NOTICE_ACKNOWLEDGED);
-    hold.getOwner().clearFlag(Flag.REPORTED_WAITING);
-    if (reply.isWaiting()) {
-      hold.getOwner().setFlag(Flag.REPORTED_WAITING);
-
-      for (Waiter waiter : listShortcutSources(lock)) {
+    if (!reply.isWaiting()) {
+      hold.getOwner().clearFlag(Flag.REPORTED_WAITING);
+      return;
+    }
+    boolean isFirstReport = hold.getOwner().setFlag(Flag.REPORTED_WAITING);
+    if (!lock.hasManyAddHolders()) {
+      for (Waiter waiter : lock.listWaiters(StalledLockMonitor::mayBeOnCycle, Integer.MAX_VALUE)) {
         if (waiter.getOwner() != hold.getOwner()) {
           pathRouter.sendSegment(List.of(graph.createHolderEdge(waiter, hold)));
         }
       }
+    } else if (isFirstReport) {
+      hotCounters.onHolderWaiting(lock, hold);
     }
-  }
-
-  /** Avoids a scan of the holds for each reply, which would be quadratic. */
-  private @Nullable Hold findQueriedHold(Lock lock, TxnId txnId) {
-    Refresh refresh = refreshByLock.get(lock);
-    LockOwner holder = refresh == null ? null : refresh.queriedHolders().get(txnId);
-    return holder == null ? null : lock.findHold(holder);
   }
 
   private void refreshLock(Refresh refresh) {
@@ -139,20 +120,14 @@ final class StalledLockMonitor {
     stalledHolds.removeIf(hold -> hold.getSerial() > refresh.lastSerial());
     List<Waiter> candidates =
         lock.listWaiters(StalledLockMonitor::mayBeOnCycle, MAX_QUEUE_ORDER_WAITERS);
-    List<Waiter> counterConflicts = List.of();
     if (lock.hasManyAddHolders() && !stalledHolds.isEmpty()) {
-      counterConflicts = lock.listWaiters(StalledLockMonitor::needsEveryHolder, Integer.MAX_VALUE);
-      sendSampledSoftEdges(lock, stalledHolds);
-      stalledHolds =
-          drawSample(
-              stalledHolds, counterConflicts.isEmpty() ? MAX_SAMPLED_HOLDERS : MAX_QUERIED_HOLDERS);
+      stalledHolds = hotCounters.refreshCounter(lock, stalledHolds);
+    } else {
+      hotCounters.removeCounter(lock);
     }
-    Map<TxnId, LockOwner> queriedHolders = new HashMap<>();
     for (Hold hold : stalledHolds) {
-
       if (!candidates.isEmpty() || !hold.getOwner().hasFlag(Flag.NOTICE_ACKNOWLEDGED)) {
         TxnId holder = hold.getOwner().getTxnId();
-        queriedHolders.put(holder, hold.getOwner());
         loop.send(
             holder.serverId(),
             new DetectorMessage.HolderQuery(holder, shardId, lock.getKey(), !candidates.isEmpty()));
@@ -167,54 +142,7 @@ final class StalledLockMonitor {
       sendQueueOrderEdges(candidates);
       sendDirectEdges(candidates);
     }
-    scheduleRefresh(lock, candidates, counterConflicts, queriedHolders);
-  }
-
-  /**
-   * Returns whether the edges from {@code waiter} to all holders are followed. On a hot counter,
-   * only those of a waiter that may be on a hard cycle are.
-   */
-  static boolean needsEveryHolder(Waiter waiter) {
-    return !waiter.getLock().hasManyAddHolders()
-        || (waiter.getMode() != LockMode.ADD && waiter.getOwner().mayBlockOthers());
-  }
-
-  private List<Waiter> listShortcutSources(Lock lock) {
-    Refresh refresh = refreshByLock.get(lock);
-    return refresh != null && lock.hasManyAddHolders()
-        ? refresh.counterConflicts().stream().filter(StalledLockMonitor::mayBeOnCycle).toList()
-        : lock.listWaiters(StalledLockMonitor::mayBeOnCycle, Integer.MAX_VALUE);
-  }
-
-  /** Holders outside a cycle leave, so repeated samples reach those on it. */
-  private void sendSampledSoftEdges(Lock lock, List<Hold> stalledHolds) {
-    List<Hold> waitingHolds =
-        stalledHolds.stream()
-            .filter(hold -> hold.getOwner().hasFlag(Flag.REPORTED_WAITING))
-            .toList();
-    if (waitingHolds.isEmpty()) {
-      return;
-    }
-    List<Waiter> adds =
-        drawSample(
-            lock.listWaiters(
-                waiter -> waiter.getMode() == LockMode.ADD && mayBeOnCycle(waiter),
-                Integer.MAX_VALUE),
-            MAX_SAMPLED_SOFT_EDGES);
-    for (Hold hold : drawSample(waitingHolds, MAX_SAMPLED_SOFT_EDGES / Math.max(1, adds.size()))) {
-      adds.forEach(add -> pathRouter.sendSegment(List.of(graph.createHolderEdge(add, hold))));
-    }
-  }
-
-  private <T> List<T> drawSample(List<T> elements, int maxSize) {
-    return elements.size() <= maxSize
-        ? elements
-        : loop.getRandom()
-            .ints(0, elements.size())
-            .distinct()
-            .limit(maxSize)
-            .mapToObj(elements::get)
-            .toList();
+    scheduleRefresh(lock, candidates);
   }
 
   /**
@@ -298,7 +226,7 @@ final class StalledLockMonitor {
   }
 
   /** Returns whether any edge can point to the owner of {@code waiter}. */
-  private static boolean mayBeOnCycle(Waiter waiter) {
+  static boolean mayBeOnCycle(Waiter waiter) {
     return waiter.getOwner().hasFlag(Flag.BLOCKS_OTHERS) || waiter.getOwner().hasParallelWaits();
   }
 }

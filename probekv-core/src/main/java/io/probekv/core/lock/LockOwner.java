@@ -21,7 +21,9 @@ public class LockOwner {
     /** It also waits on another shard. */
     WAITS_ELSEWHERE(16),
     /** Its coordinator last replied that it waits. */
-    REPORTED_WAITING(32);
+    REPORTED_WAITING(32),
+    /** It has held a hot counter that has waiters for a whole detection period. */
+    STALLS_HOT_COUNTER(64);
 
     private final int mask;
 
@@ -91,6 +93,11 @@ public class LockOwner {
    */
   public final boolean mayBlockOthers() {
     return !isFirstRequest || hasFlag(Flag.BLOCKS_OTHERS) || hasParallelWaits();
+  }
+
+  /** Returns whether owner checks must ask its coordinator if it waits for a lock on any shard. */
+  public final boolean needsWaitQuery() {
+    return hasFlag(Flag.STALLS_HOT_COUNTER) && !hasFlag(Flag.REPORTED_WAITING);
   }
 
   public final boolean hasHolds() {

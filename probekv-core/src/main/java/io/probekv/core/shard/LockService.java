@@ -63,7 +63,7 @@ final class LockService
     table = new LockTable<>(leadership.loop, this);
     earlyRelease = new EarlyRelease(leadership, table);
     admission = new ContentionAdmission(leadership, table, this);
-    detector = new ShardDetector(leadership.loop, leadership.shardId, table);
+    detector = new ShardDetector(leadership.loop, leadership.shardId, table, transactions::get);
     nextLockToken = (leadership.loop.getRandom().nextLong() >>> 2) + 1;
   }
 

@@ -4,6 +4,7 @@ import io.probekv.core.runtime.Interval;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,18 +50,20 @@ final class OwnerMonitor {
         expired.add(transaction);
         continue;
       }
-      if (!restored && transaction.prepare != null && transaction.unansweredCheckCount == 1) {
+      if (!restored
+          && transaction.prepare != null
+          && transaction.unansweredCheckCount == 1
+          && !transaction.needsWaitQuery()) {
         // Under load, a hot shard has a decision pending from every coordinator, and few are lost.
         continue;
       }
       TxnId txnId = transaction.getTxnId();
-      int[] queuedWaitIds =
-          transaction.waits.stream().mapToInt(wait -> wait.call.waitId()).toArray();
+
       checks
           .computeIfAbsent(
               new CoordinatorAddress(txnId.serverId(), txnId.loopIndex()),
               unused -> new ArrayList<>())
-          .add(new CoordinatorMessage.OwnerStatus(txnId, queuedWaitIds));
+          .add(new CoordinatorMessage.OwnerStatus(txnId, listWaitIds(transaction)));
     }
     checks.forEach(
         (address, owners) ->
@@ -70,6 +73,15 @@ final class OwnerMonitor {
                     address.loopIndex(), leadership.shardId, owners)));
     expired.forEach(this::expireTransaction);
     resolver.recordInDoubt(expired);
+  }
+
+  private static int[] listWaitIds(ShardTransaction transaction) {
+    IntArrayList waitIds = new IntArrayList(transaction.waits.size() + 1);
+    transaction.waits.forEach(wait -> waitIds.add(wait.call.waitId()));
+    if (transaction.needsWaitQuery()) {
+      waitIds.add(CoordinatorMessage.OwnerStatus.WAIT_QUERY_ID);
+    }
+    return waitIds.toIntArray();
   }
 
   private int getCheckLimit(ShardTransaction transaction, boolean restored) {

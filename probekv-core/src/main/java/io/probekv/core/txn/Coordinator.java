@@ -131,7 +131,11 @@ public final class Coordinator {
       } else {
         active.add(owner.txnId());
         for (int waitId : owner.queuedWaitIds()) {
-          transaction.recordQueuedCall(senderId, waitId);
+          if (waitId == CoordinatorMessage.OwnerStatus.WAIT_QUERY_ID) {
+            detector.answerWaitQuery(transaction, senderId, check.shardId());
+          } else {
+            transaction.recordQueuedCall(senderId, waitId);
+          }
         }
       }
     }

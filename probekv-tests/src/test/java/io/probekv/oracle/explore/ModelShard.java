@@ -30,7 +30,9 @@ final class ModelShard extends Component implements LockTable.Listener<LockOwner
   ModelShard(int index, MeterRegistry meters) {
     super(index, meters);
     table = new LockTable<>(this, this);
-    detector = new ShardDetector(this, getServerId(), table);
+    detector =
+        new ShardDetector(
+            this, getServerId(), table, txnId -> ownersByCoordinatorId.get(txnId.serverId()));
   }
 
   @Override
