@@ -13,8 +13,8 @@ the readers again through a soft-edge reorder, so the writer's lock was never fr
 
 One limit at the grant covers every rule that reorders a queue. It protects the earliest waiter rather than the
 oldest, because the oldest also depends on the waits of younger holders. A refused reorder would leave its cycle
-in place, so the request fails with `UNAVAILABLE`. Every wait ends, but nothing bounds how often one
-transaction gets that error.
+in place, so the request fails with `UNAVAILABLE`. Every wait ends, but at first nothing bounded how often one
+transaction got that error; see the last section.
 
 The first version, which the tables measure, made such a request exclusive instead. The oracle reads modes from
 the lock table and accepted that. The independent check on nine machines did not: a reader got `DEADLOCK` for a
@@ -53,3 +53,20 @@ variants ran on 24 seeds forced to that workload:
 | The last, and direct edges from older waiters and blockers | 0 | 1,240 |
 
 The last is kept, with direct edges only in a queue that is out of age order, so that a plain hot key sends none.
+
+## The oldest transaction was refused
+
+The bypass limit ignored age. `StarvationTest` and `BypassRefusalTest` script it: two generations of readers pass a
+young writer, and the oldest transaction is the third. It got `UNAVAILABLE`, and could again behind the next writer.
+
+| Option | Assessment |
+|---|---|
+| Abort the cycle's youngest member instead | A soft cycle is not validated, so it needs a new kind of abort at another server. |
+| Abort the writer | It loses its position for nothing, since the reader is compatible with the holders. |
+| Let a request pass if it is older than the earliest waiter | It could then pass an older writer behind that waiter without limit. |
+| Let it pass if it is older than every earlier waiter | Kept. |
+
+Only the last was built. A transaction is now refused only in favour of one at least as old, and passed beyond the
+limit only by older ones, which are finitely many. No mode changes, so no new hard edge and no `DEADLOCK` can
+follow. The request is either granted or refused, so its cycle ends either way. The limit of 16 handovers has no
+exception: it refuses nobody, and a cycle that it leaves becomes hard.

@@ -9,6 +9,7 @@ import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +73,68 @@ class StarvationTest {
     assertThat(table.grantOutOfOrder(retry)).isTrue();
     assertThat(fixture.endedWaits).containsExactly("younger BYPASS_REFUSED");
     assertThat(retry.getMode()).isEqualTo(SHARED);
+  }
+
+  @Test
+  void queueOrderReorderThatWouldStartAThirdGenerationIsRefused() {
+    LockOwner holder = exhaustGenerations(oldest);
+    LockOwner reader = requestLock(SHARED);
+
+    assertThat(table.moveBefore(getWaiter(reader), getWaiter(oldest).getSerial())).isTrue();
+
+    assertThat(fixture.endedWaits).containsExactly("younger BYPASS_REFUSED");
+    assertThat(reader.hasWaiters()).isFalse();
+    assertThat(table.getHeldMode(reader, KEY)).isNull();
+    table.releaseAll(holder, null);
+    assertThat(table.getHeldMode(oldest, KEY)).isEqualTo(EXCLUSIVE);
+  }
+
+  @org.junit.jupiter.params.ParameterizedTest
+  @org.junit.jupiter.params.provider.ValueSource(booleans = {true, false})
+  void oldestReaderIsNeverRefusedForSuccessiveYoungerWriters(boolean isSoftEdge) {
+    for (int attempt = 0; attempt < 10; attempt++) {
+      LockOwner writer = fixture.createOwner("writer");
+      LockOwner holder = exhaustGenerations(writer);
+      table.acquire(oldest, 1, KEY, SHARED);
+
+      assertThat(
+              isSoftEdge
+                  ? table.grantOutOfOrder(getWaiter(oldest))
+                  : table.moveBefore(getWaiter(oldest), getWaiter(writer).getSerial()))
+          .isTrue();
+
+      List.of(holder, oldest, writer).forEach(owner -> table.releaseAll(owner, null));
+      assertThat(fixture.endedWaits).containsExactly("oldest GRANTED", "writer GRANTED");
+    }
+  }
+
+  @Test
+  void readerOlderThanTheEarliestWaiterDoesNotPassAnOlderWriterBehindIt() {
+    LockOwner reader = fixture.createOwner("reader");
+    exhaustGenerations(fixture.createOwner("writer"));
+    table.acquire(oldest, 1, KEY, EXCLUSIVE);
+    table.acquire(reader, 1, KEY, SHARED);
+
+    table.grantOutOfOrder(getWaiter(reader));
+
+    assertThat(fixture.endedWaits).containsExactly("reader BYPASS_REFUSED");
+  }
+
+  /**
+   * Queues {@code writer}, lets two generations of readers pass it, and returns the remaining
+   * holder.
+   */
+  private LockOwner exhaustGenerations(LockOwner writer) {
+    LockOwner holder = requestLock(SHARED);
+    table.acquire(writer, 1, KEY, EXCLUSIVE);
+    for (int generation = 1; generation <= 2; generation++) {
+      LockOwner next = requestLock(SHARED);
+      table.grantOutOfOrder(getWaiter(next));
+      table.releaseAll(holder, null);
+      holder = next;
+    }
+    fixture.endedWaits.clear();
+    return holder;
   }
 
   /** {@code replaceHolder} receives the holder and the request that should follow it. */

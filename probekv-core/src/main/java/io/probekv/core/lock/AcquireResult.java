@@ -8,8 +8,8 @@ public enum AcquireResult {
   /** The add crosses its floor under every outcome of the pending adds. No lock was taken. */
   CONDITION_FAILED,
   /**
-   * Only passing a waiter that may not be passed again would break the request's cycle. No lock was
-   * taken.
+   * Only passing an older waiter that may not be passed again would break the request's cycle. No
+   * lock was taken.
    */
   BYPASS_REFUSED
 }

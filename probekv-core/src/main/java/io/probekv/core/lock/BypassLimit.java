@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the grants that pass the earliest waiter of one lock, whichever rule reordered the queue.
- * Every waiter becomes the earliest in turn, so none starves. See journal/starvation.md.
+ * Every waiter becomes the earliest in turn, and beyond the bound only older transactions pass it,
+ * so none starves. See journal/starvation.md.
  */
 final class BypassLimit {
   /** Above the limit of promotions, so that a victim's successor can still pass. */
@@ -68,6 +69,25 @@ final class BypassLimit {
     return oldestHold == null
         ? handoverCount < MAX_HANDOVER_COUNT
         : oldestHold.serial <= generationStartSerial || generationCount < MAX_GENERATION_COUNT;
+  }
+
+  /**
+   * Returns whether the queued {@code waiter} may be granted first. One that is older than all
+   * earlier waiters may always join the holders: the alternative is to abort it, and the oldest
+   * transaction must make progress.
+   */
+  boolean allowsWaiter(Waiter waiter) {
+    Hold oldestHold = waiter.lock.firstHold;
+    return allowsBypass(oldestHold) || (oldestHold != null && isOlderThanEarlierWaiters(waiter));
+  }
+
+  private static boolean isOlderThanEarlierWaiters(Waiter waiter) {
+    for (Waiter other = waiter.earlier; other != null; other = other.earlier) {
+      if (other.owner != waiter.owner && other.owner.getAge() <= waiter.owner.getAge()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Records a grant that passes the earliest waiter, before its hold is added. */

@@ -239,7 +239,7 @@ final class GrantScheduler {
       return false;
     }
     WaitQueue queue = lock.requireQueue();
-    return !queue.bypassLimit.allowsBypass(lock.firstHold)
+    return !queue.bypassLimit.allowsWaiter(waiter)
         || (loop.getMonotonicMs() < queue.bypassClosedUntilMs
             && waiter.owner.getAge() > Objects.requireNonNull(queue.head).owner.getAge());
   }
