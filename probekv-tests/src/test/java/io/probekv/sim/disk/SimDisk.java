@@ -40,6 +40,7 @@ public final class SimDisk {
   private SimProcess process;
   private long extraLatencyMicros;
   private boolean full;
+  private boolean storeStalled;
   private int damageCount;
 
   /**
@@ -156,6 +157,15 @@ public final class SimDisk {
 
   public boolean isFull() {
     return full;
+  }
+
+  /** While stalled, the store writes nothing, and the log is unaffected. */
+  public void setStoreStalled(boolean storeStalled) {
+    this.storeStalled = storeStalled;
+  }
+
+  boolean isStoreStalled() {
+    return storeStalled;
   }
 
   SimLogFiles getLogFiles() {

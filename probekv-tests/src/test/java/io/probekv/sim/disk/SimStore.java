@@ -79,6 +79,10 @@ final class SimStore implements Store {
   }
 
   private void runOperations() {
+    if (disk.isStoreStalled()) {
+      disk.scheduleWrite(MAX_FLUSH_MICROS, this::runOperations);
+      return;
+    }
     while (!operations.isEmpty()) {
       operations.remove().run();
     }
