@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.txn.ClientSession;
@@ -81,7 +82,11 @@ class AdmissionTest {
   private List<ClientSession> openSessions(int count) {
     return Stream.generate(
             () ->
-                new Coordinator(environment, environment, TxnSettings.DEFAULT)
+                new Coordinator(
+                        environment,
+                        environment,
+                        new HybridClock(environment::getWallClockMicros),
+                        TxnSettings.DEFAULT)
                     .openSession(this::recordReply))
         .limit(count)
         .toList();

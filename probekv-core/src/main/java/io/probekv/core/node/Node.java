@@ -5,6 +5,7 @@ import io.probekv.core.placement.Placement;
 import io.probekv.core.replication.ReplicaHost;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
+import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.shard.ShardHost;
@@ -42,6 +43,7 @@ public final class Node {
   private final Store store;
   private final ServerContext context;
   private final Placement placement;
+  private final WallClockGuard clockGuard;
   private final Coordinator coordinator;
   private final ShardHost shardHost;
   private final ReplicaHost replicaHost;
@@ -53,11 +55,18 @@ public final class Node {
     placement =
         new Placement(
             loop, context.startMap, index -> context.getNode(index).placement, context.mapListener);
-    coordinator = new Coordinator(loop, placement.getRouter(), context.settings.txn());
+    clockGuard = new WallClockGuard(loop, placement.getRouter(), context.settings.maxClockLeadMs());
+    coordinator =
+        new Coordinator(
+            loop,
+            placement.getRouter(),
+            new HybridClock(clockGuard::getTimeMicros),
+            context.settings.txn());
     shardHost =
         new ShardHost(
             loop,
             placement.getRouter(),
+            new HybridClock(clockGuard::getTimeMicros),
             store,
             logStore::isDiskFull,
             context.settings.cacheBytes());
@@ -86,6 +95,7 @@ public final class Node {
         replicaHost,
         new ShardHostAdapter(shardHost),
         () -> coordinator.startDraining("was removed from the cluster"));
+    clockGuard.start();
     replicaHost.start();
     if (!context.isBootstrapping) {
       return;
@@ -127,8 +137,15 @@ public final class Node {
   /** Handles a message whose routing key selects this loop. */
   public void handleMessage(int from, PeerMessage message) {
     placement.checkSender(from);
+    if (clockGuard.tryHandleMessage(from, message)) {
+      return;
+    }
     if (message instanceof ShardMessage toShard) {
-      shardHost.handleMessage(from, toShard);
+      if (clockGuard.isCheckPending()) {
+        clockGuard.deferDelivery(() -> shardHost.handleMessage(from, toShard));
+      } else {
+        shardHost.handleMessage(from, toShard);
+      }
     } else if (message instanceof CoordinatorMessage toCoordinator) {
       coordinator.handleMessage(from, toCoordinator);
     } else if (message instanceof RaftMessage toReplica) {

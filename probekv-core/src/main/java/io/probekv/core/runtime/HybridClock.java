@@ -1,17 +1,20 @@
 package io.probekv.core.runtime;
 
+import java.util.function.LongSupplier;
+
 /** Timestamps in Unix microseconds that never decrease and exceed every timestamp observed. */
 public final class HybridClock {
-  private final Loop loop;
+  private final LongSupplier getTimeMicros;
   private long latest;
 
-  public HybridClock(Loop loop) {
-    this.loop = loop;
+  /** {@code getTimeMicros} returns the Unix time, and may jump in either direction. */
+  public HybridClock(LongSupplier getTimeMicros) {
+    this.getTimeMicros = getTimeMicros;
   }
 
   /** Returns a timestamp greater than any returned or observed before. */
   public long nextTimestamp() {
-    latest = Math.max(latest + 1, loop.getWallClockMicros());
+    latest = Math.max(latest + 1, getTimeMicros.getAsLong());
     return latest;
   }
 

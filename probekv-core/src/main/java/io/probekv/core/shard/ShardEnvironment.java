@@ -24,11 +24,11 @@ final class ShardEnvironment {
   final SnapshotPins pins;
   final ReadBudget readBudget = new ReadBudget();
 
-  ShardEnvironment(Loop loop, ShardRouter router, BooleanSupplier isDiskFull) {
+  ShardEnvironment(Loop loop, ShardRouter router, HybridClock clock, BooleanSupplier isDiskFull) {
     this.loop = loop;
     this.router = router;
     this.isDiskFull = isDiskFull;
-    this.clock = new HybridClock(loop);
+    this.clock = clock;
     this.clockHistory = new ClockHistory(loop, clock);
     this.pins = new SnapshotPins(loop, readBudget);
   }

@@ -2,6 +2,7 @@ package io.probekv.core.shard;
 
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
+import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.shard.data.VersionCache;
@@ -27,8 +28,13 @@ public final class ShardHost {
   private final Int2ObjectLinkedOpenHashMap<Shard> shards = new Int2ObjectLinkedOpenHashMap<>();
 
   public ShardHost(
-      Loop loop, ShardRouter router, Store store, BooleanSupplier isDiskFull, long cacheBytes) {
-    this.environment = new ShardEnvironment(loop, router, isDiskFull);
+      Loop loop,
+      ShardRouter router,
+      HybridClock clock,
+      Store store,
+      BooleanSupplier isDiskFull,
+      long cacheBytes) {
+    this.environment = new ShardEnvironment(loop, router, clock, isDiskFull);
     this.store = store;
     this.cache = new VersionCache(cacheBytes);
     loop.schedule(TICK_MS, this::tick);

@@ -47,11 +47,11 @@ public final class Coordinator {
   private long nextSequence = 1;
   private int uncheckedTickCount;
 
-  public Coordinator(Loop loop, ShardRouter router, TxnSettings settings) {
+  public Coordinator(Loop loop, ShardRouter router, HybridClock clock, TxnSettings settings) {
     this.loop = loop;
     this.router = router;
     this.settings = settings;
-    clock = new HybridClock(loop);
+    this.clock = clock;
     links = new ShardLinks(loop, router, clock);
     admission = new Admission(loop, settings);
     labelLimits = new LabelLimits(loop);

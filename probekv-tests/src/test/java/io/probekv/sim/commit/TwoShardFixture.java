@@ -30,25 +30,37 @@ abstract class TwoShardFixture {
   static final long FORGET_MS = 90_000;
 
   static final Reply OK = new Reply.Ok();
-  final SimCluster cluster =
-      SimCluster.startCluster(
-          1,
-          new SimCluster.Settings(
-              6,
-              2,
-              1,
-              NodeSettings.DEFAULT.withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
-  final Simulator simulator = cluster.getSimulator();
-  final SimNetwork network = cluster.getNetwork();
-  final Key firstKey = cluster.findKey(1, "first");
-  final Key secondKey = cluster.findKey(2, "second");
-  final SimServer coordinator = listFollowers(2).get(0);
+  final SimCluster cluster;
+  final Simulator simulator;
+  final SimNetwork network;
+  final Key firstKey;
+  final Key secondKey;
+  final SimServer coordinator;
 
   /** Coordinates the transactions that observe or conflict with the one under test. */
-  final SimServer observer = listFollowers(2).get(1);
+  final SimServer observer;
 
   /** What {@link #holdMessages} has dropped. */
   final List<Envelope> heldMessages = new ArrayList<>();
+
+  /** Any clock skew that a test sets reaches the hybrid clocks. */
+  TwoShardFixture() {
+    this(NodeSettings.DEFAULT.withUnlimitedClockLead());
+  }
+
+  TwoShardFixture(NodeSettings settings) {
+    cluster =
+        SimCluster.startCluster(
+            1,
+            new SimCluster.Settings(
+                6, 2, 1, settings.withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
+    simulator = cluster.getSimulator();
+    network = cluster.getNetwork();
+    firstKey = cluster.findKey(1, "first");
+    secondKey = cluster.findKey(2, "second");
+    coordinator = listFollowers(2).get(0);
+    observer = listFollowers(2).get(1);
+  }
 
   final SimServer getLeader(int shardId) {
     return cluster.getServer(cluster.getLeaderId(shardId));

@@ -74,10 +74,15 @@ final class FaultSimulation {
             : new PlacementSettings(3000, 1000, 500, random.nextBoolean());
     // A cache of a few entries makes reads go to the store.
     long cacheBytes = simulator.drawElement(List.of(4L << 10, 64L << 10, 16L << 20));
+    // The limit on a clock's lead would hide most forward jumps from the commit protocol.
+    NodeSettings node =
+        Math.floorMod(simulator.getSeed(), 8) < 4
+            ? NodeSettings.DEFAULT
+            : NodeSettings.DEFAULT.withUnlimitedClockLead();
     return new SimCluster.Settings(
         simulator.drawElement(List.of(3, 3, 3, 4, 5, 6)),
         random.nextInt(1, 6),
         simulator.drawElement(List.of(1, 1, 2)),
-        NodeSettings.DEFAULT.withPlacement(placement).withCacheBytes(cacheBytes));
+        node.withPlacement(placement).withCacheBytes(cacheBytes));
   }
 }
