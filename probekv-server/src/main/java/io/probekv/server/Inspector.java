@@ -18,6 +18,7 @@ import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.server.net.LoopContext;
 import io.probekv.server.net.LoopContext.Member;
+import io.probekv.server.net.PeerTransport;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -66,6 +67,7 @@ final class Inspector {
                         member.transport().getMessageCounts(),
                         member.coordinator().getOpenTransactionCount(),
                         nodes.get(loop.getLoopIndex()).getReplicaHost().getStatuses().stream()
+                            .map(status -> addVersionMismatches(status, member.transport()))
                             .map(status -> describeReplica(nodes.get(loop.getLoopIndex()), status))
                             .toList())))
         .thenApply(this::mergeStatuses);
@@ -101,6 +103,17 @@ final class Inspector {
         statuses.stream().mapToInt(LoopStatus::openTransactionCount).sum(),
         isDiskFull.getAsBoolean(),
         statuses.stream().flatMap(status -> status.replicas().stream()).toList());
+  }
+
+  private static ReplicaStatus addVersionMismatches(ReplicaStatus status, PeerTransport transport) {
+    ReplicaStatus result = status;
+    for (int voterId : status.membership().voters()) {
+      String mismatch = transport.findVersionMismatch(voterId);
+      if (mismatch != null) {
+        result = result.appendWaitReason(mismatch);
+      }
+    }
+    return result;
   }
 
   private static InspectReply.Replica describeReplica(Node node, ReplicaStatus status) {

@@ -23,6 +23,23 @@ public record ReplicaStatus(
     long appliedIndex,
     List<Follower> followers,
     String waitReason) {
+  /** Returns a copy whose {@code waitReason} ends with {@code reason}. */
+  public ReplicaStatus appendWaitReason(String reason) {
+    return new ReplicaStatus(
+        groupId,
+        serverId,
+        role,
+        term,
+        leaderId,
+        membership,
+        committedMembership,
+        lastIndex,
+        commitIndex,
+        appliedIndex,
+        followers,
+        waitReason.isEmpty() ? reason : waitReason + "; " + reason);
+  }
+
   /** What a replica is doing. */
   public enum Role {
     RECOVERING,

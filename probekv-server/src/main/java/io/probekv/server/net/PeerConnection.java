@@ -48,6 +48,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final Runnable flushTask = this::flushTurn;
   private List<PeerMessage> turnMessages = new ArrayList<>();
   private boolean hasReadFrame;
+  private @Nullable String versionMismatch;
 
   PeerConnection(
       ServerLoop loop,
@@ -66,6 +67,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
+  }
+
+  /** Describes the peer's refusal of this protocol version, or returns null if there was none. */
+  @Nullable String getVersionMismatch() {
+    return versionMismatch;
   }
 
   boolean isOpen() {
@@ -116,8 +122,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     String refusal = hasReadFrame ? null : findVersionRefusal(input);
     hasReadFrame = true;
     if (refusal != null) {
-      ChannelErrors.closeWithWarning(
-          channel, "server " + peerId + " runs another release and replied: " + refusal);
+      versionMismatch = "server " + peerId + " runs another release and replied: " + refusal;
+      ChannelErrors.closeWithWarning(channel, versionMismatch);
       return;
     }
     while (input.hasRemaining()) {

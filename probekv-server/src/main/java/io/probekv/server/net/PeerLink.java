@@ -36,6 +36,12 @@ final class PeerLink {
   private boolean hasDialFailed;
   private long nextDialMs;
 
+  /**
+   * The mismatch of the connection that the current one replaced, until the current one delivers a
+   * message.
+   */
+  private @Nullable String previousVersionMismatch;
+
   PeerLink(
       ServerLoop loop,
       NetworkSettings settings,
@@ -85,6 +91,7 @@ final class PeerLink {
 
   private void receiveMessage(int senderId, PeerMessage message) {
     monitor.recordInput(loop.getMonotonicMs());
+    previousVersionMismatch = null;
     if (message instanceof LinkPing) {
       monitor.recordReply();
     } else {
@@ -104,6 +111,18 @@ final class PeerLink {
 
   boolean isOpen() {
     return connection != null && connection.isOpen();
+  }
+
+  /**
+   * Describes the peer's refusal of this protocol version, or returns null. A redial does not hide
+   * it.
+   */
+  @Nullable String findVersionMismatch() {
+    if (connection == null || hasDialFailed) {
+      return null;
+    }
+    String mismatch = connection.getVersionMismatch();
+    return mismatch != null ? mismatch : previousVersionMismatch;
   }
 
   private void startDialing() {
@@ -133,6 +152,7 @@ final class PeerLink {
     if (!isOpen()
         || dialerId <= connectionDialerId
         || loop.getMonotonicMs() - connectedAtMs >= SIMULTANEOUS_DIAL_MS) {
+      previousVersionMismatch = connection == null ? null : connection.getVersionMismatch();
       connection = attached;
       connectionDialerId = dialerId;
       connectedAtMs = loop.getMonotonicMs();

@@ -11,6 +11,7 @@ import io.probekv.server.loop.ServerLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One loop's links to the other servers, created on demand. */
 public final class PeerTransport {
@@ -44,6 +45,12 @@ public final class PeerTransport {
   public boolean checkUnreachable(int serverId) {
     PeerLink link = linksByServerId.get(serverId);
     return link != null && link.checkDisconnected();
+  }
+
+  /** Describes the refusal of this protocol version by {@code serverId}, or returns null. */
+  public @Nullable String findVersionMismatch(int serverId) {
+    PeerLink link = linksByServerId.get(serverId);
+    return link == null ? null : link.findVersionMismatch();
   }
 
   public List<InspectReply.MessageCount> getMessageCounts() {

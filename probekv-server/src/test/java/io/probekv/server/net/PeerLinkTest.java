@@ -81,6 +81,9 @@ class PeerLinkTest {
       }
 
       assertThat(received).isEmpty();
+      assertThat(CompletableFuture.supplyAsync(link::findVersionMismatch, loop).get())
+          .isEqualTo(
+              "server 1 runs another release and replied: protocol version 2 is not supported; expected 1");
     } finally {
       loop.stopLoop(5000);
     }
