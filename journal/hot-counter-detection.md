@@ -37,18 +37,18 @@ restored tens of thousands of prepares, and that search took 89% of its loop.
 was wider than documented: a soft cycle needed its holder in a sample of 32, so 1,000 holders were enough. The
 shape that `payments` can form is the last, two checkouts that each pay the same two merchants.
 
-The table has the worst of 10 seeds on 1 ms links, in ms. A run stops at 5,000.
+The table has the worst of 10 seeds on 1 ms links, in ms. A run stops at 5,000. Before is `7e67c70`.
 
 | Cycle | Other holders wait for | 1,000 before | After | 30,000 (votes) or 9,000 (lock) before | After |
 |---|---|---|---|---|---|
-| Hard, 2 members | Votes | 213 | 438 | over 5,000 | 444 |
-| | A lock | 212 | 609 | 1,239 | 651 |
-| Hard, 80 members | Votes | 409 | 436 | 4,663 | 415 |
-| | A lock | 410 | 650 | 1,332 | 708 |
-| Soft | Votes | over 5,000 | 187 | over 5,000 | 205 |
-| | A lock | over 5,000 | 599 | over 5,000 | 606 |
-| Two counters | Votes | over 5,000 | 755 | over 5,000 | 738 |
-| | A lock | over 5,000 | 906 | over 5,000 | 3,897 |
+| Hard, 2 members | Votes | 214 | 265 | over 5,000 | 434 |
+| | A lock | 202 | 655 | 1,197 | 657 |
+| Hard, 80 members | Votes | 403 | 429 | over 5,000 | 473 |
+| | A lock | 412 | 682 | 1,456 | 1,268 |
+| Soft | Votes | over 5,000 | 182 | over 5,000 | 185 |
+| | A lock | over 5,000 | 589 | over 5,000 | 607 |
+| Two counters | Votes | over 5,000 | 754 | over 5,000 | 772 |
+| | A lock | over 5,000 | 788 | over 5,000 | 3,445 |
 
 Hard cycles among 1,000 holders became slower, because a period now queries 256 holders instead of 2,048.
 
@@ -92,3 +92,11 @@ Messages rise where thousands of holders are in lock queues, since any of them m
 rows, about half or a third are the answers, which are sent once. The old code had two quadratic parts, now gone:
 each probe of a writer visited every holder, and each reply made an edge from every writer. Each validation also
 scanned the holders.
+
+### Checks
+
+The oracle's 48 clients rarely make a hot counter. So it also ran 1,000 seeds from 7200000 on a patched build, in which
+one add holder makes a key hot and most writes are adds: 214,893 victims, no phantom, and no cycle over 1,260 ms.
+
+The limit on adds in flight, which arrived meanwhile, silently cut the scenario to 1,020 holders, because all of them
+stalled on one key. They now stall on many keys, and the scenario waits for the number of holds.

@@ -1,5 +1,6 @@
 package io.probekv.deadlock;
 
+import io.probekv.core.lock.LockTable;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
@@ -7,6 +8,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimNetwork;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,20 +36,24 @@ final class HotCounterCycle {
   private static final int STALLED_SHARD_ID = 3;
   private static final int ADDS_PER_MS = 50;
 
+  /** Below the coordinators' limit on unanswered adds to one key. */
+  private static final int HOLDERS_PER_STALLED_KEY = 250;
+
   final DeadlockFixture fixture;
   final List<ScriptedTransaction> members = new ArrayList<>();
   final List<ScriptedTransaction> stalledHolders = new ArrayList<>();
   private final int holderCount;
   private final Key counter;
-  private final Key stalledKey;
+  private final Key[] stalledKeys;
 
   HotCounterCycle(long seed, int oneWayDelayMs, Stall stall, int holderCount) {
     this.holderCount = holderCount;
     fixture = DeadlockFixture.createWithFixedLeaders(seed, oneWayDelayMs);
     counter = fixture.cluster.findKey(1, "counter");
-    stalledKey = fixture.cluster.findKey(STALLED_SHARD_ID, "stalled");
+    stalledKeys = new Key[holderCount / HOLDERS_PER_STALLED_KEY];
+    Arrays.setAll(stalledKeys, i -> fixture.cluster.findKey(STALLED_SHARD_ID, "stalled" + i));
     if (stall == Stall.LOCK_WAIT) {
-      fixture.beginHolder(stalledKey);
+      fixture.beginHolder(stalledKeys);
     } else {
       int voterId = fixture.cluster.getLeaderId(STALLED_SHARD_ID);
       fixture
@@ -109,8 +115,7 @@ final class HotCounterCycle {
   private void closeCycleThroughTwoCounters() {
     Key secondCounter = fixture.cluster.findKey(2, "counter");
     Runnable endConvoy = startConvoy(counter, secondCounter);
-    startStalledHolders(counter);
-    startStalledHolders(secondCounter);
+    startStalledHolders(counter, secondCounter);
     Map<Long, Integer> delayedShardByAge = new TreeMap<>();
     delayedShardByAge.put(fixture.allocateAge(), 1);
     delayedShardByAge.put(fixture.allocateAge(), 2);
@@ -146,12 +151,30 @@ final class HotCounterCycle {
     };
   }
 
-  private void startStalledHolders(Key heldCounter) {
+  private void startStalledHolders(Key... counters) {
     for (int i = 0; i < holderCount; i++) {
-      stalledHolders.add(startAdds(fixture.allocateAge(), heldCounter, stalledKey));
+      for (Key heldCounter : counters) {
+        stalledHolders.add(
+            startAdds(fixture.allocateAge(), heldCounter, stalledKeys[i % stalledKeys.length]));
+      }
       if (i % ADDS_PER_MS == 0) {
         fixture.simulator.runForMs(1);
       }
+    }
+    for (Key heldCounter : counters) {
+      int shardId = fixture.cluster.getMap().findShard(heldCounter.getSlot()).id();
+      LockTable<?> table =
+          fixture
+              .cluster
+              .getServer(fixture.cluster.getLeaderId(shardId))
+              .findShard(shardId)
+              .getLockTable();
+      fixture.simulator.runUntil(
+          holderCount + " holders",
+          5000,
+          () ->
+              table.findLock(heldCounter) != null
+                  && table.findLock(heldCounter).getHoldCount() >= holderCount);
     }
     deliverRequests();
   }
