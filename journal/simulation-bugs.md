@@ -27,3 +27,10 @@ After the fix, 100,000 new seeds passed on `52d1ebf`: 50,000 from 5000000 and 50
 100,000 new seeds passed: 12,000 from 21,000,000, 16,500 each from 31,000,000 and 32,000,000, 12,000 from -22,000,000,
 10,000 each from -33,000,000 and -34,000,000, and 11,500 early-release seeds of each sign (2,500 from 1,000,023,000,000
 and -1,000,024,000,000, and 9,000 from 1,000,035,000,000 and -1,000,036,000,000).
+
+## A leader could not reach its own permit pool
+
+Seed 7300142, while the wall clock guard was being added: the final read got `LOCK_TIMEOUT` on a free key. The leader of
+the pool's shard sent its permit requests to the leader that its router presumed, a server that no longer had a replica.
+Only a coordinator's search or a map change corrects that presumption, and the fallback to a shard's own pool excluded
+the pool's shard. A leader now addresses its own shard directly. `ContentionAdmissionTest` scripts it.

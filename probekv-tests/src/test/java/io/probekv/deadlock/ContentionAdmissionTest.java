@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.SimServer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +110,36 @@ class ContentionAdmissionTest {
                 !(envelope.message() instanceof ShardMessage.PermitMessage message
                     && message.shardId() == 1));
     assertGrantWithin(2200);
+  }
+
+  @Test
+  void leaderReachesItsOwnPoolWhileItsRouterPresumesAnotherLeader() {
+    holders.forEach(ScriptedTransaction::rollBack);
+    Key poolShardKey = fixture.cluster.findKey(1, "wallet");
+    ScriptedTransaction deep = fixture.beginHolder(Key.of("first"));
+    fixture.awaitGrant(deep.lockExclusive(Key.of("second")));
+    fixture.awaitGrant(deep.lockExclusive(poolShardKey));
+    deep.rollBack();
+    SimServer leader = fixture.cluster.getServer(fixture.cluster.getLeaderId(1));
+    int staleLeaderId =
+        fixture.cluster.getServers().stream()
+            .filter(server -> server.findShard(1) == null)
+            .findFirst()
+            .orElseThrow()
+            .getId();
+    leader
+        .getProcess()
+        .getLoop(0)
+        .submitTask(() -> leader.getNode(1).getRouter().recordLeader(1, staleLeaderId));
+    fixture.simulator.runForMs(100);
+
+    assertThat(
+            fixture.awaitFirstGrant(
+                List.of(
+                    fixture
+                        .beginTransaction(staleLeaderId, fixture.allocateAge())
+                        .lockExclusive(poolShardKey))))
+        .isLessThan(20);
   }
 
   private ScriptedTransaction beginTransaction() {

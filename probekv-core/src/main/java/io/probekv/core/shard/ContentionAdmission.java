@@ -273,7 +273,7 @@ final class ContentionAdmission {
   }
 
   private void sendToPool(PermitMessage message) {
-    int leaderId = leadership.environment.router.getLeader(message.shardId());
+    int leaderId = leadership.getLeaderId(message.shardId());
     if (leaderId != 0) {
       loop.send(leaderId, message);
     }

@@ -36,6 +36,16 @@ final class Leadership {
   }
 
   /**
+   * Returns the presumed leader of {@code targetShardId}, or 0. The router can be wrong even about
+   * this shard.
+   */
+  int getLeaderId(int targetShardId) {
+    return targetShardId == shardId
+        ? loop.getServerId()
+        : environment.router.getLeader(targetShardId);
+  }
+
+  /**
    * Returns the highest slot that {@code call} locks. A split moves only a shard's highest slots.
    */
   static int getMaxSlot(ShardMessage.LockingCall call) {

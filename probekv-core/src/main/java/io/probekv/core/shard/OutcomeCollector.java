@@ -125,10 +125,7 @@ final class OutcomeCollector {
   private void sendQuery(int shardId) {
     ShardMessage query =
         new ShardMessage.QueryUnresolved(shardId, leadership.shardId, roundTimestamp);
-    int leaderId =
-        shardId == leadership.shardId
-            ? leadership.loop.getServerId()
-            : leadership.environment.router.getLeader(shardId);
+    int leaderId = leadership.getLeaderId(shardId);
     if (attemptCount == 1 && leaderId != 0) {
       leadership.loop.send(leaderId, query);
     } else {
