@@ -74,7 +74,8 @@ class Server:
         return sum(float(line.split()[-1]) for line in lines)
 
     def send_signal(self, signal_number: int) -> None:
-        assert self.process, f"server {self.address} is not running"
+        if not self.process:
+            raise ProcessLookupError(f"server {self.address} is not running")
         self.process.send_signal(signal_number)
 
     def block_peers(self, peers: list["Server"]) -> None:
@@ -159,10 +160,11 @@ class Cluster:
         self, servers: list[Server], recovery_s: float, signal_number: int = signal.SIGKILL
     ) -> None:
         self.set_availability(servers, False, recovery_s)
-        for server in servers:
+        running = [server for server in servers if server.process]
+        for server in running:
             self._record_liveness(server)
             server.send_signal(signal_number)
-        for server in servers:
+        for server in running:
             assert server.process
             await asyncio.to_thread(server.process.wait, OPERATION_TIMEOUT_S)
             server.process = None

@@ -16,6 +16,7 @@ PAYMENT_INTERVAL_S = 0.05
 PAYMENT_TIMEOUT_S = 5
 RETRY_DELAY_S = 0.1
 WINDOW_S = 5
+# A share of all arrivals. 6% of them are reads, so this requires about 96% of the payments.
 MIN_COMMITTED_SHARE = 0.9
 
 

@@ -25,7 +25,7 @@ class FleetRule(Enum):
     DISK = "a server with an empty or old disk keeps its id and recovers its replicas"
     PLACEMENT_DOWN = "without the placement group, payments on shards with a majority commit"
     AVAILABLE = "at other times too, such a payment commits within 5 s"
-    THROUGHPUT = "the benchmark commits 90% of its payments in every 5 s with all majorities"
+    THROUGHPUT = "commits are 90% of the benchmark's arrivals in every 5 s with all majorities"
     IDLE_MESSAGES = "idle messages per server do not grow with the cluster"
     IDLE_MAP_UPDATES = "idle placement messages per server do not grow with the cluster"
     IDLE_THREADS = "threads per server do not grow with the cluster"

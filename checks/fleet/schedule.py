@@ -104,6 +104,9 @@ async def record_run(launcher: Path, directory: Path, base_port: int) -> None:
         with open_cluster("grown") as cluster:
             await cluster.initialize_servers(INITIAL_SERVER_COUNT)
             await run_load(cluster, directory / HISTORY_FILE)
-            # Shards exchange messages about a commit's outcome for over 13 s.
-            await record_idle_usage(cluster, "grown", delay_s=35)
-            log.add_event("end", status=await cluster.fetch_status())
+            try:
+                # Shards exchange messages about a commit's outcome for over 13 s.
+                await record_idle_usage(cluster, "grown", delay_s=35)
+                log.add_event("end", status=await cluster.fetch_status())
+            except OSError as error:
+                log.add_event("phase", description=f"after the load: {error}", is_complete=False)
