@@ -73,7 +73,7 @@ final class BalancePlanner {
         continue;
       }
       for (int voterId : reports.getCurrentVoters(shard)) {
-        if (voterId != serverId && reports.isWarmedUp(voterId)) {
+        if (voterId != serverId && canTransfer(shard, serverId, voterId)) {
           candidates.add(
               new Candidate(shard, voterId, load.computeTransferGain(shard, serverId, voterId)));
         }
@@ -87,12 +87,27 @@ final class BalancePlanner {
     return best != null;
   }
 
+  /** Excludes the transfers that {@link SheddingPlanner} would undo. */
+  private boolean canTransfer(ShardInfo shard, int senderId, int receiverId) {
+    if (!reports.isWarmedUp(receiverId)
+        || (reports.isOnMeasuredLoop(shard, receiverId)
+            && UtilizationMeter.isBusierThan(
+                reports.getBusyPercent(receiverId), reports.getBusyPercent(senderId)))) {
+      return false;
+    }
+    return load.isDominant(shard)
+        ? load.leadsOtherDominantShard(senderId, shard) && reports.canLeadDominantShard(receiverId)
+        : !load.isLoopReserved(receiverId, shard);
+  }
+
   private void moveReplica(ServerInfo server) {
     List<Double> loads = getSortedLoads(server.zone());
     double medianLoad = (loads.get((loads.size() - 1) / 2) + loads.get(loads.size() / 2)) / 2;
     double senderLoad = load.getReplicaLoad(server.id());
     double maxReceiverLoad =
-        senderLoad > medianLoad * OUTLIER_FACTOR ? senderLoad : medianLoad / OUTLIER_FACTOR;
+        senderLoad > medianLoad * OUTLIER_FACTOR || load.hasDominantReplica(server.id())
+            ? senderLoad
+            : medianLoad / OUTLIER_FACTOR;
     List<Integer> receivers =
         getReceivers(server.zone()).stream()
             .filter(this::isAvailable)

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The load of each server and loop as it will be after the actions in progress, for one plan.
@@ -38,6 +39,13 @@ final class LoadModel {
   /** Fewer commits per second do not batch, whatever the median. */
   private static final double MIN_HOT_RATE = 250;
 
+  /**
+   * A dominant shard has this many times the median rate: twice that of a typical server's replicas
+   * together.
+   */
+  private static final double DOMINANT_RATE_FACTOR = 24;
+
+  private static final double MIN_DOMINANT_RATE = 1000;
   private static final double COMMON_PEER_FACTOR = 0.9;
 
   private static final class ServerLoad {
@@ -60,16 +68,20 @@ final class LoadModel {
   private final Map<Integer, ServerLoad> servers = new HashMap<>();
   private final double weightPerSlot;
   private final double hotRate;
+  private final double dominantRate;
 
   LoadModel(ClusterMap map, ReportTable reports, ActionTable actions) {
     this.reports = reports;
     this.actions = actions;
     double[] rates =
         map.shards().stream()
-            .mapToDouble(shard -> reports.getCommitsPerSecond(shard.id()))
+            .filter(shard -> reports.hasRate(shard.id()))
+            .mapToDouble(this::getRate)
             .sorted()
             .toArray();
-    hotRate = Math.max(MIN_HOT_RATE, rates[rates.length / 2]);
+    double medianRate = rates.length == 0 ? 0 : rates[rates.length / 2];
+    hotRate = Math.max(MIN_HOT_RATE, medianRate);
+    dominantRate = Math.max(MIN_DOMINANT_RATE, DOMINANT_RATE_FACTOR * medianRate);
     double totalRate = Arrays.stream(rates).map(this::computeRateWeight).sum();
     weightPerSlot =
         Math.max(totalRate * DATA_SHARE, MIN_DATA_WEIGHT_PER_SERVER * map.servers().size())
@@ -118,6 +130,47 @@ final class LoadModel {
     return getServer(serverId).shards;
   }
 
+  /** Returns the shards that {@code serverId} is planned to lead, by descending rate. */
+  List<ShardInfo> listLedShards(int serverId) {
+    return getShards(serverId).stream()
+        .filter(shard -> actions.getPlannedLeader(shard) == serverId)
+        .sorted(Comparator.comparingDouble(this::getRate).reversed())
+        .toList();
+  }
+
+  double getRate(ShardInfo shard) {
+    return reports.getCommitsPerSecond(shard.id());
+  }
+
+  boolean isDominant(ShardInfo shard) {
+    return getRate(shard) >= dominantRate;
+  }
+
+  boolean hasDominantReplica(int serverId) {
+    return getShards(serverId).stream().anyMatch(this::isDominant);
+  }
+
+  boolean leadsOtherDominantShard(int serverId, ShardInfo shard) {
+    return streamOtherDominantShards(serverId, shard).findAny().isPresent();
+  }
+
+  /**
+   * Returns whether the loop of {@code shard} on {@code serverId} leads another, dominant shard.
+   */
+  boolean isLoopReserved(int serverId, ShardInfo shard) {
+    return streamOtherDominantShards(serverId, shard)
+        .anyMatch(other -> (other.id() - shard.id()) % reports.getLoopCount(serverId) == 0);
+  }
+
+  private Stream<ShardInfo> streamOtherDominantShards(int leaderId, ShardInfo shard) {
+    return getShards(leaderId).stream()
+        .filter(
+            other ->
+                other.id() != shard.id()
+                    && isDominant(other)
+                    && actions.getPlannedLeader(other) == leaderId);
+  }
+
   /** Returns the weight of the server's replicas per loop, without leaderships. */
   double getReplicaLoad(int serverId) {
     return computeMean(getServer(serverId).replicaWeights);
@@ -127,9 +180,11 @@ final class LoadModel {
    * Returns the fraction by which a transfer would lower the load that the shard's leader meets.
    */
   double computeTransferGain(ShardInfo shard, int senderId, int receiverId) {
+    // A dominant shard makes any leader look slow.
+    double slowdownRatio =
+        isDominant(shard) ? 1 : reports.getSlowdown(receiverId) / reports.getSlowdown(senderId);
     return 1
-        - reports.getSlowdown(receiverId)
-            / reports.getSlowdown(senderId)
+        - slowdownRatio
             * computeEffectiveLoad(
                 getServer(receiverId).totalWeights, shard, LEADER_FACTOR * getReplicaWeight(shard))
             / computeEffectiveLoad(getServer(senderId).totalWeights, shard, 0);

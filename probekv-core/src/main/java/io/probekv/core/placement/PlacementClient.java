@@ -29,10 +29,11 @@ final class PlacementClient {
   private final ServerMap serverMap;
   private final List<List<GroupReport>> groupsByLoop;
   private final long startMs;
-  private final RateMeter busyMeter;
+  private final UtilizationMeter utilization;
   private long nextReportMs;
   private int lastRecipientId;
   private int unansweredCount;
+  private int reportedBusyPercent;
   private boolean isReportRequested = true;
   private boolean isStopping;
 
@@ -42,7 +43,7 @@ final class PlacementClient {
     this.serverMap = serverMap;
     groupsByLoop = new ArrayList<>(Collections.nCopies(loop.getLoopCount(), List.of()));
     startMs = loop.getMonotonicMs();
-    busyMeter = new RateMeter(startMs, loop.getBusyMs());
+    utilization = new UtilizationMeter(startMs, loop.getBusyMs());
   }
 
   /**
@@ -69,6 +70,8 @@ final class PlacementClient {
   }
 
   void tick() {
+    utilization.recordSample(loop.getMonotonicMs(), loop.getBusyMs());
+    isReportRequested |= utilization.hasRisenSince(reportedBusyPercent);
     if (loop.getMonotonicMs() >= nextReportMs || (isReportRequested && unansweredCount == 0)) {
       if (unansweredCount > 0) {
         router.suspectPlacementLeader(lastRecipientId);
@@ -80,7 +83,8 @@ final class PlacementClient {
   private void sendReport() {
     ClusterMap map = serverMap.getMap();
     long nowMs = loop.getMonotonicMs();
-    long busyMsPerSecond = busyMeter.measureRate(nowMs, loop::getBusyMs);
+
+    reportedBusyPercent = utilization.getBusyPercent();
     lastRecipientId = router.getLeader(PLACEMENT_GROUP_ID);
     loop.send(
         lastRecipientId,
@@ -88,7 +92,7 @@ final class PlacementClient {
             map.version(),
             loop.getLoopCount(),
             nowMs - startMs,
-            (int) (busyMsPerSecond / 10),
+            reportedBusyPercent,
             isStopping,
             groupsByLoop.stream().flatMap(List::stream).toList()));
     isReportRequested = false;

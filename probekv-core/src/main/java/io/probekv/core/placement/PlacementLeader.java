@@ -177,6 +177,7 @@ final class PlacementLeader {
       LoadModel load = new LoadModel(map, reports, actions);
       new RepairPlanner(map, reports, actions, load).planRepairs();
       if (settings.isBalancingEnabled()) {
+        new SheddingPlanner(map, reports, actions, load).planShedding();
         splitPlanner.planGrowthSplits();
         new BalancePlanner(map, reports, actions, load).planBalance();
       }

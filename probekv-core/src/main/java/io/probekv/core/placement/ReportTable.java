@@ -31,6 +31,23 @@ final class ReportTable {
    */
   private static final double FALLING_RATE_WEIGHT = 0.01;
 
+  /** The assumed share of a loop that one leadership takes, until reports show its effect. */
+  private static final int LEADERSHIP_PERCENT = 8;
+
+  private static final long UTILIZATION_LAG_MS = 1000;
+
+  /** After a rise of the whole cluster's load, the other servers report theirs within this time. */
+  private static final long MIN_SATURATED_MS = 400;
+
+  /** A saturated leader limits a shard that commits less than this share of its average rate. */
+  private static final double LIMITED_RATE_SHARE = 0.75;
+
+  /** Longer than a failover lowers the measured rate. */
+  private static final long MIN_LIMITED_MS = 2500;
+
+  /** How long a server that was too slow for a dominant shard is not given one again. */
+  private static final long SLOW_LEADER_EXCLUSION_MS = 10 * 60_000;
+
   private static final class ServerEntry {
     @Nullable ServerReport report;
     long reportMs;
@@ -40,6 +57,14 @@ final class ReportTable {
 
     boolean isUp;
     boolean isActive;
+
+    /** The reported utilization, or the expected one until a report reflects recent shedding. */
+    int busyPercent;
+
+    long saturatedSinceMs = Long.MAX_VALUE;
+
+    long lastTransferMs;
+    long slowLeaderUntilMs;
     final SlowdownEstimate slowdown = new SlowdownEstimate();
   }
 
@@ -47,6 +72,24 @@ final class ReportTable {
     long term;
     List<Integer> currentVoters = List.of();
     double commitsPerSecond = -1;
+
+    /** How long the reports of this term have shown a saturated leader and a low rate. */
+    long limitedMs;
+
+    long limitedSinceMs = Long.MAX_VALUE;
+
+    void recordRate(long sample) {
+      double weight = sample > commitsPerSecond ? RISING_RATE_WEIGHT : FALLING_RATE_WEIGHT;
+      commitsPerSecond =
+          commitsPerSecond < 0
+              ? (double) sample
+              : commitsPerSecond + weight * (sample - commitsPerSecond);
+    }
+
+    void recordLimitation(boolean isLimited, long nowMs) {
+      limitedSinceMs = isLimited ? Math.min(limitedSinceMs, nowMs) : Long.MAX_VALUE;
+      limitedMs = isLimited ? nowMs - limitedSinceMs : 0;
+    }
   }
 
   private final Loop loop;
@@ -73,22 +116,72 @@ final class ReportTable {
     server.report = report;
     server.reportMs = loop.getMonotonicMs();
     server.silentSinceMs = server.reportMs;
-    for (GroupReport groupReport : report.groups()) {
-      GroupEntry group = getGroup(groupReport.group().id());
-      if (groupReport.group().term() < group.term) {
-        continue;
-      }
-      group.term = groupReport.group().term();
-      group.currentVoters = groupReport.currentVoters();
-      long sample = groupReport.commitsPerSecond();
-      if (sample != RateMeter.UNKNOWN_RATE) {
-        double weight = sample > group.commitsPerSecond ? RISING_RATE_WEIGHT : FALLING_RATE_WEIGHT;
-        group.commitsPerSecond =
-            group.commitsPerSecond < 0
-                ? (double) sample
-                : group.commitsPerSecond + weight * (sample - group.commitsPerSecond);
-      }
+    if (server.reportMs - server.lastTransferMs >= UTILIZATION_LAG_MS) {
+      server.busyPercent = report.busyPercent();
+      server.saturatedSinceMs =
+          report.busyPercent() >= UtilizationMeter.SATURATED_PERCENT
+              ? Math.min(server.saturatedSinceMs, server.reportMs)
+              : Long.MAX_VALUE;
     }
+    for (GroupReport groupReport : report.groups()) {
+      recordGroup(groupReport, report.busyPercent());
+    }
+  }
+
+  private void recordGroup(GroupReport report, int leaderBusyPercent) {
+    GroupEntry group = getGroup(report.group().id());
+    if (report.group().term() < group.term) {
+      return;
+    }
+    long sample = report.commitsPerSecond();
+    group.recordLimitation(
+        report.group().term() == group.term
+            && leaderBusyPercent >= UtilizationMeter.SATURATED_PERCENT
+            && sample < LIMITED_RATE_SHARE * group.commitsPerSecond,
+        loop.getMonotonicMs());
+    group.term = report.group().term();
+    group.currentVoters = report.currentVoters();
+    if (sample != RateMeter.UNKNOWN_RATE) {
+      group.recordRate(sample);
+    }
+  }
+
+  /**
+   * Returns the utilization of the server's loop 0, with the expected effect of recent shedding.
+   */
+  int getBusyPercent(int serverId) {
+    return getServer(serverId).busyPercent;
+  }
+
+  boolean isSaturated(int serverId) {
+    ServerEntry server = getServer(serverId);
+    return server.busyPercent >= UtilizationMeter.SATURATED_PERCENT
+        && loop.getMonotonicMs() - server.saturatedSinceMs >= MIN_SATURATED_MS;
+  }
+
+  void anticipateTransfer(int senderId, int receiverId) {
+    ServerEntry sender = getServer(senderId);
+    ServerEntry receiver = getServer(receiverId);
+    sender.busyPercent -= LEADERSHIP_PERCENT;
+    receiver.busyPercent += LEADERSHIP_PERCENT;
+    sender.lastTransferMs = loop.getMonotonicMs();
+    receiver.lastTransferMs = sender.lastTransferMs;
+  }
+
+  /**
+   * Returns whether the group's leader stays saturated although it commits less than the group used
+   * to.
+   */
+  boolean isLimitedByLeader(int groupId) {
+    return getGroup(groupId).limitedMs >= MIN_LIMITED_MS;
+  }
+
+  void markSlowLeader(int serverId) {
+    getServer(serverId).slowLeaderUntilMs = loop.getMonotonicMs() + SLOW_LEADER_EXCLUSION_MS;
+  }
+
+  boolean canLeadDominantShard(int serverId) {
+    return loop.getMonotonicMs() >= getServer(serverId).slowLeaderUntilMs;
   }
 
   /**
@@ -131,6 +224,10 @@ final class ReportTable {
     return getServer(serverId).slowdown.getFactor();
   }
 
+  void recordShedLeadership(int serverId) {
+    getServer(serverId).slowdown.recordShedLeadership();
+  }
+
   boolean isUp(int serverId) {
     return getServer(serverId).isUp;
   }
@@ -159,6 +256,15 @@ final class ReportTable {
   int getLoopCount(int serverId) {
     ServerReport report = getServer(serverId).report;
     return report == null ? 1 : report.loopCount();
+  }
+
+  /** Servers report the utilization of loop 0 only. */
+  boolean isOnMeasuredLoop(ShardInfo shard, int serverId) {
+    return shard.id() % getLoopCount(serverId) == 0;
+  }
+
+  boolean hasRate(int groupId) {
+    return getGroup(groupId).commitsPerSecond >= 0;
   }
 
   double getCommitsPerSecond(int groupId) {

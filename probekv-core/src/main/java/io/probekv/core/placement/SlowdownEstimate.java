@@ -8,11 +8,15 @@ package io.probekv.core.placement;
  * load returns only on trial.
  */
 final class SlowdownEstimate {
-  private static final int SATURATED_PERCENT = 80;
-  private static final int MIN_EXCESS_PERCENT = 15;
+
   private static final double RISE_PER_SECOND = 1.03;
   private static final double FALL_PER_SECOND = 0.998;
   private static final double MAX_FACTOR = 3;
+
+  /**
+   * Exceeds one leadership's share of a typical server's load, so the balancer does not return it.
+   */
+  private static final double RISE_PER_SHED_LEADERSHIP = 1.15;
 
   private double factor = 1;
 
@@ -20,9 +24,12 @@ final class SlowdownEstimate {
     return factor;
   }
 
+  void recordShedLeadership() {
+    factor = Math.min(MAX_FACTOR, factor * RISE_PER_SHED_LEADERSHIP);
+  }
+
   void recordUtilization(int busyPercent, int medianBusyPercent, long elapsedMs) {
-    boolean isStraggler =
-        busyPercent >= Math.max(SATURATED_PERCENT, medianBusyPercent + MIN_EXCESS_PERCENT);
+    boolean isStraggler = UtilizationMeter.isBusierThan(busyPercent, medianBusyPercent);
     factor *= StrictMath.pow(isStraggler ? RISE_PER_SECOND : FALL_PER_SECOND, elapsedMs / 1000.0);
     factor = Math.max(1, Math.min(MAX_FACTOR, factor));
   }

@@ -2,11 +2,11 @@ package io.probekv.sim.fleet;
 
 /** The events of a {@link TimelineSimulation}. The zone that is cut off is the first server's. */
 enum FleetFault {
-  /** The leader of the top merchant loses power. */
+  /** The leader of the hottest counter loses power. */
   POWER_LOSS,
   /** Every stopped server starts. */
   RESTART,
-  /** The leader of the top merchant becomes three times slower. */
+  /** The leader of the hottest counter becomes three times slower. */
   SLOW_SERVER,
   /** A zone loses the other zones and the clients. */
   CUT_ZONE,
@@ -17,12 +17,12 @@ enum FleetFault {
   void applyTo(SimFleet fleet) {
     String zone = fleet.getServer(1).machine.zone;
     switch (this) {
-      case POWER_LOSS -> fleet.findTopMerchantLeader().server.cutPower();
+      case POWER_LOSS -> fleet.findHottestLeader().server.cutPower();
       case RESTART ->
           fleet.servers.stream()
               .filter(server -> !server.server.isRunning())
               .forEach(server -> server.startProcess(false));
-      case SLOW_SERVER -> fleet.findTopMerchantLeader().machine.slowdown *= 3;
+      case SLOW_SERVER -> fleet.findHottestLeader().machine.slowdown *= 3;
       case CUT_ZONE ->
           fleet.network.setZoneCut((first, second) -> first.equals(zone) && !second.equals(zone));
       case CUT_PEERS ->

@@ -67,6 +67,10 @@ final class FleetServer {
             server.getNode(0)::handleMessage);
   }
 
+  int countLeaderships() {
+    return server.getNode(0).getReplicaHost().getLeadershipCount();
+  }
+
   SimLoop getLoop() {
     return server.getProcess().getLoop(0);
   }

@@ -51,6 +51,9 @@ final class Machine implements CpuModel {
   /** Multiplies every cost; 1 for a machine of the reference speed. */
   double slowdown;
 
+  /** Also multiplies the cost of turns, but not of packets or pauses. */
+  double loopSlowdown = 1;
+
   private final SplittableRandom random;
   private final TurnPacer pacer = new TurnPacer(0, 0);
   private final NetworkDelayFilter networkDelay = new NetworkDelayFilter();
@@ -98,6 +101,7 @@ final class Machine implements CpuModel {
     long durationMicros =
         (long)
             (slowdown
+                * loopSlowdown
                 * (turnWorkMicros
                     + TURN_MICROS
                     + taskCount * TASK_MICROS
@@ -194,6 +198,10 @@ final class Machine implements CpuModel {
         drawMicros(meanIntervalMicros),
         () -> {
           long pauseMicros = drawMicros(meanMicros * slowdown);
+          // As on a real loop, a pause during a turn counts as busy time.
+          if (loopBusyUntilMicros > simulator.getNowMicros()) {
+            loopBusyMicros += pauseMicros;
+          }
           loopBusyUntilMicros =
               Math.max(loopBusyUntilMicros, simulator.getNowMicros()) + pauseMicros;
           if (stopsPackets) {

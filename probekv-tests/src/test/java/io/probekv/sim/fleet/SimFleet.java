@@ -12,6 +12,7 @@ import io.probekv.bench.payments.PaymentWorkload;
 import io.probekv.core.placement.InitialMap;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.sim.PoissonArrivals;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.placement.SimPayments;
@@ -29,6 +30,7 @@ final class SimFleet {
   static final String CLIENT_ZONE = "clients";
   private static final int SERVERS_PER_CLIENT = 6;
   private static final double CLIENT_SLOWDOWN = 0.5;
+  private static final int MAX_HOTTEST_FEE_COUNT = 9;
 
   final MachineNetwork network;
   final List<FleetServer> servers = new ArrayList<>();
@@ -86,11 +88,18 @@ final class SimFleet {
         .orElseThrow();
   }
 
-  FleetServer findTopMerchantLeader() {
-    return getServer(
-        getMap()
-            .findShard(accounts.getBalanceKey(accounts.getId(AccountKind.MERCHANT, 0)).getSlot())
-            .leaderHint());
+  /**
+   * Returns the shard of the top merchant, or of a fee account if there are few enough to be
+   * hotter.
+   */
+  ShardInfo findHottestShard() {
+    AccountKind kind =
+        accounts.feeCount() <= MAX_HOTTEST_FEE_COUNT ? AccountKind.FEE : AccountKind.MERCHANT;
+    return getMap().findShard(accounts.getBalanceKey(accounts.getId(kind, 0)).getSlot());
+  }
+
+  FleetServer findHottestLeader() {
+    return getServer(findHottestShard().leaderHint());
   }
 
   void setPaymentRate(double paymentsPerSecond) {

@@ -1,5 +1,6 @@
 package io.probekv.sim.fleet;
 
+import io.probekv.protocol.cluster.ShardInfo;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,12 +14,14 @@ final class TimelineReport {
 
   private final SimFleet fleet;
   private final boolean listsMessages;
+  private final boolean listsHotReplicas;
   private final long[] loopBusyMs;
   private final long[] packetBusyMs;
 
-  TimelineReport(SimFleet fleet, boolean listsMessages) {
+  TimelineReport(SimFleet fleet, boolean listsMessages, boolean listsHotReplicas) {
     this.fleet = fleet;
     this.listsMessages = listsMessages;
+    this.listsHotReplicas = listsHotReplicas;
     loopBusyMs = fleet.servers.stream().mapToLong(server -> server.machine.getBusyMs()).toArray();
     packetBusyMs =
         fleet.servers.stream().mapToLong(server -> server.machine.getPacketBusyMs()).toArray();
@@ -27,6 +30,7 @@ final class TimelineReport {
   }
 
   void printSecond(int second, ClientResults results) {
+    String hotReplicas = listsHotReplicas ? describeHotReplicas() : "";
     Map<String, Long> messageCounts = new TreeMap<>();
     fleet.servers.forEach(server -> server.drainMessageCounts(messageCounts));
     System.out.printf(
@@ -44,6 +48,7 @@ final class TimelineReport {
             .max()
             .orElseThrow(),
         results.getCounts());
+    System.out.print(hotReplicas);
     if (listsMessages) {
       System.out.println(
           messageCounts.entrySet().stream()
@@ -52,6 +57,28 @@ final class TimelineReport {
               .map(Object::toString)
               .collect(Collectors.joining(" ", "       ", "")));
     }
+  }
+
+  private String describeHotReplicas() {
+    ShardInfo shard = fleet.findHottestShard();
+    return shard.replicas().stream()
+        .map(fleet::getServer)
+        .filter(server -> server.server.isRunning())
+        .map(this::describeServer)
+        .collect(
+            Collectors.joining(
+                "; ", "       leader " + shard.leaderHint() + "; ", System.lineSeparator()));
+  }
+
+  private String describeServer(FleetServer server) {
+    int serverId = server.server.getId();
+    return String.format(
+        Locale.ROOT,
+        "server %d: %d%%, leads %d of %d",
+        serverId,
+        (server.machine.getBusyMs() - loopBusyMs[serverId - 1]) / 10,
+        server.countLeaderships(),
+        server.server.getStatuses().size());
   }
 
   void printStep(int rate, int seconds, ClientResults results) {

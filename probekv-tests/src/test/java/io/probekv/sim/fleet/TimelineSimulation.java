@@ -40,6 +40,17 @@ public final class TimelineSimulation implements Runnable {
   @Option(names = "--messages", description = "List each second's most frequent message types.")
   boolean listsMessages;
 
+  @Option(
+      names = "--hot-replicas",
+      description = "List each second's load on the servers of the hottest counter.")
+  boolean listsHotReplicas;
+
+  @Option(
+      names = "--fee-accounts",
+      description =
+          "The number of fee accounts, or 0 for 64 per 400 servers. With 1, 39 servers at 14600/s have as hot a counter as 400 at 150000/s.")
+  int feeAccountCount;
+
   @Option(names = "--seed")
   long seed = 1;
 
@@ -50,10 +61,14 @@ public final class TimelineSimulation implements Runnable {
             seed,
             serverCount,
             maxSlowdown,
-            new Accounts(scaleCount(40_000_000), 10_000, scaleCount(64), scaleCount(2_000)));
+            new Accounts(
+                scaleCount(40_000_000),
+                10_000,
+                feeAccountCount > 0 ? feeAccountCount : scaleCount(64),
+                scaleCount(2_000)));
     fleet.setCycleRate(scaleCount(100));
     fleet.startHotKeyWaiters(scaleCount(500));
-    TimelineReport report = new TimelineReport(fleet, listsMessages);
+    TimelineReport report = new TimelineReport(fleet, listsMessages, listsHotReplicas);
     int second = 0;
     for (String text : steps) {
       int rate = Integer.parseInt(text.split(":", -1)[0]);

@@ -1,0 +1,42 @@
+package io.probekv.core.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.peer.PlacementMessage;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HotShardPlanningTest {
+  private final PlannerFixture fixture = new PlannerFixture(18);
+
+  @Test
+  void dominantShardKeepsItsSaturatedLeaderAndLosesItsNeighbours() {
+    int leaderId = fixture.getShard(1).leaderHint();
+    fixture.ratesByShard.put(1, 12_000L);
+    fixture.busyPercentByServer = serverId -> serverId == leaderId ? 99 : 40;
+    for (int second = 0; second < 300; second++) {
+      fixture.runForSeconds(1);
+      assertThat(fixture.getShard(1).leaderHint()).isEqualTo(leaderId);
+    }
+    for (int serverId : fixture.getShard(1).replicas()) {
+      assertThat(fixture.listShardIds(serverId)).containsExactly(1);
+    }
+  }
+
+  @Test
+  void dominantLeadershipLeavesEachSlowServerOnceAndDoesNotReturn() {
+    fixture.ratesByShard.put(1, 12_000L);
+    fixture.runForSeconds(60);
+    fixture.directives.clear();
+    List<Integer> followerIds = new ArrayList<>(fixture.getShard(1).replicas());
+    followerIds.remove(Integer.valueOf(fixture.getShard(1).leaderHint()));
+    fixture.ratesByShard.put(1, 6_000L);
+    fixture.busyPercentByServer =
+        serverId -> serverId == fixture.getShard(1).leaderHint() ? 100 : 40;
+    fixture.runForSeconds(1200);
+    assertThat(fixture.directives)
+        .map(directive -> ((PlacementMessage.TransferLeader) directive).targetServerId())
+        .containsExactlyInAnyOrderElementsOf(followerIds);
+  }
+}
