@@ -100,3 +100,7 @@ one add holder makes a key hot and most writes are adds: 214,893 victims, no pha
 
 The limit on adds in flight, which arrived meanwhile, silently cut the scenario to 1,020 holders, because all of them
 stalled on one key. They now stall on many keys, and the scenario waits for the number of holds.
+
+`bin/simulate timeline --rate 150000:9 --fault 4=CUT_ZONE --messages` ran once each on `2808d46` and `ab269c6`, which also
+adds the wall clock guard. The three seconds from the cut had 5,781,558 and 5,772,026 messages. Both runs exhausted their
+5 GiB heap in the next second.
