@@ -317,3 +317,81 @@ The first test of the cycle limit expected `LOCK_TIMEOUT` for 2,049 members, as 
 The limit applies to the paths that are forwarded, and joining two of them can close a cycle of up to 4,094 edges. The
 document was corrected, and the test asserts both bounds: 2,048 members are detected, and 4,096 time out.
 That second case first waited 30 s for the fixture's 120 s lock timeout; it now uses the server's default of 10 s.
+
+## Fleet check
+
+Joins, rebuilds, balancing and the loss of the placement group had no independent check on real processes. `checks/fleet` adds one, by a model that wrote none of the product. docs/testing.md has the schedule and the limits, which were committed with the seed before the first run.
+
+| Promise | Rules |
+|---|---|
+| The five promises of docs/guarantees.md | The 21 transaction rules, `AUDIT` |
+| A server joins with a seed and a zone; ids are not reused | `JOIN` |
+| Drain, cancel and remove, and their refusal with three servers | `DRAIN`, `REMOVE`, `REFUSAL` |
+| A dead server's replicas are rebuilt in its zone, after the delay and throttled | `REBUILD`, `ZONES`, `THROTTLE` |
+| The loss of a zone, or of over a third of one, starts no rebuild | `ZONE_LOSS` |
+| The hottest shards do not share a server | `HOT_LEADERS`, `HOT_REPLICAS` |
+| Shards split online as the cluster grows | `GROWTH`, `THROUGHPUT` |
+| Payments, elections and disk replacement continue without the placement group | `PLACEMENT_DOWN`, `DISK` |
+| Payments resume within 5 s of a server's failure, and 10 s of a zone's | `AVAILABLE`, `THROUGHPUT` |
+| Empty and old disks, and a restart of all servers, need no operator | `DISK`, `SCHEDULE`, `NO_CRASH`, `HEALTHY` |
+| Idle traffic, threads and map updates do not grow; connections open on demand | `IDLE_*`, `CONNECTIONS` |
+
+It does not check more than 24 servers, the latency SLO, large snapshots and their byte rate, the default rebuild delay, several loops, or the balancing of slow servers.
+
+### Decisions
+
+- **18 servers without the optimizing compiler.** In a calibration, 24 servers with it saturated 12 CPUs for 80 s at 500 payments a second. The chosen setup leaves about 23% idle.
+- **Half a zone.** When a whole zone is down, no server may receive its replicas, so that case says little about the guard. With the guard removed it caused 4 repair moves, which passed, and half a zone caused 39.
+- **Payments on known slots.** Two placement replicas can also be a shard's majority. The check computes each key's slot and exempts only payments on those shards. The hash is undocumented and was taken from the source.
+
+### Results
+
+Both runs used 12 CPUs of a shared machine, and **both are `FAIL`**. The second was run because locking, commits and clocks had changed; it has no fix for the first run's failures.
+
+| | `9a01577` | `aef20f0` |
+|---|---|---|
+| 21 transaction rules, history check and audit | Pass, 366,998 attempts | Pass, 391,454 attempts |
+| Slowest ring | 0.94 s of 8,628 | 1.04 s of 9,125 |
+| `HOT_REPLICAS` | **One server has all three** | Pass |
+| `GROWTH`: most replicas on a server, mean 12 | 19 | **29** |
+| `THROUGHPUT`: failing windows | **1 of 365:** 2,410 of 2,679 | **1 of 367:** 2,291 of 2,640 |
+| `CONNECTIONS`: median at 9 and 24 servers | 6, 6 | **9, 13** |
+| The other 19 fleet rules | Pass | Pass |
+| Private payments judged, with and without the placement group | 8,147 and 521 | 8,331 and 566 |
+| Rebuild of 18 replicas: first and last move after the kill | 21.0 s, 27.2 s | 20.0 s, 24.1 s |
+| Repair moves in the two zone outages | 0 | 0 |
+| Idle messages a second: median at 9, 24 and the grown 18 | 160, 161, 160 | 161, 161, 160 |
+| Threads, likewise | 38, 38, 36 | 38, 38, 36 |
+
+The causes below come from reading the code, and were not isolated.
+
+1. **Hot replicas stay together.** Their leaders separated within 12 s. Their common server shed three cold replicas and then stopped, probably because it was no longer 1.5 times its zone's median. The second run passed with hot shards that started on the three overloaded servers.
+2. **Splits stall payments.** Up to 16 growth splits start together. The worst second committed 377 and 295 of about 500 payments, and the slowest payment took 1.3 s. None failed after retries.
+3. **The first servers shed replicas slowly.** `BalancePlanner` moves a replica only if the server has no leadership to transfer. In the second planted build, whose bugs are elsewhere, one server went from 33 replicas to 32 in 35 s, and from 9 leaderships to 1.
+4. **The clock check opens connections.** Since `415b0ab`, `WallClockGuard` queries two further servers every 100 ms until one answers, and those connections stay open.
+5. **A removed server reported itself ready** while it refused every transaction as "shutting down". `fcb9e64` addresses this; the observation was not repeated.
+
+The last came from a single run of `84a90ca` outside the command, with ledger payments. Its other steps behaved as documented: growth from one server and one zone to five and three, the refusal to empty a zone, a return after a rebuild, a rebuild forced by `remove`, `vouch`, and repeated `remove` and `split --slot`.
+
+### Can the fleet rules fail?
+
+Two scratch builds of `9a01577` had planted bugs, the second those of the last three rows.
+
+| Planted bug | Failing rules |
+|---|---|
+| Three shards a server | `GROWTH` |
+| Load ignores commits | `HOT_LEADERS`, `HOT_REPLICAS` |
+| Half the rebuild delay | `REBUILD` |
+| No cluster limit on moves | `THROTTLE`, with 12 at once |
+| Two replicas may share a zone | `ZONES`, `ZONE_LOSS`, `SCHEDULE` |
+| Every report also queries all servers; a thread per peer | The three `IDLE_*` rules, `CONNECTIONS` |
+| No guard for the loss of a zone | `ZONE_LOSS` |
+| Admission needs the placement leader | `PLACEMENT_DOWN`, 325 of 330 |
+| A server exits | `NO_CRASH` |
+
+No planted bug exercised `JOIN`, `REFUSAL`, `DRAIN`, `REMOVE`, `DISK`, `AVAILABLE`, `AUDIT` or `HEALTHY`.
+
+### Mistakes in the fleet check
+
+- `THROUGHPUT` was meant to require 90% of the payments, but the timeline's arrivals include 6% reads, so it requires about 96%. Both failing windows would pass the intended limit, at about 96% and 92%. The limit was kept, and only its description was corrected.
+- In the first planted build, a failed phase left servers stopped, and a later phase raised an assertion before any report. Its events were checked separately. Such a run now ends with a report.
