@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** One of 48 coordinators pays into a hot counter, so its window has at least 21 slots. */
+/** One of 96 coordinators pays into a hot counter, so its window has at least 21 slots. */
 class CounterWindowTest {
   private static final int MIN_WINDOW_SIZE = 21;
   private static final int HOT_SHARD_ID = 1;
@@ -35,7 +35,7 @@ class CounterWindowTest {
           new SimCluster.Settings(
               12,
               2,
-              4,
+              8,
               NodeSettings.DEFAULT.withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
   private final Simulator simulator = cluster.getSimulator();
   private final SimConnection connection =

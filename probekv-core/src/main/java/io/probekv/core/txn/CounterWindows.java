@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CounterWindows {
   /** Divided among all coordinators, it gives the size of a window whose votes are slow. */
-  private static final int MIN_CLUSTER_SIZE = 1024;
+  private static final int MIN_CLUSTER_SIZE = 2048;
 
   private static final int MIN_SIZE = 3;
 

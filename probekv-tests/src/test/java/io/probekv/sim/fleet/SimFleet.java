@@ -131,13 +131,19 @@ final class SimFleet {
     setPaymentRate(0);
     setCycleRate(0);
     scenarios.forEach(LockScenarios::stopHotKeyWaiters);
-    for (int second = 0;
-        clients.stream().anyMatch(client -> client.getPendingCount() > 0);
-        second++) {
+    for (int second = 0; hasOpenTransactions(); second++) {
       assertThat(second).as("seconds until the last transaction ends").isLessThan(60);
       network.runForMs(1000);
     }
     network.runForMs(5000);
+  }
+
+  private boolean hasOpenTransactions() {
+    return clients.stream().anyMatch(client -> client.getPendingCount() > 0)
+        || servers.stream()
+            .flatMap(server -> server.server.getNodes().stream())
+            .flatMap(node -> node.getShardHost().getShards().stream())
+            .anyMatch(shard -> shard.isLeader() && shard.getStats().preparedCount() > 0);
   }
 
   private void addClient(FleetClient client) {
