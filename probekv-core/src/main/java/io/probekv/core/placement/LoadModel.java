@@ -46,6 +46,11 @@ final class LoadModel {
   private static final double DOMINANT_RATE_FACTOR = 24;
 
   private static final double MIN_DOMINANT_RATE = 1000;
+
+  /** Shards with this many times the median rate are kept on different servers. */
+  private static final double SEPARATION_RATE_FACTOR = 4;
+
+  private static final double MIN_SEPARATION_RATE = 100;
   private static final double COMMON_PEER_FACTOR = 0.9;
 
   private static final class ServerLoad {
@@ -69,6 +74,7 @@ final class LoadModel {
   private final double weightPerSlot;
   private final double hotRate;
   private final double dominantRate;
+  private final double separationRate;
 
   LoadModel(ClusterMap map, ReportTable reports, ActionTable actions) {
     this.reports = reports;
@@ -82,6 +88,7 @@ final class LoadModel {
     double medianRate = rates.length == 0 ? 0 : rates[rates.length / 2];
     hotRate = Math.max(MIN_HOT_RATE, medianRate);
     dominantRate = Math.max(MIN_DOMINANT_RATE, DOMINANT_RATE_FACTOR * medianRate);
+    separationRate = Math.max(MIN_SEPARATION_RATE, SEPARATION_RATE_FACTOR * medianRate);
     double totalRate = Arrays.stream(rates).map(this::computeRateWeight).sum();
     weightPerSlot =
         Math.max(totalRate * DATA_SHARE, MIN_DATA_WEIGHT_PER_SERVER * map.servers().size())
@@ -140,6 +147,21 @@ final class LoadModel {
 
   double getRate(ShardInfo shard) {
     return reports.getCommitsPerSecond(shard.id());
+  }
+
+  boolean needsSeparation(ShardInfo shard) {
+    return getRate(shard) >= separationRate;
+  }
+
+  /**
+   * Returns the total rate of the shards on {@code serverId}, other than {@code shard}, that need
+   * separation.
+   */
+  double sumHotNeighbourRates(int serverId, ShardInfo shard) {
+    return getShards(serverId).stream()
+        .filter(other -> other.id() != shard.id() && needsSeparation(other))
+        .mapToDouble(this::getRate)
+        .sum();
   }
 
   boolean isDominant(ShardInfo shard) {

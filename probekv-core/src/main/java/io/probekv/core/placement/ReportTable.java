@@ -70,6 +70,7 @@ final class ReportTable {
 
   private static final class GroupEntry {
     long term;
+    int slotCount;
     List<Integer> currentVoters = List.of();
     double commitsPerSecond = -1;
 
@@ -77,6 +78,14 @@ final class ReportTable {
     long limitedMs;
 
     long limitedSinceMs = Long.MAX_VALUE;
+
+    /** Lowers the average after a split. It falls so slowly that the parent would look hot. */
+    void recordSlotCount(int reportedCount) {
+      if (reportedCount < slotCount) {
+        commitsPerSecond *= (double) reportedCount / slotCount;
+      }
+      slotCount = reportedCount;
+    }
 
     void recordRate(long sample) {
       double weight = sample > commitsPerSecond ? RISING_RATE_WEIGHT : FALLING_RATE_WEIGHT;
@@ -133,6 +142,7 @@ final class ReportTable {
     if (report.group().term() < group.term) {
       return;
     }
+    group.recordSlotCount(report.group().getSlotCount());
     long sample = report.commitsPerSecond();
     group.recordLimitation(
         report.group().term() == group.term

@@ -2,6 +2,7 @@ package io.probekv.core.placement;
 
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -20,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SplitPlanner {
   private static final int MAX_CONCURRENT_SPLITS = 16;
+
+  /**
+   * Transactions on moving slots are delayed, so concurrent growth splits move at most this many.
+   */
+  private static final int MAX_MOVING_SLOTS = Key.SLOT_COUNT / 16;
 
   /** A server with this many replicas must shed some before its shards split for growth. */
   private static final int MAX_REPLICAS_PER_SERVER = 32;
@@ -76,16 +82,19 @@ final class SplitPlanner {
         Math.min(
             serverCount * InitialMap.SHARDS_PER_SERVER,
             serverCount * state.initialShardCount() / state.initialServerCount());
+    int widestSlotCount =
+        map.shards().stream().mapToInt(ShardInfo::getSlotCount).max().orElseThrow();
+    int maxSplitCount =
+        Math.max(1, Math.min(MAX_CONCURRENT_SPLITS, 2 * MAX_MOVING_SLOTS / widestSlotCount));
     int splitCount =
-        Math.min(targetCount - getPlannedShardCount(), MAX_CONCURRENT_SPLITS - splitsBySlot.size());
+        Math.min(targetCount - getPlannedShardCount(), maxSplitCount - splitsBySlot.size());
     if (splitCount <= 0) {
       return;
     }
     Map<Integer, Integer> replicaCounts = new HashMap<>();
     map.shards()
         .forEach(shard -> shard.replicas().forEach(id -> replicaCounts.merge(id, 1, Integer::sum)));
-    int widestSlotCount =
-        map.shards().stream().mapToInt(ShardInfo::getSlotCount).max().orElseThrow();
+
     startSplits(
         map.shards().stream()
             .filter(

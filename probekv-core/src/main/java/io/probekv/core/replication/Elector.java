@@ -227,7 +227,10 @@ final class Elector {
   /** Ignores {@code voterId} in the current campaign, because it may have forgotten its vote. */
   void discardVote(int voterId) {
     grantedVoters.remove(voterId);
-    voidedVoters.add(voterId);
+    // A pre-vote binds nobody. After a fork, a slower member recovers only until its own fork ends.
+    if (phase != Phase.PRE_VOTING) {
+      voidedVoters.add(voterId);
+    }
   }
 
   void handleVoteRequest(int from, RaftMessage.VoteRequest request) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * DRAINING  defers calls for a transaction's first lock there, and lets the others finish
  * ABORTING  after the drain timeout, refuses those calls and aborts what is not prepared everywhere
+ * FORKING   after the proposal, defers calls until the map has the child, so that one retry succeeds
  * </pre>
  *
  * <p>Only a transaction that stays in doubt ends an attempt without a split. See
@@ -24,7 +25,10 @@ final class Splitter {
   static final String REFUSAL_REASON = "aborted the transaction for a shard split";
 
   /** Bounds the delay of deferred calls, whose wait the deadlock detector cannot see. */
-  private static final long DRAIN_TIMEOUT_MS = 400;
+  private static final long DRAIN_TIMEOUT_MS = 100;
+
+  /** Bounds the delay of calls that wait for the child, which starts after a flush of the store. */
+  private static final long FORK_TIMEOUT_MS = 500;
 
   /** Bounds how long calls are refused while prepared transactions get their outcomes. */
   private static final long ABORT_TIMEOUT_MS = 2000;
@@ -32,8 +36,14 @@ final class Splitter {
   private static final long ABORT_REPEAT_MS = 250;
   private static final long RETRY_DELAY_MS = 2000;
 
-  /** The drain ends at the first tick with this many deferred calls. */
+  /** Deferral ends at the first tick with this many deferred calls. */
   private static final int MAX_DEFERRED_CALLS = 50_000;
+
+  private enum Phase {
+    DRAINING,
+    ABORTING,
+    FORKING
+  }
 
   private final Leadership leadership;
   private final Participant participant;
@@ -41,7 +51,7 @@ final class Splitter {
   private final List<ShardMessage.LockingCall> deferredCalls = new ArrayList<>();
   private final Interval abortInterval = new Interval(ABORT_REPEAT_MS);
   private ShardCommand.@Nullable Split pendingSplit;
-  private boolean isAborting;
+  private Phase phase = Phase.DRAINING;
   private long deadlineMs;
   private long nextAttemptMs = Long.MIN_VALUE;
 
@@ -66,7 +76,7 @@ final class Splitter {
         && (blocker == null || blocker.released)) {
       pendingSplit = split;
       blocker = null;
-      isAborting = false;
+      phase = Phase.DRAINING;
       deadlineMs = nowMs + DRAIN_TIMEOUT_MS;
       tick();
     }
@@ -81,7 +91,7 @@ final class Splitter {
     if (transaction != null && transaction.maxSlot >= pendingSplit.splitSlot()) {
       return false;
     }
-    if (isAborting) {
+    if (phase == Phase.ABORTING) {
       participant.refuseCall(call, REFUSAL_REASON);
     } else {
       deferredCalls.add(call);
@@ -95,6 +105,17 @@ final class Splitter {
       return;
     }
     long nowMs = leadership.loop.getMonotonicMs();
+    boolean isDue = nowMs >= deadlineMs || deferredCalls.size() >= MAX_DEFERRED_CALLS;
+    if (phase != Phase.FORKING) {
+      advanceDrain(split, isDue, nowMs);
+    } else if (isDue
+        || leadership.environment.router.getClusterMap().findShard(split.splitSlot()).id()
+            != leadership.shardId) {
+      endAttempt(nowMs);
+    }
+  }
+
+  private void advanceDrain(ShardCommand.Split split, boolean isDue, long nowMs) {
     List<ShardTransaction> remaining =
         locks.getTransactions().stream()
             .filter(transaction -> transaction.maxSlot >= split.splitSlot())
@@ -102,16 +123,17 @@ final class Splitter {
     if (remaining.isEmpty()) {
       leadership.endSlot = split.splitSlot();
       leadership.log.appendCommand(split, CommandLog.NO_CALLBACK);
-      endAttempt(nowMs);
-    } else if (isAborting && nowMs >= deadlineMs) {
+      phase = Phase.FORKING;
+      deadlineMs = nowMs + FORK_TIMEOUT_MS;
+    } else if (phase == Phase.ABORTING && isDue) {
       blocker = remaining.get(0);
       endAttempt(nowMs);
-    } else if (!isAborting && (nowMs >= deadlineMs || deferredCalls.size() >= MAX_DEFERRED_CALLS)) {
-      isAborting = true;
+    } else if (isDue) {
+      phase = Phase.ABORTING;
       deadlineMs = nowMs + ABORT_TIMEOUT_MS;
       deferredCalls.forEach(call -> participant.refuseCall(call, REFUSAL_REASON));
       deferredCalls.clear();
-    } else if (isAborting && abortInterval.tryStart(nowMs)) {
+    } else if (phase == Phase.ABORTING && abortInterval.tryStart(nowMs)) {
       remaining.forEach(this::abortTransaction);
     }
   }

@@ -5,10 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.peer.PlacementMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class HotShardPlanningTest {
   private final PlannerFixture fixture = new PlannerFixture(18);
+
+  @Test
+  void threeHotShardsOnTheSameServersSeparateAndThenStay() {
+    fixture.runForSeconds(5);
+    fixture.ratesByShard.putAll(Map.of(1, 340L, 2, 280L, 3, 250L));
+    fixture.runForSeconds(20);
+    assertThat(List.of(1, 2, 3))
+        .flatMap(shardId -> fixture.getShard(shardId).replicas())
+        .doesNotHaveDuplicates();
+    fixture.runForSeconds(60);
+    fixture.directives.clear();
+    fixture.runForSeconds(300);
+    assertThat(fixture.directives).isEmpty();
+  }
 
   @Test
   void dominantShardKeepsItsSaturatedLeaderAndLosesItsNeighbours() {

@@ -44,6 +44,45 @@ class BalanceTest {
     fixture.checkFinalState();
   }
 
+  @Test
+  void foundingServersLoseReplicasAtTheFullRateDuringGrowth() {
+    PlacementFixture fixture = new PlacementFixture(5, 3, 12);
+    for (int index = 0; index < 15; index++) {
+      fixture.joinServer(List.of("a", "b", "c").get(index % 3));
+    }
+    fixture.simulator.runForMs(45_000);
+    assertThat(fixture.cluster.getMap().shards()).hasSize(72);
+    for (int serverId = 1; serverId <= 18; serverId++) {
+      assertThat(fixture.countReplicas(serverId))
+          .as("replicas of server %d", serverId)
+          .isBetween(6L, 23L);
+    }
+    fixture.checkFinalState();
+  }
+
+  @Test
+  void threeHotShardsEndOnNineServers() {
+    PlacementFixture fixture = new PlacementFixture(4, 9, 36);
+    SimCluster cluster = fixture.cluster;
+    for (int shardId = 1; shardId <= 3; shardId++) {
+      addRepeatedly(fixture.simulator, cluster.openConnection(9), cluster.findKey(shardId, "hot"));
+    }
+    fixture.waitUntil(
+        "nine servers with a hot replica",
+        20_000,
+        () ->
+            cluster.getMap().shards().stream()
+                    .limit(3)
+                    .flatMap(shard -> shard.replicas().stream())
+                    .distinct()
+                    .count()
+                == 9);
+    fixture.checkFinalState();
+    assertThat(cluster.getMap().shards().subList(0, 3))
+        .flatMap(ShardInfo::replicas)
+        .doesNotHaveDuplicates();
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // Only the load matters.
   private static void addRepeatedly(Simulator simulator, SimConnection connection, Key key) {
     connection.beginTransaction().commit(new Write.Add(key, 1, Write.NO_FLOOR));
