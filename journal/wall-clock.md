@@ -39,3 +39,6 @@ Only the last was built.
 - The guard would hide most forward jumps from the fault simulation. Half of its seeds, and the scripted commit
   tests, therefore run without it.
 - A cluster whose hybrid clock is already ahead is not repaired.
+- The first version asked any server, two new ones every 100 ms until one replied. The [fleet check](promise-check.md) saw
+  an idle server's connections grow with the cluster. A server now asks only those that it shares a group with, or the
+  placement replicas if it has no group.

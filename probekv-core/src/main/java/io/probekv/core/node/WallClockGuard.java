@@ -6,6 +6,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -134,15 +135,14 @@ final class WallClockGuard {
   }
 
   private void sendQueries() {
-    List<ServerInfo> peers = listPeers();
+    List<Integer> peers = listPeers();
     if (peers.isEmpty()) {
       trustedOffsetMicros = getWallOffsetMicros();
     }
     int routingKey = loop.getLoopIndex() + loop.getLoopCount() * getTickIndex();
     for (int i = 0; i < Math.min(PEERS_PER_QUERY, peers.size()); i++) {
       nextPeerIndex = (nextPeerIndex + 1) % peers.size();
-      loop.send(
-          peers.get(nextPeerIndex).id(), new ShardMessage.FindLeader(QUERY_SHARD_ID, routingKey));
+      loop.send(peers.get(nextPeerIndex), new ShardMessage.FindLeader(QUERY_SHARD_ID, routingKey));
     }
   }
 
@@ -174,10 +174,12 @@ final class WallClockGuard {
    * are in other zones if every quorum needs one of those anyway. A server that is a quorum by
    * itself needs none.
    */
-  private List<ServerInfo> listPeers() {
+  private List<Integer> listPeers() {
     ClusterMap map = router.getClusterMap();
     int ownId = loop.getServerId();
-    if (map.listGroups().stream().anyMatch(group -> group.replicas().equals(List.of(ownId)))) {
+    List<ShardInfo> ownGroups =
+        map.listGroups().stream().filter(group -> group.hasMember(ownId)).toList();
+    if (ownGroups.stream().anyMatch(group -> group.replicas().equals(List.of(ownId)))) {
       return List.of();
     }
     boolean spansZones =
@@ -187,8 +189,13 @@ final class WallClockGuard {
                     group.replicas().stream().map(id -> findZone(map, id)).distinct().count()
                         >= ClusterMap.REPLICATION_FACTOR);
     String ownZone = findZone(map, ownId);
-    return map.servers().stream()
-        .filter(server -> server.id() != ownId && !(spansZones && server.zone().equals(ownZone)))
+    // Asking only these opens no further connections in a large cluster.
+    List<Integer> serverIds =
+        ownGroups.isEmpty()
+            ? map.placementReplicas()
+            : ownGroups.stream().flatMap(group -> group.replicas().stream()).distinct().toList();
+    return serverIds.stream()
+        .filter(id -> id != ownId && !(spansZones && findZone(map, id).equals(ownZone)))
         .toList();
   }
 
