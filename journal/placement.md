@@ -92,6 +92,8 @@ Wrong guesses:
    between one and two: nine transfers in 22 s. Raising its slowdown factor for each shed leadership left three.
 3. **Followers' reports are recent enough.** When load saturated three servers at once, the first to report shed onto the
    last: 12 transfers. With early reports of any large rise, and a wait of 400 ms, there are none.
+4. **Shedding can multiply the slowdown factor.** A straggler that had been busy before it saturated was counted twice, and
+   lost every leadership in two of six seeds. `SheddingTest` found it. The larger of the two estimates now applies.
 
 `SlowdownEstimate` had never met a deliberate straggler. A loop 6 times slower was 91% busy, lost two of four leaderships
 within 4 s of its warm-up, and then stayed near 70% for 28 s.

@@ -20,17 +20,24 @@ final class SlowdownEstimate {
 
   private double factor = 1;
 
+  /**
+   * A second estimate of the same slowdown, so it bounds {@code factor} instead of multiplying it.
+   */
+  private double sheddingFactor = 1;
+
   double getFactor() {
     return factor;
   }
 
   void recordShedLeadership() {
-    factor = Math.min(MAX_FACTOR, factor * RISE_PER_SHED_LEADERSHIP);
+    sheddingFactor = Math.min(MAX_FACTOR, sheddingFactor * RISE_PER_SHED_LEADERSHIP);
+    factor = Math.max(factor, sheddingFactor);
   }
 
   void recordUtilization(int busyPercent, int medianBusyPercent, long elapsedMs) {
     boolean isStraggler = UtilizationMeter.isBusierThan(busyPercent, medianBusyPercent);
     factor *= StrictMath.pow(isStraggler ? RISE_PER_SECOND : FALL_PER_SECOND, elapsedMs / 1000.0);
     factor = Math.max(1, Math.min(MAX_FACTOR, factor));
+    sheddingFactor = Math.min(sheddingFactor, factor);
   }
 }
