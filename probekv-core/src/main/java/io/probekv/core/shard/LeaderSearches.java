@@ -10,7 +10,7 @@ import java.util.Set;
  */
 final class LeaderSearches {
   /** Exceeds the longest interval between the searches of one coordinator. */
-  private static final long RETENTION_MS = 1000;
+  private static final long RETENTION_MS = 6000;
 
   private static final int MAX_COORDINATORS = 4096;
 

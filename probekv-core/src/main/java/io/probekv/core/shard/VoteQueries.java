@@ -19,11 +19,14 @@ final class VoteQueries {
   private static final long MIN_BACKOFF_MS = 200;
   private static final long MAX_BACKOFF_MS = 1000;
 
+  /** Raises that limit in a large cluster, in which every shard may be asking the same one. */
+  private static final long BACKOFF_PER_SHARD_MS = 3;
+
   private static final class Target {
     int leaderId;
     long answerExpiryMs;
     long nextSearchMs;
-    int searchCount;
+    long backoffMs;
   }
 
   private final Leadership leadership;
@@ -39,7 +42,13 @@ final class VoteQueries {
     if (nowMs < target.answerExpiryMs) {
       leadership.loop.send(target.leaderId, query);
     } else if (nowMs >= target.nextSearchMs) {
-      target.nextSearchMs = nowMs + Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * ++target.searchCount);
+      long maxBackoffMs =
+          Math.max(
+              MAX_BACKOFF_MS,
+              BACKOFF_PER_SHARD_MS * leadership.environment.router.getClusterMap().shards().size());
+      target.backoffMs =
+          Math.min(maxBackoffMs, target.backoffMs + Math.max(MIN_BACKOFF_MS, target.backoffMs / 2));
+      target.nextSearchMs = nowMs + target.backoffMs;
       ShardBroadcast.sendToReplicas(leadership.loop, leadership.environment.router, query);
     }
   }
@@ -55,7 +64,7 @@ final class VoteQueries {
     target.leaderId = leaderId;
     target.answerExpiryMs = nowMs + ANSWER_LIFETIME_MS;
     target.nextSearchMs = 0;
-    target.searchCount = 0;
+    target.backoffMs = 0;
     return wasSilent;
   }
 

@@ -15,8 +15,9 @@ final class ShardCall {
   private static final long REDIRECT_DELAY_MS = 50;
 
   /**
-   * The timeout of an idempotent transaction's call to a silent shard. This server may be the one
-   * that is cut off, and the client can retry on another.
+   * The timeout of an idempotent transaction's call to a silent shard, if this server may be the
+   * one that is cut off. The client can then retry on another. Otherwise a retry would only add to
+   * the shard's backlog.
    */
   private static final long IDEMPOTENT_TIMEOUT_MS = 1000;
 
@@ -137,6 +138,7 @@ final class ShardCall {
     return silentMs >= coordinator.settings.commitTimeoutMs()
         || (silentMs >= IDEMPOTENT_TIMEOUT_MS
             && operation.transaction.options.idempotent()
-            && links.isSuspected(shardId));
+            && links.isSuspected(shardId)
+            && links.mayBeCutOff());
   }
 }

@@ -1,6 +1,7 @@
 package io.probekv.core.txn;
 
 import io.probekv.core.runtime.HybridClock;
+import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardBroadcast;
 import io.probekv.core.runtime.ShardRouter;
@@ -8,6 +9,7 @@ import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 
 /**
  * A coordinator's knowledge of which shards answer. It searches for the leader of a silent shard
@@ -24,6 +26,18 @@ final class ShardLinks {
    * slow.
    */
   private static final long MAX_SEARCH_PERIOD_MS = 500;
+
+  /**
+   * Raises that limit in a large cluster, so that a replica without a leader gets about 200
+   * searches a second.
+   */
+  private static final long SEARCH_PERIOD_PER_SERVER_MS = 5;
+
+  // This server is not cut off if at least this many shards answered in the last period, and this
+  // many for each silent one.
+  private static final int MIN_ANSWERED_SHARD_COUNT = 32;
+  private static final int ANSWERED_SHARDS_PER_SILENCE = 4;
+  private static final long ANSWER_PERIOD_MS = 400;
 
   /** Calls to a shard that is silent for this long fail. It exceeds the duration of an election. */
   private static final long UNAVAILABLE_AFTER_MS = 2000;
@@ -55,6 +69,9 @@ final class ShardLinks {
 
   private final Int2LongOpenHashMap diskFullUntilMs = new Int2LongOpenHashMap();
   private final Int2LongOpenHashMap delayMicrosByShard = new Int2LongOpenHashMap();
+  private final IntOpenHashSet answeredShardIds = new IntOpenHashSet();
+  private final Interval answerInterval = new Interval(ANSWER_PERIOD_MS);
+  private boolean mayBeCutOff = true;
   private long runningMs;
   private long clockObservedMs = NEVER;
 
@@ -86,6 +103,12 @@ final class ShardLinks {
 
   void recordAnswer(int shardId) {
     silences.remove(shardId);
+    answeredShardIds.add(shardId);
+  }
+
+  /** Returns whether this server's own network may be the cause of a shard's silence. */
+  boolean mayBeCutOff() {
+    return mayBeCutOff;
   }
 
   /** Searches for the leader of {@code shardId} now, unless a search has just been sent. */
@@ -150,6 +173,13 @@ final class ShardLinks {
 
   void tick(long elapsedMs) {
     runningMs += elapsedMs;
+    if (answerInterval.tryStart(runningMs)) {
+      long suspectedCount = silences.keySet().intStream().filter(this::isSuspected).count();
+      mayBeCutOff =
+          answeredShardIds.size()
+              < Math.max(MIN_ANSWERED_SHARD_COUNT, ANSWERED_SHARDS_PER_SILENCE * suspectedCount);
+      answeredShardIds.clear();
+    }
     silences
         .int2ObjectEntrySet()
         .fastForEach(
@@ -161,8 +191,12 @@ final class ShardLinks {
   }
 
   private void sendSearch(int shardId, Silence silence) {
+    long maxPeriodMs =
+        Math.max(
+            MAX_SEARCH_PERIOD_MS,
+            SEARCH_PERIOD_PER_SERVER_MS * router.getClusterMap().servers().size());
     silence.nextSearchMs =
-        runningMs + Math.min(MAX_SEARCH_PERIOD_MS, SEARCH_PERIOD_MS + getSilentMs(shardId) / 3);
+        runningMs + Math.min(maxPeriodMs, SEARCH_PERIOD_MS + getSilentMs(shardId) / 3);
     ShardBroadcast.sendToReplicas(
         loop, router, new ShardMessage.FindLeader(shardId, loop.getLoopIndex()));
   }
