@@ -32,8 +32,8 @@ Only the last was built.
   and a key written at the older time would expire as soon as the clock is confirmed.
 - A confirmed clock sends nothing. A rejected one sends two queries a second from each loop.
 - The query carries its send time, so a delayed reply does not reject a correct clock.
-- A new message type would close connections to earlier builds of peer protocol 2. The query is a `FindLeader` for
-  shard 0, which those answer with their hybrid clock.
+- The query was first a `FindLeader` for shard 0, to stay within peer protocol 2. It got its own message when
+  [joint membership](joint-membership.md) needed protocol 3.
 - On three processes, one of them an earlier build, one server was restarted ten years ahead with libfaketime. It
   coordinated writes but led no shard. All 30 keys with a TTL of an hour stayed, and all 30 with 3 s expired.
 - The guard would hide most forward jumps from the fault simulation. Half of its seeds, and the scripted commit

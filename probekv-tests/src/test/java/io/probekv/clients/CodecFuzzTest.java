@@ -49,7 +49,7 @@ public class CodecFuzzTest {
     output.writeVarInt(99);
     assertThatThrownBy(() -> Handshake.read(new WireReader(output.toByteArray())))
         .hasMessage(
-            "protocol version 99 is not supported; expected 1 from a client or 2 from a server");
+            "protocol version 99 is not supported; expected 1 from a client or 3 from a server");
   }
 
   public static void fuzzerTestOneInput(byte[] input) {

@@ -7,9 +7,8 @@ import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
-import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.PeerMessage;
-import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.PlacementMessage;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.slf4j.Logger;
@@ -22,23 +21,14 @@ import org.slf4j.LoggerFactory;
  *
  * <p>At start, and after a step forward, another server must confirm the wall clock. Until one
  * does, the time advances with the monotonic clock from the last confirmed or reported time.
- *
- * <p>Peer protocol 2 has no message for this. The query is a {@link ShardMessage.FindLeader} for
- * {@link #QUERY_SHARD_ID}, whose reply carries a timestamp and echoes the query's routing key.
  */
 final class WallClockGuard {
   private static final Logger LOG = LoggerFactory.getLogger(WallClockGuard.class);
-
-  /** The id of no shard. */
-  private static final int QUERY_SHARD_ID = ClusterMap.PLACEMENT_GROUP_ID;
 
   private static final long TICK_MS = 100;
   private static final long RECHECK_PERIOD_MS = 1000;
   private static final int PEERS_PER_QUERY = 2;
   private static final int MAX_DEFERRED_MESSAGES = 1024;
-
-  /** A routing key carries the query's time, in ticks modulo this. */
-  private static final int TICK_MODULUS = 1 << 20;
 
   private static final long NO_OFFSET = Long.MIN_VALUE / 2;
 
@@ -50,7 +40,10 @@ final class WallClockGuard {
   private final Interval recheckInterval = new Interval(RECHECK_PERIOD_MS);
   private final Interval warningInterval = new Interval(60_000);
   private final ArrayDeque<Runnable> deferredDeliveries = new ArrayDeque<>();
-  private long startMicros;
+
+  /** Identifies the replies to this process. */
+  private final long nonce;
+
   private int nextPeerIndex;
 
   // An offset is a Unix time less the monotonic time.
@@ -61,11 +54,12 @@ final class WallClockGuard {
     this.loop = loop;
     this.router = router;
     this.maxLeadMs = maxLeadMs;
+    this.nonce = loop.getRandom().nextLong();
     this.rejectionCounter = loop.getMeters().counter("probekv.clock.rejections");
   }
 
   void start() {
-    startMicros = loop.getMonotonicMicros();
+
     nextPeerIndex = loop.getServerId();
     tick();
   }
@@ -98,19 +92,11 @@ final class WallClockGuard {
 
   /** Returns whether {@code message} was a query or its reply. */
   boolean tryHandleMessage(int senderId, PeerMessage message) {
-    if (message instanceof ShardMessage.FindLeader query && query.shardId() == QUERY_SHARD_ID) {
-      loop.send(
-          senderId,
-          new CoordinatorMessage.ShardLocation(
-              query.loopIndex(),
-              QUERY_SHARD_ID,
-              CoordinatorMessage.Location.MOVED,
-              0,
-              loop.getWallClockMicros()));
+    if (message instanceof PlacementMessage.ClockQuery query) {
+      loop.send(senderId, new PlacementMessage.ClockReply(query, loop.getWallClockMicros()));
       return true;
     }
-    if (message instanceof CoordinatorMessage.ShardLocation reply
-        && reply.shardId() == QUERY_SHARD_ID) {
+    if (message instanceof PlacementMessage.ClockReply reply) {
       handleReply(senderId, reply);
       return true;
     }
@@ -139,24 +125,26 @@ final class WallClockGuard {
     if (peers.isEmpty()) {
       trustedOffsetMicros = getWallOffsetMicros();
     }
-    int routingKey = loop.getLoopIndex() + loop.getLoopCount() * getTickIndex();
+
     for (int i = 0; i < Math.min(PEERS_PER_QUERY, peers.size()); i++) {
       nextPeerIndex = (nextPeerIndex + 1) % peers.size();
-      loop.send(peers.get(nextPeerIndex), new ShardMessage.FindLeader(QUERY_SHARD_ID, routingKey));
+      loop.send(
+          peers.get(nextPeerIndex),
+          new PlacementMessage.ClockQuery(loop.getLoopIndex(), nonce, loop.getMonotonicMicros()));
     }
   }
 
-  private void handleReply(int senderId, CoordinatorMessage.ShardLocation reply) {
-    int elapsedTickCount =
-        Math.floorMod(getTickIndex() - reply.routingKey() / loop.getLoopCount(), TICK_MODULUS);
-    long maxReplyAgeMicros =
-        Math.min((elapsedTickCount + 1) * TICK_MS * 1000, loop.getMonotonicMicros() - startMicros);
-    long leadMs = (loop.getWallClockMicros() - reply.timestamp() - maxReplyAgeMicros) / 1000;
+  private void handleReply(int senderId, PlacementMessage.ClockReply reply) {
+    if (reply.query().nonce() != nonce) {
+      return;
+    }
+    long maxReplyAgeMicros = loop.getMonotonicMicros() - reply.query().sentAtMicros();
+    long leadMs = (loop.getWallClockMicros() - reply.wallClockMicros() - maxReplyAgeMicros) / 1000;
     if (leadMs <= maxLeadMs) {
       trustedOffsetMicros = Math.max(trustedOffsetMicros, getWallOffsetMicros());
     } else if (leadsOffset(trustedOffsetMicros)) {
       trustedOffsetMicros =
-          Math.max(trustedOffsetMicros, reply.timestamp() - loop.getMonotonicMicros());
+          Math.max(trustedOffsetMicros, reply.wallClockMicros() - loop.getMonotonicMicros());
       rejectionCounter.increment();
       if (loop.getLoopIndex() == 0 && warningInterval.tryStart(loop.getMonotonicMs())) {
         LOG.warn(
@@ -210,9 +198,5 @@ final class WallClockGuard {
 
   private long getWallOffsetMicros() {
     return loop.getWallClockMicros() - loop.getMonotonicMicros();
-  }
-
-  private int getTickIndex() {
-    return (int) (loop.getMonotonicMs() / TICK_MS % TICK_MODULUS);
   }
 }

@@ -61,7 +61,7 @@ final class ReplicaAgent {
         range.endSlot(),
         members.voters(),
         isLeaderKnown ? status.leaderId() : members.voters().get(0),
-        members.learners(),
+        members.listNonVoters(),
         members.index(),
         isLeaderKnown ? status.term() : 0);
   }
@@ -126,14 +126,15 @@ final class ReplicaAgent {
       return;
     }
     Membership members = status.membership();
-    int surplusLearnerId = findFirstNotIn(members.learners(), target.replicas());
+    int surplusLearnerId = findFirstNotIn(members.listNonVoters(), target.replicas());
     int missingVoterId = findFirstNotIn(target.replicas(), members.voters());
     if (surplusLearnerId != 0) {
       replicas.removeMember(groupId, surplusLearnerId);
     } else if (missingVoterId == 0) {
       removeSurplusVoter(status, target.replicas());
     } else if (members.isMember(missingVoterId)) {
-      replicas.promoteLearner(groupId, missingVoterId);
+      replicas.promoteLearner(
+          groupId, missingVoterId, findFirstNotIn(members.voters(), target.replicas()));
     } else {
       replicas.addLearner(groupId, missingVoterId);
     }

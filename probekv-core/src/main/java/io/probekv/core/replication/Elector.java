@@ -213,7 +213,7 @@ final class Elector {
       return;
     }
     grantedVoters.add(voterId);
-    if (grantedVoters.size() < log.getMembership().getQuorumSize()) {
+    if (!log.getMembership().containsQuorum(grantedVoters)) {
       return;
     }
     if (phase == Phase.PRE_VOTING) {

@@ -1,5 +1,6 @@
 package io.probekv.core.replication;
 
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.LogEntry;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -178,7 +180,24 @@ final class Leadership {
       }
     }
     Arrays.sort(values);
-    return values[values.length - membership.getQuorumSize()];
+    long value = values[values.length - membership.getQuorumSize()];
+    List<Integer> stayingVoters = membership.listStayingVoters();
+    if (stayingVoters.isEmpty()) {
+      return value;
+    }
+    return Math.max(
+        value,
+        Math.min(
+            getVoterValue(stayingVoters.get(0), ownValue, getValue),
+            getVoterValue(stayingVoters.get(1), ownValue, getValue)));
+  }
+
+  private long getVoterValue(int voterId, long ownValue, ToLongFunction<LogSender> getValue) {
+    if (voterId == context.serverId) {
+      return ownValue;
+    }
+    LogSender sender = Objects.requireNonNull(findSender(voterId));
+    return sender.isRecovering() ? 0 : getValue.applyAsLong(sender);
   }
 
   void confirmLeadership(Runnable onConfirmed) {
@@ -240,7 +259,7 @@ final class Leadership {
     return true;
   }
 
-  boolean promoteLearner(int serverId) {
+  boolean promoteLearner(int serverId, int outgoingId) {
     Membership membership = log.getMembership();
     LogSender sender = findSender(serverId);
     if (!canChangeMembership()
@@ -249,8 +268,17 @@ final class Leadership {
         || !sender.isCaughtUp()) {
       return false;
     }
-    proposeMembership(
-        addServer(membership.voters(), serverId), removeServer(membership.learners(), serverId));
+    if (!membership.listStayingVoters().isEmpty()) {
+      leaveJointMembership();
+      return false;
+    }
+    List<Integer> voters = membership.voters();
+    List<Integer> learners = removeServer(membership.learners(), serverId);
+    if (voters.size() == ClusterMap.REPLICATION_FACTOR && membership.isVoter(outgoingId)) {
+      voters = addServer(removeServer(voters, outgoingId), outgoingId);
+      learners = addServer(learners, outgoingId);
+    }
+    proposeMembership(addServer(voters, serverId), learners);
     return true;
   }
 
@@ -259,14 +287,14 @@ final class Leadership {
     Membership membership = log.getMembership();
     LogSender sender = findSender(serverId);
     List<Integer> voters = removeServer(membership.voters(), serverId);
-    long healthyCount =
-        1
-            + senders.stream()
-                .filter(other -> voters.contains(other.peerId) && other.isCaughtUp())
-                .count();
+
     if (!canChangeMembership()
         || sender == null
-        || (membership.isVoter(serverId) && healthyCount <= voters.size() / 2)) {
+        || (membership.isVoter(serverId) && !hasHealthyMajority(voters))) {
+      return false;
+    }
+    if (membership.listStayingVoters().contains(serverId)) {
+      leaveJointMembership();
       return false;
     }
     // If the removed server got the entry, its longer log could block an election that it may not
@@ -274,8 +302,31 @@ final class Leadership {
     sender.close();
     senders.remove(sender);
     removedServerId = serverId;
-    proposeMembership(voters, removeServer(membership.learners(), serverId));
+    proposeMembership(
+        voters,
+        membership.isVoter(serverId)
+            ? membership.listNonVoters()
+            : removeServer(membership.learners(), serverId));
     return true;
+  }
+
+  /**
+   * Must precede the removal of a staying voter, or a fifth voter. Either would allow a majority
+   * that has neither staying voter.
+   */
+  private void leaveJointMembership() {
+    Membership membership = log.getMembership();
+    if (hasHealthyMajority(membership.voters())) {
+      proposeMembership(membership.voters(), membership.listNonVoters());
+    }
+  }
+
+  private boolean hasHealthyMajority(List<Integer> voters) {
+    return 1
+            + senders.stream()
+                .filter(sender -> voters.contains(sender.peerId) && sender.isCaughtUp())
+                .count()
+        > voters.size() / 2;
   }
 
   private void proposeMembership(List<Integer> voters, List<Integer> learners) {

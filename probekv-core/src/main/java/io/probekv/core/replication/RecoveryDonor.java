@@ -33,8 +33,8 @@ final class RecoveryDonor {
   }
 
   private boolean isLearner(int serverId) {
-    return log.getMembership().learners().contains(serverId)
-        && log.getCommittedMembership().learners().contains(serverId);
+    return log.getMembership().isLearner(serverId)
+        && log.getCommittedMembership().isLearner(serverId);
   }
 
   private void sendReply(

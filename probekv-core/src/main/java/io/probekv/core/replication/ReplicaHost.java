@@ -314,9 +314,12 @@ public final class ReplicaHost {
     return runOnLeader(groupId, leadership -> leadership.addLearner(serverId));
   }
 
-  /** Makes a learner a voter, if it has caught up. */
-  public boolean promoteLearner(int groupId, int serverId) {
-    return runOnLeader(groupId, leadership -> leadership.promoteLearner(serverId));
+  /**
+   * Makes a learner a voter, if it has caught up. It is meant to replace {@code outgoingId}, unless
+   * that is 0.
+   */
+  public boolean promoteLearner(int groupId, int serverId, int outgoingId) {
+    return runOnLeader(groupId, leadership -> leadership.promoteLearner(serverId, outgoingId));
   }
 
   /** Removes a member other than the leader, if the remaining voters have a healthy quorum. */

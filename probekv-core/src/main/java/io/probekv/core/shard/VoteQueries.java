@@ -17,10 +17,7 @@ final class VoteQueries {
   private static final long ANSWER_LIFETIME_MS = 400;
 
   private static final long MIN_BACKOFF_MS = 200;
-  private static final long MAX_BACKOFF_MS = 1000;
-
-  /** Raises that limit in a large cluster, in which every shard may be asking the same one. */
-  private static final long BACKOFF_PER_SHARD_MS = 3;
+  private static final long MIN_BACKOFF_LIMIT_MS = 1000;
 
   private static final class Target {
     int leaderId;
@@ -43,9 +40,8 @@ final class VoteQueries {
       leadership.loop.send(target.leaderId, query);
     } else if (nowMs >= target.nextSearchMs) {
       long maxBackoffMs =
-          Math.max(
-              MAX_BACKOFF_MS,
-              BACKOFF_PER_SHARD_MS * leadership.environment.router.getClusterMap().shards().size());
+          ShardBroadcast.computeBackoffLimitMs(
+              MIN_BACKOFF_LIMIT_MS, leadership.environment.router.getClusterMap().shards().size());
       target.backoffMs =
           Math.min(maxBackoffMs, target.backoffMs + Math.max(MIN_BACKOFF_MS, target.backoffMs / 2));
       target.nextSearchMs = nowMs + target.backoffMs;

@@ -25,13 +25,7 @@ final class ShardLinks {
    * Searches back off, because every coordinator searches at once for a hot shard that is merely
    * slow.
    */
-  private static final long MAX_SEARCH_PERIOD_MS = 500;
-
-  /**
-   * Raises that limit in a large cluster, so that a replica without a leader gets about 200
-   * searches a second.
-   */
-  private static final long SEARCH_PERIOD_PER_SERVER_MS = 5;
+  private static final long MIN_BACKOFF_LIMIT_MS = 500;
 
   // This server is not cut off if at least this many shards answered in the last period, and this
   // many for each silent one.
@@ -192,9 +186,8 @@ final class ShardLinks {
 
   private void sendSearch(int shardId, Silence silence) {
     long maxPeriodMs =
-        Math.max(
-            MAX_SEARCH_PERIOD_MS,
-            SEARCH_PERIOD_PER_SERVER_MS * router.getClusterMap().servers().size());
+        ShardBroadcast.computeBackoffLimitMs(
+            MIN_BACKOFF_LIMIT_MS, router.getClusterMap().servers().size());
     silence.nextSearchMs =
         runningMs + Math.min(maxPeriodMs, SEARCH_PERIOD_MS + getSilentMs(shardId) / 3);
     ShardBroadcast.sendToReplicas(

@@ -6,7 +6,7 @@ import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.TxnOptions;
-import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.SimTransaction;
 import java.util.List;
@@ -101,7 +101,7 @@ class WallClockTest extends TwoShardFixture {
 
   @Test
   void leaderServesAfterItsFirstClockQueriesAreLost() {
-    Runnable resumeQueries = holdMessages(ShardMessage.FindLeader.class::isInstance);
+    Runnable resumeQueries = holdMessages(PlacementMessage.ClockQuery.class::isInstance);
     getLeader(1).setClockSkewMs(TEN_YEARS_MS);
     simulator.runForMs(1000);
     resumeQueries.run();

@@ -67,7 +67,7 @@ class MembershipTest {
     assertThat(leader.getHost().addLearner(1, 4)).isTrue();
     assertThat(leader.getHost().addLearner(1, 5)).as("a second pending change").isFalse();
     cluster.runForMs(2000);
-    assertThat(leader.getHost().promoteLearner(1, 4))
+    assertThat(leader.getHost().promoteLearner(1, 4, 3))
         .as("a learner that has not caught up")
         .isFalse();
     assertThat(leader.getHost().removeMember(1, 2)).as("the last live follower").isFalse();

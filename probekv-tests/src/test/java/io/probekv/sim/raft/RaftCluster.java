@@ -185,7 +185,7 @@ final class RaftCluster {
 
   void addVoter(int serverId) {
     changeMembership(host -> host.addLearner(GROUP_ID, serverId));
-    changeMembership(host -> host.promoteLearner(GROUP_ID, serverId));
+    changeMembership(host -> host.promoteLearner(GROUP_ID, serverId, 0));
   }
 
   void removeMember(int serverId) {

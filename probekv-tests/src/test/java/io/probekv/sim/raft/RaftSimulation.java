@@ -244,7 +244,12 @@ final class RaftSimulation {
     } else if (!membership.isMember(serverId)) {
       host.addLearner(groupId, serverId);
     } else if (!membership.isVoter(serverId) && random.nextInt(5) > 0) {
-      host.promoteLearner(groupId, serverId);
+      // Derived without a random draw, so that it does not shift the seed's faults.
+      int outgoingIndex = (int) (membership.index() % (membership.voters().size() + 1));
+      host.promoteLearner(
+          groupId,
+          serverId,
+          outgoingIndex < membership.voters().size() ? membership.voters().get(outgoingIndex) : 0);
     } else if (!membership.isVoter(serverId) || membership.voters().size() > 3) {
       host.removeMember(groupId, serverId);
     }
