@@ -7,6 +7,7 @@ import io.probekv.core.lock.LockOwner.Flag;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
 import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.DetectorMessage;
 import java.util.ArrayList;
@@ -26,6 +27,15 @@ final class StalledLockMonitor {
 
   /** Bounds the quadratic cost of one sort. */
   private static final int MAX_SORTED_WAITERS = 256;
+
+  /** A queue of this length stops most traffic to its key. */
+  private static final int MIN_CONVOY_LENGTH = 32;
+
+  /**
+   * Longer than a failover stalls a queue. A reorder can abort its waiter, which a short stall does
+   * not justify.
+   */
+  private static final long MIN_CONVOY_MS = 2500;
 
   /**
    * Holds whose serial is at most {@code lastSerial} are stalled if they remain at {@code dueAtMs}.
@@ -81,6 +91,7 @@ final class StalledLockMonitor {
         return;
       }
       refreshByLock.remove(refresh.lock());
+      reorderBlockingAdds(refresh.lock());
       if (refresh.lock().getWaiterCount() > 0) {
         sortParallelWaiters(refresh.lock());
         refreshLock(refresh);
@@ -111,6 +122,28 @@ final class StalledLockMonitor {
       }
     } else if (isFirstReport) {
       hotCounters.onHolderWaiting(lock, hold);
+    }
+  }
+
+  /**
+   * Takes the adds that block others out of a long and old queue, without waiting for proof of a
+   * cycle. Each holds another counter, whose adds then queue too, so such queues would sustain each
+   * other.
+   */
+  private void reorderBlockingAdds(Lock lock) {
+    if (lock.getWaiterCount() < MIN_CONVOY_LENGTH
+        || loop.getMonotonicMs() - lock.listWaiters(head -> true, 1).get(0).getQueuedAtMs()
+            < MIN_CONVOY_MS) {
+      return;
+    }
+    for (Waiter waiter :
+        lock.listWaiters(
+            next -> next.getMode() == LockMode.ADD && next.getOwner().hasFlag(Flag.BLOCKS_OTHERS),
+            Integer.MAX_VALUE)) {
+      // An earlier reorder may have ended this wait.
+      if (graph.listWaiters(waiter.getOwner().getTxnId(), waiter.getWaitId()).contains(waiter)) {
+        table.grantOutOfOrder(waiter);
+      }
     }
   }
 

@@ -16,8 +16,8 @@ final class ShardCall {
 
   /**
    * The timeout of an idempotent transaction's call to a silent shard, if this server may be the
-   * one that is cut off. The client can then retry on another. Otherwise a retry would only add to
-   * the shard's backlog.
+   * one that is cut off. The client can then retry on another. Otherwise the shard must be
+   * unavailable, because a retry would only add to the backlog of one that is slow.
    */
   private static final long IDEMPOTENT_TIMEOUT_MS = 1000;
 
@@ -138,7 +138,6 @@ final class ShardCall {
     return silentMs >= coordinator.settings.commitTimeoutMs()
         || (silentMs >= IDEMPOTENT_TIMEOUT_MS
             && operation.transaction.options.idempotent()
-            && links.isSuspected(shardId)
-            && links.mayBeCutOff());
+            && (links.mayBeCutOff() ? links.isSuspected(shardId) : links.isUnavailable(shardId)));
   }
 }
