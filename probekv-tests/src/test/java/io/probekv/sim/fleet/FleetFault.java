@@ -10,6 +10,8 @@ enum FleetFault {
   SLOW_SERVER,
   /** A zone loses the other zones and the clients. */
   CUT_ZONE,
+  /** Likewise, the zone of the hottest counter's leader. */
+  CUT_HOT_ZONE,
   /** A zone loses the other zones, but clients still reach it. */
   CUT_PEERS,
   HEAL;
@@ -23,8 +25,8 @@ enum FleetFault {
               .filter(server -> !server.server.isRunning())
               .forEach(server -> server.startProcess(false));
       case SLOW_SERVER -> fleet.findHottestLeader().machine.slowdown *= 3;
-      case CUT_ZONE ->
-          fleet.network.setZoneCut((first, second) -> first.equals(zone) && !second.equals(zone));
+      case CUT_ZONE -> cutZone(fleet, zone);
+      case CUT_HOT_ZONE -> cutZone(fleet, fleet.findHottestLeader().machine.zone);
       case CUT_PEERS ->
           fleet.network.setZoneCut(
               (first, second) ->
@@ -33,5 +35,9 @@ enum FleetFault {
                       && !second.equals(SimFleet.CLIENT_ZONE));
       case HEAL -> fleet.network.setZoneCut((first, second) -> false);
     }
+  }
+
+  private static void cutZone(SimFleet fleet, String zone) {
+    fleet.network.setZoneCut((first, second) -> first.equals(zone) && !second.equals(zone));
   }
 }

@@ -31,7 +31,7 @@ public final class TimelineSimulation implements Runnable {
       names = "--fault",
       split = ",",
       paramLabel = "SECOND=EVENT",
-      description = "POWER_LOSS, RESTART, SLOW_SERVER, CUT_ZONE, CUT_PEERS or HEAL.")
+      description = "POWER_LOSS, RESTART, SLOW_SERVER, CUT_ZONE, CUT_HOT_ZONE, CUT_PEERS or HEAL.")
   Map<Integer, FleetFault> faults = Map.of();
 
   @Option(names = "--max-slowdown", description = "How many times slower the slowest servers are.")
