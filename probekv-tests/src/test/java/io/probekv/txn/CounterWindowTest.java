@@ -62,6 +62,24 @@ class CounterWindowTest {
   }
 
   @Test
+  void preparesThatWaitForAnotherKeyDoNotKeepTheWindowFull() {
+    Key lockedKey = cluster.findKey(HOT_SHARD_ID, "locked");
+    cluster.awaitReply(connection.beginTransaction().readForUpdate(lockedKey));
+    for (int i = 0; i < 2 * MIN_WINDOW_SIZE; i++) {
+      var unused =
+          connection
+              .beginTransaction()
+              .commit(
+                  SimTransaction.createPut(cluster.findKey(COLD_SHARD_ID, "stalled" + i), ""),
+                  SimTransaction.createPut(lockedKey, ""),
+                  new Write.Add(hotKey, 1, Write.NO_FLOOR));
+    }
+    CompletableFuture<Reply> payment = startPayments(1).get(0);
+    simulator.runUntil("the payment", 1000, payment::isDone);
+    assertThat(payment.join()).isEqualTo(OK);
+  }
+
+  @Test
   void deadlockThroughAFullWindowIsDetected() {
     Key customerKey = cluster.findKey(COLD_SHARD_ID, "customer");
     SimTransaction settlement = lockHotKey();
@@ -76,6 +94,33 @@ class CounterWindowTest {
     assertThat(closingRead.join()).isInstanceOf(TxnReply.Values.class);
     assertThat(SimTransaction.getErrorCode(cluster.awaitReply(commit)))
         .isEqualTo(ErrorCode.DEADLOCK);
+  }
+
+  @Test
+  void deadlockBetweenTwoCommitsThatBothWaitForTheWindowEndsWithinTwoSeconds() {
+    lockHotKey();
+    startPayments(100);
+    List<Key> keys =
+        List.of(cluster.findKey(COLD_SHARD_ID, "first"), cluster.findKey(COLD_SHARD_ID, "second"));
+    List<SimTransaction> members =
+        List.of(connection.beginTransaction(), connection.beginTransaction());
+    List<CompletableFuture<Reply>> commits = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      cluster.awaitReply(members.get(i).readForUpdate(keys.get(i)));
+    }
+    for (int i = 0; i < 2; i++) {
+      commits.add(
+          members
+              .get(i)
+              .commit(
+                  SimTransaction.createPut(keys.get(1 - i), ""),
+                  new Write.Add(hotKey, 1, Write.NO_FLOOR)));
+    }
+    simulator.runForMs(2000);
+    assertThat(commits)
+        .allMatch(CompletableFuture::isDone)
+        .map(commit -> SimTransaction.getErrorCode(commit.join()))
+        .containsOnly(ErrorCode.UNAVAILABLE);
   }
 
   @Test

@@ -94,6 +94,10 @@ final class CounterWindows {
       return key;
     }
 
+    boolean isStalled() {
+      return loop.getMonotonicMs() - lastVoteMs >= STALL_MS;
+    }
+
     long getWaitMs(WriteCommit commit) {
       return loop.getMonotonicMs()
           - Objects.requireNonNull(getQueue().sinceMsByCommit().get(commit));
@@ -117,7 +121,7 @@ final class CounterWindows {
 
     private void refuseLastingBacklog(OverloadDetector overload) {
       long nowMs = loop.getMonotonicMs();
-      if (nowMs - lastVoteMs >= STALL_MS) {
+      if (isStalled()) {
         overload.recordWait(0, nowMs);
       }
       while (!isQueueEmpty() && overload.recordWait(getWaitMs(getFirstCommit()), nowMs)) {

@@ -195,6 +195,9 @@ final class Transaction extends TrackedTransaction {
     if (call != null) {
       call.recordQueued(senderId);
       coordinator.detector.onWaitQueued(this, waitId);
+      if (preparedCommit != null) {
+        preparedCommit.onPrepareQueued(call.shardId);
+      }
       // A shard can refuse a first request by itself.
       if (waitId > 1) {
         coordinator.labelLimits.recordQueued(this, call.getQueuedMs(), getLockTimeoutMs());

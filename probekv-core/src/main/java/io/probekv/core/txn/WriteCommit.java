@@ -11,6 +11,7 @@ import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  * logged its prepare, so an abort needs one participant's durable refusal.
  */
 final class WriteCommit extends Operation {
+  /**
+   * Bounds the wait for a window of a commit that holds locks. Its unsent prepares may close a
+   * deadlock, which must end within 2 s.
+   */
+  private static final long MAX_HOLDER_WAIT_MS = 1250;
+
   private record Slot(int shardId, CounterWindows.Window window) {}
 
   private final List<Write> writes;
@@ -74,7 +81,22 @@ final class WriteCommit extends Operation {
       trySendPrepares(writes.size());
     } else if (window == null) {
       trySendPrepares(0);
-    } else if (checkParticipants() && window.getWaitMs(this) >= transaction.getLockTimeoutMs()) {
+    } else if (checkParticipants()) {
+      checkWindowTimeouts(window);
+    }
+  }
+
+  private void checkWindowTimeouts(CounterWindows.Window window) {
+    long waitMs = window.getWaitMs(this);
+    if (waitMs >= MAX_HOLDER_WAIT_MS && !transaction.lockTokens.isEmpty()) {
+      transaction.abort(
+          window.isStalled() ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED,
+          "too many earlier adds to "
+              + window.getKey()
+              + " were still pending after "
+              + waitMs
+              + " ms");
+    } else if (waitMs >= transaction.getLockTimeoutMs()) {
       transaction.abort(
           ErrorCode.LOCK_TIMEOUT,
           "earlier adds to "
@@ -82,6 +104,16 @@ final class WriteCommit extends Operation {
               + " did not finish within "
               + transaction.getLockTimeoutMs()
               + " ms");
+    }
+  }
+
+  /**
+   * A prepare with several writes may be queued for another key, which must not delay its counters'
+   * other adds.
+   */
+  void onPrepareQueued(int shardId) {
+    if (writesByShard.get(shardId).size() > 1) {
+      releaseSlots(shardId, window -> {});
     }
   }
 
@@ -105,7 +137,7 @@ final class WriteCommit extends Operation {
 
   @Override
   void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
-    releaseSlots(call.shardId);
+    recordVote(call.shardId);
     Vote vote = ((CoordinatorMessage.Voted) response).vote();
     if (vote instanceof Vote.Prepared prepared) {
       maxPrepareTimestamp = Math.max(maxPrepareTimestamp, prepared.timestamp());
@@ -199,13 +231,17 @@ final class WriteCommit extends Operation {
     }
   }
 
-  private void releaseSlots(int votedShardId) {
+  private void recordVote(int votedShardId) {
     long latencyMs = coordinator.loop.getMonotonicMs() - preparesSentMs;
     coordinator.counterWindows.recordVoteLatency(latencyMs);
+    releaseSlots(votedShardId, window -> window.recordVote(latencyMs));
+  }
+
+  private void releaseSlots(int shardId, Consumer<CounterWindows.Window> beforeRelease) {
     for (int index = slots.size() - 1; index >= 0; index--) {
-      if (slots.get(index).shardId() == votedShardId) {
+      if (slots.get(index).shardId() == shardId) {
         CounterWindows.Window window = slots.remove(index).window();
-        window.recordVote(latencyMs);
+        beforeRelease.accept(window);
         window.releaseSlot();
       }
     }
