@@ -174,4 +174,5 @@ The second series used about 900 core-hours.
 ### Open
 
 - Lock steps take two round trips, through the coordinator. One would raise the wallets' capacity by about a third (estimated).
-- The overload collapse needs a reproduction with many coordinators. 48 servers took four times the fleet's rate each without one.
+- A [simulation](counter-windows.md) has since reproduced an overload collapse without lost links, and its cause is fixed.
+  The overload, the power loss and the zone cut must be run again on real machines.

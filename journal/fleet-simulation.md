@@ -49,3 +49,49 @@ The next table gives one second of load before balancing, then one after it.
   seconds observed.
 - **Growth from 3 to 400 idle, empty servers** reached 800 shards in 272 s and settled by 332 s after
   730 moves. The median server has 6 replicas and the fullest 12, since shard widths differ.
+
+## Machines of finite speed
+
+The runs above showed none of the collapses of the [real fleet](fleet-runs.md). `bin/simulate timeline` therefore gives
+each server and client a `Machine`, and runs the production client, relays and admission signals on it. Each machine has
+its own clock. All advance in parallel in steps of 1 ms, the shortest delay, so a seed still determines the run. One
+second at 150,000 payments/s costs about 60 CPU seconds and 0.4 GiB.
+
+| Cost | Value |
+|---|---|
+| Loop | 30 µs a turn, 18 µs an input, 30 µs a socket write, 0.05 µs a replicated byte |
+| Packet, sent or received | 42 µs in one first-in, first-out queue |
+| Delay | 1 ms, plus an exponential 0.7 ms |
+| Pauses | 2.5 ms every 40 ms for the machine, and 10 ms every 2 s for the loop, on average |
+| Slowdown of a server | 1 to 1.7; half are below 1.05 |
+
+The values were estimated from the echo program and the loop utilization of the real machines, and not adjusted
+afterwards. The first run, on 48 servers with the code of `bb01b32`, against the real one of `89cba71`:
+
+| Offered/s | Committed/s, real and simulated | p50, ms | p99, ms |
+|---|---|---|---|
+| 9,000 | 9,044 and 8,958 | 20 and 20 | 48 and 49 |
+| 18,000 | 18,011 and 17,906 | 23 and 22 | 63 and 56 |
+| 36,000 | 35,538 and 35,849 | 61 and 31 | 172 and 92 |
+| 72,000 | 68,949 and 69,919 | 103 and 64 | 898 and 766 |
+| 150,000 on 400 servers | 150,063 and 149,321 | 38 and 27 | 175 and 94 |
+
+So the model is optimistic under load. For a hot counter it is pessimistic: a dedicated leader commits 15,000 to 25,000
+adds a second, and a real one committed 54,000 from 48 coordinators.
+
+It lacks stored data (so moves are quick), JIT compilation, the cost of scans inside a turn, TCP's retransmissions, and the
+transport's pings, redials and detours through a third server.
+
+### Which cost limits latency
+
+One run each on `2808d46`, measured for 3 or 4 s, with constants of `Machine` changed.
+
+| Change | Offered/s | p50, ms | p99, ms |
+|---|---|---|---|
+| No machine pauses | 150,000 | 23 | 55 |
+| And 8 µs an input or packet, 10 µs a write, 0.1 ms of jitter | 150,000 | 12 | 34 |
+| The same | 300,000 | 16 | 45 |
+
+The last two rows guess at servers without tunnels. No real run supports those constants.
+
+[Counter windows](counter-windows.md) and [joint membership](joint-membership.md) describe the defects that the model found.

@@ -98,7 +98,11 @@ final class CounterWindows {
       return loop.getMonotonicMs() - lastVoteMs >= STALL_MS;
     }
 
-    long getWaitMs(WriteCommit commit) {
+    void addSlot() {
+      extraSlotCount++;
+    }
+
+    private long getWaitMs(WriteCommit commit) {
       return loop.getMonotonicMs()
           - Objects.requireNonNull(getQueue().sinceMsByCommit().get(commit));
     }
@@ -111,7 +115,7 @@ final class CounterWindows {
       if (latencyMs > targetLatencyMs) {
         extraSlotCount = Math.max(0, extraSlotCount - 1);
       } else if (!hasFreeSlot()) {
-        extraSlotCount++;
+        addSlot();
       }
       if (queue != null) {
         refuseLastingBacklog(queue.overload());

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteCommit extends Operation {
   /**
-   * Bounds the wait for a window of a commit that holds locks. Its unsent prepares may close a
+   * Bounds the total wait for windows of a commit that holds locks. Its unsent prepares may close a
    * deadlock, which must end within 2 s.
    */
   private static final long MAX_HOLDER_WAIT_MS = 1250;
@@ -36,6 +36,7 @@ final class WriteCommit extends Operation {
   private CounterWindows.@Nullable Window awaitedWindow;
 
   private int awaitedWriteIndex;
+  private long firstQueuedMs = Long.MAX_VALUE;
 
   /** 0 until the prepares are sent. */
   private long startTimestamp;
@@ -87,7 +88,7 @@ final class WriteCommit extends Operation {
   }
 
   private void checkWindowTimeouts(CounterWindows.Window window) {
-    long waitMs = window.getWaitMs(this);
+    long waitMs = coordinator.loop.getMonotonicMs() - firstQueuedMs;
     if (waitMs >= MAX_HOLDER_WAIT_MS && !transaction.lockTokens.isEmpty()) {
       transaction.abort(
           window.isStalled() ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED,
@@ -113,7 +114,7 @@ final class WriteCommit extends Operation {
    */
   void onPrepareQueued(int shardId) {
     if (writesByShard.get(shardId).size() > 1) {
-      releaseSlots(shardId, window -> {});
+      releaseSlots(shardId, CounterWindows.Window::addSlot);
     }
   }
 
@@ -187,6 +188,7 @@ final class WriteCommit extends Operation {
         awaitedWindow = coordinator.counterWindows.enqueueIfFull(writes.get(index).key(), this);
         if (awaitedWindow != null) {
           awaitedWriteIndex = index;
+          firstQueuedMs = Math.min(firstQueuedMs, coordinator.loop.getMonotonicMs());
           return;
         }
       }
