@@ -20,6 +20,8 @@ Only the last was built.
 | Derive the quorum from the voters' zones, or from their order | It would reinterpret four-voter entries that earlier builds have logged, whose next step may have removed any voter. |
 | The entry names the outgoing voter, and the two that stay are a quorum too | Kept. |
 
+With it, the same run was back at the offered rate after one second.
+
 ## Why it is safe
 
 With staying voters s and t, the outgoing o and the new n, the quorums are {s, t} and any three. These are exactly the
