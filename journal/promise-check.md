@@ -346,7 +346,7 @@ It does not check more than 24 servers, the latency SLO, large snapshots and the
 
 ### Results
 
-Both runs used 12 CPUs of a shared machine, and **both are `FAIL`**. The second was run because locking, commits and clocks had changed; it has no fix for the first run's failures.
+The first two runs used 12 CPUs of a shared machine, and **both are `FAIL`**. [Later runs](#recheck-after-the-fixes) followed the fixes. The second was run because locking, commits and clocks had changed; it has no fix for the first run's failures.
 
 | | `9a01577` | `aef20f0` |
 |---|---|---|
@@ -395,3 +395,86 @@ No planted bug exercised `JOIN`, `REFUSAL`, `DRAIN`, `REMOVE`, `DISK`, `AVAILABL
 
 - `THROUGHPUT` was meant to require 90% of the payments, but the timeline's arrivals include 6% reads, so it requires about 96%. Both failing windows would pass the intended limit, at about 96% and 92%. The limit was kept, and only its description was corrected.
 - In the first planted build, a failed phase left servers stopped, and a later phase raised an assertion before any report. Its events were checked separately. Such a run now ends with a report.
+
+## Recheck after the fixes
+
+A model that wrote neither the product nor `checks/` ran the fleet check once on each of three commits, with `checks/` unchanged since `aef20f0`.
+
+**All three runs are `PASS`.** The later ones followed fixes to the counter windows. Each used 12 CPUs of a shared machine, and unrelated simulations used those CPUs in the last 4 minutes of the first.
+
+| | `8ace1b9` | `370a560` | `152f0ee` |
+|---|---|---|---|
+| Attempts, with no violation of the 44 rules | 404,770 | 431,499 | 426,203 |
+| `HOT_REPLICAS`: servers with the nine hot replicas | 9 | 9 | 9 |
+| `GROWTH`: most replicas on a server, mean 12 | 19 | 20 | 20 |
+| `CONNECTIONS`: median at 9 and 24 servers | 6, 6 | 6, 6 | 6, 7 |
+| Rings: p99 and slowest | 0.22 s, 2.37 s | 0.19 s, 3.13 s | 0.16 s, 2.48 s |
+| Failed benchmark payments, of about 300,000 | 62 | 0 | 105 |
+
+One ring in each run lasted over 2 s. It closed as a zone's output was blocked and ended with `UNAVAILABLE`; `BREAK_TIME` does not count time among unreachable servers.
+
+### Defects in the counter windows
+
+All were found by reading `8ace1b9` or its fix `370a560`, and reproduced in the simulator with a window of 21. None gave a wrong answer. K is a locked key on the shard of the unlocked counter F.
+
+| Scenario | `8ace1b9` | `370a560` | `152f0ee` |
+|---|---|---|---|
+| 21 commits write K and add to F. Another adds only to F. | **`LOCK_TIMEOUT`** at its 5 s; 5 ms behind 20 commits | 5 ms | Not run |
+| Likewise behind 100 and 500 commits | Not run | 381 ms, and **`LOCK_TIMEOUT`** at 5 s | 5 and 381 ms |
+| Behind those 21, two commits each write the other's locked key. Neither has sent a prepare, so the detector sees no edge. | **`DEADLOCK` after 9,526 ms** | `DEADLOCK` after 4 ms | Not run |
+| Those two add to two locked counters, and the first is released after 1,150 ms. The first fix's limit of 1.25 s restarted for each window. | Not run | **`UNAVAILABLE` after 2,422 ms** | `UNAVAILABLE` after 1,269 ms |
+| A commit waits for a window and then for a lock, with a 10 s lock timeout | `LOCK_TIMEOUT` after 19,043 ms | The same; now documented | The same |
+
+A window can still hide a cycle for up to 1.25 s before detection starts. A long ring on slow links might then exceed 2 s in total; that was not tested.
+
+Reading found no leaked slot and no unsafe reentrancy: every end of a transaction leaves the queue and returns its slots before the reply is sent. `CounterWindowTest` gained cases for a closed connection, lost blocking notices, a split, two windows and a backlog of 500. The first one's draft expected a closed connection to roll back commits in progress, and failed. They have always run to their end, so it now requires exactly 200 adds instead of 100.
+
+### Joint membership and pre-votes
+
+No safety defect was found.
+
+- Every joint quorum is a majority of the membership before it, and intersects every quorum of each permitted successor. Elections, commits, read confirmations and the leader's step-down use the same quorums.
+- Recovery asks all members and counts no quorum. The outgoing voter is listed among the learners, but does not get a learner's shorter recovery.
+- Forks, snapshots and tombstones copy both lists in order. The map gets only the real learners.
+- A stale pre-vote can only start an election. The real votes have a new election id, and are still voided.
+- `probekv status` says that an election needs 3 of a joint membership's voters, although the two that stay suffice.
+
+`JointRecoveryTest` adds a stale read, an empty and an old disk, power loss, a snapshot and a split. Its cases failed for both planted bugs: a fork that drops the outgoing voter's mark, and a recovery that ignores one silent member. 500 new fault seeds each from 91000000 and -92000000 passed on `8ace1b9`.
+
+### Changed tests since `9a01577`
+
+The variants below ran in scratch copies of `8ace1b9`.
+
+| Change | As strict? |
+|---|---|
+| `TwoShardFixture`, and half of `FaultSimulation`'s seeds, allow any clock lead | Yes; the guard would hide their skew. The commit tests also pass with the guard, and all 175 cases of `FaultSimulationTest` with the halves exchanged. The guard draws a random number, so seeds that once failed no longer replay the same faults. |
+| `RaftSimulation` promotes with an outgoing voter | Yes, with the same invariants. Its 114 cases also pass with only plain promotions. |
+| `SimLoop`, `SimPayments` and `SimTarget` were refactored | Yes. The default CPU model keeps one round a turn, and the draws and the audit are the same. |
+| `Machine` counts a pause during a turn as busy time | Yes. No cost changed, only the utilization that the balancer sees. |
+| The fleet audit waits for prepared transactions | The balances are still exact, and a prepared transaction that never ends now fails. But resolution may take 60 s instead of 5. `SimFleetTest` and `SheddingTest` also pass without the wait. |
+| `CounterWindowTest` has 8 loops, not 4 | Yes. The window is still 21, and no assertion changed. |
+| `SheddingTest` slows loops, not whole machines | **No; the fault is milder.** The drafts were never committed. Reconstructed with machines 10 times slower, both cases fail: the straggler leads 0 shards, not 1, and three servers make 3 transfers, not 0. Such machines are stopped 62% of the time, so those counts are not a fair requirement, but the audit under that fault was lost. |
+| Its three servers are 8 times slower, not 10 | No, and unnecessary: it passes with loops 10 times slower, which is restored. |
+| "Does not return" uses scripted reports | Exact for the planner, but **it has no real reports, transfers or audit.** |
+| `CodecFuzzTest` expects peer protocol 3 | Yes; the text is exact. |
+| `checks/` was refactored, and the fleet check reports after a failed phase | Yes. No limit, schedule or seed changed, and such a phase fails `SCHEDULE`. |
+
+The other edits add cases or follow a changed signature.
+
+`SlowMachineTest` restores the audit after both drafts' faults, once the machines have recovered. In a scratch variant they stayed slow. The tenfold case passed, and the twentyfold case failed the audit's new wait. Every client had its answer, but that machine's pauses exceed 100% of the time, so it never learns that it lost its leaderships, and its 27 prepared transactions were counted.
+
+### On real processes
+
+Two clusters of four servers ran once each, and were upgraded to `8ace1b9`.
+
+| Step | Stopped by SIGTERM | Stopped by SIGKILL |
+|---|---|---|
+| `9a01577` writes 20,000 keys, splits a shard and is stopped under load. The new build starts. | All keys and 4,854 acknowledged payments | All keys and 4,567 acknowledged payments, and 11 unacknowledged ones |
+| The payments' counter equals their records | Yes | Yes |
+| 3,000 transactions add to a counter that is locked for 4 s | 2,286 window delays; all commit | 1,708 delays; 2,389 commit, and 611 get `OVERLOADED` |
+| The sum and the records match the acknowledged adds | Yes | Yes |
+| `/ready` after `remove`, and throughout a restart | 503 | 503 |
+
+The 611 refusals came while the counter was locked. Their messages were not recorded, so their source is unknown.
+
+Both were repeated on `152f0ee`, with 7,715 and 7,571 acknowledged payments. Every check passed again, and all 3,000 adds committed in both clusters.

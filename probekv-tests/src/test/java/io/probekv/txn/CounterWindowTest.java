@@ -7,10 +7,12 @@ import io.probekv.core.placement.PlacementSettings;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.sim.NetworkConditions;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimConnection;
@@ -21,6 +23,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of 96 coordinators pays into a hot counter, so its window has at least 21 slots. */
 class CounterWindowTest {
@@ -61,11 +65,12 @@ class CounterWindowTest {
     assertThat(readHotKey()).isEqualTo(500);
   }
 
-  @Test
-  void preparesThatWaitForAnotherKeyDoNotKeepTheWindowFull() {
+  @ParameterizedTest
+  @ValueSource(ints = {2 * MIN_WINDOW_SIZE, 500})
+  void preparesThatWaitForAnotherKeyDoNotKeepTheWindowFull(int stalledCommitCount) {
     Key lockedKey = cluster.findKey(HOT_SHARD_ID, "locked");
     cluster.awaitReply(connection.beginTransaction().readForUpdate(lockedKey));
-    for (int i = 0; i < 2 * MIN_WINDOW_SIZE; i++) {
+    for (int i = 0; i < stalledCommitCount; i++) {
       var unused =
           connection
               .beginTransaction()
@@ -186,6 +191,83 @@ class CounterWindowTest {
     cluster.getServer(cluster.getLeaderId(HOT_SHARD_ID)).cutPower();
     assertThat(startPayments(500)).map(cluster::awaitReply).containsOnly(OK);
     assertThat(readHotKey()).isEqualTo(501);
+  }
+
+  @Test
+  void queuedCommitsOfAClosedConnectionApplyOnce() {
+    SimTransaction settlement = lockHotKey();
+    SimConnection closing = cluster.openConnection(cluster.getLeaderId(COLD_SHARD_ID));
+    for (int i = 0; i < 100; i++) {
+      var unused = commitPayment(closing.beginTransaction(), hotKey);
+    }
+    simulator.runForMs(100);
+    List<CompletableFuture<Reply>> replies = startPayments(100);
+    simulator.runForMs(100);
+    assertThat(getLockOwnerCount(HOT_SHARD_ID)).isEqualTo(1 + MIN_WINDOW_SIZE);
+    closing.close();
+    simulator.runForMs(1000);
+    assertThat(getLockOwnerCount(HOT_SHARD_ID)).isEqualTo(1 + MIN_WINDOW_SIZE);
+
+    cluster.awaitReply(settlement.rollback());
+    assertThat(replies).map(cluster::awaitReply).containsOnly(OK);
+    assertThat(readHotKey()).isEqualTo(200);
+  }
+
+  @Test
+  void holderPassesTheWindowOfItsOwnWaitersAlthoughNoticesAreLost() {
+    cluster
+        .getNetwork()
+        .withholdMessages(
+            new ArrayList<>(),
+            envelope -> envelope.message() instanceof DetectorMessage.BlockingNotice);
+    SimTransaction settlement = lockHotKey();
+    List<CompletableFuture<Reply>> replies = startPayments(100);
+    CompletableFuture<Reply> commit = commitPayment(settlement, hotKey);
+    simulator.runUntil("the holder's commit", 2000, commit::isDone);
+    assertThat(replies).map(cluster::awaitReply).containsOnly(OK);
+    assertThat(readHotKey()).isEqualTo(101);
+  }
+
+  @Test
+  void splitOfTheCountersShardAppliesOnlyAcknowledgedAdds() {
+    lockHotKey();
+    List<CompletableFuture<Reply>> replies = startPayments(500);
+    simulator.runForMs(100);
+    assertThat(
+            cluster.awaitReply(connection.sendRequest(new ClusterRequest.Split(hotKey.getSlot()))))
+        .isEqualTo(OK);
+    long commitCount = replies.stream().map(cluster::awaitReply).filter(OK::equals).count();
+    simulator.runForMs(2000);
+    assertThat(startPayments(100)).map(cluster::awaitReply).containsOnly(OK);
+    assertThat(readHotKey()).isEqualTo(commitCount + 100);
+  }
+
+  @Test
+  void deadlockThatWaitsForTwoWindowsInTurnEndsWithinTwoSeconds() {
+    Key secondCounter = cluster.findKey(HOT_SHARD_ID, "second");
+    SimTransaction settlement = lockHotKey();
+    cluster.awaitReply(connection.beginTransaction().readForUpdate(secondCounter));
+    startPayments(100);
+    for (int i = 0; i < 100; i++) {
+      var unused = commitPayment(connection.beginTransaction(), secondCounter);
+    }
+    List<CompletableFuture<Reply>> commits = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      SimTransaction member = connection.beginTransaction();
+      cluster.awaitReply(member.readForUpdate(cluster.findKey(COLD_SHARD_ID, "member" + i)));
+      commits.add(
+          member.commit(
+              SimTransaction.createPut(cluster.findKey(COLD_SHARD_ID, "member" + (1 - i)), ""),
+              new Write.Add(hotKey, 1, Write.NO_FLOOR),
+              new Write.Add(secondCounter, 1, Write.NO_FLOOR)));
+    }
+    simulator.runForMs(1150);
+    var unused = settlement.rollback();
+    simulator.runForMs(850);
+    assertThat(commits)
+        .allMatch(CompletableFuture::isDone)
+        .map(commit -> SimTransaction.getErrorCode(commit.join()))
+        .containsOnly(ErrorCode.UNAVAILABLE);
   }
 
   private SimTransaction lockHotKey() {

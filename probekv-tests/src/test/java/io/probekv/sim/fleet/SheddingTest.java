@@ -51,7 +51,7 @@ class SheddingTest {
   @Test
   void threeSaturatedServersKeepTheirLeaderships() {
     SimFleet fleet = startFleet(3, UNIFORM_ACCOUNTS, 1000);
-    fleet.servers.forEach(server -> server.machine.loopSlowdown = 8);
+    fleet.servers.forEach(server -> server.machine.loopSlowdown = 10);
     fleet.runForMs(3_000);
     long startBusyMs = fleet.getServer(1).machine.getBusyMs();
     fleet.runForMs(12_000);
