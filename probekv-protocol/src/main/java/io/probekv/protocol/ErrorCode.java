@@ -1,6 +1,9 @@
 package io.probekv.protocol;
 
-/** Why an attempt failed. The same codes appear in every client. */
+/**
+ * Why an attempt failed. The same codes appear in every client. Logs store the ordinal, so a new
+ * code goes last.
+ */
 public enum ErrorCode {
   /** The victim of a validated wait cycle. Not committed. */
   DEADLOCK(true),
@@ -12,14 +15,20 @@ public enum ErrorCode {
   UNAVAILABLE(true),
   /** Refused by admission control. Not committed. */
   OVERLOADED(true),
-  /** An add would cross its floor, overflow, or apply to a non-integer. Not committed. */
+  /** A condition is false, or an add cannot apply to the value. Not committed. */
   CONDITION_FAILED(false),
   /** The idempotency key has already committed. */
   DUPLICATE(false),
   /** The commit was sent and its result could not be learned in time. */
   OUTCOME_UNKNOWN(false),
   /** A malformed, oversized or unauthorized request. Not committed. */
-  ERR(false);
+  ERR(false),
+  /** Contention without a deadlock. Not committed. */
+  ABORTED(true),
+  /** The idempotency key holds another request's record, or no record. Not committed. */
+  IDEMPOTENCY_MISMATCH(false),
+  /** The call's deadline passed. Not committed. */
+  TIMEOUT(false);
 
   private final boolean retryable;
 

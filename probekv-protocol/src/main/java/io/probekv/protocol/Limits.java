@@ -50,6 +50,16 @@ public final class Limits {
     return null;
   }
 
+  /** Returns a message that names the first limit that {@code operation} exceeds, or null. */
+  public static @Nullable String checkOperation(Operation operation) {
+    if (operation instanceof Condition.Equals equals && equals.value().length > MAX_VALUE_BYTES) {
+      return describeExcess("value length", equals.value().length, MAX_VALUE_BYTES);
+    }
+    return operation instanceof Write write
+        ? checkWrite(write)
+        : checkKeys(List.of(operation.key()));
+  }
+
   /** Returns a message if a transaction of this size exceeds a limit, or null. */
   public static @Nullable String checkTotals(int keyCount, long totalBytes) {
     if (keyCount > MAX_TRANSACTION_KEYS) {

@@ -2,23 +2,25 @@ package io.probekv.protocol;
 
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** A buffered change to one key. A commit carries at most one per key. */
-public sealed interface Write {
+public sealed interface Write extends Operation {
   long NO_FLOOR = Long.MIN_VALUE;
 
-  Key key();
-
-  /** Returns the bytes that count toward {@link Limits#MAX_TRANSACTION_BYTES}. */
-  default int getSizeBytes() {
-    return key().getBytes().length + (this instanceof Put put ? put.value().length : 0);
-  }
-
-  /**
-   * Stores a value that expires {@code ttlMs} after its commit timestamp, or never if that is 0.
-   */
+  /** Stores a value that lives for at least {@code ttlMs}, or forever if that is 0. */
   @Tag(0)
-  record Put(Key key, byte[] value, long ttlMs) implements Write {}
+  record Put(Key key, byte[] value, long ttlMs, ValueKind kind) implements Write {
+    public Put(Key key, byte[] value, long ttlMs) {
+      this(key, value, ttlMs, ValueKind.PLAIN);
+    }
+
+    @Override
+    public int getSizeBytes() {
+      return key.getBytes().length + value.length;
+    }
+  }
 
   /** Removes a key. */
   @Tag(1)
@@ -26,5 +28,27 @@ public sealed interface Write {
 
   /** Adds {@code delta} to a counter, on condition that the result is at least {@code floor}. */
   @Tag(2)
-  record Add(Key key, long delta, @Fixed long floor) implements Write {}
+  record Add(Key key, long delta, @Fixed long floor) implements Write {
+    /** Returns why this add cannot apply to {@code value}, or null if it can. */
+    public @Nullable String findViolation(byte @Nullable [] value) {
+      OptionalLong counter = Decimals.parseLong(value);
+      if (counter.isEmpty()) {
+        return describeFailure("the value is not a decimal int64");
+      }
+      long sum = counter.getAsLong() + delta;
+      if ((sum < counter.getAsLong()) != (delta < 0)) {
+        return describeFailure("the result would overflow int64");
+      }
+      return sum < floor ? describeFailure("the result would be below its floor") : null;
+    }
+
+    /** Returns the message of a {@code CONDITION_FAILED} that names this operation. */
+    public String describeFailure(String reason) {
+      return (floor == NO_FLOOR
+              ? "ADD " + key + " " + delta
+              : "ADDMIN " + key + " " + delta + " " + floor)
+          + " failed: "
+          + reason;
+    }
+  }
 }

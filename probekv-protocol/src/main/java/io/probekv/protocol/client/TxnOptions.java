@@ -12,6 +12,9 @@ package io.probekv.protocol.client;
  * @param readsUncommitted locking reads may return the writes of a transaction that is still
  *     committing. The client must report nothing from this attempt, not even an application's
  *     exception, until a commit of it succeeds.
+ * @param timeoutMs the time left until the call's deadline, or 0 if it has none. At the deadline
+ *     the attempt fails with {@code TIMEOUT}, or with {@code OUTCOME_UNKNOWN} if its prepares can
+ *     no longer be cancelled in time.
  */
 public record TxnOptions(
     boolean readOnly,
@@ -19,12 +22,24 @@ public record TxnOptions(
     int lockTimeoutMs,
     String label,
     boolean idempotent,
-    boolean readsUncommitted) {
+    boolean readsUncommitted,
+    int timeoutMs) {
   public static final TxnOptions DEFAULT = new TxnOptions(false, 0, 0, "");
   public static final TxnOptions READ_ONLY = new TxnOptions(true, 0, 0, "");
 
   /** Creates the options of an attempt that is not idempotent and reads only committed values. */
   public TxnOptions(boolean readOnly, long age, int lockTimeoutMs, String label) {
     this(readOnly, age, lockTimeoutMs, label, false, false);
+  }
+
+  /** Creates the options of an attempt without a deadline. */
+  public TxnOptions(
+      boolean readOnly,
+      long age,
+      int lockTimeoutMs,
+      String label,
+      boolean idempotent,
+      boolean readsUncommitted) {
+    this(readOnly, age, lockTimeoutMs, label, idempotent, readsUncommitted, 0);
   }
 }

@@ -1,6 +1,7 @@
 package io.probekv.protocol.client;
 
 import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +14,21 @@ public sealed interface TxnReply extends Reply {
    * @param leaderId the server that served the first key, which corrects the client's routing
    * @param hasUncommitted whether the attempt has read a write that may still abort; see {@link
    *     TxnOptions#readsUncommitted()}
+   * @param kinds the values' kinds in a locking read, for {@link #getKind}
    */
   @Tag(2)
-  record Values(List<byte @Nullable []> values, int leaderId, boolean hasUncommitted)
+  record Values(List<byte @Nullable []> values, int leaderId, boolean hasUncommitted, byte[] kinds)
       implements TxnReply {
+    private static final byte[] ALL_PLAIN = new byte[0];
+
+    public ValueKind getKind(int index) {
+      return ValueKind.decodeKind(kinds, index);
+    }
+
+    public Values(List<byte @Nullable []> values, int leaderId, boolean hasUncommitted) {
+      this(values, leaderId, hasUncommitted, ALL_PLAIN);
+    }
+
     public Values(List<byte @Nullable []> values, int leaderId) {
       this(values, leaderId, false);
     }

@@ -1,6 +1,8 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Operation;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
@@ -24,15 +26,38 @@ public sealed interface TxnRequest extends Request {
       implements TxnRequest {}
 
   /**
-   * Commits {@code writes}, at most one per key. No read may be pending. The reply is {@link
-   * Reply.Ok}.
+   * Commits {@code writes}, at most one per key, if all {@code conditions} hold. No read may be
+   * pending. The reply is {@link Reply.Ok}. That reply and {@code CONDITION_FAILED} both prove that
+   * the attempt's reads were valid, so a commit without writes validates a decline.
    */
   @Tag(1)
-  record Commit(long handle, @Nullable TxnOptions begin, List<Write> writes)
+  record Commit(
+      long handle, @Nullable TxnOptions begin, List<Write> writes, List<Condition> conditions)
+      implements TxnRequest {
+    public Commit(long handle, @Nullable TxnOptions begin, List<Write> writes) {
+      this(handle, begin, writes, List.of());
+    }
+  }
+
+  /**
+   * One attempt of a whole transaction, whose outcome is stored under {@code idempotencyKey} with a
+   * digest of {@code operations}. The reply is that outcome, {@link Reply.Ok} or {@code
+   * CONDITION_FAILED}, or else {@code IDEMPOTENCY_MISMATCH} or the failure of this attempt.
+   *
+   * @param recordTtlMs the record's least lifetime, or 0 to keep it forever
+   */
+  @Tag(6)
+  record Execute(
+      long handle,
+      TxnOptions begin,
+      Key idempotencyKey,
+      long recordTtlMs,
+      List<Operation> operations)
       implements TxnRequest {}
 
   /**
-   * Ends an attempt unless it is committing; its pending reads fail. The reply is {@link Reply.Ok}.
+   * Ends an attempt; its pending reads fail. A pending commit is cancelled unless all its prepares
+   * are logged, and its own reply tells which. The reply is {@link Reply.Ok}.
    */
   @Tag(2)
   record Rollback(long handle) implements TxnRequest {}

@@ -10,8 +10,8 @@ public sealed interface Handshake {
   /** The ASCII bytes "PBKV". */
   int MAGIC = 0x50424B56;
 
-  int CLIENT_VERSION = 1;
-  int PEER_VERSION = 3;
+  int CLIENT_VERSION = 2;
+  int PEER_VERSION = 4;
 
   /** Bounds the first frame, which arrives before the sender is authenticated. */
   int MAX_FRAME_BYTES = 4 << 10;

@@ -1,0 +1,107 @@
+package io.probekv.protocol;
+
+import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.MalformedMessageException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome that a transaction stored under its idempotency key.
+ *
+ * @param digest identifies the request, or is empty if the caller gave none
+ * @param payload the result: its bytes, or its text in UTF-8
+ */
+public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) {
+  public static final byte[] NO_DIGEST = new byte[0];
+
+  private static final Codec<IdempotencyRecord> CODEC = Codec.of(IdempotencyRecord.class);
+
+  /** The type of a record's result. */
+  public enum ResultType {
+    /** A commit without a result. */
+    NONE,
+    BYTES,
+    STRING,
+    LONG,
+    INTEGER,
+    BOOLEAN,
+    /** The request was declined; the payload is the message of its {@code CONDITION_FAILED}. */
+    CONDITION_FAILED
+  }
+
+  /** Returns the record of a commit without a result. */
+  public static IdempotencyRecord ofCommit(byte[] digest) {
+    return new IdempotencyRecord(digest, ResultType.NONE, new byte[0]);
+  }
+
+  /** Returns the write that stores this record. */
+  public Write.Put toWrite(Key key, long ttlMs) {
+    return new Write.Put(key, CODEC.encode(this), ttlMs, ValueKind.RECORD);
+  }
+
+  public String getPayloadText() {
+    return new String(payload, StandardCharsets.UTF_8);
+  }
+
+  /**
+   * Decodes the {@code value} of {@code key} as the record of the request with {@code digest}. A
+   * format 1 record has no digest, and matches every request.
+   *
+   * @throws RequestException {@code IDEMPOTENCY_MISMATCH} if it is no record, or another request's
+   */
+  public static IdempotencyRecord decodeRecord(
+      Key key, byte[] value, ValueKind kind, byte[] digest) {
+    IdempotencyRecord record =
+        switch (kind) {
+          case PLAIN -> null;
+          case RECORD -> tryDecode(value);
+          case UNTYPED -> tryDecodeFormat1(value, digest);
+        };
+    if (record == null) {
+      throw createMismatch(key, "a value that is not an idempotency record");
+    }
+    if (!Arrays.equals(record.digest, digest)) {
+      throw createMismatch(key, "the record of another request");
+    }
+    return record;
+  }
+
+  private static RequestException createMismatch(Key key, String content) {
+    return new RequestException(
+        ErrorCode.IDEMPOTENCY_MISMATCH, "idempotency key " + key + " holds " + content);
+  }
+
+  private static @Nullable IdempotencyRecord tryDecode(byte[] value) {
+    try {
+      return CODEC.decode(value);
+    } catch (MalformedMessageException e) {
+      return null;
+    }
+  }
+
+  /** Format 1 stored a type letter and then the payload. */
+  private static @Nullable IdempotencyRecord tryDecodeFormat1(byte[] value, byte[] digest) {
+    if (value.length == 0) {
+      return null;
+    }
+    byte[] payload = Arrays.copyOfRange(value, 1, value.length);
+    String text = new String(payload, StandardCharsets.UTF_8);
+    long number = Decimals.parseLong(payload).orElse(0);
+    boolean isNumber = text.equals(Long.toString(number));
+    ResultType type =
+        switch (value[0]) {
+          case 'N' -> payload.length == 0 ? ResultType.NONE : null;
+          case 'B' -> ResultType.BYTES;
+          case 'S' ->
+              Arrays.equals(text.getBytes(StandardCharsets.UTF_8), payload)
+                  ? ResultType.STRING
+                  : null;
+          case 'L' -> isNumber ? ResultType.LONG : null;
+          case 'I' -> isNumber && number == (int) number ? ResultType.INTEGER : null;
+          case 'Z' -> text.equals("true") || text.equals("false") ? ResultType.BOOLEAN : null;
+          default -> null;
+        };
+    return type == null ? null : new IdempotencyRecord(digest, type, payload);
+  }
+}

@@ -1,0 +1,27 @@
+package io.probekv.protocol;
+
+/** What a stored value is. It is stored beside the value, so no bytes can imitate another kind. */
+public enum ValueKind {
+  /** An application's value. A missing key also has this kind. */
+  PLAIN,
+  /** An {@link IdempotencyRecord}. */
+  RECORD,
+  /** Written in disk format 1, which stored no kind: a plain value or a format 1 record. */
+  UNTYPED;
+
+  private static final ValueKind[] VALUES = values();
+
+  /** Returns the byte that represents this kind in a reply. */
+  @SuppressWarnings("EnumOrdinal") // The ordinal is the documented encoding.
+  public byte toByte() {
+    return (byte) ordinal();
+  }
+
+  /**
+   * Returns the kind of the value at {@code index} of a reply. {@code kinds} has one byte per
+   * value, or is empty if all are {@link #PLAIN}.
+   */
+  public static ValueKind decodeKind(byte[] kinds, int index) {
+    return kinds.length == 0 ? PLAIN : VALUES[kinds[index]];
+  }
+}
