@@ -3,6 +3,7 @@ package io.probekv.client;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.Operation;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
@@ -163,6 +164,22 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   @SuppressWarnings("FutureReturnValueIgnored") // A rollback never fails.
   public void close() {
     rollback();
+  }
+
+  /** Sends a whole transaction, using only the attempt's routing and retries. */
+  CompletableFuture<@Nullable Void> execute(Key key, long recordTtlMs, List<Operation> operations) {
+    long sizeBytes = key.getBytes().length;
+    for (Operation operation : operations) {
+      WriteBuffer.requireWithinLimit(Limits.checkOperation(operation));
+      sizeBytes += operation.getSizeBytes();
+    }
+    WriteBuffer.requireWithinLimit(Limits.checkTotals(operations.size(), sizeBytes));
+    return attempt.send(
+        key.getSlot(),
+        (handle, begin) ->
+            new TxnRequest.Execute(
+                handle, Objects.requireNonNull(begin), key, recordTtlMs, operations),
+        reply -> null);
   }
 
   boolean hasReadUncommitted() {

@@ -79,9 +79,8 @@ final class Attempt {
       loop.schedule(0, () -> callback.accept(cause));
     } else {
       TxnRequest request = factory.createRequest(handle, isFirst ? options : null);
-      boolean hasWrites = request instanceof TxnRequest.Commit commit && !commit.writes().isEmpty();
       openOnServer = request instanceof TxnRequest.Read || request instanceof TxnRequest.Scan;
-      connection.send(request, idempotent || !hasWrites, callback);
+      connection.send(request, idempotent || !Connection.hasWrites(request), callback);
     }
   }
 

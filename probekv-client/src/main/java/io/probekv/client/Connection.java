@@ -136,12 +136,14 @@ final class Connection implements Transport.Listener {
     Reply unknown =
         Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the commit was sent; " + cause.message());
     for (PendingRequest pending : failed) {
-      boolean mayHaveCommitted =
-          established
-              && pending.request() instanceof TxnRequest.Commit commit
-              && !commit.writes().isEmpty();
+      boolean mayHaveCommitted = established && hasWrites(pending.request());
       pending.callback().accept(mayHaveCommitted ? unknown : cause);
     }
+  }
+
+  static boolean hasWrites(Request request) {
+    return request instanceof TxnRequest.Execute
+        || (request instanceof TxnRequest.Commit commit && !commit.writes().isEmpty());
   }
 
   private void sendPing() {

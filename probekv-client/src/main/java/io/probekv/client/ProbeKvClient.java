@@ -4,6 +4,7 @@ import io.netty.channel.EventLoopGroup;
 import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Operation;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ClusterMap;
 import java.util.ArrayList;
@@ -169,6 +170,35 @@ public final class ProbeKvClient implements AutoCloseable {
                                   IdempotencyRecord.storeResult(
                                       transaction, recordKey, options, result));
                     }));
+  }
+
+  public void execute(String key, Operations operations) {
+    execute(key, TransactionOptions.DEFAULT, operations);
+  }
+
+  /**
+   * Commits {@code operations} in one request, at most once per {@code key}, and retries through
+   * {@code OUTCOME_UNKNOWN}. The outcome is stored under {@code key}, and a repeat gets it again.
+   *
+   * @throws ProbeKvException {@code CONDITION_FAILED} if a condition is false or an add cannot
+   *     apply, and {@code IDEMPOTENCY_MISMATCH} if {@code key} was used for anything else
+   */
+  public void execute(String key, TransactionOptions options, Operations operations) {
+    ClientThreads.awaitResult(() -> executeAsync(key, options, operations));
+  }
+
+  public CompletableFuture<@Nullable Void> executeAsync(String key, Operations operations) {
+    return executeAsync(key, TransactionOptions.DEFAULT, operations);
+  }
+
+  /** The asynchronous form of {@code execute}. */
+  public CompletableFuture<@Nullable Void> executeAsync(
+      String key, TransactionOptions options, Operations operations) {
+    Key recordKey = Key.of(key);
+    List<Operation> list = operations.toList();
+    return runTransactionAsync(
+        options.withIdempotent(true),
+        transaction -> transaction.execute(recordKey, options.recordTtl().toMillis(), list));
   }
 
   public Transaction beginTransaction() {
