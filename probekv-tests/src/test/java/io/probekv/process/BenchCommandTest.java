@@ -6,24 +6,46 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.TransactionOptions;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Runs {@code probekv bench} against three server processes. */
 class BenchCommandTest {
+  private static final String USER_KEY = "{customer:7}:balance";
+  private static final byte[] USER_VALUE = Decimals.formatLong(123);
   private static LocalCluster cluster;
+  private static ProbeKvClient client;
 
   @BeforeAll
   static void startCluster() throws IOException {
     cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(3, 6));
+    client = ProbeKvClient.connect(cluster.getConnectString());
+    client.write(List.of(new Write.Put(Key.of(USER_KEY), USER_VALUE, 0)));
+  }
+
+  @AfterEach
+  void checkUserKeysAreUntouched() {
+    assertThat(client.get(USER_KEY)).isEqualTo(USER_VALUE);
+    assertThat(listKeys())
+        .filteredOn(key -> !key.matches("_(bench|check):.*"))
+        .containsExactly(USER_KEY);
   }
 
   @AfterAll
   static void stopCluster() {
+    client.close();
     cluster.close();
   }
 
@@ -83,6 +105,42 @@ class BenchCommandTest {
     assertThat(report.at("/audit_details/accounts").asLong()).isEqualTo(2_416);
     assertThat(report.at("/load/keys").asLong()).isEqualTo(2_416 + 2 * 2_000);
     assertThat(report.at("/audit_details/payments").asLong()).isPositive();
+  }
+
+  @Test
+  void upgradeStormCommitsBesidePaymentsAndPassesTheAudit() {
+    JsonNode report =
+        runBench("--seed 6 --rate 100 --workload upgrade-storm --upgrade-storm-clients 6");
+
+    assertThat(report.at("/counters/upgrade_storm.committed").asLong()).isPositive();
+    assertThat(report.get("committed").asLong()).isPositive();
+  }
+
+  @Test
+  void checkRefusesANamespaceWithAKeyThatItDidNotWrite() {
+    String[] command = {
+      "check", "--seconds", "2", "--clients", "4", "--connect", cluster.getConnectString()
+    };
+    for (String name : List.of("_check:{invoice:7}", "_check:owner")) {
+      client.write(List.of(new Write.Put(Key.of(name), USER_VALUE, 0)));
+
+      assertThat(CommandResult.runCommand(command).assertExitCode(1).errors())
+          .contains("did not write " + name);
+      assertThat(listKeys()).filteredOn(key -> key.startsWith("_check:")).containsExactly(name);
+      assertThat(client.get(name)).isEqualTo(USER_VALUE);
+      client.write(List.of(new Write.Delete(Key.of(name))));
+    }
+    assertThat(CommandResult.runCommand(command).assertExitCode(0).output()).contains("PASS");
+  }
+
+  private static List<String> listKeys() {
+    return client.runTransaction(
+        TransactionOptions.READ_ONLY,
+        transaction -> {
+          List<String> keys = new ArrayList<>();
+          transaction.scan("", entry -> keys.add(entry.key().toString()));
+          return keys;
+        });
   }
 
   private static JsonNode runBench(String arguments) {

@@ -47,17 +47,16 @@ public record Accounts(int customerCount, int merchantCount, int feeCount, int w
   }
 
   public Key getBalanceKey(int accountId) {
-    return Key.of("{" + getKind(accountId).getLabel() + ":" + getIndex(accountId) + "}:balance");
+    return createKey(accountId, "b");
   }
 
   /** Returns the key of a payment record, which has the hash tag of its payer. */
   public Key getRecordKey(RecordId recordId) {
-    return Key.of(
-        "{"
-            + getKind(recordId.payerId()).getLabel()
-            + ":"
-            + getIndex(recordId.payerId())
-            + "}:payment:"
-            + Long.toHexString(recordId.number()));
+    return createKey(recordId.payerId(), "p:" + Long.toHexString(recordId.number()));
+  }
+
+  private Key createKey(int accountId, String suffix) {
+    return Namespace.BENCH.createKey(
+        "{" + getKind(accountId).getLabel() + ":" + getIndex(accountId) + "}:" + suffix);
   }
 }

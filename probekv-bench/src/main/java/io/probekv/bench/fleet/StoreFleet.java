@@ -1,9 +1,9 @@
 package io.probekv.bench.fleet;
 
+import io.probekv.bench.driver.Namespace;
 import io.probekv.bench.driver.Retries;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.Decimals;
-import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.wire.Codec;
 import java.io.ByteArrayInputStream;
@@ -122,16 +122,22 @@ public final class StoreFleet implements Fleet {
   }
 
   private String formatHeaderKey(int sender, String recipient) {
-    return "{bench:" + settings.runId() + ":" + round + ":" + sender + ":" + recipient + "}";
+    return "{fleet:" + settings.runId() + ":" + round + ":" + sender + ":" + recipient + "}";
   }
 
   private byte @Nullable [] readKey(String key) {
-    return Retries.retryIdempotent(() -> client.getAllAsync(List.of(Key.of(key)))).join().get(0);
+    return Retries.retryIdempotent(
+            () -> client.getAllAsync(List.of(Namespace.BENCH.createKey(key))))
+        .join()
+        .get(0);
   }
 
   private void writeKey(String key, byte[] value) {
     Retries.retryIdempotent(
-            () -> client.writeAsync(List.of(new Write.Put(Key.of(key), value, KEY_TTL.toMillis()))))
+            () ->
+                client.writeAsync(
+                    List.of(
+                        new Write.Put(Namespace.BENCH.createKey(key), value, KEY_TTL.toMillis()))))
         .join();
   }
 

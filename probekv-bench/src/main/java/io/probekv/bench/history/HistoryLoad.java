@@ -1,5 +1,6 @@
 package io.probekv.bench.history;
 
+import io.probekv.bench.driver.Namespace;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.client.Reply;
@@ -60,6 +61,7 @@ public final class HistoryLoad implements AutoCloseable {
    * attemptsPerSecond}.
    */
   public void startClients(int clientCount, int attemptsPerSecond, ClientOptions respOptions) {
+    Namespace.CHECK.claimKeys(client);
     long intervalNanos = TimeUnit.SECONDS.toNanos(clientCount) / attemptsPerSecond;
     for (int index = 0; index < clientCount; index++) {
       int clientIndex = index;

@@ -1,5 +1,6 @@
 package io.probekv.bench.history;
 
+import io.probekv.bench.driver.Namespace;
 import io.probekv.protocol.Key;
 import org.jspecify.annotations.Nullable;
 
@@ -7,16 +8,16 @@ import org.jspecify.annotations.Nullable;
 public record KeySpace(String name, int tagCount) {
   /** Returns the prefix of all keys. */
   public Key getPrefix() {
-    return Key.of("check:" + name + ":");
+    return Namespace.CHECK.createKey(name + ":");
   }
 
   /** Returns the prefix of the keys whose index equals {@code index} modulo the tag count. */
   public Key getTagPrefix(int index) {
-    return Key.of(formatTagPrefix(index));
+    return Namespace.CHECK.createKey(formatTagPrefix(index));
   }
 
   public Key getKey(KeyKind kind, int index) {
-    return Key.of(formatTagPrefix(index) + index + kind.getSuffix());
+    return Namespace.CHECK.createKey(formatTagPrefix(index) + index + kind.getSuffix());
   }
 
   /**
@@ -32,6 +33,6 @@ public record KeySpace(String name, int tagCount) {
   }
 
   private String formatTagPrefix(int index) {
-    return "check:" + name + ":{" + name + "." + index % tagCount + "}";
+    return name + ":{" + name + "." + index % tagCount + "}";
   }
 }

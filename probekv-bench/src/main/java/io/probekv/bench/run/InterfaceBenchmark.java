@@ -1,6 +1,7 @@
 package io.probekv.bench.run;
 
 import io.probekv.bench.driver.KeyValueTarget;
+import io.probekv.bench.driver.Namespace;
 import io.probekv.bench.generator.ClosedLoopGenerator;
 import io.probekv.bench.generator.WeightedSampler;
 import io.probekv.bench.measure.LatencySummary;
@@ -61,7 +62,7 @@ public final class InterfaceBenchmark {
 
   private record KeySet(String name, int valueBytes, int keyCount) {
     Key getKey(int index) {
-      return Key.of("interfaces:" + name + ":" + index);
+      return Namespace.BENCH.createKey("interfaces:" + name + ":" + index);
     }
 
     List<Key> getKeys(int[] indexes) {

@@ -1,5 +1,6 @@
 package io.probekv.bench.scenario;
 
+import io.probekv.bench.driver.Namespace;
 import io.probekv.bench.driver.TargetErrors;
 import io.probekv.bench.generator.ArrivalHandler;
 import io.probekv.bench.measure.RunRecorder;
@@ -132,7 +133,9 @@ public final class CycleScenario implements ArrivalHandler {
     }
 
     private CompletableFuture<?> lockKey(int transactionIndex, int keyIndex) {
-      return transactions.get(transactionIndex).getForUpdate(keyPrefix + keyIndex);
+      return transactions
+          .get(transactionIndex)
+          .getForUpdate(Namespace.BENCH.createKey(keyPrefix + keyIndex));
     }
 
     private void checkOutcome() {

@@ -1,5 +1,6 @@
 package io.probekv.bench.scenario;
 
+import io.probekv.bench.driver.Namespace;
 import io.probekv.bench.driver.TargetErrors;
 import io.probekv.bench.generator.ArrivalHandler;
 import io.probekv.bench.measure.RunRecorder;
@@ -60,7 +61,7 @@ public record DenseCycleScenario(ProbeKvClient client, Ledger ledger, int member
     for (int waiterIndex = 0; waiterIndex < memberCount; waiterIndex++) {
       for (int edgeIndex = 0; edgeIndex < EDGES_PER_MEMBER; edgeIndex++) {
         int distance = edgeIndex == 0 ? 1 : random.nextInt(1, memberCount);
-        Key key = Key.of(keyPrefix + waiterIndex + ":" + edgeIndex);
+        Key key = Namespace.BENCH.createKey(keyPrefix + waiterIndex + ":" + edgeIndex);
         members.get(waiterIndex).requestedKeys().add(key);
         members.get((waiterIndex + distance) % memberCount).heldKeys().add(key);
       }

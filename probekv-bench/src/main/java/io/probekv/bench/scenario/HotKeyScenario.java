@@ -1,6 +1,6 @@
 package io.probekv.bench.scenario;
 
-import io.probekv.bench.driver.Retries;
+import io.probekv.bench.driver.Namespace;
 import io.probekv.bench.driver.TargetErrors;
 import io.probekv.bench.generator.ClosedLoopGenerator;
 import io.probekv.bench.generator.TrafficSource;
@@ -61,8 +61,7 @@ public record HotKeyScenario(ProbeKvClient client, Ledger ledger, Settings setti
     private final List<Key> hotKeys;
     private final ClosedLoopGenerator generator;
     private final AtomicLong nextSequence = new AtomicLong();
-    private final AtomicLong commitCount = new AtomicLong();
-    private final AtomicLong unknownCount = new AtomicLong();
+    private final CounterAudit audit;
     private final AtomicLong lastStallNanos;
     private final AtomicLong lastCycleNanos;
     private volatile long lastQueuedSequence;
@@ -71,7 +70,10 @@ public record HotKeyScenario(ProbeKvClient client, Ledger ledger, Settings setti
       this.recorder = recorder;
       this.keyPrefix = keyPrefix;
       hotKeys =
-          IntStream.range(0, settings.keyCount()).mapToObj(i -> Key.of(keyPrefix + i)).toList();
+          IntStream.range(0, settings.keyCount())
+              .mapToObj(i -> Namespace.BENCH.createKey(keyPrefix + i))
+              .toList();
+      audit = new CounterAudit(hotKeys);
       lastStallNanos = new AtomicLong(recorder.getStartNanos());
       lastCycleNanos = new AtomicLong(recorder.getStartNanos());
       generator =
@@ -86,28 +88,12 @@ public record HotKeyScenario(ProbeKvClient client, Ledger ledger, Settings setti
     @Override
     public void awaitCompletion() {
       generator.awaitCompletion();
-      long value =
-          Retries.retryIdempotent(
-                  () ->
-                      client.runTransactionAsync(
-                          transaction -> transaction.getLongForUpdate(hotKeys.get(0))))
-              .join();
-      if (value < commitCount.get() || value > commitCount.get() + unknownCount.get()) {
-        ledger.recordViolation(
-            hotKeys.get(0)
-                + " is "
-                + value
-                + " after "
-                + commitCount
-                + " acknowledged and "
-                + unknownCount
-                + " unknown increments");
-      }
+      audit.checkCounters(client, ledger);
     }
 
     private void recordAbort(ErrorCode code) {
       if (code == ErrorCode.OUTCOME_UNKNOWN) {
-        unknownCount.incrementAndGet();
+        audit.recordUnknownOutcome(0);
       }
       recorder.countEvent("hot_key." + Metrics.ABORTS_PREFIX + code, System.nanoTime());
     }
@@ -147,7 +133,7 @@ public record HotKeyScenario(ProbeKvClient client, Ledger ledger, Settings setti
                     .thenCompose(unused -> waiter.commit())
                     .thenRun(
                         () -> {
-                          commitCount.incrementAndGet();
+                          audit.recordCommit(0);
                           recorder.countEvent("hot_key.handovers", System.nanoTime());
                         });
               });
@@ -175,7 +161,7 @@ public record HotKeyScenario(ProbeKvClient client, Ledger ledger, Settings setti
     }
 
     private Key getPrivateKey(long sequence, int index) {
-      return Key.of(keyPrefix + "waiter:" + sequence + ":" + index);
+      return Namespace.BENCH.createKey(keyPrefix + "waiter:" + sequence + ":" + index);
     }
   }
 

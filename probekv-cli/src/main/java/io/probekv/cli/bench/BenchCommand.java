@@ -32,7 +32,7 @@ import picocli.CommandLine.Spec;
     name = "bench",
     abbreviateSynopsis = true,
     description =
-        "Load, run and audit a workload. The load overwrites the benchmark's accounts. Exits with 1 if the audit fails.")
+        "Load, run and audit a workload. It writes only keys that start with '_bench:'. Exits with 1 if the audit fails.")
 public final class BenchCommand implements Callable<Integer> {
   @SuppressWarnings("NullAway.Init")
   @Spec

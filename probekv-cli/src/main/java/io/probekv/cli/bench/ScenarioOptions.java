@@ -8,6 +8,7 @@ import io.probekv.bench.scenario.DenseCycleScenario;
 import io.probekv.bench.scenario.HotCounterScenarios;
 import io.probekv.bench.scenario.HotKeyScenario;
 import io.probekv.bench.scenario.Scenario;
+import io.probekv.bench.scenario.UpgradeStormScenario;
 import io.probekv.cli.OptionChecks;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -92,6 +93,13 @@ final class ScenarioOptions {
   boolean hotKeyCycles;
 
   @Option(
+      names = "--upgrade-storm-clients",
+      paramLabel = "N",
+      description =
+          "Clients that read 4 of 20 keys with shared locks and then write them (upgrade-storm: 500; otherwise 0).")
+  @Nullable Integer upgradeStormClients;
+
+  @Option(
       names = "--stall-ms",
       paramLabel = "MS",
       description =
@@ -111,6 +119,13 @@ final class ScenarioOptions {
     OptionChecks.requireRange("--closed-loop-clients", closedLoopClientCount, 0, 50_000);
     CycleScenario.Settings cycleSettings = createCycleSettings();
     HotKeyScenario.Settings hotKey = createHotKeySettings(workload);
+    int upgraderCount =
+        DataOptions.resolveCount(
+            "--upgrade-storm-clients",
+            upgradeStormClients,
+            workload == Workload.UPGRADE_STORM ? 500 : 0,
+            0,
+            50_000);
     int holdMs =
         DataOptions.resolveCount(
             "--stall-ms", stallMs, workload == Workload.THRASH ? 1_000 : 0, 0, 60_000);
@@ -120,11 +135,11 @@ final class ScenarioOptions {
     }
     if (!targetsProbeKv
         && (cycles + nearCycles + denseCycleRate > 0
-            || hotKey.waiterCount() > 0
+            || hotKey.waiterCount() + upgraderCount > 0
             || workload == Workload.HOT_COUNTER
             || workload == Workload.INTERFACES)) {
       throw new IllegalArgumentException(
-          "--target postgres does not run cycles, hot-key, hot-counter or interfaces");
+          "--target postgres does not run cycles, hot-key, upgrade-storm, hot-counter or interfaces");
     }
     return (benchmark, resources) -> {
       PaymentWorkload payments = benchmark.getWorkload();
@@ -155,6 +170,10 @@ final class ScenarioOptions {
       if (hotKey.waiterCount() > 0) {
         benchmark.addScenario(
             new HotKeyScenario(resources.getClient(), benchmark.getLedger(), hotKey));
+      }
+      if (upgraderCount > 0) {
+        benchmark.addScenario(
+            new UpgradeStormScenario(resources.getClient(), benchmark.getLedger(), upgraderCount));
       }
       if (workload == Workload.HOT_COUNTER) {
         new HotCounterScenarios(

@@ -3,6 +3,7 @@ package io.probekv.cli.bench;
 import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.driver.ClusterUsageSampler;
 import io.probekv.bench.driver.KeyValueTarget;
+import io.probekv.bench.driver.Namespace;
 import io.probekv.bench.driver.ProbeKvDataset;
 import io.probekv.bench.driver.ProbeKvKeyValueTarget;
 import io.probekv.bench.driver.ProbeKvTarget;
@@ -39,11 +40,12 @@ final class TargetResources implements AutoCloseable {
     this.clientOptions = clientOptions;
   }
 
-  /** Returns the Java client, which connects on the first call. */
+  /** Returns the Java client. The first call connects and claims the benchmark's namespace. */
   ProbeKvClient getClient() {
     if (client == null) {
       client = ProbeKvClient.connect(addresses, clientOptions.withThreadCount(options.threadCount));
       closeActions.push(client::close);
+      Namespace.BENCH.claimKeys(client);
     }
     return client;
   }

@@ -36,7 +36,7 @@ import picocli.CommandLine.Spec;
     name = "check",
     description = {
       "Record transactions under faults and check them against the guarantees.",
-      "Without --connect it starts a local cluster and injects the faults itself. With --connect it injects none, and leaves keys that start with 'check:'."
+      "Without --connect it starts a local cluster and injects the faults itself. With --connect it injects none, and writes only keys that start with '_check:'."
     })
 public final class CheckCommand implements Callable<Integer> {
   @Option(
