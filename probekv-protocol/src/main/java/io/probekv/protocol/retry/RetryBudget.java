@@ -1,0 +1,70 @@
+package io.probekv.protocol.retry;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Limits the quick retries of each label to a tenth of its commits, so that retries cannot sustain
+ * an overload. A small constant refill lets a label with little traffic retry too. Not thread-safe.
+ *
+ * <p>The calls that an outage delays come back together and displace as many new ones. Each
+ * therefore leaves a credit, with which one refused call retries slowly instead of failing.
+ */
+public final class RetryBudget {
+  private static final double CAPACITY = 200;
+  private static final double TOKENS_PER_COMMIT = 0.1;
+  private static final double TOKENS_PER_MICROSECOND = 50e-6;
+  private static final long CREDIT_LIFETIME_MICROS = 5_000_000;
+  private static final int MAX_LABELS = 1_024;
+
+  private static final class Bucket {
+    double tokens = CAPACITY;
+    long refilledAtMicros;
+    double outageCredits;
+  }
+
+  /** The labels that have failed, least recently used first. Any other has a full bucket. */
+  private final Map<String, Bucket> bucketsByLabel = new LinkedHashMap<>(16, 0.75f, true);
+
+  void recordCommit(String label) {
+    Bucket bucket = bucketsByLabel.get(label);
+    if (bucket != null) {
+      bucket.tokens = Math.min(CAPACITY, bucket.tokens + TOKENS_PER_COMMIT);
+    }
+  }
+
+  void recordOutage(String label, long nowMicros) {
+    refillBucket(label, nowMicros).outageCredits++;
+  }
+
+  boolean tryAcquireToken(String label, long nowMicros) {
+    Bucket bucket = refillBucket(label, nowMicros);
+    boolean available = bucket.tokens >= 1;
+    bucket.tokens -= available ? 1 : 0;
+    return available;
+  }
+
+  boolean tryAcquireOutageCredit(String label, long nowMicros) {
+    Bucket bucket = refillBucket(label, nowMicros);
+    boolean available = bucket.outageCredits >= 1;
+    bucket.outageCredits -= available ? 1 : 0;
+    return available;
+  }
+
+  private Bucket refillBucket(String label, long nowMicros) {
+    Bucket bucket = bucketsByLabel.get(label);
+    if (bucket == null) {
+      if (bucketsByLabel.size() == MAX_LABELS) {
+        bucketsByLabel.remove(bucketsByLabel.keySet().iterator().next());
+      }
+      bucket = new Bucket();
+      bucketsByLabel.put(label, bucket);
+    } else {
+      double elapsedMicros = (double) (nowMicros - bucket.refilledAtMicros);
+      bucket.tokens = Math.min(CAPACITY, bucket.tokens + TOKENS_PER_MICROSECOND * elapsedMicros);
+      bucket.outageCredits *= Math.exp(-elapsedMicros / CREDIT_LIFETIME_MICROS);
+    }
+    bucket.refilledAtMicros = nowMicros;
+    return bucket;
+  }
+}

@@ -1,0 +1,106 @@
+package io.probekv.protocol.retry;
+
+import static io.probekv.protocol.retry.RetryPolicy.NO_RETRY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RetryPolicyTest {
+  private final RetryBudget budget = new RetryBudget();
+  private final Random random = new Random(1);
+  private long nowMicros = -7_000_000;
+
+  @Test
+  void fourthRetryInAnOutageIsQuickOnlyWithinTheBudget() {
+    for (int i = 0; i < 200; i++) {
+      assertThat(failAttempts(startCall("a", 0), ErrorCode.UNAVAILABLE, 4)).isLessThan(160_000);
+    }
+    assertThat(failAttempts(startCall("a", 0), ErrorCode.UNAVAILABLE, 3)).isLessThan(80_000);
+    assertThat(failAttempts(startCall("a", 0), ErrorCode.UNAVAILABLE, 4))
+        .isGreaterThanOrEqualTo(500_000);
+  }
+
+  @Test
+  void overloadedLabelSpendsOnlyItsOwnBudget() {
+    assertThat(countOverloadRetries("hot", 1_000)).isEqualTo(200);
+    assertThat(countOverloadRetries("checkout", 1_000)).isEqualTo(200);
+  }
+
+  @Test
+  void commitsAndTimeRefillTheBudget() {
+    countOverloadRetries("a", 200);
+    IntStream.range(0, 305).forEach(i -> startCall("a", 0).recordCommit());
+    assertThat(countOverloadRetries("a", 1_000)).isEqualTo(30);
+    nowMicros += 1_000_000;
+    assertThat(countOverloadRetries("a", 1_000)).isEqualTo(50);
+  }
+
+  @Test
+  void overloadThatFollowsAnOutageDelaysCallsInsteadOfFailingThem() {
+    countOverloadRetries("a", 200);
+    for (int i = 0; i < 500; i++) {
+      RetryPolicy call = startCall("a", 0);
+      failAttempts(call, ErrorCode.UNAVAILABLE, 1);
+      assertThat(failAttempts(call, ErrorCode.OVERLOADED, 5)).isGreaterThanOrEqualTo(500_000);
+    }
+    assertThat(countOverloadRetries("a", 400)).isEqualTo(400);
+    nowMicros += 60_000_000;
+    assertThat(countOverloadRetries("a", 1_000)).isEqualTo(200);
+  }
+
+  @Test
+  void contentionNeedsNoBudget() {
+    countOverloadRetries("a", 200);
+    assertThat(failAttempts(startCall("a", 0), ErrorCode.ABORTED, 50)).isBetween(2_500L, 5_000L);
+  }
+
+  @Test
+  void deadlineCoversEveryRetry() {
+    RetryPolicy call = startCall("a", 500);
+    nowMicros += 499_000;
+    assertThat(call.getRemainingMs(nowMicros)).isEqualTo(1);
+    assertThat(failAttempts(call, ErrorCode.UNAVAILABLE, 1)).isEqualTo(1_000);
+    nowMicros += 1_000;
+    assertThat(call.isPastDeadline(nowMicros)).isTrue();
+    assertThat(getFinalCode(call, ErrorCode.UNAVAILABLE)).isEqualTo(ErrorCode.TIMEOUT);
+  }
+
+  @Test
+  void timeoutAfterAnUnknownOutcomeIsOutcomeUnknown() {
+    RetryPolicy call = startCall("a", 500);
+    failAttempts(call, ErrorCode.OUTCOME_UNKNOWN, 1);
+    assertThat(failAttempts(call, ErrorCode.TIMEOUT, 1)).isEqualTo(NO_RETRY);
+    assertThat(getFinalCode(call, ErrorCode.TIMEOUT)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  private RetryPolicy startCall(String label, int timeoutMs) {
+    return new RetryPolicy(
+        new RetryPolicy.Settings(label, timeoutMs, 30_000, Integer.MAX_VALUE, true),
+        0,
+        nowMicros,
+        budget);
+  }
+
+  private ErrorCode getFinalCode(RetryPolicy call, ErrorCode lastCode) {
+    return call.getFinalFailure(Reply.Failure.of(lastCode, ""), nowMicros).code();
+  }
+
+  private long countOverloadRetries(String label, int callCount) {
+    return IntStream.range(0, callCount)
+        .filter(i -> failAttempts(startCall(label, 0), ErrorCode.OVERLOADED, 1) != NO_RETRY)
+        .count();
+  }
+
+  /** Returns the delay after the last of {@code count} failures. */
+  private long failAttempts(RetryPolicy call, ErrorCode code, int count) {
+    long delayMicros = 0;
+    for (int i = 0; i < count; i++) {
+      delayMicros = call.recordFailure(Reply.Failure.of(code, ""), nowMicros, random);
+    }
+    return delayMicros;
+  }
+}
