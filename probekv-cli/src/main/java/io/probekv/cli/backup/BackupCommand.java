@@ -2,19 +2,15 @@ package io.probekv.cli.backup;
 
 import io.probekv.cli.ConnectOptions;
 import io.probekv.client.ProbeKvClient;
-import io.probekv.client.Transaction;
-import io.probekv.client.TransactionOptions;
-import io.probekv.protocol.Key;
-import io.probekv.protocol.Limits;
-import io.probekv.protocol.Printable;
-import io.probekv.protocol.client.TxnReply;
 import io.probekv.server.storage.DurableFiles;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.UncheckedIOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -28,47 +24,45 @@ import picocli.CommandLine.Spec;
     name = "backup",
     description = "Write a transactionally consistent backup of a running cluster.")
 public final class BackupCommand implements Callable<Integer> {
-  private static final int MAX_ATTEMPTS = 10;
-  private static final Duration RETRY_TIMEOUT = Duration.ofDays(1);
+  private static final Path STANDARD_OUTPUT = Path.of("-");
   @Mixin ConnectOptions connection = new ConnectOptions();
 
-  @Parameters(paramLabel = "FILE", description = "The backup file to create. It must not exist.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "The backup file to create. It must not exist. - is standard output.")
   Path file = Path.of("");
 
   @Spec CommandSpec spec = CommandSpec.create();
 
   @Override
   public Integer call() throws IOException {
-    Path directory = file.toAbsolutePath().getParent();
-    if (Files.exists(file)) {
-      throw new IllegalArgumentException("backup file " + file + " already exists");
+    if (file.equals(STANDARD_OUTPUT)) {
+      writeToStandardOutput();
+    } else {
+      writeToFile();
     }
+    return 0;
+  }
+
+  /** A stream cannot start again, so there is one attempt. */
+  private void writeToStandardOutput() {
+    long keyCount = writeBackup(1, () -> new FileOutputStream(FileDescriptor.out));
+    spec.commandLine().getErr().printf(Locale.ROOT, "Backed up %,d keys%n", keyCount);
+  }
+
+  private void writeToFile() throws IOException {
+    requireAbsentFile();
+    Path directory = file.toAbsolutePath().getParent();
     if (directory == null || !Files.isDirectory(directory)) {
       throw new IllegalArgumentException("directory " + directory + " does not exist");
     }
     Path partialFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
     partialFile.toFile().deleteOnExit();
-    PrintWriter progressOutput = spec.commandLine().getErr();
-    try (ProbeKvClient client = connection.connectClient()) {
-      TransactionOptions options =
-          TransactionOptions.READ_ONLY
-              .withLabel("backup")
-              .withMaxAttempts(MAX_ATTEMPTS)
-              .withRetryTimeout(RETRY_TIMEOUT)
-              .withAbortListener(
-                  error ->
-                      progressOutput.println(
-                          "Backup attempt failed: "
-                              + Printable.escapeText(String.valueOf(error.getMessage()))));
+    try {
       long keyCount =
-          client.runTransaction(
-              options,
-              transaction ->
-                  writeSnapshot(
-                      transaction,
-                      client.getClusterMap().clusterId(),
-                      partialFile,
-                      progressOutput));
+          writeBackup(SnapshotScanner.MAX_ATTEMPTS, () -> Files.newOutputStream(partialFile));
+      // The rename would replace a file that was created during the backup.
+      requireAbsentFile();
       DurableFiles.moveAtomically(partialFile, file);
       spec.commandLine()
           .getOut()
@@ -81,24 +75,54 @@ public final class BackupCommand implements Callable<Integer> {
     } finally {
       Files.deleteIfExists(partialFile);
     }
-    return 0;
   }
 
-  private static long writeSnapshot(
-      Transaction transaction, long clusterId, Path partialFile, PrintWriter progressOutput) {
-    long startedAtMs = System.currentTimeMillis();
-    ProgressReporter progress = new ProgressReporter(progressOutput, "Backing up", 0);
-    try (BackupWriter writer = new BackupWriter(partialFile)) {
-      for (byte[] cursor = {}; cursor != null; ) {
-        TxnReply.Page page = transaction.scanPage(Key.of(""), cursor, Limits.MAX_SCAN_PAGE_KEYS);
-        writer.writeBlock(new BackupBlock.Entries(page.entries()));
-        progress.recordEntries(page.entries());
-        cursor = page.nextCursor();
-      }
-      writer.writeBlock(new BackupBlock.Trailer(clusterId, startedAtMs, progress.getKeyCount()));
-      return progress.getKeyCount();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write " + partialFile + ": " + e.getMessage(), e);
+  private void requireAbsentFile() {
+    if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+      throw new IllegalArgumentException("backup file " + file + " already exists");
     }
+  }
+
+  /** Returns the number of keys. Each attempt opens {@code destination} again. */
+  private long writeBackup(int maxAttempts, Destination destination) {
+    try (ProbeKvClient client = connection.connectClient()) {
+      return SnapshotScanner.scanCluster(
+          client,
+          maxAttempts,
+          spec.commandLine().getErr(),
+          scanner -> {
+            try (BackupWriter writer = new BackupWriter(destination.openStream())) {
+              return writeSnapshot(scanner, client.getClusterMap().clusterId(), writer);
+            } catch (IOException e) {
+              throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
+            }
+          });
+    }
+  }
+
+  private long writeSnapshot(SnapshotScanner scanner, long clusterId, BackupWriter writer)
+      throws IOException {
+    long startedAtMs = System.currentTimeMillis();
+    ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr(), "Backing up", 0);
+    for (List<BackupEntry> entries; (entries = scanner.readEntries()) != null; ) {
+      entries.forEach(BackupCommand::refuseRestoreMarker);
+      writer.writeBlock(new BackupBlock.Entries(entries));
+      progress.recordEntries(entries);
+    }
+    writer.writeBlock(new BackupBlock.Trailer(clusterId, startedAtMs, progress.getKeyCount()));
+    return progress.getKeyCount();
+  }
+
+  private static void refuseRestoreMarker(BackupEntry entry) {
+    if (entry.key().startsWith(VerifiedBackup.MARKER_PREFIX)) {
+      throw new IllegalStateException(
+          "the cluster holds an incomplete restore; finish it with 'restore --resume', or delete key "
+              + entry.key()
+              + " to accept the partial data");
+    }
+  }
+
+  private interface Destination {
+    OutputStream openStream() throws IOException;
   }
 }

@@ -3,44 +3,46 @@ package io.probekv.cli.backup;
 import io.probekv.client.AsyncTransaction;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
-import io.probekv.protocol.Limits;
-import io.probekv.protocol.ScanEntry;
-import io.probekv.protocol.Write;
+import io.probekv.protocol.Key;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
-/** Writes a backup's entries in a bounded number of concurrent single-shard transactions. */
+/**
+ * Writes a backup's entries in a bounded number of concurrent transactions. Each writes only absent
+ * keys, of one shard, and adds their count to the restore's marker.
+ */
 final class BackupLoader {
   private static final int MAX_BATCH_KEYS = 1000;
   private static final int TARGET_BATCH_BYTES = 256 << 10;
   private static final int MAX_PENDING_BATCHES = 16;
 
-  /** Repeating a batch is harmless, so an unknown outcome may be retried. */
-  private static final TransactionOptions OPTIONS =
+  /** Repeating a transaction of a restore is harmless, so an unknown outcome may be retried. */
+  static final TransactionOptions OPTIONS =
       TransactionOptions.DEFAULT
           .withLabel("restore")
           .withIdempotent(true)
           .withRetryTimeout(Duration.ofMinutes(2));
 
-  private record PendingBatch(
-      List<ScanEntry> entries, CompletableFuture<Integer> writtenKeyCount) {}
+  private record PendingBatch(List<BackupEntry> entries, CompletableFuture<Long> commit) {}
 
   private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private final ProbeKvClient client;
   private final ProgressReporter progress;
-  private long writtenKeyCount;
+  private final Key markerKey;
 
-  BackupLoader(ProbeKvClient client, ProgressReporter progress) {
+  BackupLoader(ProbeKvClient client, Key markerKey, ProgressReporter progress) {
+    this.markerKey = markerKey;
     this.client = client;
     this.progress = progress;
   }
 
   /** Starts to write {@code entries}, which are in slot order. */
-  void loadEntries(List<ScanEntry> entries) {
+  void loadEntries(List<BackupEntry> entries) {
     for (int end = 0; end < entries.size(); ) {
       int start = end;
       int endSlot = client.getClusterMap().findShard(entries.get(start).key().getSlot()).endSlot();
@@ -52,15 +54,12 @@ final class BackupLoader {
         sizeBytes += entries.get(end).key().getBytes().length + entries.get(end).value().length;
       }
       awaitBatches(MAX_PENDING_BATCHES - 1);
-      List<ScanEntry> batch = entries.subList(start, end);
+      List<BackupEntry> batch = entries.subList(start, end);
       pendingBatches.add(
           new PendingBatch(
               batch,
               client.runTransactionAsync(
-                  OPTIONS,
-                  transaction ->
-                      CompletableFuture.completedFuture(
-                          writeUnexpiredEntries(transaction, batch)))));
+                  OPTIONS, transaction -> writeAbsentEntries(transaction, batch))));
     }
   }
 
@@ -69,10 +68,10 @@ final class BackupLoader {
     while (pendingBatches.size() > maxPendingCount) {
       PendingBatch batch = pendingBatches.remove();
       try {
-        writtenKeyCount += batch.writtenKeyCount.join();
+        batch.commit.join();
       } catch (CompletionException e) {
         throw new IllegalStateException(
-            "the restore is incomplete; run it again with --overwrite: "
+            "the restore is incomplete; run it again with --resume: "
                 + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
             e);
       }
@@ -80,23 +79,26 @@ final class BackupLoader {
     }
   }
 
-  long getWrittenKeyCount() {
-    return writtenKeyCount;
+  private CompletableFuture<Long> writeAbsentEntries(
+      AsyncTransaction transaction, List<BackupEntry> entries) {
+    return transaction
+        .getAllForUpdate(entries.stream().map(BackupEntry::key).toList())
+        .thenApply(values -> bufferWrites(transaction, entries, values));
   }
 
-  private static int writeUnexpiredEntries(AsyncTransaction transaction, List<ScanEntry> entries) {
-    long nowMs = System.currentTimeMillis();
-    int keyCount = 0;
-    for (ScanEntry entry : entries) {
-      long ttlMs =
-          entry.expiresAtMicros() == 0
-              ? 0
-              : Math.min(Limits.MAX_TTL_MS, entry.expiresAtMicros() / 1000 + 1 - nowMs);
-      if (entry.expiresAtMicros() == 0 || ttlMs > 0) {
-        transaction.write(new Write.Put(entry.key(), entry.value(), ttlMs));
-        keyCount++;
+  /** Returns the number of persistent keys written. */
+  private long bufferWrites(
+      AsyncTransaction transaction, List<BackupEntry> entries, List<byte @Nullable []> values) {
+    long persistentKeyCount = 0;
+    for (int i = 0; i < entries.size(); i++) {
+      if (values.get(i) == null) {
+        transaction.write(entries.get(i).toWrite());
+        persistentKeyCount += entries.get(i).isPersistent() ? 1 : 0;
       }
     }
-    return keyCount;
+    if (persistentKeyCount > 0) {
+      transaction.add(markerKey, persistentKeyCount);
+    }
+    return persistentKeyCount;
   }
 }

@@ -5,8 +5,7 @@ import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.OutputStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -18,8 +17,8 @@ final class BackupWriter implements Closeable {
   private final CRC32C checksum = new CRC32C();
   private final DataOutputStream output;
 
-  BackupWriter(Path file) throws IOException {
-    output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
+  BackupWriter(OutputStream destination) throws IOException {
+    output = new DataOutputStream(new BufferedOutputStream(destination));
     output.writeBytes(BackupBlock.SIGNATURE);
   }
 

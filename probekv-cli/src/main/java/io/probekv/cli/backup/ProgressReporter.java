@@ -1,6 +1,5 @@
 package io.probekv.cli.backup;
 
-import io.probekv.protocol.ScanEntry;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
@@ -23,7 +22,7 @@ final class ProgressReporter {
     this.totalKeyCount = totalKeyCount;
   }
 
-  void recordEntries(List<ScanEntry> entries) {
+  void recordEntries(List<BackupEntry> entries) {
     keyCount += entries.size();
     long nowNanos = System.nanoTime();
     if (nowNanos - lastReportNanos >= INTERVAL_NANOS) {

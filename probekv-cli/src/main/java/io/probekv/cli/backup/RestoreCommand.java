@@ -3,8 +3,12 @@ package io.probekv.cli.backup;
 import io.probekv.cli.ConnectOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -14,7 +18,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Verifies a backup, then loads it into a cluster. */
+/** Verifies a backup, loads it into a cluster, and checks that the cluster equals it. */
 @Command(name = "restore", description = "Load a backup into an empty cluster of any size.")
 public final class RestoreCommand implements Callable<Integer> {
   @Mixin ConnectOptions connection = new ConnectOptions();
@@ -23,34 +27,59 @@ public final class RestoreCommand implements Callable<Integer> {
   Path file = Path.of("");
 
   @Option(
-      names = "--overwrite",
-      description =
-          "Allow a cluster that has keys, such as after an interrupted restore. Keys in the backup are replaced; others stay.")
-  boolean overwrite;
+      names = {"--resume", "--overwrite"},
+      description = "Continue an interrupted restore of the same file. No key is replaced.")
+  boolean resume;
 
   @Spec CommandSpec spec = CommandSpec.create();
 
   @Override
   public Integer call() throws IOException {
+    PrintWriter progressOutput = spec.commandLine().getErr();
     try (ProbeKvClient client = connection.connectClient()) {
-      if (!overwrite) {
+      if (!resume) {
         requireEmptyCluster(client);
       }
-      long keyCount = VerifyBackupCommand.verifyBackup(file, spec.commandLine());
+      VerifiedBackup backup = VerifyBackupCommand.verifyBackup(file, spec.commandLine());
+      Key markerKey = backup.getMarkerKey();
+      long keyCount = backup.trailer().keyCount();
+      if (resume && client.getAll(List.of(markerKey)).get(0) != null) {
+        auditCluster(client, backup);
+      } else {
+        requireEmptyCluster(client);
+        writeMarker(client, new Write.Add(markerKey, 0, Write.NO_FLOOR));
+      }
       BackupLoader loader =
           new BackupLoader(
-              client, new ProgressReporter(spec.commandLine().getErr(), "Restoring", keyCount));
-      BackupReader.readBackup(file, loader::loadEntries);
+              client, markerKey, new ProgressReporter(progressOutput, "Restoring", keyCount));
+      backup.readEntries(loader::loadEntries);
       loader.awaitBatches(0);
-      spec.commandLine()
-          .getOut()
-          .printf(
-              Locale.ROOT,
-              "Restored %,d keys; skipped %,d expired keys%n",
-              loader.getWrittenKeyCount(),
-              keyCount - loader.getWrittenKeyCount());
+      auditCluster(client, backup);
+      writeMarker(client, new Write.Delete(markerKey));
+      spec.commandLine().getOut().printf(Locale.ROOT, "Restored %,d keys%n", keyCount);
     }
     return 0;
+  }
+
+  private static void writeMarker(ProbeKvClient client, Write write) {
+    client.runTransaction(
+        BackupLoader.OPTIONS,
+        transaction -> {
+          transaction.write(write);
+          return true;
+        });
+  }
+
+  private void auditCluster(ProbeKvClient client, VerifiedBackup backup) {
+    PrintWriter output = spec.commandLine().getErr();
+    SnapshotScanner.scanCluster(
+        client,
+        SnapshotScanner.MAX_ATTEMPTS,
+        output,
+        scanner -> {
+          RestoreAudit.checkSnapshot(backup, scanner, new ProgressReporter(output, "Comparing", 0));
+          return true;
+        });
   }
 
   private static void requireEmptyCluster(ProbeKvClient client) {
@@ -61,7 +90,8 @@ public final class RestoreCommand implements Callable<Integer> {
               "",
               entry -> {
                 throw new IllegalStateException(
-                    "the cluster is not empty; use --overwrite to restore over its keys");
+                    "the cluster is not empty; restore into a new cluster, or use --resume if a"
+                        + " restore of this same file was interrupted");
               });
           return true;
         });

@@ -26,11 +26,12 @@ public final class VerifyBackupCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Returns the number of keys, or throws if {@code file} is damaged. */
-  static long verifyBackup(Path file, CommandLine command) throws IOException {
-    BackupBlock.Trailer trailer =
-        BackupReader.readBackup(
+  /** Prints a summary of {@code file}, or throws if it is damaged. */
+  static VerifiedBackup verifyBackup(Path file, CommandLine command) throws IOException {
+    VerifiedBackup backup =
+        VerifiedBackup.verifyFile(
             file, new ProgressReporter(command.getErr(), "Verifying", 0)::recordEntries);
+    BackupBlock.Trailer trailer = backup.trailer();
     command
         .getOut()
         .printf(
@@ -40,6 +41,6 @@ public final class VerifyBackupCommand implements Callable<Integer> {
             trailer.keyCount(),
             ClusterMap.formatClusterId(trailer.clusterId()),
             Instant.ofEpochMilli(trailer.startedAtMs()));
-    return trailer.keyCount();
+    return backup;
   }
 }

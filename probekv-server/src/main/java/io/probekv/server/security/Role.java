@@ -57,7 +57,10 @@ public enum Role {
       return read.exclusive() ? READ_WRITE : getRoleToBegin(read.begin());
     }
     if (request instanceof TxnRequest.Commit commit) {
-      return commit.writes().isEmpty() ? READ_ONLY : READ_WRITE;
+      return commit.writes().isEmpty() && commit.conditions().isEmpty() ? READ_ONLY : READ_WRITE;
+    }
+    if (request instanceof TxnRequest.Execute) {
+      return READ_WRITE;
     }
     if (request instanceof TxnRequest.Scan scan) {
       return getRoleToBegin(scan.begin());

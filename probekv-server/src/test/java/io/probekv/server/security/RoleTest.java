@@ -2,6 +2,7 @@ package io.probekv.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterRequest;
@@ -29,6 +30,18 @@ final class RoleTest {
             Role.READ_ONLY.checkRequest(
                 new TxnRequest.Commit(1, null, List.of(new Write.Delete(KEYS.get(0))))))
         .contains("needs role read-write");
+  }
+
+  @Test
+  void conditionsAndExecuteNeedReadWriteBecauseTheyLock() {
+    Condition condition = new Condition.Absent(KEYS.get(0));
+    for (Request request :
+        List.of(
+            new TxnRequest.Commit(1, TxnOptions.DEFAULT, List.of(), List.of(condition)),
+            new TxnRequest.Execute(1, TxnOptions.DEFAULT, Key.of("id"), 0, List.of(condition)))) {
+      assertThat(Role.READ_ONLY.checkRequest(request)).contains("needs role read-write");
+      assertThat(Role.READ_WRITE.checkRequest(request)).isNull();
+    }
   }
 
   @Test

@@ -1,0 +1,194 @@
+package io.probekv.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.probekv.cli.Main;
+import io.probekv.cli.cluster.ClusterSettings;
+import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.Transaction;
+import io.probekv.client.TransactionOptions;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.Write;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restore succeeds only if the cluster then equals the backup, and it replaces no key. */
+@Timeout(120)
+final class RestoreProcessTest {
+  /** In scan order, over two shards: a lock on the last key blocks one of two batches. */
+  private static final List<Key> KEYS =
+      IntStream.range(0, 100).mapToObj(index -> Key.of("account:" + index)).sorted().toList();
+
+  private static final Key FIRST_KEY = KEYS.get(0);
+  private static final Key LAST_KEY = KEYS.get(KEYS.size() - 1);
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+  private static ProbeKvClient client;
+  private static Path backupFile;
+
+  @BeforeAll
+  static void takeBackupThroughStandardOutput() throws Exception {
+    cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(1, 2));
+    client = ProbeKvClient.connect(cluster.getConnectString());
+    client.write(KEYS.stream().map(key -> createAdd(key, 100)).toList());
+    backupFile = directory.resolve("cluster.backup");
+    assertThat(createProcess("backup", "-").redirectOutput(backupFile.toFile()).start().waitFor())
+        .isZero();
+    assertThat(directory.resolve("-")).doesNotExist();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    client.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void deleteAllKeys() {
+    client.write(scanEntries().stream().map(entry -> new Write.Delete(entry.key())).toList());
+  }
+
+  @Test
+  void overwriteRefusesLiveClusterEvenIfItHoldsOnlyKeysOfTheBackup() {
+    runRestore().assertExitCode(0);
+    assertClusterEqualsBackup();
+    client.write(List.of(new Write.Delete(LAST_KEY)));
+    assertThat(runRestore("--overwrite").assertExitCode(1).errors()).contains("not empty");
+    client.write(List.of(createAdd(FIRST_KEY, -5), createAdd(Key.of("later"), 5)));
+    assertThat(runRestore("--overwrite").assertExitCode(1).errors()).contains("not empty");
+    assertThat(List.of(readBalance(FIRST_KEY), readBalance(LAST_KEY))).containsExactly(95L, 0L);
+  }
+
+  @Test
+  void killedRestoreResumesOnlyWithItsOwnFileAndWithoutOtherWrites() throws Exception {
+    try (Transaction blocker = client.beginTransaction()) {
+      blocker.getForUpdate(LAST_KEY);
+      Process restore = createProcess("restore", backupFile.toString()).start();
+      try {
+        waitUntilFirstBatchCommits(blocker);
+      } finally {
+        restore.destroyForcibly().waitFor();
+      }
+    }
+    assertThat(runRestore().assertExitCode(1).errors()).contains("--resume");
+    String otherFile = "src/test/resources/format-v1/cluster.backup";
+    assertThat(runCommand("restore", "--resume", otherFile).assertExitCode(1).errors())
+        .contains("not empty");
+    Path partialBackup = directory.resolve("partial.backup");
+    assertThat(runCommand("backup", partialBackup.toString()).assertExitCode(1).errors())
+        .contains("incomplete restore");
+    assertThat(Files.exists(partialBackup)).isFalse();
+
+    Write restoreFirstKey = new Write.Put(FIRST_KEY, Decimals.formatLong(100), 0);
+    assertResumeRefusedAfter(createAdd(FIRST_KEY, 1), restoreFirstKey);
+    assertResumeRefusedAfter(new Write.Delete(FIRST_KEY), restoreFirstKey);
+    assertResumeRefusedAfter(createAdd(LAST_KEY, 1), new Write.Delete(LAST_KEY));
+    assertResumeRefusedAfter(createAdd(Key.of("new"), 1), new Write.Delete(Key.of("new")));
+
+    runRestore("--overwrite").assertExitCode(0);
+    assertClusterEqualsBackup();
+  }
+
+  @Test
+  void writeDuringRestoreIsKeptAndFailsTheRestore() {
+    CompletableFuture<CommandResult> restore;
+    try (Transaction application = client.beginTransaction()) {
+      application.getForUpdate(LAST_KEY);
+      restore = CompletableFuture.supplyAsync(RestoreProcessTest::runRestore);
+      waitUntilFirstBatchCommits(application);
+      application.add(FIRST_KEY, -5);
+      application.add(LAST_KEY, 5);
+      application.commit();
+    }
+    assertThat(restore.join().assertExitCode(1).errors()).contains(FIRST_KEY + " was written");
+    assertThat(List.of(readBalance(FIRST_KEY), readBalance(LAST_KEY))).containsExactly(95L, 5L);
+  }
+
+  private static void assertResumeRefusedAfter(Write write, Write undo) {
+    client.write(List.of(write));
+    List<String> expected = describeEntries();
+    assertThat(runRestore("--resume").assertExitCode(1).errors())
+        .contains("since the restore started");
+    assertThat(describeEntries()).isEqualTo(expected);
+    client.write(List.of(undo));
+  }
+
+  private static void assertClusterEqualsBackup() {
+    assertThat(describeEntries()).isEqualTo(KEYS.stream().map(key -> key + "=100").toList());
+  }
+
+  private static void waitUntilFirstBatchCommits(Transaction blocker) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              // The read resets the blocker's idle timeout.
+              blocker.getForUpdate(LAST_KEY);
+              return readBalance(FIRST_KEY) == 100;
+            });
+  }
+
+  private static Write createAdd(Key key, long delta) {
+    return new Write.Add(key, delta, Write.NO_FLOOR);
+  }
+
+  private static long readBalance(Key key) {
+    return client.getLong(key.toString());
+  }
+
+  private static List<String> describeEntries() {
+    return scanEntries().stream()
+        .map(entry -> entry.key() + "=" + Decimals.parseLong(entry.value()).orElseThrow())
+        .toList();
+  }
+
+  private static List<ScanEntry> scanEntries() {
+    return client.runTransaction(
+        TransactionOptions.READ_ONLY,
+        transaction -> {
+          List<ScanEntry> entries = new ArrayList<>();
+          transaction.scan("", entries::add);
+          return entries;
+        });
+  }
+
+  private static CommandResult runRestore(String... options) {
+    List<String> arguments = new ArrayList<>(List.of("restore", backupFile.toString()));
+    arguments.addAll(List.of(options));
+    return runCommand(arguments.toArray(String[]::new));
+  }
+
+  private static CommandResult runCommand(String... arguments) {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.add("--connect=" + cluster.getConnectString());
+    return CommandResult.runCommand(command.toArray(String[]::new));
+  }
+
+  private static ProcessBuilder createProcess(String command, String file) throws IOException {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String connect = "--connect=" + cluster.getConnectString();
+    ProcessBuilder builder =
+        new ProcessBuilder(java, Main.class.getName(), command, connect, file)
+            .directory(directory.toRealPath().toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD);
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder;
+  }
+}
