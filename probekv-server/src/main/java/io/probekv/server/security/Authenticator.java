@@ -17,6 +17,7 @@ import java.security.cert.X509Certificate;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,22 +70,20 @@ public final class Authenticator {
     if (sslContext == null) {
       return Role.SERVER;
     }
-    try {
-      LdapName subject =
-          new LdapName(
-              channel
-                  .pipeline()
-                  .get(SslHandler.class)
-                  .engine()
-                  .getSession()
-                  .getPeerPrincipal()
-                  .getName());
-      return getAttribute(subject, "OU").equals(Role.SERVER.getLabel())
-          ? Role.SERVER
-          : users.findRole(getAttribute(subject, "CN"));
-    } catch (SSLPeerUnverifiedException | InvalidNameException e) {
-      return null;
+    return getSubjectAttribute(channel, "OU").equals(Role.SERVER.getLabel())
+        ? Role.SERVER
+        : users.findRole(getSubjectAttribute(channel, "CN"));
+  }
+
+  /**
+   * Returns the user named by the connection's certificate, or null if {@link #findRole} is null.
+   * Without TLS it is {@code default}.
+   */
+  public @Nullable String findUser(Channel channel) {
+    if (sslContext == null) {
+      return "default";
     }
+    return findRole(channel) == null ? null : getSubjectAttribute(channel, "CN");
   }
 
   /** Returns the role of {@code user}, or null if {@code password} is wrong. */
@@ -103,11 +102,18 @@ public final class Authenticator {
     }
   }
 
-  private static String getAttribute(LdapName subject, String type) {
-    return subject.getRdns().stream()
-        .filter(part -> part.getType().equals(type))
-        .map(part -> part.getValue().toString())
-        .findFirst()
-        .orElse("");
+  /** Returns an attribute of the peer certificate's subject, or the empty string. */
+  private static String getSubjectAttribute(Channel channel, String type) {
+    try {
+      SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
+      return new LdapName(session.getPeerPrincipal().getName())
+          .getRdns().stream()
+              .filter(part -> part.getType().equals(type))
+              .map(part -> part.getValue().toString())
+              .findFirst()
+              .orElse("");
+    } catch (SSLPeerUnverifiedException | InvalidNameException e) {
+      return "";
+    }
   }
 }
