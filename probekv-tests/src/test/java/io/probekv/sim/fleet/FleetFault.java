@@ -1,6 +1,11 @@
 package io.probekv.sim.fleet;
 
-/** The events of a {@link TimelineSimulation}. The zone that is cut off is the first server's. */
+import java.util.List;
+
+/**
+ * The events of a {@link TimelineSimulation}. The zone that is cut off is the first server's. The
+ * events from {@link #DELAY} on apply to a list of target servers.
+ */
 enum FleetFault {
   /** The leader of the hottest counter loses power. */
   POWER_LOSS,
@@ -14,16 +19,29 @@ enum FleetFault {
   CUT_HOT_ZONE,
   /** A zone loses the other zones, but clients still reach it. */
   CUT_PEERS,
-  HEAL;
+  /** Ends a zone cut. */
+  HEAL,
+  /** Sent packets take 40 ms longer. */
+  DELAY,
+  /** 5% of the sent packets are lost. */
+  LOSS,
+  /** A sync takes 200 ms longer. */
+  SLOW_DISK,
+  QUARTER_CPU,
+  KILL,
+  PAUSE,
+  /** Ends every fault of the targets. */
+  RECOVER;
 
   void applyTo(SimFleet fleet) {
+    applyTo(fleet, List.of());
+  }
+
+  void applyTo(SimFleet fleet, List<FleetServer> targets) {
     String zone = fleet.getServer(1).machine.zone;
     switch (this) {
       case POWER_LOSS -> fleet.findHottestLeader().server.cutPower();
-      case RESTART ->
-          fleet.servers.stream()
-              .filter(server -> !server.server.isRunning())
-              .forEach(server -> server.startProcess(false));
+      case RESTART -> fleet.servers.forEach(FleetFault::startIfStopped);
       case SLOW_SERVER -> fleet.findHottestLeader().machine.slowdown *= 3;
       case CUT_ZONE -> cutZone(fleet, zone);
       case CUT_HOT_ZONE -> cutZone(fleet, fleet.findHottestLeader().machine.zone);
@@ -34,6 +52,31 @@ enum FleetFault {
                       && !second.equals(zone)
                       && !second.equals(SimFleet.CLIENT_ZONE));
       case HEAL -> fleet.network.setZoneCut((first, second) -> false);
+      case DELAY -> targets.forEach(target -> target.machine.sendDelayMicros = 40_000);
+      case LOSS -> targets.forEach(target -> target.machine.lossProbability = 0.05);
+      case SLOW_DISK ->
+          targets.forEach(target -> target.server.getDisk().setExtraLatencyMicros(200_000));
+      case QUARTER_CPU -> targets.forEach(target -> target.machine.slowdown *= 4);
+      case KILL -> targets.forEach(target -> target.server.kill());
+      case PAUSE -> targets.forEach(target -> target.server.getProcess().pause());
+      case RECOVER -> targets.forEach(FleetFault::recoverServer);
+    }
+  }
+
+  private static void recoverServer(FleetServer target) {
+    target.machine.sendDelayMicros = 0;
+    target.machine.lossProbability = 0;
+    target.machine.slowdown = target.machine.normalSlowdown;
+    target.server.getDisk().setExtraLatencyMicros(0);
+    startIfStopped(target);
+    if (target.server.getProcess().isPaused()) {
+      target.server.getProcess().resume();
+    }
+  }
+
+  private static void startIfStopped(FleetServer target) {
+    if (!target.server.isRunning()) {
+      target.startProcess(false);
     }
   }
 

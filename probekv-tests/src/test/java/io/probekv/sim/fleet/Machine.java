@@ -29,6 +29,10 @@ final class Machine implements CpuModel {
   private static final double MEAN_COLLECTION_INTERVAL_MICROS = 2_000_000;
   private static final double MEAN_COLLECTION_MICROS = 10_000;
 
+  // TCP resends a lost packet two round trips after the next one reveals the loss, or on a timeout.
+  private static final long FAST_RETRANSMISSION_MICROS = 8_000;
+  private static final long RETRANSMISSION_TIMEOUT_MICROS = 200_000;
+
   /** One packet. Its payloads run on the receiver. */
   static final class Packet {
     final Machine sender;
@@ -37,10 +41,12 @@ final class Machine implements CpuModel {
     long processingStartMicros = Long.MAX_VALUE;
     long arrivalMicros;
 
-    Packet(Machine sender, Machine receiver, long minArrivalMicros) {
+    /** The time since the previous packet to {@code receiver}, as an estimate of the next gap. */
+    long gapMicros = Long.MAX_VALUE;
+
+    Packet(Machine sender, Machine receiver) {
       this.sender = sender;
       this.receiver = receiver;
-      this.arrivalMicros = minArrivalMicros;
     }
   }
 
@@ -48,11 +54,20 @@ final class Machine implements CpuModel {
   final String zone;
   final Simulator simulator;
 
+  /** The value of {@link #slowdown} without a fault. */
+  final double normalSlowdown;
+
   /** Multiplies every cost; 1 for a machine of the reference speed. */
   double slowdown;
 
   /** Also multiplies the cost of turns, but not of packets or pauses. */
   double loopSlowdown = 1;
+
+  /** Delays every packet that this machine sends. */
+  long sendDelayMicros;
+
+  /** The share of sent packets that need a retransmission, which later packets wait for. */
+  double lossProbability;
 
   private final SplittableRandom random;
   private final TurnPacer pacer = new TurnPacer(0, 0);
@@ -70,6 +85,7 @@ final class Machine implements CpuModel {
     this.index = index;
     this.zone = zone;
     this.slowdown = slowdown;
+    normalSlowdown = slowdown;
     simulator = new Simulator(seed);
     random = simulator.getRandom().split();
     schedulePause(MEAN_STEAL_INTERVAL_MICROS, MEAN_STEAL_MICROS, true);
@@ -83,7 +99,12 @@ final class Machine implements CpuModel {
   void sendPayload(Machine receiver, Runnable payload) {
     Packet packet = lastPacketsByReceiver.get(receiver.index);
     if (packet == null || packet.processingStartMicros <= simulator.getNowMicros()) {
-      packet = new Packet(this, receiver, packet == null ? 0 : packet.arrivalMicros);
+      Packet previous = packet;
+      packet = new Packet(this, receiver);
+      if (previous != null) {
+        packet.arrivalMicros = previous.arrivalMicros;
+        packet.gapMicros = simulator.getNowMicros() - previous.processingStartMicros;
+      }
       lastPacketsByReceiver.put(receiver.index, packet);
       turnPackets.add(packet);
     }
@@ -180,8 +201,20 @@ final class Machine implements CpuModel {
             packet.arrivalMicros,
             packetsBusyUntilMicros
                 + MachineNetwork.MIN_DELAY_MICROS
+                + sendDelayMicros
+                + drawRetransmissionMicros(packet)
                 + drawMicros(MEAN_JITTER_MICROS));
     sentPackets.add(packet);
+  }
+
+  private long drawRetransmissionMicros(Packet packet) {
+    long delayMicros = 0;
+    long gapMicros = Math.min(packet.gapMicros, RETRANSMISSION_TIMEOUT_MICROS);
+    while (lossProbability > 0 && random.nextDouble() < lossProbability) {
+      delayMicros += gapMicros + FAST_RETRANSMISSION_MICROS;
+      gapMicros = RETRANSMISSION_TIMEOUT_MICROS;
+    }
+    return delayMicros;
   }
 
   /** Queues one packet, and returns when its processing starts. */

@@ -98,6 +98,18 @@ final class SimFleet {
     return getMap().findShard(accounts.getBalanceKey(accounts.getId(kind, 0)).getSlot());
   }
 
+  /** Returns the number of leadership changes so far, with failed elections. */
+  long sumTerms() {
+    return getMap().shards().stream().mapToLong(ShardInfo::term).sum();
+  }
+
+  /** Returns how many shards each server leads according to the map, by server id minus 1. */
+  int[] countLeaderships() {
+    int[] counts = new int[servers.size()];
+    getMap().shards().forEach(shard -> counts[shard.leaderHint() - 1]++);
+    return counts;
+  }
+
   FleetServer findHottestLeader() {
     return getServer(findHottestShard().leaderHint());
   }

@@ -1,6 +1,8 @@
 package io.probekv.sim.fleet;
 
 import io.probekv.protocol.cluster.ShardInfo;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,29 +15,41 @@ final class TimelineReport {
   private static final int LISTED_MESSAGE_TYPES = 14;
 
   private final SimFleet fleet;
+  private final List<FleetServer> targets;
   private final boolean listsMessages;
   private final boolean listsHotReplicas;
   private final long[] loopBusyMs;
   private final long[] packetBusyMs;
+  private long termSum;
+  private long stepStartTermSum;
 
-  TimelineReport(SimFleet fleet, boolean listsMessages, boolean listsHotReplicas) {
+  TimelineReport(
+      SimFleet fleet, List<FleetServer> targets, boolean listsMessages, boolean listsHotReplicas) {
     this.fleet = fleet;
+    this.targets = targets;
+    termSum = fleet.sumTerms();
+    stepStartTermSum = termSum;
     this.listsMessages = listsMessages;
     this.listsHotReplicas = listsHotReplicas;
     loopBusyMs = fleet.servers.stream().mapToLong(server -> server.machine.getBusyMs()).toArray();
     packetBusyMs =
         fleet.servers.stream().mapToLong(server -> server.machine.getPacketBusyMs()).toArray();
     System.out.println("Loop and packet utilization are of the median and the busiest server.");
-    System.out.println("second committed p50 ms p99 ms messages  loop % packet % queue ms  errors");
+    System.out.println("Then come the leadership changes, and the leaderships of the targets.");
+    System.out.println(
+        "second committed p50 ms p99 ms messages  loop % packet % queue ms changes targets  errors");
   }
 
   void printSecond(int second, ClientResults results) {
     String hotReplicas = listsHotReplicas ? describeHotReplicas() : "";
+    long previousTermSum = termSum;
+    termSum = fleet.sumTerms();
+    int[] leadershipCounts = fleet.countLeaderships();
     Map<String, Long> messageCounts = new TreeMap<>();
     fleet.servers.forEach(server -> server.drainMessageCounts(messageCounts));
     System.out.printf(
         Locale.ROOT,
-        "%6d %9d %6.0f %6.0f %8d %s  %s %8d  %s%n",
+        "%6d %9d %6.0f %6.0f %8d %s  %s %8d %7d %7d  %s%n",
         second,
         results.getLatencies(ClientResults.PAYMENT).getTotalCount(),
         results.getPercentileMs(ClientResults.PAYMENT, 50),
@@ -47,6 +61,8 @@ final class TimelineReport {
             .mapToLong(server -> server.machine.getPacketQueueMs())
             .max()
             .orElseThrow(),
+        termSum - previousTermSum,
+        targets.stream().mapToInt(target -> leadershipCounts[target.server.getId() - 1]).sum(),
         results.getCounts());
     System.out.print(hotReplicas);
     if (listsMessages) {
@@ -84,6 +100,15 @@ final class TimelineReport {
   void printStep(int rate, int seconds, ClientResults results) {
     System.out.printf(
         Locale.ROOT, "step of %d/s for %d s: %s%n", rate, seconds, results.getCounts());
+    System.out.println(
+        "  "
+            + (termSum - stepStartTermSum)
+            + " leadership changes; servers by leaderships "
+            + Arrays.stream(fleet.countLeaderships())
+                .boxed()
+                .collect(
+                    Collectors.groupingBy(count -> count, TreeMap::new, Collectors.counting())));
+    stepStartTermSum = termSum;
     for (String name : results.getLatencyNames()) {
       System.out.printf(
           Locale.ROOT,

@@ -31,8 +31,16 @@ public final class TimelineSimulation implements Runnable {
       names = "--fault",
       split = ",",
       paramLabel = "SECOND=EVENT",
-      description = "POWER_LOSS, RESTART, SLOW_SERVER, CUT_ZONE, CUT_HOT_ZONE, CUT_PEERS or HEAL.")
+      description =
+          "POWER_LOSS, RESTART, SLOW_SERVER, CUT_ZONE, CUT_HOT_ZONE, CUT_PEERS or HEAL; for the targets, DELAY, LOSS, SLOW_DISK, QUARTER_CPU, KILL, PAUSE or RECOVER.")
   Map<Integer, FleetFault> faults = Map.of();
+
+  @Option(
+      names = "--targets",
+      split = ",",
+      paramLabel = "ID",
+      description = "The servers that a fault of single servers applies to.")
+  List<Integer> targetIds = List.of(2);
 
   @Option(names = "--max-slowdown", description = "How many times slower the slowest servers are.")
   double maxSlowdown = 1.7;
@@ -68,7 +76,8 @@ public final class TimelineSimulation implements Runnable {
                 scaleCount(2_000)));
     fleet.setCycleRate(scaleCount(100));
     fleet.startHotKeyWaiters(scaleCount(500));
-    TimelineReport report = new TimelineReport(fleet, listsMessages, listsHotReplicas);
+    List<FleetServer> targets = targetIds.stream().map(fleet::getServer).toList();
+    TimelineReport report = new TimelineReport(fleet, targets, listsMessages, listsHotReplicas);
     int second = 0;
     for (String text : steps) {
       int rate = Integer.parseInt(text.split(":", -1)[0]);
@@ -78,7 +87,7 @@ public final class TimelineSimulation implements Runnable {
       for (int endSecond = second + seconds; second < endSecond; second++) {
         if (faults.containsKey(second)) {
           System.out.println(faults.get(second));
-          faults.get(second).applyTo(fleet);
+          faults.get(second).applyTo(fleet, targets);
         }
         ClientResults results = fleet.runForMs(1000);
         report.printSecond(second, results);
@@ -87,6 +96,7 @@ public final class TimelineSimulation implements Runnable {
       report.printStep(rate, seconds, stepResults);
     }
     FleetFault.HEAL.applyTo(fleet);
+    FleetFault.RECOVER.applyTo(fleet, targets);
     int unknownCount = FleetAudit.stopAndAudit(fleet);
     System.out.println(
         "audit of "
