@@ -15,7 +15,7 @@ final class HostContext {
   final LocalReplicas localReplicas;
   final StateMachineFactory factory;
   final ReplicationMetrics metrics;
-  private final ReplicaListener listener;
+  final ReplicaListener listener;
 
   /**
    * Counts ticks instead of reading the clock, so that a local pause does not look like a peer's

@@ -30,7 +30,7 @@ final class LogSender {
 
   private static final int SNAPSHOT_RETRY_MS = 250;
 
-  private record SentAppend(long lastIndex, long bytes, long sentAtMs) {}
+  private record SentAppend(long lastIndex, long bytes, long sentAtMs, long sentAtMicros) {}
 
   final int peerId;
   final long catchUpId;
@@ -252,7 +252,8 @@ final class LogSender {
         bytes += RaftLog.getSizeBytes(entry);
       }
       nextIndex += entries.size();
-      inFlight.addLast(new SentAppend(nextIndex - 1, bytes, context.nowMs));
+      inFlight.addLast(
+          new SentAppend(nextIndex - 1, bytes, context.nowMs, context.loop.getMonotonicMicros()));
       inFlightBytes += bytes;
     }
   }
@@ -299,7 +300,10 @@ final class LogSender {
     matchIndex = Math.max(matchIndex, reportedMatchIndex);
     nextIndex = Math.max(nextIndex, reportedMatchIndex + 1);
     while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= reportedMatchIndex) {
-      inFlightBytes -= inFlight.removeFirst().bytes();
+      SentAppend append = inFlight.removeFirst();
+      inFlightBytes -= append.bytes();
+      context.listener.onAppendAcknowledged(
+          peerId, context.loop.getMonotonicMicros() - append.sentAtMicros());
     }
     if (sequence > rewindSequence && snapshot == null) {
       isProbing = false;

@@ -18,4 +18,7 @@ public interface ReplicaListener {
 
   /** The local replica was replaced by a tombstone. */
   default void onReplicaRemoved(int groupId) {}
+
+  /** {@code peerId} confirmed an append as durable. Unlike the other calls, this comes at once. */
+  default void onAppendAcknowledged(int peerId, long latencyMicros) {}
 }
