@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,17 +45,38 @@ final class FormatVersionTest {
           "counter",
           "42");
 
+  /** The commits that each client of {@code loaded-server.zip} had been told of at the kill. */
+  private static final int[] ACKNOWLEDGED_COUNTS = {
+    174, 166, 167, 169, 167, 169, 166, 154, 162, 181, 164, 164, 175, 155, 164, 170
+  };
+
   @Test
   void dataDirectoryOpensAndReplaysItsLog(@TempDir Path directory) throws IOException {
-    ServerIdentity identity = extractDataDirectory(directory.resolve("server-1"));
-    // The directory is bound to its advertised address, which a single server never connects to.
-    ClusterSettings settings =
-        ClusterSettings.createSmall(1, 2).withServerArguments("--advertise=127.0.0.1:22600");
-    try (LocalCluster cluster = LocalCluster.start(directory, settings)) {
-      assertExpectedEntries(cluster);
-    } finally {
-      Files.deleteIfExists(StorageSettings.resolveSyncCounterFile(identity));
-    }
+    checkDataDirectory("server.zip", 22600, directory, FormatVersionTest::assertExpectedEntries);
+  }
+
+  @Test
+  void serverKilledUnderLoadKeepsEveryTransactionWhole(@TempDir Path directory) throws IOException {
+    checkDataDirectory(
+        "loaded-server.zip",
+        14100,
+        directory,
+        cluster -> {
+          Map<String, String> values = scanValues(cluster);
+          Map<String, String> expected = new HashMap<>();
+          for (int client = 0; client < ACKNOWLEDGED_COUNTS.length; client++) {
+            int count = Integer.parseInt(values.get("credit:" + client));
+            assertThat(count - ACKNOWLEDGED_COUNTS[client]).isBetween(0, 1);
+            expected.put("credit:" + client, Integer.toString(count));
+            expected.put("debit:" + client, Integer.toString(-count));
+            expected.put("expiring-count:" + client, Integer.toString(count));
+            expected.put("last:" + client, Integer.toString(count - 1));
+            for (int i = 0; i < count; i++) {
+              expected.put("record:" + client + ":" + i, "N");
+            }
+          }
+          assertThat(values).isEqualTo(expected);
+        });
   }
 
   @Test
@@ -70,8 +92,31 @@ final class FormatVersionTest {
     }
   }
 
-  private static ServerIdentity extractDataDirectory(Path target) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(FIXTURES.resolve("server.zip"));
+  /**
+   * Runs {@code check} after the upgrade, and again after a restart from what the upgrade wrote.
+   */
+  private static void checkDataDirectory(
+      String archiveName, int advertisedPort, Path directory, Consumer<LocalCluster> check)
+      throws IOException {
+    ServerIdentity identity = extractDataDirectory(archiveName, directory.resolve("server-1"));
+    // The directory is bound to its advertised address, which a single server never connects to.
+    ClusterSettings settings =
+        ClusterSettings.createSmall(1, 2)
+            .withServerArguments("--advertise=127.0.0.1:" + advertisedPort);
+    try {
+      for (int startCount = 0; startCount < 2; startCount++) {
+        try (LocalCluster cluster = LocalCluster.start(directory, settings)) {
+          check.accept(cluster);
+        }
+      }
+    } finally {
+      Files.deleteIfExists(StorageSettings.resolveSyncCounterFile(identity));
+    }
+  }
+
+  private static ServerIdentity extractDataDirectory(String archiveName, Path target)
+      throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(FIXTURES.resolve(archiveName));
         var paths = Files.walk(archive.getPath("/"))) {
       for (Path path : paths.toList()) {
         Files.copy(path, Path.of(target.toString(), path.toString()));
@@ -83,6 +128,10 @@ final class FormatVersionTest {
   }
 
   private static void assertExpectedEntries(LocalCluster cluster) {
+    assertThat(scanValues(cluster)).isEqualTo(EXPECTED_VALUES);
+  }
+
+  private static Map<String, String> scanValues(LocalCluster cluster) {
     Map<String, String> values = new HashMap<>();
     try (ServerConnection connection = ServerConnection.open(cluster.getServer(1).address())) {
       for (byte[] cursor = {}; cursor != null; ) {
@@ -95,11 +144,11 @@ final class FormatVersionTest {
           values.put(key, new String(entry.value(), StandardCharsets.UTF_8));
           assertThat(entry.expiresAtMicros() != 0)
               .as("%s expires", key)
-              .isEqualTo(key.startsWith("expiring"));
+              .isEqualTo(key.startsWith("expiring") || key.startsWith("record"));
         }
         cursor = page.nextCursor();
       }
     }
-    assertThat(values).isEqualTo(EXPECTED_VALUES);
+    return values;
   }
 }

@@ -12,6 +12,7 @@ import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ValueKind;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.disk.SimDisk;
@@ -130,7 +131,7 @@ class ShardDataTest {
     for (int i = 0; i < keyCount; i++) {
       data.putValue(
           Key.of("record" + now),
-          StoredValues.encodeValue(new byte[8], StoredValues.NO_EXPIRY),
+          StoredValues.encodeValue(new byte[8], StoredValues.NO_EXPIRY, ValueKind.PLAIN),
           ++now,
           false);
       writeCheckpoint();
@@ -143,7 +144,8 @@ class ShardDataTest {
     for (String name : List.of("expired", "rewritten", "later")) {
       data.putValue(
           Key.of(name),
-          StoredValues.encodeValue(Decimals.formatLong(1), name.equals("later") ? 500 : 50),
+          StoredValues.encodeValue(
+              Decimals.formatLong(1), name.equals("later") ? 500 : 50, ValueKind.PLAIN),
           1,
           false);
     }
@@ -179,7 +181,8 @@ class ShardDataTest {
           key,
           value == null
               ? null
-              : StoredValues.encodeValue(Decimals.formatLong(value), StoredValues.NO_EXPIRY),
+              : StoredValues.encodeValue(
+                  Decimals.formatLong(value), StoredValues.NO_EXPIRY, ValueKind.PLAIN),
           ++now,
           true);
       commits.put(now, new Commit(false, value));

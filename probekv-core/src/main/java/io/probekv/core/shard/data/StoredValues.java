@@ -1,31 +1,47 @@
 package io.probekv.core.shard.data;
 
 import io.probekv.protocol.Decimals;
+import io.probekv.protocol.ValueKind;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored form of a value: a flag byte, the expiry time if the flag is 1, then the user's bytes.
+ * The stored form of a value: a flag byte, an expiry time if the flag's lowest bit is set, then the
+ * user's bytes. The other seven bits are the code of the value's kind.
  */
 public final class StoredValues {
   /** The expiry time of a value that never expires. */
   public static final long NO_EXPIRY = 0;
 
+  private static final int EXPIRY_FLAG = 1;
+
+  /** Indexed by the stored code, so a new kind goes last. Format 1 always wrote code 0. */
+  private static final ValueKind[] KINDS = {ValueKind.UNTYPED, ValueKind.PLAIN, ValueKind.RECORD};
+
   private StoredValues() {}
 
-  public static byte[] encodeValue(byte[] value, long expiresAtMicros) {
-    int headerBytes = expiresAtMicros == NO_EXPIRY ? 1 : 1 + Long.BYTES;
+  public static byte[] encodeValue(byte[] value, long expiry, ValueKind kind) {
+    int headerBytes = expiry == NO_EXPIRY ? 1 : 1 + Long.BYTES;
     byte[] stored = new byte[headerBytes + value.length];
-    if (expiresAtMicros != NO_EXPIRY) {
-      ByteBuffer.wrap(stored).put((byte) 1).putLong(expiresAtMicros);
+    stored[0] = (byte) (getKindCode(kind) << 1);
+    if (expiry != NO_EXPIRY) {
+      stored[0] |= EXPIRY_FLAG;
+      ByteBuffer.wrap(stored).putLong(1, expiry);
     }
     System.arraycopy(value, 0, stored, headerBytes, value.length);
     return stored;
   }
 
+  /** Returns the kind of {@code stored}, which is {@code PLAIN} for a missing value. */
+  public static ValueKind getKind(byte @Nullable [] stored) {
+    return stored == null ? ValueKind.PLAIN : KINDS[(stored[0] & 0xFF) >> 1];
+  }
+
   public static long getExpiry(byte @Nullable [] stored) {
-    return stored == null || stored[0] == 0 ? NO_EXPIRY : ByteBuffer.wrap(stored).getLong(1);
+    return stored == null || (stored[0] & EXPIRY_FLAG) == 0
+        ? NO_EXPIRY
+        : ByteBuffer.wrap(stored).getLong(1);
   }
 
   /**
@@ -48,6 +64,15 @@ public final class StoredValues {
    */
   static byte[] addDelta(byte @Nullable [] stored, long delta) {
     long counter = Decimals.parseLong(decodeValue(stored, Long.MAX_VALUE)).orElseThrow();
-    return encodeValue(Decimals.formatLong(counter + delta), NO_EXPIRY);
+    return encodeValue(Decimals.formatLong(counter + delta), NO_EXPIRY, ValueKind.PLAIN);
+  }
+
+  private static int getKindCode(ValueKind kind) {
+    for (int code = 0; code < KINDS.length; code++) {
+      if (KINDS[code] == kind) {
+        return code;
+      }
+    }
+    throw new IllegalArgumentException("value kind " + kind + " has no stored code");
   }
 }

@@ -24,6 +24,11 @@ public sealed interface ShardCommand {
     public Batch(List<ShardCommand> commands) {
       this(ShardMetadata.FORMAT_VERSION, commands);
     }
+
+    /** Decodes a log entry of this or an earlier format. */
+    public static Batch decodeEntry(byte[] entry) {
+      return Format1.hasVersion(entry) ? Format1.decodeBatch(entry) : CODEC.decode(entry);
+    }
   }
 
   /**

@@ -20,7 +20,7 @@ record ShardMetadata(
     List<ShardCommand.Prepare> prepares,
     List<ShardCommand.Outcome> unloggedOutcomes,
     List<ShardCommand.Fence> fences) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final String DIRECTORY = "shard";
 
   private static final Codec<ShardMetadata> CODEC = Codec.of(ShardMetadata.class);
@@ -54,9 +54,9 @@ record ShardMetadata(
   }
 
   static ShardMetadata readFrom(Store store, int shardId) {
-    return CODEC.decode(
-        Objects.requireNonNull(
-            store.get(getStoreKey(shardId)), "no metadata for shard " + shardId));
+    byte[] bytes =
+        Objects.requireNonNull(store.get(getStoreKey(shardId)), "no metadata for shard " + shardId);
+    return Format1.hasVersion(bytes) ? Format1.decodeMetadata(bytes) : CODEC.decode(bytes);
   }
 
   void writeTo(StoreWriter writer, int shardId) {

@@ -13,6 +13,7 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
@@ -373,6 +374,7 @@ public final class ShardState {
             put.key(),
             put.value(),
             put.ttlMs() == 0 ? StoredValues.NO_EXPIRY : commitTimestamp + put.ttlMs() * 1000,
+            put.kind(),
             commitTimestamp);
       } else {
         data.putValue(write.key(), null, commitTimestamp, keepsHistory);
@@ -380,17 +382,22 @@ public final class ShardState {
     }
     for (ScanEntry replacement : prepare.replacements()) {
       putValue(
-          replacement.key(), replacement.value(), replacement.expiresAtMicros(), commitTimestamp);
+          replacement.key(),
+          replacement.value(),
+          replacement.expiresAtMicros(),
+          ValueKind.PLAIN,
+          commitTimestamp);
     }
     ledger.addCommit(prepare, commitTimestamp);
     commitCount++;
   }
 
-  private void putValue(Key key, byte[] value, long expiry, long commitTimestamp) {
+  private void putValue(Key key, byte[] value, long expiry, ValueKind kind, long commitTimestamp) {
     if (expiry != StoredValues.NO_EXPIRY) {
       earliestDirtyExpiry = Math.min(earliestDirtyExpiry, expiry);
     }
-    data.putValue(key, StoredValues.encodeValue(value, expiry), commitTimestamp, keepsHistory);
+    data.putValue(
+        key, StoredValues.encodeValue(value, expiry, kind), commitTimestamp, keepsHistory);
   }
 
   private void observeTimestamp(long timestamp) {

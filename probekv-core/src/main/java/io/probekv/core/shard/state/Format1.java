@@ -1,0 +1,178 @@
+package io.probekv.core.shard.state;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.Vote;
+import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Tag;
+import java.util.List;
+
+/** Reads the log entries and metadata of disk format 1. These declarations must never change. */
+final class Format1 {
+  private static final int VERSION = 1;
+  private static final Codec<Batch> BATCH_CODEC = Codec.of(Batch.class);
+  private static final Codec<Metadata> METADATA_CODEC = Codec.of(Metadata.class);
+
+  private record Batch(int formatVersion, List<Command> commands) {}
+
+  private record Metadata(
+      int formatVersion,
+      int firstSlot,
+      int endSlot,
+      long floor,
+      long ceiling,
+      long maxTimestamp,
+      long forgottenTimestamp,
+      long earliestExpiry,
+      List<Prepare> prepares,
+      List<Outcome> unloggedOutcomes,
+      List<Fence> fences) {}
+
+  private sealed interface Command {
+    ShardCommand upgrade();
+  }
+
+  @Tag(0)
+  private record Prepare(
+      TxnId txnId,
+      @Fixed long age,
+      @Fixed long startTimestamp,
+      @Fixed long timestamp,
+      int[] participants,
+      List<KeyWrite> writes,
+      List<Replacement> replacements,
+      List<Key> readKeys,
+      List<TxnId> dependencies)
+      implements Command {
+    @Override
+    public ShardCommand.Prepare upgrade() {
+      return new ShardCommand.Prepare(
+          txnId,
+          age,
+          startTimestamp,
+          timestamp,
+          participants,
+          writes.stream().map(KeyWrite::upgrade).toList(),
+          replacements.stream().map(Replacement::upgrade).toList(),
+          readKeys,
+          dependencies);
+    }
+  }
+
+  @Tag(1)
+  private record Outcome(TxnId txnId, @Fixed long commitTimestamp) implements Command {
+    @Override
+    public ShardCommand.Outcome upgrade() {
+      return new ShardCommand.Outcome(txnId, commitTimestamp);
+    }
+  }
+
+  @Tag(2)
+  private record Fence(TxnId txnId, @Fixed long startTimestamp, Vote.Refused vote)
+      implements Command {
+    @Override
+    public ShardCommand.Fence upgrade() {
+      return new ShardCommand.Fence(txnId, startTimestamp, vote);
+    }
+  }
+
+  @Tag(3)
+  private record RaiseFloor(@Fixed long timestamp) implements Command {
+    @Override
+    public ShardCommand upgrade() {
+      return new ShardCommand.RaiseFloor(timestamp);
+    }
+  }
+
+  @Tag(4)
+  private record RaiseCeiling(@Fixed long timestamp) implements Command {
+    @Override
+    public ShardCommand upgrade() {
+      return new ShardCommand.RaiseCeiling(timestamp);
+    }
+  }
+
+  @Tag(5)
+  private record Forget(
+      @Fixed long timestamp, int[] silentShardIds, long[] unresolvedStartTimestamps)
+      implements Command {
+    @Override
+    public ShardCommand upgrade() {
+      return new ShardCommand.Forget(timestamp, silentShardIds, unresolvedStartTimestamps);
+    }
+  }
+
+  @Tag(6)
+  private record Split(int splitSlot, int childShardId) implements Command {
+    @Override
+    public ShardCommand upgrade() {
+      return new ShardCommand.Split(splitSlot, childShardId);
+    }
+  }
+
+  private sealed interface KeyWrite {
+    Write upgrade();
+  }
+
+  @Tag(0)
+  private record Put(Key key, byte[] value, long ttlMs) implements KeyWrite {
+    @Override
+    public Write upgrade() {
+      return new Write.Put(key, value, ttlMs, ValueKind.UNTYPED);
+    }
+  }
+
+  @Tag(1)
+  private record Delete(Key key) implements KeyWrite {
+    @Override
+    public Write upgrade() {
+      return new Write.Delete(key);
+    }
+  }
+
+  @Tag(2)
+  private record Add(Key key, long delta, @Fixed long floor) implements KeyWrite {
+    @Override
+    public Write upgrade() {
+      return new Write.Add(key, delta, floor);
+    }
+  }
+
+  private record Replacement(Key key, byte[] value, long expiry) {
+    ScanEntry upgrade() {
+      return new ScanEntry(key, value, expiry);
+    }
+  }
+
+  private Format1() {}
+
+  /** Returns whether the log entry or metadata in {@code bytes} starts with this version. */
+  static boolean hasVersion(byte[] bytes) {
+    return bytes.length > 0 && bytes[0] == VERSION;
+  }
+
+  static ShardCommand.Batch decodeBatch(byte[] entry) {
+    return new ShardCommand.Batch(
+        BATCH_CODEC.decode(entry).commands().stream().map(Command::upgrade).toList());
+  }
+
+  static ShardMetadata decodeMetadata(byte[] bytes) {
+    Metadata metadata = METADATA_CODEC.decode(bytes);
+    return new ShardMetadata(
+        ShardMetadata.FORMAT_VERSION,
+        metadata.firstSlot(),
+        metadata.endSlot(),
+        metadata.floor(),
+        metadata.ceiling(),
+        metadata.maxTimestamp(),
+        metadata.forgottenTimestamp(),
+        metadata.earliestExpiry(),
+        metadata.prepares().stream().map(Prepare::upgrade).toList(),
+        metadata.unloggedOutcomes().stream().map(Outcome::upgrade).toList(),
+        metadata.fences().stream().map(Fence::upgrade).toList());
+  }
+}
