@@ -121,7 +121,8 @@ final class EarlyRelease {
       return leadership.state.getData().readLatest(key);
     }
     reader.addDependency(write.writer());
-    return StoredValues.encodeValue(write.put().value(), StoredValues.NO_EXPIRY);
+    return StoredValues.encodeValue(
+        write.put().value(), StoredValues.NO_EXPIRY, write.put().kind());
   }
 
   /** Makes {@code transaction} depend on the uncommitted writes that its {@code writes} replace. */

@@ -119,7 +119,7 @@ public final class Shard implements StateMachine {
   }
 
   private List<ShardCommand> decodeCommands(byte[] entry) {
-    List<ShardCommand> commands = ShardCommand.Batch.CODEC.decode(entry).commands();
+    List<ShardCommand> commands = ShardCommand.Batch.decodeEntry(entry).commands();
     state.prefetchCommits(commands);
     return commands;
   }
