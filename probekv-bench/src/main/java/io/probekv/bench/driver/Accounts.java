@@ -47,16 +47,24 @@ public record Accounts(int customerCount, int merchantCount, int feeCount, int w
   }
 
   public Key getBalanceKey(int accountId) {
-    return createKey(accountId, "b");
+    return Namespace.BENCH.createKey(formatName(accountId, "b"));
   }
 
   /** Returns the key of a payment record, which has the hash tag of its payer. */
   public Key getRecordKey(RecordId recordId) {
-    return createKey(recordId.payerId(), "p:" + Long.toHexString(recordId.number()));
+    return Namespace.BENCH.createKey(
+        formatName(recordId.payerId(), "p:" + Long.toHexString(recordId.number())));
   }
 
-  private Key createKey(int accountId, String suffix) {
-    return Namespace.BENCH.createKey(
-        "{" + getKind(accountId).getLabel() + ":" + getIndex(accountId) + "}:" + suffix);
+  /**
+   * Returns the idempotency key of a one-shot payment, which also has the hash tag of its payer.
+   */
+  public String formatIdempotencyKey(RecordId recordId) {
+    return Namespace.BENCH.formatKey(
+        formatName(recordId.payerId(), "i:" + Long.toHexString(recordId.number())));
+  }
+
+  private String formatName(int accountId, String suffix) {
+    return "{" + getKind(accountId).getLabel() + ":" + getIndex(accountId) + "}:" + suffix;
   }
 }

@@ -31,7 +31,11 @@ public enum Namespace {
 
   /** The prefix has no hash tag, so a tag in {@code name} selects the key's slot. */
   public Key createKey(String name) {
-    return Key.of(prefix + name);
+    return Key.of(formatKey(name));
+  }
+
+  public String formatKey(String name) {
+    return prefix + name;
   }
 
   /**

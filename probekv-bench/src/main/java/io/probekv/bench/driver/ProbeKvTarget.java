@@ -1,14 +1,16 @@
 package io.probekv.bench.driver;
 
 import io.probekv.client.AsyncTransaction;
+import io.probekv.client.Operations;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
-import io.probekv.protocol.Decimals;
-import io.probekv.protocol.Write;
+import io.probekv.protocol.Key;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs transactions through the Java client, with its retry policy. The caller closes the client.
@@ -27,13 +29,18 @@ public final class ProbeKvTarget implements Target {
   @Override
   public <T> CompletableFuture<T> runTransaction(
       Options options, Function<TargetTransaction, CompletableFuture<T>> body) {
-    TransactionOptions clientOptions =
-        IDEMPOTENT.withLabel(options.label()).withAbortListener(options.abortListener());
-    if (options.lockTimeoutMs() > 0) {
-      clientOptions = clientOptions.withLockTimeout(Duration.ofMillis(options.lockTimeoutMs()));
-    }
     return client.runTransactionAsync(
-        clientOptions, transaction -> body.apply(new Attempt(transaction)));
+        convertOptions(options), transaction -> body.apply(new Attempt(accounts, transaction)));
+  }
+
+  @Override
+  public CompletableFuture<?> executeWrites(
+      Options options, RecordId recordId, Consumer<TargetWriter> body) {
+    Operations operations = new Operations();
+    body.accept(
+        new KeyWriter(accounts, write -> JavaOperations.appendOperation(operations, write)));
+    return client.executeAsync(
+        accounts.formatIdempotencyKey(recordId), convertOptions(options), operations);
   }
 
   @Override
@@ -46,49 +53,25 @@ public final class ProbeKvTarget implements Target {
   @Override
   public void close() {}
 
-  private final class Attempt implements TargetTransaction {
+  private static TransactionOptions convertOptions(Options options) {
+    TransactionOptions converted =
+        IDEMPOTENT.withLabel(options.label()).withAbortListener(options.abortListener());
+    return options.lockTimeoutMs() > 0
+        ? converted.withLockTimeout(Duration.ofMillis(options.lockTimeoutMs()))
+        : converted;
+  }
+
+  private static final class Attempt extends KeyAttempt {
     private final AsyncTransaction transaction;
 
-    Attempt(AsyncTransaction transaction) {
+    Attempt(Accounts accounts, AsyncTransaction transaction) {
+      super(accounts, transaction::write);
       this.transaction = transaction;
     }
 
     @Override
-    public CompletableFuture<FirstRead> lockBalanceAndRecord(int accountId, RecordId recordId) {
-      return transaction
-          .getAllForUpdate(
-              List.of(accounts.getBalanceKey(accountId), accounts.getRecordKey(recordId)))
-          .thenApply(values -> new FirstRead(Dataset.parseBalance(values.get(0)), values.get(1)));
-    }
-
-    @Override
-    public CompletableFuture<FirstRead> lockRecord(RecordId recordId) {
-      return transaction
-          .getAllForUpdate(List.of(accounts.getRecordKey(recordId)))
-          .thenApply(values -> new FirstRead(0, values.get(0)));
-    }
-
-    @Override
-    public CompletableFuture<Long> lockBalance(int accountId) {
-      return transaction
-          .getAllForUpdate(List.of(accounts.getBalanceKey(accountId)))
-          .thenApply(values -> Dataset.parseBalance(values.get(0)));
-    }
-
-    @Override
-    public void putBalance(int accountId, long balance) {
-      transaction.write(
-          new Write.Put(accounts.getBalanceKey(accountId), Decimals.formatLong(balance), 0));
-    }
-
-    @Override
-    public void addToBalance(int accountId, long delta, long floor) {
-      transaction.write(new Write.Add(accounts.getBalanceKey(accountId), delta, floor));
-    }
-
-    @Override
-    public void insertRecord(RecordId recordId, byte[] value) {
-      transaction.write(new Write.Put(accounts.getRecordKey(recordId), value, 0));
+    protected CompletableFuture<List<byte @Nullable []>> lockKeys(List<Key> keys) {
+      return transaction.getAllForUpdate(keys);
     }
   }
 }

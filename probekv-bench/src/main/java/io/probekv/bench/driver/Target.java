@@ -23,6 +23,16 @@ public interface Target extends AutoCloseable {
   <T> CompletableFuture<T> runTransaction(
       Options options, Function<TargetTransaction, CompletableFuture<T>> body);
 
+  /**
+   * Commits the writes of {@code body} in one request, at most once per {@code recordId}, with the
+   * same retries. A repeated call gets the first outcome. This is an optional operation.
+   */
+  default CompletableFuture<?> executeWrites(
+      Options options, RecordId recordId, Consumer<TargetWriter> body) {
+    throw new UnsupportedOperationException(
+        getClass().getSimpleName() + " has no one-request transactions");
+  }
+
   /** Reads one committed balance without locks. */
   CompletableFuture<Long> readBalance(int accountId);
 

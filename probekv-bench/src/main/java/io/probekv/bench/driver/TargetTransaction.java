@@ -3,8 +3,8 @@ package io.probekv.bench.driver;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt on a {@link Target}. Writes are buffered and sent with the commit. */
-public interface TargetTransaction {
+/** One attempt on a {@link Target}. */
+public interface TargetTransaction extends TargetWriter {
   /** The result of an attempt's first read; {@code recordValue} is null if the record is absent. */
   record FirstRead(long balance, byte @Nullable [] recordValue) {}
 
@@ -19,14 +19,4 @@ public interface TargetTransaction {
   CompletableFuture<FirstRead> lockRecord(RecordId recordId);
 
   CompletableFuture<Long> lockBalance(int accountId);
-
-  void putBalance(int accountId, long balance);
-
-  /**
-   * Adds {@code delta}. The commit fails with {@code CONDITION_FAILED} if the sum is below {@code
-   * floor}, which is 0 or {@code Write.NO_FLOOR}.
-   */
-  void addToBalance(int accountId, long delta, long floor);
-
-  void insertRecord(RecordId recordId, byte[] value);
 }

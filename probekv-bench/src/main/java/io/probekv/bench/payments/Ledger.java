@@ -4,10 +4,13 @@ import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.driver.RecordId;
 import io.probekv.bench.driver.Retries;
 import io.probekv.bench.driver.Target;
+import io.probekv.bench.driver.TargetErrors;
 import io.probekv.bench.generator.BoundedTasks;
+import io.probekv.protocol.ErrorCode;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,6 +24,7 @@ public final class Ledger {
   private static final int MAX_UNKNOWN_PAYMENTS = 2_000_000;
   private static final int MAX_VIOLATION_EXAMPLES = 10;
   private static final int RESOLVE_CONCURRENCY = 32;
+  private static final Target.Options AUDIT_OPTIONS = new Target.Options("audit", 0, failure -> {});
   private final AtomicLongArray deltas;
   private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong violationCount = new AtomicLong();
@@ -61,35 +65,50 @@ public final class Ledger {
     violationExamples.offer(description);
   }
 
-  /**
-   * Decides each payment whose outcome is still unknown, and returns their count. Once its record
-   * has been locked by a committed transaction, no earlier attempt can commit any more.
-   */
+  /** Decides each payment whose outcome is still unknown, and returns their count. */
   public int resolveUnknownOutcomes(Target target) {
     int count = unknownPayments.size();
-    Target.Options options = new Target.Options("audit", 0, failure -> {});
     BoundedTasks tasks = new BoundedTasks(RESOLVE_CONCURRENCY);
     for (Payment payment : unknownPayments) {
       tasks.submitTask(
           () ->
-              Retries.retryIdempotent(
-                      () ->
-                          target.runTransaction(
-                              options,
-                              transaction ->
-                                  transaction.lockBalanceAndRecord(
-                                      payment.recordId.payerId(), payment.recordId)))
-                  .thenAccept(
-                      read -> {
-                        byte[] recordValue = read.recordValue();
-                        if (recordValue != null) {
-                          recordCommit(payment, RecordId.decodeAmount(recordValue));
-                        }
-                      }));
+              payment.isOneShot
+                  ? resolveByResend(target, payment)
+                  : resolveByRecord(target, payment));
     }
     tasks.awaitTasks();
     unknownPayments.clear();
     return count;
+  }
+
+  /** Once a committed transaction has locked the record, no earlier attempt can commit any more. */
+  private CompletableFuture<?> resolveByRecord(Target target, Payment payment) {
+    return Retries.retryIdempotent(
+            () ->
+                target.runTransaction(
+                    AUDIT_OPTIONS,
+                    transaction ->
+                        transaction.lockBalanceAndRecord(
+                            payment.recordId.payerId(), payment.recordId)))
+        .thenAccept(
+            read -> {
+              byte[] recordValue = read.recordValue();
+              if (recordValue != null) {
+                recordCommit(payment, RecordId.decodeAmount(recordValue));
+              }
+            });
+  }
+
+  /** A resend gets the stored outcome, or else decides it now. */
+  private CompletableFuture<?> resolveByResend(Target target, Payment payment) {
+    return TargetErrors.handleFailure(
+        Retries.retryIdempotent(() -> payment.executeOneShot(target, AUDIT_OPTIONS))
+            .thenRun(() -> recordCommit(payment, payment.amount)),
+        code -> {
+          if (code != ErrorCode.CONDITION_FAILED) {
+            recordViolation("the resend of " + payment.recordId + " failed with " + code);
+          }
+        });
   }
 
   /** Returns the net change of each account from {@code firstId} to {@code endId} (exclusive). */

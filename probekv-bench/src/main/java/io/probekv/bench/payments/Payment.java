@@ -1,7 +1,10 @@
 package io.probekv.bench.payments;
 
 import io.probekv.bench.driver.RecordId;
+import io.probekv.bench.driver.Target;
 import io.probekv.bench.driver.TargetTransaction;
+import io.probekv.bench.driver.TargetWriter;
+import io.probekv.protocol.Write;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -13,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Payment {
   private static final int MAX_ENTRIES = 5;
+  private static final long[] NO_BALANCES = {};
   final String label;
   final RecordId recordId;
   final long amount;
@@ -29,6 +33,9 @@ public final class Payment {
   int rollbackAfterLocks;
 
   int lockTimeoutMs;
+
+  /** Whether it is one request without a read. */
+  boolean isOneShot;
 
   /** Set during execution, once an attempt has ended in {@code OUTCOME_UNKNOWN}. */
   boolean hadUnknownOutcome;
@@ -61,6 +68,25 @@ public final class Payment {
 
   long getDelta(int entryIndex, long actualAmount) {
     return entries[3 * entryIndex + 1] * actualAmount + entries[3 * entryIndex + 2];
+  }
+
+  /** Writes the entries and the record. {@code balances} has the values of the locked entries. */
+  void writeEntries(TargetWriter writer, long[] balances, long actualAmount) {
+    for (int i = 0; i < entryCount; i++) {
+      long delta = getDelta(i, actualAmount);
+      if (i < balances.length) {
+        writer.putBalance(getAccountId(i), balances[i] + delta);
+      } else {
+        writer.addToBalance(getAccountId(i), delta, i == 0 ? 0 : Write.NO_FLOOR);
+      }
+    }
+    writer.insertRecord(recordId, recordId.encodeValue(actualAmount));
+  }
+
+  /** Sends or resends a one-shot payment. */
+  CompletableFuture<?> executeOneShot(Target target, Target.Options options) {
+    return target.executeWrites(
+        options, recordId, writer -> writeEntries(writer, NO_BALANCES, amount));
   }
 
   /** Takes the first locks. They include the record's, so that at most one attempt can commit. */

@@ -3,7 +3,6 @@ package io.probekv.bench.payments;
 import io.probekv.bench.driver.RecordId;
 import io.probekv.bench.driver.TargetTransaction;
 import io.probekv.bench.measure.RunRecorder;
-import io.probekv.protocol.Write;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -78,15 +77,7 @@ final class PaymentAttempt {
     if (minBalance < 0 || (balances.length > 0 && balances[0] + payment.getDelta(0, amount) < 0)) {
       return CompletableFuture.completedFuture(new Result(DECLINED, minBalance, false));
     }
-    for (int i = 0; i < payment.entryCount; i++) {
-      long delta = payment.getDelta(i, amount);
-      if (i < balances.length) {
-        transaction.putBalance(payment.getAccountId(i), balances[i] + delta);
-      } else {
-        transaction.addToBalance(payment.getAccountId(i), delta, i == 0 ? 0 : Write.NO_FLOOR);
-      }
-    }
-    transaction.insertRecord(payment.recordId, payment.recordId.encodeValue(amount));
+    payment.writeEntries(transaction, balances, amount);
     Result result = new Result(amount, minBalance, false);
     return payment.stallMs == 0
         ? CompletableFuture.completedFuture(result)

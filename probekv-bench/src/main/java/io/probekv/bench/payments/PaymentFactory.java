@@ -6,6 +6,8 @@ import io.probekv.bench.driver.RecordId;
 import io.probekv.bench.generator.WeightedSampler;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Draws the payments of a {@link PaymentMix}. Thread-safe. */
 public final class PaymentFactory {
   private static final PaymentType[] TYPES = PaymentType.values();
+  private static final Set<PaymentType> ONE_SHOT_TYPES =
+      EnumSet.of(PaymentType.CHECKOUT, PaymentType.TRANSFER, PaymentType.REFUND);
   private static final int FEE_DIVISOR = 50;
   private final PaymentMix mix;
   private final Accounts accounts;
@@ -60,6 +64,9 @@ public final class PaymentFactory {
         };
     if (mix.locksAllAccounts()) {
       payment.lockedCount = payment.entryCount;
+    } else if (mix.usesOneShot() && ONE_SHOT_TYPES.contains(type)) {
+      payment.lockedCount = 0;
+      payment.isOneShot = true;
     }
     return payment;
   }

@@ -9,12 +9,14 @@ import java.util.Map;
  * @param shares relative weights; an absent type has weight 0
  * @param merchantSkew the Zipf exponent of merchants; 0 is uniform
  * @param locksAllAccounts replaces every add by an exclusive read and a write
+ * @param usesOneShot sends each checkout, transfer and refund as one request of adds
  */
 public record PaymentMix(
     Accounts accounts,
     Map<PaymentType, Double> shares,
     double merchantSkew,
-    boolean locksAllAccounts) {
+    boolean locksAllAccounts,
+    boolean usesOneShot) {
   /** The shares of the {@code payments} workload. */
   public static final Map<PaymentType, Double> DEFAULT_SHARES =
       Map.of(
@@ -30,6 +32,14 @@ public record PaymentMix(
           1.0,
           PaymentType.BALANCE_READ,
           6.0);
+
+  public PaymentMix(
+      Accounts accounts,
+      Map<PaymentType, Double> shares,
+      double merchantSkew,
+      boolean locksAllAccounts) {
+    this(accounts, shares, merchantSkew, locksAllAccounts, false);
+  }
 
   public double getShare(PaymentType type) {
     return shares.getOrDefault(type, 0.0);

@@ -110,12 +110,17 @@ public final class PaymentWorkload implements ArrivalHandler {
                     "DEADLOCK among transactions that lock in one order: " + failure.getMessage());
               }
             });
-    return target
-        .runTransaction(
-            options, transaction -> new PaymentAttempt(payment, transaction, recorder).runAttempt())
-        .handle(
-            (result, error) ->
-                error == null ? recordResult(payment, result) : recordError(payment, error));
+    CompletableFuture<PaymentAttempt.Result> completion =
+        payment.isOneShot
+            ? payment
+                .executeOneShot(target, options)
+                .thenApply(unused -> new PaymentAttempt.Result(payment.amount, 0, false))
+            : target.runTransaction(
+                options,
+                transaction -> new PaymentAttempt(payment, transaction, recorder).runAttempt());
+    return completion.handle(
+        (result, error) ->
+            error == null ? recordResult(payment, result) : recordError(payment, error));
   }
 
   private String recordResult(Payment payment, PaymentAttempt.Result result) {
@@ -141,6 +146,10 @@ public final class PaymentWorkload implements ArrivalHandler {
     ErrorCode code = TargetErrors.findCode(error);
     if (code == ErrorCode.DUPLICATE) {
       return recordResult(payment, new PaymentAttempt.Result(payment.amount, 0, true));
+    }
+    if (code == ErrorCode.IDEMPOTENCY_MISMATCH) {
+      ledger.recordViolation(
+          payment.recordId + " got IDEMPOTENCY_MISMATCH for a key that no other request used");
     }
     if (code == ErrorCode.OUTCOME_UNKNOWN || payment.hadUnknownOutcome) {
       ledger.recordUnknownOutcome(payment);

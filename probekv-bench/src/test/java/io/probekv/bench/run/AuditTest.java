@@ -16,6 +16,7 @@ import io.probekv.bench.payments.PaymentWorkload;
 import io.probekv.bench.run.InMemoryTarget.Fault;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,28 @@ class AuditTest {
             .sum();
     assertThat(Arrays.stream(target.readBalances(0, ACCOUNTS.countAccounts())).sum())
         .isEqualTo(expectedTotal);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "COMMIT_BUT_REPORT_UNKNOWN,true,PASS",
+    "COMMIT_BUT_REPORT_UNKNOWN,false,PASS",
+    "ABORT_BUT_REPORT_UNKNOWN,false,PASS",
+    "APPLY_RESENDS_AGAIN,true,FAIL",
+    "APPLY_RESENDS_AGAIN,false,FAIL",
+    "LOSE_COMMIT,true,FAIL"
+  })
+  void auditsOneShotPayments(Fault fault, boolean retries, String expectedVerdict) {
+    PaymentMix mix =
+        new PaymentMix(
+            ACCOUNTS,
+            Map.of(PaymentType.CHECKOUT, 2.0, PaymentType.REFUND, 1.0),
+            0.99,
+            false,
+            true);
+
+    assertThat(runAndAudit(new InMemoryTarget(ACCOUNTS, fault, retries), mix).formatVerdict())
+        .isEqualTo(expectedVerdict);
   }
 
   private static AuditResult runAndAudit(InMemoryTarget target, PaymentMix mix) {

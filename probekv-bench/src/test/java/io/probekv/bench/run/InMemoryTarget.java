@@ -6,13 +6,17 @@ import io.probekv.bench.driver.RecordId;
 import io.probekv.bench.driver.Retries;
 import io.probekv.bench.driver.Target;
 import io.probekv.bench.driver.TargetTransaction;
+import io.probekv.bench.driver.TargetWriter;
 import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.ErrorCode;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 
@@ -26,7 +30,8 @@ final class InMemoryTarget implements Target, Dataset {
     COMMIT_BUT_REPORT_ABORT,
     COMMIT_BUT_REPORT_UNKNOWN,
     ABORT_BUT_REPORT_UNKNOWN,
-    IGNORE_EVERY_FLOOR
+    IGNORE_EVERY_FLOOR,
+    APPLY_RESENDS_AGAIN
   }
 
   private final Accounts accounts;
@@ -34,6 +39,7 @@ final class InMemoryTarget implements Target, Dataset {
   private final boolean retries;
   private final long[] balances;
   private final Map<RecordId, byte[]> records = new HashMap<>();
+  private final Set<RecordId> declinedIds = new HashSet<>();
   private int commitCount;
 
   InMemoryTarget(Accounts accounts, Fault fault, boolean retries) {
@@ -51,6 +57,23 @@ final class InMemoryTarget implements Target, Dataset {
   public <T> CompletableFuture<T> runTransaction(
       Options options, Function<TargetTransaction, CompletableFuture<T>> body) {
     return retries ? Retries.retryTransaction(options, () -> runAttempt(body)) : runAttempt(body);
+  }
+
+  @Override
+  public CompletableFuture<?> executeWrites(
+      Options options, RecordId recordId, Consumer<TargetWriter> body) {
+    return runTransaction(
+        options,
+        transaction -> {
+          if (declinedIds.contains(recordId)) {
+            return CompletableFuture.failedFuture(
+                new ProbeKvException(ErrorCode.CONDITION_FAILED, "floor"));
+          }
+          if (!records.containsKey(recordId) || fault == Fault.APPLY_RESENDS_AGAIN) {
+            body.accept(transaction);
+          }
+          return CompletableFuture.completedFuture(true);
+        });
   }
 
   private synchronized <T> CompletableFuture<T> runAttempt(
@@ -133,6 +156,7 @@ final class InMemoryTarget implements Target, Dataset {
 
     void commitWrites() {
       if (crossesFloor && fault != Fault.IGNORE_EVERY_FLOOR) {
+        declinedIds.addAll(inserts.keySet());
         throw new ProbeKvException(ErrorCode.CONDITION_FAILED, "floor");
       }
       Fault active = !inserts.isEmpty() && ++commitCount % 100 == 0 ? fault : Fault.NONE;
@@ -145,7 +169,7 @@ final class InMemoryTarget implements Target, Dataset {
       switch (active) {
         case COMMIT_BUT_REPORT_ABORT ->
             throw new ProbeKvException(ErrorCode.UNAVAILABLE, "injected");
-        case COMMIT_BUT_REPORT_UNKNOWN, ABORT_BUT_REPORT_UNKNOWN ->
+        case COMMIT_BUT_REPORT_UNKNOWN, ABORT_BUT_REPORT_UNKNOWN, APPLY_RESENDS_AGAIN ->
             throw new ProbeKvException(ErrorCode.OUTCOME_UNKNOWN, "injected");
         default -> {}
       }

@@ -102,9 +102,7 @@ public final class BenchCommand implements Callable<Integer> {
           new Benchmark(
               settings,
               resources.createEnvironment(
-                  settings.mix().accounts(),
-                  fleetOptions.createFleet(resources),
-                  this::printProgress));
+                  settings.mix(), fleetOptions.createFleet(resources), this::printProgress));
       scenarioInstaller.accept(benchmark, resources);
       for (Fault fault : faults) {
         fault.scheduleOn(benchmark, Objects.requireNonNull(cluster), this::printProgress);

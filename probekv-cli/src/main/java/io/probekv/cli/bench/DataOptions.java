@@ -76,7 +76,9 @@ final class DataOptions {
     weights.forEach(
         (type, weight) ->
             OptionChecks.requireRange("--shares " + type.getLabel(), weight, 0, 1_000_000));
-    PaymentMix mix = new PaymentMix(accounts, weights, merchantSkew, defaults.locksAllAccounts());
+    PaymentMix mix =
+        new PaymentMix(
+            accounts, weights, merchantSkew, defaults.locksAllAccounts(), defaults.usesOneShot());
     if (!Double.isFinite(mix.computeArrivalsPerPayment())) {
       throw new IllegalArgumentException(
           "--shares needs a positive weight for a type other than balance_read");

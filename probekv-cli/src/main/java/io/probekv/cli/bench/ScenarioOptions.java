@@ -136,10 +136,11 @@ final class ScenarioOptions {
     if (!targetsProbeKv
         && (cycles + nearCycles + denseCycleRate > 0
             || hotKey.waiterCount() + upgraderCount > 0
+            || workload == Workload.PAYMENTS_ONE_SHOT
             || workload == Workload.HOT_COUNTER
             || workload == Workload.INTERFACES)) {
       throw new IllegalArgumentException(
-          "--target postgres does not run cycles, hot-key, upgrade-storm, hot-counter or interfaces");
+          "--target postgres does not run payments-one-shot, cycles, hot-key, upgrade-storm, hot-counter or interfaces");
     }
     return (benchmark, resources) -> {
       PaymentWorkload payments = benchmark.getWorkload();

@@ -10,6 +10,7 @@ import io.probekv.bench.driver.ProbeKvTarget;
 import io.probekv.bench.driver.ProcessUsageSampler;
 import io.probekv.bench.driver.Target;
 import io.probekv.bench.fleet.Fleet;
+import io.probekv.bench.payments.PaymentMix;
 import io.probekv.bench.postgres.PostgresDataset;
 import io.probekv.bench.postgres.PostgresTarget;
 import io.probekv.bench.resp.RespKeyValueTarget;
@@ -57,11 +58,14 @@ final class TargetResources implements AutoCloseable {
         servers.get(ThreadLocalRandom.current().nextInt(servers.size())).address(), clientOptions);
   }
 
-  Environment createEnvironment(Accounts accounts, Fleet fleet, Consumer<String> progress) {
+  Environment createEnvironment(PaymentMix mix, Fleet fleet, Consumer<String> progress) {
+    Accounts accounts = mix.accounts();
+    // One-shot payments send no commit that a waiting arrival could follow.
+    boolean chainsTransactions = !options.disablesChaining && !mix.usesOneShot();
     Target target =
         switch (options.kind) {
           case PROBEKV -> new ProbeKvTarget(getClient(), accounts);
-          case RESP -> new RespTarget(createRespPool(!options.disablesChaining), accounts);
+          case RESP -> new RespTarget(createRespPool(chainsTransactions), accounts);
           case POSTGRES ->
               new PostgresTarget(
                   new PostgresTarget.Settings(

@@ -10,6 +10,7 @@ import java.util.Map;
 enum Workload {
   PAYMENTS,
   PAYMENTS_LOCKING,
+  PAYMENTS_ONE_SHOT,
   PAYMENTS_UNIFORM,
   HOT_KEY,
   ORDERED_LOCKING,
@@ -35,7 +36,11 @@ enum Workload {
               new Accounts(1_000_000, 1, 16, 200), Map.of(PaymentType.CHECKOUT, 100.0), 0, false);
       default ->
           new PaymentMix(
-              new Accounts(1_000_000, 10_000, 16, 200), shares, 0.99, this == PAYMENTS_LOCKING);
+              new Accounts(1_000_000, 10_000, 16, 200),
+              shares,
+              0.99,
+              this == PAYMENTS_LOCKING,
+              this == PAYMENTS_ONE_SHOT);
     };
   }
 
