@@ -25,7 +25,7 @@ public final class Key implements Comparable<Key> {
   }
 
   public static Key of(String text) {
-    return new Key(text.getBytes(StandardCharsets.UTF_8));
+    return new Key(Utf8.encodeText(text));
   }
 
   /** Returns the backing array, which the caller must not modify. */

@@ -9,6 +9,9 @@ public enum ValueKind {
   /** Written in disk format 1, which stored no kind: a plain value or a format 1 record. */
   UNTYPED;
 
+  /** The kinds of a reply whose values are all {@link #PLAIN}. */
+  public static final byte[] ALL_PLAIN = new byte[0];
+
   private static final ValueKind[] VALUES = values();
 
   /** Returns the byte that represents this kind in a reply. */

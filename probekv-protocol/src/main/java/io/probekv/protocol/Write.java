@@ -39,7 +39,11 @@ public sealed interface Write extends Operation {
       if ((sum < counter.getAsLong()) != (delta < 0)) {
         return describeFailure("the result would overflow int64");
       }
-      return sum < floor ? describeFailure("the result would be below its floor") : null;
+      return sum < floor ? describeCrossedFloor() : null;
+    }
+
+    public String describeCrossedFloor() {
+      return describeFailure("the result would be below its floor");
     }
 
     /** Returns the message of a {@code CONDITION_FAILED} that names this operation. */

@@ -117,7 +117,7 @@ public final class WriteBuffer {
     if (write instanceof Write.Add add) {
       return Decimals.formatLong(computeSum(add, value));
     }
-    return write instanceof Write.Put put ? put.value() : null;
+    return write instanceof Write.Put put ? put.value().clone() : null;
   }
 
   /** Returns the result of {@code add} on {@code value}, if its conditions hold. */

@@ -5,6 +5,7 @@ import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
 import io.probekv.core.shard.data.StoredValues;
+import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.Write;
@@ -151,10 +152,16 @@ final class EarlyRelease {
           ? null
           : acquire.keys().stream().filter(this::hasUncommittedWrite).findFirst().orElse(null);
     }
-    for (Write write : ((ShardMessage.Prepare) call).writes()) {
-      // CONDITION_FAILED is final, so it must not follow from a write that may abort.
+    // CONDITION_FAILED is final, so it must not follow from a write that may abort.
+    ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
+    for (Write write : prepare.writes()) {
       if (write instanceof Write.Add && hasUncommittedWrite(write.key())) {
         return write.key();
+      }
+    }
+    for (Condition condition : prepare.conditions()) {
+      if (hasUncommittedWrite(condition.key())) {
+        return condition.key();
       }
     }
     return null;

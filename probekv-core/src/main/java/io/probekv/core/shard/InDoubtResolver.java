@@ -133,7 +133,7 @@ final class InDoubtResolver {
           if (!owner.released) {
             locks.failTransaction(
                 owner,
-                ErrorCode.UNAVAILABLE,
+                ErrorCode.ABORTED,
                 "cannot grant "
                     + key
                     + " because its holder is in doubt, and other transactions wait for this one");

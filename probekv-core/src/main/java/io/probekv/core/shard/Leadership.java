@@ -4,6 +4,7 @@ import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.shard.state.ShardState;
+import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
@@ -53,8 +54,12 @@ final class Leadership {
       return getMaxSlot(acquire.keys());
     }
     int maxSlot = 0;
-    for (Write write : ((ShardMessage.Prepare) call).writes()) {
+    ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
+    for (Write write : prepare.writes()) {
       maxSlot = Math.max(maxSlot, write.key().getSlot());
+    }
+    for (Condition condition : prepare.conditions()) {
+      maxSlot = Math.max(maxSlot, condition.key().getSlot());
     }
     return maxSlot;
   }

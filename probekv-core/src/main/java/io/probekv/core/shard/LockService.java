@@ -14,13 +14,17 @@ import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.Vote;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -71,10 +75,12 @@ final class LockService
     return "admits no new transaction to the lock queue of " + key;
   }
 
-  static String describeFailedAdd(Key key) {
-    return "refused an add to "
-        + key
-        + ": the result would be below its floor or outside the int64 range";
+  /** Returns the refusal of a prepare whose condition or add fails with {@code violation}. */
+  static Vote.Refused createDecline(ShardTransaction transaction, String violation) {
+    return transaction.dependencies.isEmpty()
+        ? new Vote.Refused(ErrorCode.CONDITION_FAILED, violation)
+        : new Vote.Refused(
+            ErrorCode.ABORTED, "cannot decline a transaction that has read an undecided write");
   }
 
   LockTable<ShardTransaction> getTable() {
@@ -198,16 +204,23 @@ final class LockService
         admission.recordRequest(acquire, key, isQueued);
       }
     } else {
-      for (Write write : ((ShardMessage.Prepare) call).writes()) {
+      ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
+      Set<Key> conditionKeys = collectConditionKeys(prepare);
+      for (Write write : prepare.writes()) {
         hotKeys.recordRequest(write.key());
+        boolean hasCondition = !conditionKeys.isEmpty() && conditionKeys.remove(write.key());
         AcquireResult result =
-            write instanceof Write.Add add
+            write instanceof Write.Add add && !hasCondition
                 ? table.acquireAdd(transaction, call.waitId(), add.key(), add.delta(), add.floor())
                 : table.acquire(transaction, call.waitId(), write.key(), LockMode.EXCLUSIVE);
         if (result == AcquireResult.CONDITION_FAILED) {
-          failCall(transaction, call, ErrorCode.CONDITION_FAILED, describeFailedAdd(write.key()));
+          declineAdd(transaction, prepare, write.key());
           return;
         }
+        queuedKeyCount += result == AcquireResult.QUEUED ? 1 : 0;
+      }
+      for (Key key : conditionKeys) {
+        AcquireResult result = table.acquire(transaction, call.waitId(), key, LockMode.SHARED);
         queuedKeyCount += result == AcquireResult.QUEUED ? 1 : 0;
       }
     }
@@ -222,6 +235,27 @@ final class LockService
     wait.queuedKeyCount = Math.max(1, queuedKeyCount);
     if (queuedKeyCount > 0) {
       detector.onRequestQueued(transaction, call.waitId(), call.options().probes());
+    }
+  }
+
+  private static Set<Key> collectConditionKeys(ShardMessage.Prepare prepare) {
+    if (prepare.conditions().isEmpty()) {
+      return Collections.emptySet();
+    }
+    Set<Key> keys = new LinkedHashSet<>();
+    prepare.conditions().forEach(condition -> keys.add(condition.key()));
+    return keys;
+  }
+
+  /**
+   * Refuses {@code prepare}, whose add to {@code key} crosses its floor whichever others commit.
+   */
+  private void declineAdd(ShardTransaction transaction, ShardMessage.Prepare prepare, Key key) {
+    for (Write write : prepare.writes()) {
+      if (write instanceof Write.Add add && add.key().equals(key)) {
+        Vote.Refused decline = createDecline(transaction, add.describeCrossedFloor());
+        failCall(transaction, prepare, decline.code(), decline.message());
+      }
     }
   }
 
@@ -314,13 +348,12 @@ final class LockService
         continue;
       }
       if (ended.result() == AcquireResult.CONDITION_FAILED) {
-        failCall(
-            transaction, wait.call, ErrorCode.CONDITION_FAILED, describeFailedAdd(ended.key()));
+        declineAdd(transaction, (ShardMessage.Prepare) wait.call, ended.key());
       } else if (ended.result() == AcquireResult.BYPASS_REFUSED) {
         failCall(
             transaction,
             wait.call,
-            ErrorCode.UNAVAILABLE,
+            ErrorCode.ABORTED,
             "aborted the transaction so that an earlier request for "
                 + ended.key()
                 + " does not starve");

@@ -102,18 +102,18 @@ final class Participant implements LockService.Listener {
     locks.acquireLocks(transaction, call);
   }
 
-  /** Fails {@code call} with {@code UNAVAILABLE}, unless it repeats an earlier call. */
+  /** Fails {@code call} with {@code ABORTED}, unless it repeats an earlier call. */
   void refuseCall(ShardMessage.LockingCall call, String reason) {
     ShardTransaction transaction = locks.findTransaction(call.txnId());
     if (!isRepeatedCall(transaction, call)) {
-      failCall(transaction, call, new Vote.Refused(ErrorCode.UNAVAILABLE, reason));
+      failCall(transaction, call, new Vote.Refused(ErrorCode.ABORTED, reason));
     }
   }
 
   void refuseQueuedPrepare(TxnId txnId) {
     ShardTransaction transaction = locks.findTransaction(txnId);
     if (transaction != null && transaction.phase == ShardTransaction.Phase.PREPARING) {
-      locks.failTransaction(transaction, ErrorCode.UNAVAILABLE, Splitter.REFUSAL_REASON);
+      locks.failTransaction(transaction, ErrorCode.ABORTED, Splitter.REFUSAL_REASON);
     }
   }
 
@@ -210,12 +210,13 @@ final class Participant implements LockService.Listener {
 
   private void sendValues(ShardTransaction transaction, ShardMessage.Acquire acquire) {
     long timestamp = leadership.clock.nextTimestamp();
+    ValueKinds kinds = new ValueKinds(acquire.keys().size());
     List<byte @Nullable []> values =
         environment.readValues(
             acquire,
             acquire.keys(),
             timestamp,
-            key -> locks.getEarlyRelease().readLatest(transaction, key));
+            key -> kinds.recordValue(locks.getEarlyRelease().readLatest(transaction, key)));
     if (values != null) {
       environment.sendResponse(
           new CoordinatorMessage.Granted(
@@ -226,7 +227,8 @@ final class Participant implements LockService.Listener {
               !transaction.dependencies.isEmpty(),
               locks.getDetector().takeBlockingNotice(transaction),
               leadership.loop.getQueueingDelayMicros(),
-              values));
+              values,
+              kinds.toBytes()));
     }
   }
 

@@ -4,6 +4,7 @@ import io.probekv.core.lock.LockTable;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.Condition;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
@@ -15,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +38,20 @@ final class PrepareBuilder {
     this.writes = new ArrayList<>(request.writes().size());
   }
 
-  /** Evaluates the adds that escrow did not grant. Returns why one fails its condition, or null. */
+  /**
+   * Evaluates the conditions, and the adds that escrow did not grant. Returns why one fails, or
+   * null.
+   */
   @Nullable String resolveWrites(
       ShardTransaction transaction, LockTable<ShardTransaction> table, ShardData data) {
+    for (Condition condition : request.conditions()) {
+      String violation =
+          condition.findViolation(
+              StoredValues.decodeValue(data.readLatest(condition.key()), timestamp));
+      if (violation != null) {
+        return violation;
+      }
+    }
     for (Write write : request.writes()) {
       payloadBytes += write.getSizeBytes();
       if (write instanceof Write.Add add
@@ -53,7 +64,7 @@ final class PrepareBuilder {
         writes.add(write);
       }
     }
-    if (request.lockToken() != 0) {
+    if (request.lockToken() != 0 || !request.conditions().isEmpty()) {
       table.forEachHeldLock(
           transaction,
           (key, mode) -> {
@@ -92,19 +103,14 @@ final class PrepareBuilder {
 
   private @Nullable String resolveAdd(Write.Add add, byte @Nullable [] stored) {
     byte[] value = StoredValues.decodeValue(stored, timestamp);
-    OptionalLong counter = Decimals.parseLong(value);
-    if (counter.isEmpty()) {
-      return "refused an add to " + add.key() + ": the value is not a decimal int64";
-    }
-    long sum = counter.getAsLong() + add.delta();
-    boolean overflowed = (sum < counter.getAsLong()) != (add.delta() < 0);
-    if (overflowed || sum < add.floor()) {
-      return LockService.describeFailedAdd(add.key());
+    String violation = add.findViolation(value);
+    if (violation != null) {
+      return violation;
     }
     replacements.add(
         new ScanEntry(
             add.key(),
-            Decimals.formatLong(sum),
+            Decimals.formatLong(Decimals.parseLong(value).orElseThrow() + add.delta()),
             value == null ? StoredValues.NO_EXPIRY : StoredValues.getExpiry(stored)));
     return null;
   }

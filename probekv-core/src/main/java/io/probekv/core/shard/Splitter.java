@@ -147,7 +147,7 @@ final class Splitter {
 
   private void abortTransaction(ShardTransaction transaction) {
     if (transaction.prepare == null) {
-      locks.failTransaction(transaction, ErrorCode.UNAVAILABLE, REFUSAL_REASON);
+      locks.failTransaction(transaction, ErrorCode.ABORTED, REFUSAL_REASON);
       return;
     }
     for (int shardId : transaction.prepare.participants()) {

@@ -29,7 +29,7 @@ final class Voter {
 
   private static final Vote.Refused DEPENDENCY_FAILED =
       new Vote.Refused(
-          ErrorCode.UNAVAILABLE,
+          ErrorCode.ABORTED,
           "aborted the transaction because the previous writer of a key aborted or is in doubt");
   private static final int MAX_UNAPPLIED_FENCES = 10_000;
 
@@ -65,7 +65,7 @@ final class Voter {
     PrepareBuilder builder = new PrepareBuilder(request, leadership.clock.nextTimestamp());
     String failure = builder.resolveWrites(transaction, locks.getTable(), state.getData());
     if (failure != null) {
-      refusePrepare(request, new Vote.Refused(ErrorCode.CONDITION_FAILED, failure));
+      refusePrepare(request, LockService.createDecline(transaction, failure));
       return;
     }
     earlyRelease.addWriteDependencies(transaction, request.writes());

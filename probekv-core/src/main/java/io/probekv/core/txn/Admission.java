@@ -141,6 +141,10 @@ final class Admission {
     if (transaction.hasEnded()) {
       return true;
     }
+    if (transaction.isPastDeadline(0)) {
+      transaction.abortAsTimedOut();
+      return true;
+    }
     long waitMs = transaction.getElapsedMs();
     if (overload.recordWait(waitMs, loop.getMonotonicMs())) {
       transaction.abort(ErrorCode.OVERLOADED, recordRefusal().message());

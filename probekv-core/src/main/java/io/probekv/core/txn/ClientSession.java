@@ -3,7 +3,6 @@ package io.probekv.core.txn;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.LockMode;
-import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
@@ -15,41 +14,50 @@ import org.jspecify.annotations.Nullable;
 /**
  * The transactions of one client connection. It validates each request and starts its operation.
  */
-public final class ClientSession {
-
+public final class ClientSession implements ReplySink {
   private final Coordinator coordinator;
-  private final ReplySink sink;
+  private final ReplySink connection;
   private final Long2ObjectOpenHashMap<Transaction> transactionsByHandle =
       new Long2ObjectOpenHashMap<>();
   private boolean closed;
 
-  ClientSession(Coordinator coordinator, ReplySink sink) {
+  ClientSession(Coordinator coordinator, ReplySink connection) {
     this.coordinator = coordinator;
-    this.sink = sink;
+    this.connection = connection;
   }
 
   public void handleRequest(long requestId, TxnRequest request) {
+    handleRequest(requestId, request, this);
+  }
+
+  /** Handles a client's request, or a step of an {@link Execution}, and replies to {@code sink}. */
+  void handleRequest(long requestId, TxnRequest request, ReplySink sink) {
     if (closed) {
       return;
     }
     if (request instanceof TxnRequest.Read read) {
-      Transaction transaction = resolveTransaction(requestId, read.handle(), read.begin());
+      Transaction transaction = resolveTransaction(requestId, read.handle(), read.begin(), sink);
       if (transaction != null) {
         startRead(transaction, requestId, read);
       }
     } else if (request instanceof TxnRequest.Commit commit) {
-      Transaction transaction = resolveTransaction(requestId, commit.handle(), commit.begin());
+      Transaction transaction =
+          resolveTransaction(requestId, commit.handle(), commit.begin(), sink);
       if (transaction != null) {
-        startCommit(transaction, requestId, commit.writes());
+        startCommit(transaction, requestId, commit);
       }
+    } else if (request instanceof TxnRequest.Execute execute) {
+      startExecution(requestId, execute);
     } else if (request instanceof TxnRequest.Get get) {
-      Transaction transaction = beginTransaction(requestId, TxnOptions.READ_ONLY);
+      Transaction transaction =
+          beginTransaction(
+              requestId, new TxnOptions(true, 0, 0, "", false, false, get.timeoutMs()), sink);
       if (transaction != null) {
         new SnapshotRead(transaction, requestId, get.keys(), true)
             .start(Limits.checkKeys(get.keys()));
       }
     } else if (request instanceof TxnRequest.Scan scan) {
-      Transaction transaction = resolveTransaction(requestId, scan.handle(), scan.begin());
+      Transaction transaction = resolveTransaction(requestId, scan.handle(), scan.begin(), sink);
       if (transaction != null) {
         new ScanPage(transaction, requestId, scan)
             .start(RequestChecks.checkScan(transaction, scan));
@@ -58,11 +66,15 @@ public final class ClientSession {
       sendReply(requestId, new TxnReply.Pong(coordinator.loop.getLoopCount()));
     } else {
       Transaction transaction = transactionsByHandle.get(((TxnRequest.Rollback) request).handle());
-      if (transaction != null && !transaction.isCommitting()) {
+      if (transaction != null) {
         transaction.abort(ErrorCode.ERR, "the transaction was rolled back");
       }
       sendReply(requestId, Operation.OK);
     }
+  }
+
+  public boolean isOpen(long handle) {
+    return transactionsByHandle.containsKey(handle);
   }
 
   /** Restarts the idle timeout of the transaction {@code handle}, if it is still open. */
@@ -73,19 +85,18 @@ public final class ClientSession {
     }
   }
 
-  /** Rolls back the open transactions. Commits in progress run to their end. */
+  /** Rolls back the open transactions, and cancels the commits that are not prepared everywhere. */
   public void close() {
     closed = true;
     for (Transaction transaction : List.copyOf(transactionsByHandle.values())) {
-      if (!transaction.isCommitting()) {
-        transaction.abort(ErrorCode.ERR, "the connection was closed");
-      }
+      transaction.abort(ErrorCode.ERR, "the connection was closed");
     }
   }
 
-  void sendReply(long requestId, Reply reply) {
+  @Override
+  public void sendReply(long requestId, Reply reply) {
     if (!closed) {
-      sink.sendReply(requestId, reply);
+      connection.sendReply(requestId, reply);
     }
   }
 
@@ -105,29 +116,43 @@ public final class ClientSession {
     operation.start(RequestChecks.checkRead(transaction, read));
   }
 
-  private static void startCommit(Transaction transaction, long requestId, List<Write> writes) {
-    String problem = RequestChecks.checkCommit(transaction, writes);
+  private void startExecution(long requestId, TxnRequest.Execute execute) {
+    String problem =
+        transactionsByHandle.containsKey(execute.handle())
+            ? "handle " + execute.handle() + " is in use"
+            : RequestChecks.checkExecute(execute);
+    if (problem == null) {
+      byte[] digest = coordinator.operationDigest.computeDigest(execute.operations());
+      new Execution(this, coordinator.loop, requestId, execute, digest).start();
+    } else {
+      sendReply(requestId, Reply.Failure.of(ErrorCode.ERR, problem));
+    }
+  }
+
+  private static void startCommit(
+      Transaction transaction, long requestId, TxnRequest.Commit commit) {
+    String problem = RequestChecks.checkCommit(transaction, commit);
     Operation operation =
-        writes.isEmpty()
+        commit.writes().isEmpty() && commit.conditions().isEmpty()
             ? new ReadOnlyCommit(transaction, requestId)
-            : new WriteCommit(transaction, requestId, writes);
+            : new WriteCommit(transaction, requestId, commit.writes(), commit.conditions());
     transaction.markCommitting();
     operation.start(problem);
   }
 
   /** Returns the transaction of a request, or null after replying with the reason. */
   private @Nullable Transaction resolveTransaction(
-      long requestId, long handle, @Nullable TxnOptions begin) {
+      long requestId, long handle, @Nullable TxnOptions begin, ReplySink sink) {
     Transaction transaction = transactionsByHandle.get(handle);
     if (transaction == null && begin != null) {
-      transaction = beginTransaction(requestId, begin);
+      transaction = beginTransaction(requestId, begin, sink);
       if (transaction != null) {
         transaction.handle = handle;
         transactionsByHandle.put(handle, transaction);
       }
     } else if (transaction == null) {
       TxnSettings settings = coordinator.settings;
-      sendReply(
+      sink.sendReply(
           requestId,
           Reply.Failure.of(
               ErrorCode.TXN_TIMEOUT,
@@ -137,16 +162,20 @@ public final class ClientSession {
                   + settings.maxDurationMs()
                   + " ms in total"));
     } else if (transaction.isCommitting()) {
-      sendReply(
+      sink.sendReply(
           requestId,
           Reply.Failure.of(
               ErrorCode.OUTCOME_UNKNOWN, "handle " + handle + " is already committing"));
       return null;
     }
+    if (transaction != null) {
+      transaction.sink = sink;
+    }
     return transaction;
   }
 
-  private @Nullable Transaction beginTransaction(long requestId, TxnOptions options) {
+  private @Nullable Transaction beginTransaction(
+      long requestId, TxnOptions options, ReplySink sink) {
     String problem = RequestChecks.checkOptions(options);
     Reply.Failure refusal =
         problem == null
@@ -156,7 +185,8 @@ public final class ClientSession {
       return coordinator.beginTransaction(this, options);
     }
     coordinator.metrics.recordFailure(refusal.code());
-    sendReply(requestId, new Reply.Failure(refusal.code(), refusal.message(), options.age(), null));
+    sink.sendReply(
+        requestId, new Reply.Failure(refusal.code(), refusal.message(), options.age(), null));
     return null;
   }
 }

@@ -6,6 +6,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.OperationDigest;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
@@ -39,6 +40,7 @@ public final class Coordinator {
   final LabelLimits labelLimits;
   final CounterWindows counterWindows;
   final TxnMetrics metrics;
+  final OperationDigest operationDigest = new OperationDigest();
   final CoordinatorDetector<Transaction> detector;
 
   private final Long2ObjectLinkedOpenHashMap<Transaction> transactionsBySequence =

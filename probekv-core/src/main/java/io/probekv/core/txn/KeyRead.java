@@ -3,6 +3,7 @@ package io.probekv.core.txn;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -23,6 +24,7 @@ abstract class KeyRead extends Operation {
 
   final List<Key> keys;
   private final byte[][] values;
+  private byte[] kinds = ValueKind.ALL_PLAIN;
   private int firstKeyServerId;
   private long valueBytes;
 
@@ -61,9 +63,18 @@ abstract class KeyRead extends Operation {
                 indexes);
   }
 
+  final void storeKinds(ShardCall call, byte[] shardKinds) {
+    for (int i = 0; i < shardKinds.length; i++) {
+      if (kinds.length == 0) {
+        kinds = new byte[keys.size()];
+      }
+      kinds[call.getKeyIndex(i)] = shardKinds[i];
+    }
+  }
+
   final void storeValues(ShardCall call, int senderId, List<byte @Nullable []> shardValues) {
     for (int i = 0; i < shardValues.size(); i++) {
-      int index = call.keyIndexes == null ? i : call.keyIndexes.getInt(i);
+      int index = call.getKeyIndex(i);
       byte[] value = shardValues.get(i);
       values[index] = value;
       valueBytes += value == null ? 0 : value.length;
@@ -80,6 +91,6 @@ abstract class KeyRead extends Operation {
 
   final Reply createReply() {
     return new TxnReply.Values(
-        Arrays.asList(values), firstKeyServerId, transaction.hasDependencies);
+        Arrays.asList(values), firstKeyServerId, transaction.hasDependencies, kinds);
   }
 }

@@ -52,6 +52,7 @@ final class LockingRead extends KeyRead {
       transaction.abort(
           ErrorCode.UNAVAILABLE, "shard " + call.shardId + " lost the transaction's earlier locks");
     } else {
+      storeKinds(call, granted.kinds());
       storeValues(call, senderId, granted.values());
     }
   }

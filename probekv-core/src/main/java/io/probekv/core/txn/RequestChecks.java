@@ -1,6 +1,7 @@
 package io.probekv.core.txn;
 
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.Write;
@@ -20,6 +21,9 @@ final class RequestChecks {
       return Limits.describeExcess(
           "label length", options.label().length(), Limits.MAX_LABEL_LENGTH);
     }
+    if (options.timeoutMs() < 0) {
+      return "timeoutMs " + options.timeoutMs() + " is negative";
+    }
     return options.lockTimeoutMs() < 0
         ? "lockTimeoutMs " + options.lockTimeoutMs() + " is negative"
         : null;
@@ -36,12 +40,13 @@ final class RequestChecks {
     return transaction.lockedKeys.addKeys(read.keys());
   }
 
-  static @Nullable String checkCommit(Transaction transaction, List<Write> writes) {
+  static @Nullable String checkCommit(Transaction transaction, TxnRequest.Commit commit) {
+    List<Write> writes = commit.writes();
     if (transaction.hasOperations()) {
       return "a transaction cannot commit while one of its reads is pending";
     }
-    if (transaction.options.readOnly() && !writes.isEmpty()) {
-      return "a read-only transaction cannot write";
+    if (transaction.options.readOnly() && !(writes.isEmpty() && commit.conditions().isEmpty())) {
+      return "a read-only transaction cannot write or check conditions";
     }
     Set<Key> keys = new ObjectOpenHashSet<>(Math.min(writes.size(), Limits.MAX_TRANSACTION_KEYS));
     long totalBytes = 0;
@@ -53,7 +58,24 @@ final class RequestChecks {
       }
       totalBytes += write.getSizeBytes();
     }
-    return Limits.checkTotals(writes.size(), totalBytes);
+    for (Condition condition : commit.conditions()) {
+      String problem = Limits.checkOperation(condition);
+      if (problem != null) {
+        return problem;
+      }
+      totalBytes += condition.getSizeBytes();
+    }
+    return Limits.checkTotals(writes.size() + commit.conditions().size(), totalBytes);
+  }
+
+  /** The commit that it leads to checks the sizes. */
+  static @Nullable String checkExecute(TxnRequest.Execute execute) {
+    for (var operation : execute.operations()) {
+      if (operation.key().equals(execute.idempotencyKey())) {
+        return "an operation names the idempotency key " + operation.key();
+      }
+    }
+    return execute.begin().readOnly() ? "a read-only transaction cannot execute operations" : null;
   }
 
   static @Nullable String checkScan(Transaction transaction, TxnRequest.Scan scan) {

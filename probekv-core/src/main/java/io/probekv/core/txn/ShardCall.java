@@ -56,6 +56,11 @@ final class ShardCall {
     lastReportMs = links.getRunningMs();
   }
 
+  /** Returns the position in the operation's request of this call's key at {@code index}. */
+  int getKeyIndex(int index) {
+    return keyIndexes == null ? index : keyIndexes.getInt(index);
+  }
+
   void sendMessage() {
     serverId = fixedServerId != 0 ? fixedServerId : coordinator.router.getLeader(shardId);
     resendAtMs = links.getRunningMs() + RESEND_AFTER_MS;

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * commit.
  */
 final class Transaction extends TrackedTransaction {
+  /** How long after the deadline a commit waits for the answers to its cancellation. */
+  private static final long CANCELLATION_TIMEOUT_MS = 250;
+
   final Coordinator coordinator;
   final ClientSession session;
   final TxnOptions options;
@@ -38,6 +41,9 @@ final class Transaction extends TrackedTransaction {
 
   long handle;
 
+  /** Receives the reply to its latest request. */
+  ReplySink sink;
+
   private final long startMicros;
   private final List<Operation> operations = new ArrayList<>(1);
   private final List<ShardCall> calls = new ArrayList<>(4);
@@ -55,6 +61,7 @@ final class Transaction extends TrackedTransaction {
     super(txnId, age, options.label());
     this.coordinator = coordinator;
     this.session = session;
+    this.sink = session;
     this.options = options;
     this.startMicros = coordinator.loop.getMonotonicMicros();
   }
@@ -159,7 +166,7 @@ final class Transaction extends TrackedTransaction {
   void completeOperation(Operation operation, Reply reply) {
     operations.remove(operation);
     recordActivity();
-    session.sendReply(operation.requestId, reply);
+    sink.sendReply(operation.requestId, reply);
   }
 
   /** Restarts the idle timeout. */
@@ -219,15 +226,16 @@ final class Transaction extends TrackedTransaction {
     long nowMs = coordinator.loop.getMonotonicMs();
     TxnSettings settings = coordinator.settings;
     if (failedCall != null && preparedCommit != null && failedCall.hasTimedOut()) {
-      // The participants find the transaction ended at their next check, and recover it.
-      end(
-          createFailure(
-              ErrorCode.OUTCOME_UNKNOWN,
-              "shard "
-                  + failedCall.shardId
-                  + " did not vote within "
-                  + failedCall.getSilentMs()
-                  + " ms"));
+      preparedCommit.abandonVotes(
+          "shard "
+              + failedCall.shardId
+              + " did not vote within "
+              + failedCall.getSilentMs()
+              + " ms");
+    } else if (preparedCommit != null && aborting && isPastDeadline(CANCELLATION_TIMEOUT_MS)) {
+      preparedCommit.abandonVotes("a shard did not vote within the timeout");
+    } else if (isPastDeadline(0)) {
+      abortAsTimedOut();
     } else if (failedCall != null) {
       abortAsUnreachable(failedCall.shardId);
     } else if (committing) {
@@ -240,6 +248,17 @@ final class Transaction extends TrackedTransaction {
       abort(
           ErrorCode.TXN_TIMEOUT,
           "the transaction was open for " + settings.maxDurationMs() + " ms");
+    }
+  }
+
+  boolean isPastDeadline(long marginMs) {
+    return options.timeoutMs() > 0 && getElapsedMs() >= options.timeoutMs() + marginMs;
+  }
+
+  void abortAsTimedOut() {
+    if (!aborting) {
+      abort(
+          ErrorCode.TIMEOUT, "the remaining timeout of " + options.timeoutMs() + " ms has passed");
     }
   }
 
@@ -311,7 +330,7 @@ final class Transaction extends TrackedTransaction {
     }
     for (Operation operation : operations) {
       operation.onTransactionEnded();
-      session.sendReply(operation.requestId, reply);
+      sink.sendReply(operation.requestId, reply);
     }
   }
 

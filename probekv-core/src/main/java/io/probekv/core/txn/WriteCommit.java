@@ -1,5 +1,6 @@
 package io.probekv.core.txn;
 
+import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Commits in one replication round. The transaction is committed exactly when every participant has
  * logged its prepare, so an abort needs one participant's durable refusal.
+ *
+ * <p>A decline, {@code CONDITION_FAILED}, must be as right as a commit. It is reported only after
+ * every shard that served a read has voted, which proves that the read's lock was never lost.
  */
 final class WriteCommit extends Operation {
   /**
@@ -28,9 +32,15 @@ final class WriteCommit extends Operation {
   private record Slot(int shardId, CounterWindows.Window window) {}
 
   private final List<Write> writes;
+  private final List<Condition> conditions;
   private final List<Slot> slots = new ArrayList<>(2);
   private final Int2ObjectOpenHashMap<List<Write>> writesByShard = new Int2ObjectOpenHashMap<>(4);
+  private final Int2ObjectOpenHashMap<List<Condition>> conditionsByShard =
+      new Int2ObjectOpenHashMap<>(0);
   private int[] participants = {};
+
+  /** A participant's decline, whose report waits for the validation of the reads. */
+  private Reply.@Nullable Failure decline;
 
   /** The window that it waits for, which is that of the write at {@code awaitedWriteIndex}. */
   private CounterWindows.@Nullable Window awaitedWindow;
@@ -47,9 +57,11 @@ final class WriteCommit extends Operation {
   private Reply.@Nullable Failure cancellation;
   private @Nullable TxnId successor;
 
-  WriteCommit(Transaction transaction, long requestId, List<Write> writes) {
+  WriteCommit(
+      Transaction transaction, long requestId, List<Write> writes, List<Condition> conditions) {
     super(transaction, requestId);
     this.writes = writes;
+    this.conditions = conditions;
   }
 
   @Override
@@ -65,6 +77,11 @@ final class WriteCommit extends Operation {
           .computeIfAbsent(
               map.findShard(write.key().getSlot()).id(), (int unused) -> new ArrayList<>(2))
           .add(write);
+    }
+    for (Condition condition : conditions) {
+      int shardId = map.findShard(condition.key().getSlot()).id();
+      writesByShard.computeIfAbsent(shardId, (int unused) -> new ArrayList<>(0));
+      conditionsByShard.computeIfAbsent(shardId, (int unused) -> new ArrayList<>(1)).add(condition);
     }
     participants = writesByShard.keySet().toIntArray();
     checkProgress();
@@ -91,7 +108,7 @@ final class WriteCommit extends Operation {
     long waitMs = coordinator.loop.getMonotonicMs() - firstQueuedMs;
     if (waitMs >= MAX_HOLDER_WAIT_MS && !transaction.lockTokens.isEmpty()) {
       transaction.abort(
-          window.isStalled() ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED,
+          window.isStalled() ? ErrorCode.ABORTED : ErrorCode.OVERLOADED,
           "too many earlier adds to "
               + window.getKey()
               + " were still pending after "
@@ -129,10 +146,23 @@ final class WriteCommit extends Operation {
   void cancelPrepares(Reply.Failure failure, @Nullable TxnId lockSuccessor) {
     cancellation = failure;
     successor = lockSuccessor;
+    if (decline != null) {
+      reportAbort(failure);
+      return;
+    }
     for (ShardCall call : transaction.getCalls()) {
       call.replaceMessage(
           new ShardMessage.Cancel(
               call.shardId, transaction.getTxnId(), call.waitId, startTimestamp, successor));
+    }
+  }
+
+  /** Ends the transaction without the missing votes. The participants recover its outcome. */
+  void abandonVotes(String reason) {
+    if (decline == null) {
+      transaction.end(transaction.createFailure(ErrorCode.OUTCOME_UNKNOWN, reason));
+    } else {
+      reportAbort(transaction.createFailure(ErrorCode.UNAVAILABLE, reason));
     }
   }
 
@@ -145,15 +175,41 @@ final class WriteCommit extends Operation {
     } else if (vote instanceof Vote.Committed committed) {
       reportCommit(committed.commitTimestamp());
     } else if (vote instanceof Vote.Refused refused) {
-      sendDecision(ShardMessage.ABORTED);
-      transaction.end(
-          cancellation != null
-              ? cancellation
-              : transaction.createFailure(
-                  refused.code(), "shard " + call.shardId + " " + refused.message()));
+      handleRefusal(call.shardId, refused);
     } else {
       forgottenShardId = call.shardId;
     }
+    if (decline != null && !transaction.hasEnded() && !hasUnvalidatedReads()) {
+      reportAbort(
+          forgottenShardId == 0
+              ? decline
+              : transaction.createFailure(ErrorCode.UNAVAILABLE, describeForgottenOutcome()));
+    }
+  }
+
+  private void handleRefusal(int shardId, Vote.Refused refused) {
+    if (cancellation != null) {
+      reportAbort(cancellation);
+    } else if (refused.code() != ErrorCode.CONDITION_FAILED) {
+      reportAbort(
+          transaction.createFailure(refused.code(), "shard " + shardId + " " + refused.message()));
+    } else if (decline == null) {
+      decline = transaction.createFailure(refused.code(), refused.message());
+    }
+  }
+
+  private boolean hasUnvalidatedReads() {
+    return transaction.getCalls().stream()
+        .anyMatch(call -> transaction.lockTokens.containsKey(call.shardId));
+  }
+
+  private String describeForgottenOutcome() {
+    return "shard " + forgottenShardId + " no longer has the outcome";
+  }
+
+  private void reportAbort(Reply.Failure failure) {
+    sendDecision(ShardMessage.ABORTED);
+    transaction.end(failure);
   }
 
   @Override
@@ -161,10 +217,7 @@ final class WriteCommit extends Operation {
     if (forgottenShardId == 0) {
       reportCommit(maxPrepareTimestamp);
     } else {
-      transaction.end(
-          transaction.createFailure(
-              ErrorCode.OUTCOME_UNKNOWN,
-              "shard " + forgottenShardId + " no longer has the outcome"));
+      abandonVotes(describeForgottenOutcome());
     }
   }
 
@@ -255,7 +308,8 @@ final class WriteCommit extends Operation {
     transaction.markPreparesSent(this);
     // After a split, a locked key's write may go to a shard that granted no lock.
     boolean holdsAllLocks =
-        participants.length == transaction.lockTokens.size()
+        conditions.isEmpty()
+            && participants.length == transaction.lockTokens.size()
             && transaction.lockedKeys.coversWrites(writes);
     for (int shardId : participants) {
       for (Write write : writesByShard.get(shardId)) {
@@ -276,7 +330,8 @@ final class WriteCommit extends Operation {
               transaction.lockTokens.get(shardId),
               holdsAllLocks,
               participants,
-              writesByShard.get(shardId)));
+              writesByShard.get(shardId),
+              conditionsByShard.getOrDefault(shardId, List.of())));
     }
   }
 

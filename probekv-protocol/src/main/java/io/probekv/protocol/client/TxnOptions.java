@@ -32,6 +32,16 @@ public record TxnOptions(
     this(readOnly, age, lockTimeoutMs, label, false, false);
   }
 
+  /**
+   * Returns the options of a transaction that continues this call after {@code elapsedMs}, and
+   * reads only committed values.
+   */
+  public TxnOptions createFollowUp(long inheritedAge, long elapsedMs) {
+    int remainingMs = timeoutMs == 0 ? 0 : (int) Math.max(1, timeoutMs - elapsedMs);
+    return new TxnOptions(
+        readOnly, inheritedAge, lockTimeoutMs, label, idempotent, false, remainingMs);
+  }
+
   /** Creates the options of an attempt without a deadline. */
   public TxnOptions(
       boolean readOnly,

@@ -19,14 +19,13 @@ public sealed interface TxnReply extends Reply {
   @Tag(2)
   record Values(List<byte @Nullable []> values, int leaderId, boolean hasUncommitted, byte[] kinds)
       implements TxnReply {
-    private static final byte[] ALL_PLAIN = new byte[0];
 
     public ValueKind getKind(int index) {
       return ValueKind.decodeKind(kinds, index);
     }
 
     public Values(List<byte @Nullable []> values, int leaderId, boolean hasUncommitted) {
-      this(values, leaderId, hasUncommitted, ALL_PLAIN);
+      this(values, leaderId, hasUncommitted, ValueKind.ALL_PLAIN);
     }
 
     public Values(List<byte @Nullable []> values, int leaderId) {

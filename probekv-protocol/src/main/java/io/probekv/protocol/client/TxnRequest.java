@@ -64,10 +64,14 @@ public sealed interface TxnRequest extends Request {
 
   /**
    * Reads {@code keys} at one snapshot that includes every acknowledged commit to them, without
-   * locks.
+   * locks. {@code timeoutMs} is as in {@link TxnOptions}.
    */
   @Tag(3)
-  record Get(List<Key> keys) implements TxnRequest {}
+  record Get(List<Key> keys, int timeoutMs) implements TxnRequest {
+    public Get(List<Key> keys) {
+      this(keys, 0);
+    }
+  }
 
   /**
    * Reads up to {@code limit} keys that start with {@code prefix}, in a read-only transaction, in

@@ -41,6 +41,7 @@ public sealed interface CoordinatorMessage extends PeerMessage {
    * @param lockToken changes whenever the transaction's earlier locks on the shard were lost
    * @param timestamp follows the commit timestamp of every committed value read
    * @param hasDependencies whether the transaction has read a write that is still undecided
+   * @param kinds the values' kinds, for {@link ValueKind#decodeKind}
    */
   @Tag(81)
   record Granted(
@@ -51,7 +52,8 @@ public sealed interface CoordinatorMessage extends PeerMessage {
       boolean hasDependencies,
       boolean blocksOthers,
       int queueingDelayMicros,
-      List<byte @Nullable []> values)
+      List<byte @Nullable []> values,
+      byte[] kinds)
       implements LockResponse {}
 
   /** Answers a prepare or its cancellation. */

@@ -1,5 +1,6 @@
 package io.probekv.protocol.peer;
 
+import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
@@ -63,7 +64,8 @@ public sealed interface ShardMessage extends PeerMessage {
       implements LockingCall {}
 
   /**
-   * Locks {@code writes} and logs them.
+   * Locks the keys of {@code writes} and {@code conditions}, checks the conditions, and logs the
+   * writes.
    *
    * @param startTimestamp when the commit began; unique within the coordinator's incarnation
    * @param lockToken the token of the locks that the transaction holds on this shard, or 0 if none
@@ -80,7 +82,8 @@ public sealed interface ShardMessage extends PeerMessage {
       long lockToken,
       boolean holdsAllLocks,
       int[] participants,
-      List<Write> writes)
+      List<Write> writes,
+      List<Condition> conditions)
       implements LockingCall {}
 
   /** Replaces a {@link Prepare}: refuses the transaction durably unless it is already prepared. */

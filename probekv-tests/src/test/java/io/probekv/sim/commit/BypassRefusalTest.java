@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class BypassRefusalTest extends TwoShardFixture {
   @Test
-  void thirdGenerationOfReadersGetsUnavailableAndTheWriterIsGranted() {
+  void thirdGenerationOfReadersIsAbortedAndTheWriterIsGranted() {
     SimTransaction writer = beginTransaction(coordinator);
     SimTransaction holder = beginTransaction(coordinator);
     awaitValues(holder.readKeys(firstKey));
@@ -28,7 +28,7 @@ class BypassRefusalTest extends TwoShardFixture {
       if (generation < 3) {
         awaitValues(read);
       } else {
-        assertThat(awaitErrorCode(read)).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(awaitErrorCode(read)).isEqualTo(ErrorCode.ABORTED);
         awaitValues(holderRequest);
       }
       assertThat(write).isNotDone();
@@ -55,7 +55,7 @@ class BypassRefusalTest extends TwoShardFixture {
     }
 
     assertThat(awaitErrorCode(closeSoftCycle(oldest, beginTransaction(observer), 4)))
-        .isEqualTo(ErrorCode.UNAVAILABLE);
+        .isEqualTo(ErrorCode.ABORTED);
     simulator.runForMs(50);
     assertThat(write).isNotDone();
     assertThat(cluster.awaitReply(oldest.commit())).isEqualTo(OK);

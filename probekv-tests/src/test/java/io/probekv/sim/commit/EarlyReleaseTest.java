@@ -69,7 +69,7 @@ final class EarlyReleaseTest extends TwoShardFixture {
     SimTransaction unprepared = readUncommitted("4");
     abortWriter();
 
-    assertThat(commits).map(this::awaitErrorCode).containsOnly(ErrorCode.UNAVAILABLE);
+    assertThat(commits).map(this::awaitErrorCode).containsOnly(ErrorCode.ABORTED);
     assertThat(awaitErrorCode(unprepared.commit(createPut(firstKey, "5"))))
         .isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(readBothKeys()).containsExactly("0", "0");
@@ -135,7 +135,7 @@ final class EarlyReleaseTest extends TwoShardFixture {
 
     assertThat(commits)
         .map(this::awaitErrorCode)
-        .containsOnly(writerCommits ? null : ErrorCode.UNAVAILABLE);
+        .containsOnly(writerCommits ? null : ErrorCode.ABORTED);
     assertThat(readBothKeys().get(0)).isEqualTo(writerCommits ? "4" : "0");
   }
 
@@ -196,7 +196,7 @@ final class EarlyReleaseTest extends TwoShardFixture {
     network.addFilter(
         envelope -> !(envelope.message() instanceof RaftMessage && envelope.from() == leaderId));
     abortWriter();
-    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.ABORTED);
     assertRecoveryAborts(leaderId, dependent);
   }
 
@@ -214,7 +214,7 @@ final class EarlyReleaseTest extends TwoShardFixture {
     network.addFilter(envelope -> envelope.to() != leaderId);
     cluster.getServer(leaderId).getProcess().pause();
     abortWriter();
-    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.ABORTED);
     cluster.getServer(leaderId).getProcess().resume();
     network.deliverMessage(
         new Envelope(
@@ -231,7 +231,7 @@ final class EarlyReleaseTest extends TwoShardFixture {
     assertThat(commits)
         .allMatch(CompletableFuture::isDone)
         .map(this::awaitErrorCode)
-        .containsOnly(ErrorCode.UNAVAILABLE);
+        .containsOnly(ErrorCode.ABORTED);
     assertThat(getStats(1).preparedCount()).isEqualTo(1);
     assertThat(getStats(2).preparedCount()).isZero();
 

@@ -34,7 +34,7 @@ class InDoubtWaiterTest extends TwoShardFixture {
 
     simulator.runUntil("the lock that is not in doubt", 2000, unrelatedRead::isDone);
     assertThat(awaitValues(unrelatedRead)).containsOnlyNulls();
-    assertThat(awaitErrorCode(blockingRead)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(awaitErrorCode(blockingRead)).isEqualTo(ErrorCode.ABORTED);
     assertThat(plainRead).isNotDone();
     stopHolding.run();
     assertThat(awaitValues(plainRead)).containsExactly("1");

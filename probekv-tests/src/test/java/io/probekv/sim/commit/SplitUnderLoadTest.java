@@ -55,7 +55,7 @@ final class SplitUnderLoadTest extends TwoShardFixture {
     CompletableFuture<Reply> commit = startCommit();
     waitUntilPrepared(1);
     assertThat(cluster.awaitReply(requestSplit())).isEqualTo(OK);
-    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.ABORTED);
     assertThat(cluster.awaitReply(holder.commit())).isEqualTo(OK);
     simulator.runForMs(1500);
     assertThat(readBothKeys()).containsOnlyNulls();
