@@ -36,6 +36,9 @@ final class LockingLoad {
    */
   int concurrencyCap;
 
+  /** The number of attempts that read in shared mode, so that their commits upgrade. */
+  int sharedAttemptCount;
+
   private final ArrayDeque<Long> backlogArrivalMicros = new ArrayDeque<>();
   private int openCount;
 
@@ -63,6 +66,13 @@ final class LockingLoad {
   static LockingLoad createParallelLocking(DeadlockFixture fixture, int keyCount) {
     return new LockingLoad(
         fixture, () -> List.<Key[]>of(drawKeys(fixture.simulator.getRandom(), 4, keyCount)));
+  }
+
+  /** Returns {@code upgrade-storm}: a first attempt reads 4 of 20 keys in shared mode. */
+  static LockingLoad createUpgradeStorm(DeadlockFixture fixture) {
+    LockingLoad load = createParallelLocking(fixture, 20);
+    load.sharedAttemptCount = 1;
+    return load;
   }
 
   /**
@@ -216,7 +226,7 @@ final class LockingLoad {
   private void runAttempt(List<Key[]> steps, long age, int failureCount, Consumer<Boolean> onEnd) {
     ScriptedTransaction transaction =
         fixture.beginTransaction(fixture.getInitialLeaderId(steps.get(0)[0]), age);
-    runStep(transaction, steps, 0);
+    runStep(transaction, steps, 0, failureCount < sharedAttemptCount);
     transaction.runOnOutcome(
         reply -> {
           if (reply instanceof Reply.Failure failure) {
@@ -237,11 +247,11 @@ final class LockingLoad {
         });
   }
 
-  private static void runStep(ScriptedTransaction transaction, List<Key[]> steps, int index) {
+  private static void runStep(ScriptedTransaction transaction, List<Key[]> steps, int index, boolean isShared) {
     if (index < steps.size()) {
       ScriptedTransaction.runOnGrant(
-          transaction.lockExclusive(steps.get(index)),
-          () -> runStep(transaction, steps, index + 1));
+          isShared ? transaction.lockShared(steps.get(index)) : transaction.lockExclusive(steps.get(index)),
+          () -> runStep(transaction, steps, index + 1, isShared));
     } else {
       transaction.commitWrites(
           steps.stream()
