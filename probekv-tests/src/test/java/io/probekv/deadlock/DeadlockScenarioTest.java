@@ -11,6 +11,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.SimTransaction;
@@ -168,6 +169,28 @@ class DeadlockScenarioTest {
     assertThat(fixture.awaitFirstGrant(List.of(read))).isLessThan(500);
     assertThat(awaitErrorCodes(holderA, holderB)).containsExactly(null, DEADLOCK);
     fixture.assertNoLeaks();
+  }
+
+  @Test
+  void cycleThroughTheLocksOfADeposedLeaderEndsInUnavailable() {
+    int deposedId = fixture.cluster.getLeaderId(1);
+    Runnable deliverNominations = delayMessages(DetectorMessage.Nomination.class);
+    holderA.lockAndCommit(keyB);
+    holderB.lockAndCommit(keyA);
+    fixture.simulator.runForMs(20);
+    // The old leader receives validation checks, but nothing that reveals the election.
+    network.addFilter(
+        envelope ->
+            !(envelope.message() instanceof RaftMessage raft
+                && raft.groupId() == 1
+                && (envelope.from() == deposedId || envelope.to() == deposedId)));
+    fixture.simulator.runUntil(
+        "an election", 2000, () -> fixture.cluster.getLeaderId(1) != deposedId);
+    assertThat(fixture.cluster.getServer(deposedId).findShard(1).isLeader()).isTrue();
+    deliverNominations.run();
+    assertThat(awaitErrorCodes(holderA, holderB))
+        .contains(ErrorCode.UNAVAILABLE)
+        .doesNotContain(DEADLOCK);
   }
 
   private List<ErrorCode> awaitErrorCodes(ScriptedTransaction... transactions) {

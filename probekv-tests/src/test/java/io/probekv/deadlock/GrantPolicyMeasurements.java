@@ -21,7 +21,8 @@ public final class GrantPolicyMeasurements {
 
   private static final List<Workload> WORKLOADS =
       List.of(
-          new Workload("2 of 10", 64, fixture -> LockingLoad.createTransfers(fixture, 2, 10, false)),
+          new Workload(
+              "2 of 10", 64, fixture -> LockingLoad.createTransfers(fixture, 2, 10, false)),
           new Workload(
               "2 of 100", 256, fixture -> LockingLoad.createTransfers(fixture, 2, 100, false)),
           new Workload("Zipf", 256, fixture -> LockingLoad.createTransfers(fixture, 3, 100, true)),
@@ -58,8 +59,8 @@ public final class GrantPolicyMeasurements {
   }
 
   /**
-   * 64 clients add to two of four counters. Every 500 ms one add stalls for 400 ms, and a settlement
-   * queues behind it.
+   * 64 clients add to two of four counters. Every 500 ms one add stalls for 400 ms, and a
+   * settlement queues behind it.
    */
   private static long measureAddsDuringSettlements(DeadlockFixture fixture) {
     int durationSeconds = 4;

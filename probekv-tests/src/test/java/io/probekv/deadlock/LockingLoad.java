@@ -247,10 +247,13 @@ final class LockingLoad {
         });
   }
 
-  private static void runStep(ScriptedTransaction transaction, List<Key[]> steps, int index, boolean isShared) {
+  private static void runStep(
+      ScriptedTransaction transaction, List<Key[]> steps, int index, boolean isShared) {
     if (index < steps.size()) {
       ScriptedTransaction.runOnGrant(
-          isShared ? transaction.lockShared(steps.get(index)) : transaction.lockExclusive(steps.get(index)),
+          isShared
+              ? transaction.lockShared(steps.get(index))
+              : transaction.lockExclusive(steps.get(index)),
           () -> runStep(transaction, steps, index + 1, isShared));
     } else {
       transaction.commitWrites(

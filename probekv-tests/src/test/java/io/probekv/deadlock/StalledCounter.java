@@ -26,7 +26,7 @@ import java.util.OptionalLong;
  * One lock table and its detector, with scripted coordinators: 500 stalled add holders, a
  * settlement, and 10,000 adds behind it.
  */
-final class StalledCounter implements LockTable.Listener<LockOwner> {
+final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetector.Host {
   private static final Key KEY = Key.of("counter");
   private static final int TICKS_PER_OWNER_CHECK = 10;
   private static final int WAITER_COUNT = 10_000;
@@ -40,7 +40,7 @@ final class StalledCounter implements LockTable.Listener<LockOwner> {
   private final SimLoop loop = new SimNetwork(simulator).startProcess(1, 1).getLoop(0);
   private final LockTable<LockOwner> table = new LockTable<>(loop, this);
   private final Map<TxnId, LockOwner> ownersByTxnId = new LinkedHashMap<>();
-  private final ShardDetector detector = new ShardDetector(loop, 1, table, ownersByTxnId::get);
+  private final ShardDetector detector = new ShardDetector(loop, 1, table, this);
   private final int holderCount;
   private final int writerCount;
   private int tickCount;
@@ -101,6 +101,16 @@ final class StalledCounter implements LockTable.Listener<LockOwner> {
     return new Result(
         messageCount * 1000 / (STALL_TICK_COUNT * TICK_MS),
         (System.nanoTime() - startNanos) / (holderCount + WAITER_COUNT));
+  }
+
+  @Override
+  public LockOwner findOwner(TxnId txnId) {
+    return ownersByTxnId.get(txnId);
+  }
+
+  @Override
+  public void confirmLeadership(Runnable onConfirmed) {
+    loop.runAtTurnEnd(onConfirmed);
   }
 
   @Override

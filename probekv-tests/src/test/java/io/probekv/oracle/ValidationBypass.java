@@ -8,6 +8,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimNetwork;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -38,13 +39,17 @@ final class ValidationBypass implements Predicate<Envelope> {
               acquire.mode(),
               LockMode.EXCLUSIVE,
               acquire.shardId()));
-    } else if (envelope.message() instanceof DetectorMessage.CheckWait check) {
-      result = new DetectorMessage.CheckResult(check.checkId(), true, null, 0);
-    } else if (envelope.message() instanceof DetectorMessage.CheckEdge check) {
-      DeadlockCycle.Member member =
-          membersByWait.get(new WaitKey(check.edge().waiter(), check.edge().waitId()));
+    } else if (envelope.message() instanceof DetectorMessage.CheckWaits check) {
+      result = new DetectorMessage.CheckResult(check.checkId(), true);
+    } else if (envelope.message() instanceof DetectorMessage.CheckEdges check) {
+      List<DeadlockCycle.Member> members =
+          check.edges().stream()
+              .map(edge -> membersByWait.get(new WaitKey(edge.waiter(), edge.waitId())))
+              .toList();
       result =
-          member == null ? null : new DetectorMessage.CheckResult(check.checkId(), true, member, 0);
+          members.contains(null)
+              ? null
+              : new DetectorMessage.CheckResult(check.checkId(), true, members, 0);
     }
     if (result != null) {
       network.deliverMessage(new Envelope(envelope.to(), envelope.from(), result));

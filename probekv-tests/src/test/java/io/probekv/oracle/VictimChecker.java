@@ -73,6 +73,7 @@ final class VictimChecker {
         .noneMatch(
             graph -> graph.filterEdges(edge -> !edge.table().isDeposed()).containsCycle(cycle))) {
       findings.addCount(Findings.Count.DEPOSED_LEADER_VICTIMS, 1);
+      findings.recordViolation("cycle through a deposed leader: " + cycle);
     }
     Boolean wasOnCycle = wasOnCycleAtAbort.get(victim);
     if (wasOnCycle == null) {

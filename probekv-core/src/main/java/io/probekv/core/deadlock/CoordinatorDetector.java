@@ -137,9 +137,10 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
 
   public void handleMessage(int from, DetectorMessage.ToCoordinator message) {
     TrackedTransaction txn = host.findTransaction(message.txnId());
-    if (message instanceof DetectorMessage.CheckWait check) {
-      boolean isValid = txn != null && txn.findPendingWait(check.waitId()) != null;
-      loop.send(from, new DetectorMessage.CheckResult(check.checkId(), isValid, null, 0));
+    if (message instanceof DetectorMessage.CheckWaits check) {
+      boolean isValid =
+          check.waits().stream().allMatch(wait -> findWaiting(wait.txnId(), wait.waitId()) != null);
+      loop.send(from, new DetectorMessage.CheckResult(check.checkId(), isValid));
     } else if (message instanceof DetectorMessage.CheckResult result) {
       validator.handleResult(result);
     } else if (message instanceof DetectorMessage.HolderQuery query) {
@@ -310,17 +311,18 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
     joiner.removeSegments(txn.getTxnId());
   }
 
-  private boolean abortIfWaiting(WaitEdge victimEdge, DeadlockCycle cycle) {
-    T victim = host.findTransaction(victimEdge.waiter());
-    if (victim == null || victim.findPendingWait(victimEdge.waitId()) == null) {
+  private @Nullable T findWaiting(TxnId txnId, int waitId) {
+    T txn = host.findTransaction(txnId);
+    return txn == null || txn.findPendingWait(waitId) == null ? null : txn;
+  }
+
+  private boolean abortIfWaiting(WaitEdge victimEdge, DeadlockCycle cycle, TxnId successor) {
+    T victim = findWaiting(victimEdge.waiter(), victimEdge.waitId());
+    if (victim == null) {
       return false;
     }
     onTransactionEnded(victim);
-    host.abortVictim(
-        victim,
-        victimEdge.waitId(),
-        cycle,
-        cycle.members().get(cycle.members().size() - 1).txnId());
+    host.abortVictim(victim, victimEdge.waitId(), cycle, successor);
     return true;
   }
 }

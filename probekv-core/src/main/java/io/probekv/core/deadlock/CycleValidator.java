@@ -14,17 +14,20 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Validates nominated cycles at the victim's coordinator; nothing else authorizes an abort.
  *
  * <p>Each edge was observed before the nomination arrived and is checked again afterwards. An edge
- * that has ended never exists again, so all edges existed when the nomination arrived.
+ * that has ended never exists again, so all edges existed when the nomination arrived. Each shard
+ * confirms its leadership before it answers, so no edge was in the table of a deposed leader.
  */
 final class CycleValidator {
   /** Receives a cycle whose checks have all succeeded. */
@@ -33,7 +36,7 @@ final class CycleValidator {
      * Aborts the waiter of {@code victimEdge} if it is still in that wait, and returns whether it
      * was.
      */
-    boolean abortIfWaiting(WaitEdge victimEdge, DeadlockCycle cycle);
+    boolean abortIfWaiting(WaitEdge victimEdge, DeadlockCycle cycle, TxnId successor);
   }
 
   private static final long RESEND_INTERVAL_MS = 125;
@@ -41,14 +44,22 @@ final class CycleValidator {
   private static final int MAX_VALIDATIONS_PER_VICTIM = 4;
   private static final int MAX_RECENT_DEADLOCKS = 64;
 
-  /** Check {@code 2i} is edge {@code i} at its shard, and check {@code 2i + 1} is its waiter. */
+  /** Bounds the size of a result, which has the key of each edge. */
+  private static final int MAX_EDGES_PER_CHECK = 256;
+
+  private static final int MAX_REPLY_CYCLE_BYTES = 4 << 20;
+  private static final int MAX_RECENT_CYCLE_BYTES = 64 << 10;
+
+  private record Check(int serverId, DetectorMessage message) {}
+
   private static final class Validation {
     final long validationId;
     final TxnId initiator;
     final List<WaitEdge> cycle;
     final long startedAtMs;
-    final DeadlockCycle.Member[] members;
+    final List<Check> checks = new ArrayList<>();
     final BitSet pendingChecks = new BitSet();
+    final Map<TxnId, DeadlockCycle.Member> membersByTxn = new HashMap<>();
     long sentAtMs;
     long shortestWaitMs = Long.MAX_VALUE;
 
@@ -57,10 +68,45 @@ final class CycleValidator {
       this.initiator = initiator;
       this.cycle = cycle;
       this.startedAtMs = startedAtMs;
-      this.members = new DeadlockCycle.Member[cycle.size()];
-      pendingChecks.set(0, 2 * cycle.size());
+      for (List<WaitEdge> edges : groupEdges(cycle, WaitEdge::epoch)) {
+        checks.add(
+            new Check(
+                edges.get(0).serverId(), new DetectorMessage.CheckEdges(createCheckId(), edges)));
+      }
       // The victim's own wait is checked by the abort.
-      pendingChecks.clear(1);
+      for (List<WaitEdge> edges :
+          groupEdges(cycle.subList(1, cycle.size()), edge -> edge.waiter().incarnation())) {
+        List<DetectorMessage.Wait> waits =
+            edges.stream()
+                .map(edge -> new DetectorMessage.Wait(edge.waiter(), edge.waitId()))
+                .toList();
+        checks.add(
+            new Check(
+                edges.get(0).waiter().serverId(),
+                new DetectorMessage.CheckWaits(createCheckId(), waits)));
+      }
+      pendingChecks.set(0, checks.size());
+    }
+
+    private CheckId createCheckId() {
+      return new CheckId(WaitPaths.getSource(cycle), validationId, checks.size());
+    }
+
+    private static List<List<WaitEdge>> groupEdges(
+        List<WaitEdge> edges, Function<WaitEdge, Long> getGroupKey) {
+      List<List<WaitEdge>> groups = new ArrayList<>();
+      Map<Long, List<WaitEdge>> openGroups = new HashMap<>();
+      for (WaitEdge edge : edges) {
+        Long groupKey = getGroupKey.apply(edge);
+        List<WaitEdge> group = openGroups.get(groupKey);
+        if (group == null || group.size() == MAX_EDGES_PER_CHECK) {
+          group = new ArrayList<>();
+          openGroups.put(groupKey, group);
+          groups.add(group);
+        }
+        group.add(edge);
+      }
+      return groups;
     }
   }
 
@@ -122,8 +168,8 @@ final class CycleValidator {
       return;
     }
     validation.pendingChecks.clear(index);
-    if (result.member() != null) {
-      validation.members[index / 2] = result.member();
+    for (DeadlockCycle.Member member : result.members()) {
+      validation.membersByTxn.put(member.txnId(), member);
       validation.shortestWaitMs = Math.min(validation.shortestWaitMs, result.waitedMs());
     }
     if (result.isValid() && !validation.pendingChecks.isEmpty()) {
@@ -186,22 +232,22 @@ final class CycleValidator {
     validation.sentAtMs = loop.getMonotonicMs();
     BitSet pending = validation.pendingChecks;
     for (int index = pending.nextSetBit(0); index >= 0; index = pending.nextSetBit(index + 1)) {
-      CheckId checkId =
-          new CheckId(WaitPaths.getSource(validation.cycle), validation.validationId, index);
-      WaitEdge edge = validation.cycle.get(index / 2);
-      if (index % 2 == 0) {
-        loop.send(edge.serverId(), new DetectorMessage.CheckEdge(checkId, edge));
-      } else {
-        loop.send(
-            edge.waiter().serverId(),
-            new DetectorMessage.CheckWait(checkId, edge.waiter(), edge.waitId()));
-      }
+      Check check = validation.checks.get(index);
+      loop.send(check.serverId(), check.message());
     }
   }
 
   private boolean abortVictim(Validation validation) {
-    DeadlockCycle cycle = new DeadlockCycle(List.of(validation.members));
-    if (!listener.abortIfWaiting(validation.cycle.get(0), cycle)) {
+    List<WaitEdge> edges = validation.cycle;
+    DeadlockCycle cycle =
+        new DeadlockCycle(
+            edges.stream()
+                .map(edge -> Objects.requireNonNull(validation.membersByTxn.get(edge.waiter())))
+                .toList());
+    if (!listener.abortIfWaiting(
+        edges.get(0),
+        cycle.truncateToBytes(MAX_REPLY_CYCLE_BYTES),
+        edges.get(edges.size() - 1).waiter())) {
       return false;
     }
     victimCounter.increment();
@@ -210,7 +256,10 @@ final class CycleValidator {
       recentDeadlocks.removeLast();
     }
     recentDeadlocks.addFirst(
-        new DeadlockReport(loop.getWallClockMicros() / 1000, validation.shortestWaitMs, cycle));
+        new DeadlockReport(
+            loop.getWallClockMicros() / 1000,
+            validation.shortestWaitMs,
+            cycle.truncateToBytes(MAX_RECENT_CYCLE_BYTES)));
     return true;
   }
 }

@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +26,24 @@ import org.jspecify.annotations.Nullable;
  * from waiters to holders, and answers validation checks. It lives as long as its lock table.
  */
 public final class ShardDetector {
+  /** The leader that owns the lock table. */
+  public interface Host {
+    /** Returns the transaction's owner in the lock table, or null, in constant time. */
+    @Nullable LockOwner findOwner(TxnId txnId);
+
+    /**
+     * Runs {@code onConfirmed} once a quorum has confirmed that no later leader existed at the time
+     * of this call. It never runs on a deposed leader.
+     */
+    void confirmLeadership(Runnable onConfirmed);
+
+    /**
+     * Requests the locks of any call of {@code txnId} that admission has deferred. The transaction
+     * blocks another, and a deferred call has no edges.
+     */
+    default void admitDeferredCall(TxnId txnId) {}
+  }
+
   /**
    * In one period, notices and ordinary probes visit this many holds of hot counters. Counter
    * probes cover the rest.
@@ -34,6 +51,7 @@ public final class ShardDetector {
   private static final int MAX_COUNTER_HOLD_VISITS = 2048;
 
   private final Loop loop;
+  private final Host host;
   private final LockTable<?> table;
   private final LocalWaitGraph graph;
   private final PathRouter pathRouter;
@@ -45,14 +63,11 @@ public final class ShardDetector {
   private int counterHoldVisitCount;
   private long counterHoldVisitsExpireAtMs;
 
-  /**
-   * {@code findOwner} returns a transaction's owner in {@code table}, or null, in constant time.
-   */
-  public ShardDetector(
-      Loop loop, int shardId, LockTable<?> table, Function<TxnId, @Nullable LockOwner> findOwner) {
+  public ShardDetector(Loop loop, int shardId, LockTable<?> table, Host host) {
     this.loop = loop;
+    this.host = host;
     this.table = table;
-    this.graph = new LocalWaitGraph(loop.getServerId(), shardId, table, findOwner);
+    this.graph = new LocalWaitGraph(loop.getServerId(), shardId, table, host::findOwner);
     this.pathRouter = new PathRouter(loop);
     this.probeBudget = MessageBudget.createForProbes(loop);
     this.hotCounters = new HotCounterMonitor(loop, graph, pathRouter, probeBudget);
@@ -93,12 +108,14 @@ public final class ShardDetector {
 
   public void handleMessage(int from, DetectorMessage.ToShard message) {
     if (message instanceof DetectorMessage.WaiterProbe probe) {
+      host.admitDeferredCall(probe.waiter());
       extendProbe(graph.listWaiters(probe.waiter(), probe.waitId()), probe.header(), probe.path());
-    } else if (message instanceof DetectorMessage.CheckEdge check) {
-      loop.send(from, checkEdge(check));
+    } else if (message instanceof DetectorMessage.CheckEdges check) {
+      answerCheck(from, check);
     } else if (message instanceof DetectorMessage.HolderReply reply) {
       monitor.handleReply(reply);
     } else if (message instanceof DetectorMessage.WaiterStatus status) {
+      host.admitDeferredCall(status.waiter());
       handleStatus(from, status);
     } else if (message instanceof DetectorMessage.Reorder reorder) {
       reorderQueue(reorder.edge());
@@ -262,14 +279,29 @@ public final class ShardDetector {
         : DetectorLimits.MAX_SLOW_PROBE_EDGES;
   }
 
-  private DetectorMessage.CheckResult checkEdge(DetectorMessage.CheckEdge check) {
-    Waiter waiter = graph.findWaiter(check.edge());
-    if (waiter == null) {
-      return new DetectorMessage.CheckResult(check.checkId(), false, null, 0);
+  private void answerCheck(int from, DetectorMessage.CheckEdges check) {
+    DetectorMessage.CheckResult result = checkEdges(check);
+    if (result.isValid()) {
+      // The second check spares the victim of a cycle that ends during the confirmation.
+      host.confirmLeadership(() -> loop.send(from, checkEdges(check)));
+    } else {
+      loop.send(from, result);
     }
-    DeadlockCycle.Member member = graph.describeConflict(waiter, check.edge());
-    return new DetectorMessage.CheckResult(
-        check.checkId(), member != null, member, loop.getMonotonicMs() - waiter.getQueuedAtMs());
+  }
+
+  private DetectorMessage.CheckResult checkEdges(DetectorMessage.CheckEdges check) {
+    List<DeadlockCycle.Member> members = new ArrayList<>();
+    long waitedMs = Long.MAX_VALUE;
+    for (WaitEdge edge : check.edges()) {
+      Waiter waiter = graph.findWaiter(edge);
+      DeadlockCycle.Member member = waiter == null ? null : graph.describeConflict(waiter, edge);
+      if (waiter == null || member == null) {
+        return new DetectorMessage.CheckResult(check.checkId(), false);
+      }
+      members.add(member);
+      waitedMs = Math.min(waitedMs, loop.getMonotonicMs() - waiter.getQueuedAtMs());
+    }
+    return new DetectorMessage.CheckResult(check.checkId(), true, members, waitedMs);
   }
 
   private void handleStatus(int from, DetectorMessage.WaiterStatus status) {

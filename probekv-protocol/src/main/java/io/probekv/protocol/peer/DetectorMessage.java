@@ -5,7 +5,6 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A message of the deadlock detector. Tags 120 to 159. */
 public sealed interface DetectorMessage extends PeerMessage {
@@ -102,29 +101,45 @@ public sealed interface DetectorMessage extends PeerMessage {
   /** Identifies one check of one validation, which the coordinator of {@code victim} runs. */
   record CheckId(TxnId victim, long validationId, int index) {}
 
-  /** Asks whether {@code edge} still exists. */
+  /**
+   * Asks whether all {@code edges}, which are in one lock table, still exist and its server still
+   * leads the shard. A deposed leader does not answer.
+   */
   @Tag(131)
-  record CheckEdge(CheckId checkId, WaitEdge edge) implements ToShard {
+  record CheckEdges(CheckId checkId, List<WaitEdge> edges) implements ToShard {
     @Override
     public int shardId() {
-      return edge.shardId();
+      return edges.get(0).shardId();
     }
   }
 
-  /** Asks whether {@code txnId} is still active and in the wait {@code waitId}. */
+  /** One unanswered lock request or prepare. */
+  record Wait(TxnId txnId, int waitId) {}
+
+  /** Asks whether all {@code waits}, which have one coordinator, are still active. */
   @Tag(132)
-  record CheckWait(CheckId checkId, TxnId txnId, int waitId) implements ToCoordinator {}
+  record CheckWaits(CheckId checkId, List<Wait> waits) implements ToCoordinator {
+    @Override
+    public TxnId txnId() {
+      return waits.get(0).txnId();
+    }
+  }
 
   /**
    * Answers a check.
    *
-   * @param member describes the edge after a successful {@link CheckEdge}
-   * @param waitedMs how long that edge's waiter has been queued
+   * @param members describes each edge after a successful {@link CheckEdges}, and is empty
+   *     otherwise
+   * @param waitedMs the shortest time for which one of {@code members} has been queued
    */
   @Tag(133)
   record CheckResult(
-      CheckId checkId, boolean isValid, DeadlockCycle.@Nullable Member member, long waitedMs)
+      CheckId checkId, boolean isValid, List<DeadlockCycle.Member> members, long waitedMs)
       implements ToCoordinator {
+    public CheckResult(CheckId checkId, boolean isValid) {
+      this(checkId, isValid, List.of(), 0);
+    }
+
     @Override
     public TxnId txnId() {
       return checkId.victim();

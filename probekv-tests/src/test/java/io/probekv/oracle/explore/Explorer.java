@@ -155,7 +155,7 @@ final class Explorer {
         new Delivery(
             delivery.receiverIndex(),
             new Input.Detection(
-                detection.senderId(), new DetectorMessage.CheckResult(checkId, true, null, 0))));
+                detection.senderId(), new DetectorMessage.CheckResult(checkId, true))));
   }
 
   private void deliverInput(GlobalState state, int deliveryId) {

@@ -21,7 +21,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Serves lock requests with the production {@link LockTable} and {@link ShardDetector}. */
-final class ModelShard extends Component implements LockTable.Listener<LockOwner> {
+final class ModelShard extends Component
+    implements LockTable.Listener<LockOwner>, ShardDetector.Host {
   private final LockTable<LockOwner> table;
   private final ShardDetector detector;
   private final Map<Integer, LockOwner> ownersByCoordinatorId = new TreeMap<>();
@@ -30,9 +31,17 @@ final class ModelShard extends Component implements LockTable.Listener<LockOwner
   ModelShard(int index, MeterRegistry meters) {
     super(index, meters);
     table = new LockTable<>(this, this);
-    detector =
-        new ShardDetector(
-            this, getServerId(), table, txnId -> ownersByCoordinatorId.get(txnId.serverId()));
+    detector = new ShardDetector(this, getServerId(), table, this);
+  }
+
+  @Override
+  public @Nullable LockOwner findOwner(TxnId txnId) {
+    return ownersByCoordinatorId.get(txnId.serverId());
+  }
+
+  @Override
+  public void confirmLeadership(Runnable onConfirmed) {
+    runAtTurnEnd(onConfirmed);
   }
 
   @Override
