@@ -12,7 +12,6 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.CoordinatorMessage;
-import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import java.util.ArrayDeque;
@@ -33,7 +32,9 @@ import org.jspecify.annotations.Nullable;
  * its timeout.
  */
 final class LockService
-    implements LockTable.Listener<ShardTransaction>, ContentionAdmission.Listener {
+    implements LockTable.Listener<ShardTransaction>,
+        ContentionAdmission.Listener,
+        ShardDetector.Host {
   /** Receives the result of each call, never from inside the lock table. */
   interface Listener {
     void onCallGranted(ShardTransaction transaction, ShardMessage.LockingCall call);
@@ -67,7 +68,7 @@ final class LockService
     table = new LockTable<>(leadership.loop, this);
     earlyRelease = new EarlyRelease(leadership, table);
     admission = new ContentionAdmission(leadership, table, this);
-    detector = new ShardDetector(leadership.loop, leadership.shardId, table, transactions::get);
+    detector = new ShardDetector(leadership.loop, leadership.shardId, table, this);
     nextLockToken = (leadership.loop.getRandom().nextLong() >>> 2) + 1;
   }
 
@@ -95,16 +96,19 @@ final class LockService
     return admission;
   }
 
-  /**
-   * A deferred call has no edges, so it joins its queues as soon as the detector looks for them.
-   */
-  void handleDetectorMessage(int senderId, DetectorMessage.ToShard message) {
-    if (message instanceof DetectorMessage.WaiterProbe probe) {
-      admission.admitWithoutPermit(probe.waiter());
-    } else if (message instanceof DetectorMessage.WaiterStatus status) {
-      admission.admitWithoutPermit(status.waiter());
-    }
-    detector.handleMessage(senderId, message);
+  @Override
+  public @Nullable ShardTransaction findOwner(TxnId txnId) {
+    return findTransaction(txnId);
+  }
+
+  @Override
+  public void confirmLeadership(Runnable onConfirmed) {
+    leadership.replica.confirmLeadership(onConfirmed);
+  }
+
+  @Override
+  public void admitDeferredCall(TxnId txnId) {
+    admission.admitWithoutPermit(txnId);
   }
 
   ShardDetector getDetector() {

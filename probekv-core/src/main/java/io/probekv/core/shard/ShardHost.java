@@ -92,7 +92,7 @@ public final class ShardHost {
     Shard shard = shards.get(message.shardId());
     ShardLeader leader = shard == null ? null : shard.getLeader();
     if (leader != null) {
-      leader.getLocks().handleDetectorMessage(senderId, message);
+      leader.getLocks().getDetector().handleMessage(senderId, message);
     }
   }
 
