@@ -98,14 +98,6 @@ final class ServerCommand implements Callable<Integer> {
       description = "RocksDB's memory, outside the Java heap.")
   int storageMemoryMb = Math.max(128, Math.min(1024, HEAP_MB / 2));
 
-  // Off by default: 300 saves a fifth of the CPU below peak, but doubles latency and lock hold
-  // times. Turn it on when CPU costs more than latency. See journal/throughput.md.
-  @Option(
-      names = "--max-turn-interval-us",
-      paramLabel = "US",
-      description = "How long a busy loop may collect input into one batch; 0 for never.")
-  int maxTurnIntervalMicros;
-
   @Option(
       names = "--lock-timeout-ms",
       paramLabel = "MS",
@@ -186,7 +178,6 @@ final class ServerCommand implements Callable<Integer> {
     }
     requireRange("--loops", loopCount, 1, 64);
     requireRange("--storage-memory-mb", storageMemoryMb, 64, 1 << 20);
-    requireRange("--max-turn-interval-us", maxTurnIntervalMicros, 0, 10_000);
     requireRange("--zone-rtt-ms", zoneRttMs, 0, 1000);
     String advertisedAddress = Objects.requireNonNullElse(advertise, listen);
     List<String> seedAddresses = seeds.stream().map(String::strip).toList();
@@ -200,7 +191,6 @@ final class ServerCommand implements Callable<Integer> {
         seedAddresses,
         tlsDirectory,
         loopCount,
-        maxTurnIntervalMicros,
         (long) storageMemoryMb << 20,
         createNodeSettings(),
         zoneRttMs,

@@ -101,9 +101,7 @@ public final class Server {
             settings.seeds(),
             dialOptions);
     loops =
-        ServerLoop.startLoops(
-                settings.loopCount(), settings.maxTurnIntervalMicros(), monitor.getMeters())
-            .stream()
+        ServerLoop.startLoops(settings.loopCount(), monitor.getMeters()).stream()
             .map(loop -> new LoopContext(loop, authenticator, this::handleAdminRequest))
             .toList();
     respPipelines = loops.stream().map(RespPipeline::new).toList();

@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress for peers and Java clients; RESP and HTTP use the next two ports
  * @param advertisedAddress the {@code host:port} at which others reach {@code listenAddress}
  * @param tlsDirectory the server's credential, or null for no TLS and no authentication
- * @param maxTurnIntervalMicros the longest that a busy loop collects input before a turn; 0 turns
- *     pacing off
  * @param storageMemoryBytes the memory outside the Java heap for RocksDB
  * @param zoneRttMs an artificial round-trip time between zones, for tests and benchmarks
  * @param blockedPeersFile lists servers to which messages are dropped, for tests; or null
@@ -26,7 +24,6 @@ public record ServerSettings(
     List<String> seeds,
     @Nullable Path tlsDirectory,
     int loopCount,
-    int maxTurnIntervalMicros,
     long storageMemoryBytes,
     NodeSettings node,
     double zoneRttMs,

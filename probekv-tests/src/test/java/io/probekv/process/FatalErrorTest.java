@@ -47,7 +47,7 @@ final class FatalErrorTest {
   /** Throws in a timer of a server's event loop. */
   static final class ThrowingLoop {
     public static void main(String[] arguments) throws InterruptedException {
-      ServerLoop loop = ServerLoop.startLoops(1, 0, new SimpleMeterRegistry()).get(0);
+      ServerLoop loop = ServerLoop.startLoops(1, new SimpleMeterRegistry()).get(0);
       loop.execute(
           () ->
               loop.schedule(

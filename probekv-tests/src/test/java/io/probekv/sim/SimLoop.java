@@ -1,6 +1,7 @@
 package io.probekv.sim;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.peer.PeerMessage;
 import java.util.ArrayDeque;
@@ -19,6 +20,7 @@ public final class SimLoop implements Loop {
   private final SimNetwork network;
   private final SimProcess process;
   private final int index;
+  private final MemoryBudget memory;
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> input = new ArrayDeque<>();
   private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
@@ -27,7 +29,9 @@ public final class SimLoop implements Loop {
   private CpuModel cpu = CpuModel.INFINITE;
   private boolean turnScheduled;
 
-  SimLoop(Simulator simulator, SimNetwork network, SimProcess process, int index) {
+  SimLoop(
+      Simulator simulator, SimNetwork network, SimProcess process, int index, MemoryBudget memory) {
+    this.memory = memory;
     this.simulator = simulator;
     this.network = network;
     this.process = process;
@@ -63,6 +67,11 @@ public final class SimLoop implements Loop {
   @Override
   public boolean isUnreachable(int serverId) {
     return network.isRefusingConnections(getServerId(), serverId);
+  }
+
+  @Override
+  public MemoryBudget getMemory() {
+    return memory;
   }
 
   @Override

@@ -2,12 +2,14 @@ package io.probekv.sim;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.probekv.core.flow.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 
 /** One incarnation of a server process. {@link SimNetwork#startProcess} creates it. */
 public final class SimProcess {
   private static final long WALL_CLOCK_START_MICROS = 1_800_000_000_000_000L;
+  private static final long MEMORY_BUDGET_BYTES = 128 << 20;
   private final Simulator simulator;
   private final int serverId;
   private final List<SimLoop> loops = new ArrayList<>();
@@ -25,8 +27,9 @@ public final class SimProcess {
     this.serverId = serverId;
     this.monotonicOffsetMicros =
         simulator.getRandom().nextLong(1000, 100_000_000) - simulator.getNowMicros();
+    List<MemoryBudget> memory = MemoryBudget.createViews(MEMORY_BUDGET_BYTES, loopCount);
     for (int index = 0; index < loopCount; index++) {
-      loops.add(new SimLoop(simulator, network, this, index));
+      loops.add(new SimLoop(simulator, network, this, index, memory.get(index)));
     }
   }
 

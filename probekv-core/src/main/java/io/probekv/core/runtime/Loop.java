@@ -1,6 +1,7 @@
 package io.probekv.core.runtime;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.probekv.core.flow.MemoryBudget;
 import io.probekv.protocol.peer.PeerMessage;
 import java.util.random.RandomGenerator;
 
@@ -57,6 +58,11 @@ public interface Loop {
   /** Returns the total duration of all turns, including their waits for a CPU. */
   default long getBusyMs() {
     return 0;
+  }
+
+  /** Returns this loop's view of the server's memory budget. */
+  default MemoryBudget getMemory() {
+    return MemoryBudget.UNLIMITED;
   }
 
   /** Returns a source whose sequence differs on every loop and after every restart. */

@@ -10,6 +10,9 @@ final class MessageBatch {
   private final List<Object> items = new ArrayList<>();
   private final IntArrayList senderIds = new IntArrayList();
 
+  /** The cost of the messages, in a batch for another loop. */
+  long sizeBytes;
+
   void addMessage(int senderId, PeerMessage message) {
     items.add(message);
     senderIds.add(senderId);
@@ -18,10 +21,6 @@ final class MessageBatch {
   void addTask(Runnable task) {
     items.add(task);
     senderIds.add(0);
-  }
-
-  int size() {
-    return items.size();
   }
 
   boolean isEmpty() {

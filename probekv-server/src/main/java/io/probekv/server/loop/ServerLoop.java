@@ -8,6 +8,9 @@ import io.micrometer.core.instrument.Tags;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.DropPolicy;
+import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.peer.PeerMessage;
 import java.security.SecureRandom;
@@ -20,8 +23,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
@@ -41,7 +43,13 @@ public final class ServerLoop implements Loop, Executor {
   /** Bounds the local message exchanges of one turn, so that they cannot starve the sockets. */
   public static final int MAX_ROUNDS_PER_TURN = 16;
 
-  private static final int MAX_QUEUED_MESSAGES = 1 << 18;
+  /**
+   * The cache takes up to half of the heap, and the young generation a quarter. The minimum fits
+   * the largest transaction at its coordinator and its shard.
+   */
+  private static final long MEMORY_BUDGET_BYTES =
+      Math.max(128 << 20, Runtime.getRuntime().maxMemory() / 6);
+
   private static final long START_NANOS = System.nanoTime();
 
   private final int loopIndex;
@@ -49,14 +57,17 @@ public final class ServerLoop implements Loop, Executor {
   private final MeterRegistry meters;
   private final Thread thread;
   private final ManualIoEventLoop eventLoop;
-  private final TurnPacer pacer;
+  private final MemoryBudget memory;
+  private final RecentTurns recentTurns = new RecentTurns();
   private final NetworkDelayFilter networkDelay = new NetworkDelayFilter();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
   /** Indexed by the target loop; this loop's own element is its local queue. */
   private final MessageBatch[] batches;
 
-  private final AtomicInteger queuedMessageCount = new AtomicInteger();
+  /** The cost of the messages that other loops have passed to this one. */
+  private final AtomicLong queuedBytes = new AtomicLong();
+
   private final ArrayDeque<MessageBatch> receivedBatches = new ArrayDeque<>();
   private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
@@ -75,12 +86,12 @@ public final class ServerLoop implements Loop, Executor {
       int loopIndex,
       int loopCount,
       List<ServerLoop> allLoops,
-      long maxTurnIntervalMicros,
+      MemoryBudget memory,
       MeterRegistry meters) {
     this.loopIndex = loopIndex;
     this.allLoops = allLoops;
     this.meters = meters;
-    pacer = new TurnPacer(maxTurnIntervalMicros * 1000, System.nanoTime());
+    this.memory = memory;
     batches = new MessageBatch[loopCount];
     Arrays.setAll(batches, index -> new MessageBatch());
     thread =
@@ -95,17 +106,17 @@ public final class ServerLoop implements Loop, Executor {
     FunctionCounter.builder("probekv.loop.busy.seconds", this, loop -> loop.busyNanos / 1e9)
         .tags(tags)
         .register(meters);
-    Gauge.builder("probekv.loop.turn.interval.seconds", () -> pacer.getIntervalNanos() / 1e9)
-        .tags(tags)
-        .register(meters);
   }
 
   /** Starts the loops of one server. */
-  public static List<ServerLoop> startLoops(
-      int loopCount, long maxTurnIntervalMicros, MeterRegistry meters) {
+  public static List<ServerLoop> startLoops(int loopCount, MeterRegistry meters) {
+    List<MemoryBudget> views = MemoryBudget.createViews(MEMORY_BUDGET_BYTES, loopCount);
+    Gauge.builder("probekv.memory.budget.bytes", () -> MEMORY_BUDGET_BYTES).register(meters);
+    Gauge.builder("probekv.memory.used.bytes", () -> Math.max(0, views.get(0).getUsedBytes()))
+        .register(meters);
     List<ServerLoop> loops = new ArrayList<>();
     for (int index = 0; index < loopCount; index++) {
-      loops.add(new ServerLoop(index, loopCount, loops, maxTurnIntervalMicros, meters));
+      loops.add(new ServerLoop(index, loopCount, loops, views.get(index), meters));
     }
     loops.forEach(loop -> loop.thread.start());
     return List.copyOf(loops);
@@ -165,8 +176,7 @@ public final class ServerLoop implements Loop, Executor {
   public int getQueueingDelayMicros() {
     return (int)
         Math.max(
-            pacer.getShortestRecentTurnNanos() / 1000,
-            networkDelay.getDelayMicros(getMonotonicMicros()));
+            recentTurns.getShortestMicros(), networkDelay.getDelayMicros(getMonotonicMicros()));
   }
 
   @Override
@@ -177,6 +187,11 @@ public final class ServerLoop implements Loop, Executor {
   @Override
   public long getBusyMs() {
     return busyNanos / 1_000_000;
+  }
+
+  @Override
+  public MemoryBudget getMemory() {
+    return memory;
   }
 
   @Override
@@ -259,12 +274,17 @@ public final class ServerLoop implements Loop, Executor {
   }
 
   private void enqueueMessage(int targetIndex, int senderId, PeerMessage message) {
-    if (allLoops.get(targetIndex).queuedMessageCount.get() + batches[targetIndex].size()
-        < MAX_QUEUED_MESSAGES) {
-      batches[targetIndex].addMessage(senderId, message);
-    } else {
-      droppedMessages.increment();
+    MessageBatch batch = batches[targetIndex];
+    // This loop's own queue holds only the input of one turn.
+    if (targetIndex != loopIndex) {
+      long targetBytes = allLoops.get(targetIndex).queuedBytes.get() + batch.sizeBytes;
+      if (DropPolicy.shouldDrop(message, targetBytes, memory)) {
+        droppedMessages.increment();
+        return;
+      }
+      batch.sizeBytes += Costs.estimateMessage(message);
     }
+    batch.addMessage(senderId, message);
   }
 
   private void runTask(Runnable task) {
@@ -293,7 +313,8 @@ public final class ServerLoop implements Loop, Executor {
     for (MessageBatch batch = receivedBatches.poll();
         batch != null;
         batch = receivedBatches.poll()) {
-      queuedMessageCount.addAndGet(-batch.size());
+      queuedBytes.addAndGet(-batch.sizeBytes);
+      memory.releaseBytes(batch.sizeBytes);
       batch.deliverTo(receiver);
     }
     MessageBatch localMessages = batches[loopIndex];
@@ -313,9 +334,7 @@ public final class ServerLoop implements Loop, Executor {
     isTurnOpen = false;
     turnCount++;
     busyNanos += endNanos - turnStartNanos;
-    // Unlike a wait in epoll, this sleep is not interrupted by input, so senders pay for no
-    // wake-up.
-    LockSupport.parkNanos(pacer.recordTurn(turnStartNanos, endNanos));
+    recentTurns.recordTurn((endNanos - turnStartNanos) / 1000);
   }
 
   private static void runQueuedTasks(ArrayDeque<Runnable> tasks) {
@@ -327,6 +346,7 @@ public final class ServerLoop implements Loop, Executor {
   private void flushBatches() {
     for (int index = 0; index < batches.length; index++) {
       if (index != loopIndex && !batches[index].isEmpty()) {
+        memory.chargeBytes(batches[index].sizeBytes);
         allLoops.get(index).acceptBatch(batches[index]);
         batches[index] = new MessageBatch();
       }
@@ -334,7 +354,7 @@ public final class ServerLoop implements Loop, Executor {
   }
 
   private void acceptBatch(MessageBatch batch) {
-    queuedMessageCount.addAndGet(batch.size());
+    queuedBytes.addAndGet(batch.sizeBytes);
     execute(() -> receivedBatches.add(batch));
   }
 }

@@ -1,21 +1,28 @@
 package io.probekv.server.net;
 
 import io.netty.channel.Channel;
+import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.MemoryBudget;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.Collections;
 import java.util.Comparator;
 
 /**
- * Bounds the bytes that all client connections of one loop buffer, by closing the one that buffers
- * most.
+ * Charges the bytes that one loop's client connections buffer to the server's budget. Buffers that
+ * would leave no room for small transactions are freed by closing the connection that has most.
  */
 public final class BufferBudget {
-  private final long limitBytes;
+  private final MemoryBudget memory;
+
+  /** The loop's buffers may use this much, whatever else fills the budget. */
+  private final long guaranteedBytes;
+
   private final Object2LongOpenHashMap<Channel> bytesByChannel = new Object2LongOpenHashMap<>();
   private long totalBytes;
 
-  BufferBudget(long limitBytes) {
-    this.limitBytes = limitBytes;
+  BufferBudget(MemoryBudget memory, int loopCount) {
+    this.memory = memory;
+    guaranteedBytes = memory.getLimitBytes() / 8 / loopCount;
   }
 
   /**
@@ -23,19 +30,27 @@ public final class BufferBudget {
    * 0.
    */
   public void recordUsage(Channel channel, long byteCount) {
-    totalBytes +=
+    addBytes(
         byteCount
             - (byteCount == 0
                 ? bytesByChannel.removeLong(channel)
-                : bytesByChannel.put(channel, byteCount));
-    if (totalBytes > limitBytes) {
+                : bytesByChannel.put(channel, byteCount)));
+    if (totalBytes > guaranteedBytes && !memory.hasRoomFor(Costs.BULK_BYTES / 4)) {
       Channel largest =
           Collections.max(
               bytesByChannel.keySet(), Comparator.comparingLong(bytesByChannel::getLong));
-      totalBytes -= bytesByChannel.removeLong(largest);
+      long largestBytes = bytesByChannel.removeLong(largest);
+      addBytes(-largestBytes);
       ChannelErrors.closeWithWarning(
           largest,
-          "it has the largest buffers, and the loop's clients exceed " + limitBytes + " bytes");
+          "it buffers "
+              + largestBytes
+              + " bytes, and the server's memory budget is nearly used up");
     }
+  }
+
+  private void addBytes(long delta) {
+    totalBytes += delta;
+    memory.chargeBytes(delta);
   }
 }

@@ -2,7 +2,6 @@ package io.probekv.server.net;
 
 import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.ErrorCode;
-import io.probekv.protocol.Limits;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.server.loop.ServerLoop;
@@ -40,12 +39,7 @@ public final class LoopContext {
     this.loop = loop;
     this.authenticator = authenticator;
     this.adminHandler = adminHandler;
-    // The JVM's limit on direct memory defaults to the heap size.
-    bufferBudget =
-        new BufferBudget(
-            Math.max(
-                Limits.MAX_FRAME_BYTES + Limits.MAX_REPLY_BYTES,
-                Runtime.getRuntime().maxMemory() / 4 / loop.getLoopCount()));
+    bufferBudget = new BufferBudget(loop.getMemory(), loop.getLoopCount());
   }
 
   public ServerLoop getLoop() {

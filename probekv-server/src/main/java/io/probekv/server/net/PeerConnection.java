@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.probekv.client.transport.FrameWriter;
+import io.probekv.core.flow.DropPolicy;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.LinkPing;
 import io.probekv.protocol.peer.PeerMessage;
@@ -26,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class PeerConnection extends ChannelInboundHandlerAdapter {
   static final Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
 
-  /** Above the high mark of unsent bytes, messages are dropped until the low mark is reached. */
+  /** Above the high mark of unsent bytes, bulk messages wait in the {@link BulkBacklog}. */
   private static final WriteBufferWaterMark UNSENT_BYTES =
-      new WriteBufferWaterMark(40 << 20, 48 << 20);
+      new WriteBufferWaterMark(128 << 10, 256 << 10);
 
   /**
    * Data unacknowledged for this long ends the connection. Otherwise TCP's exponential backoff
@@ -47,6 +48,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final Counter droppedMessages;
   private final Runnable flushTask = this::flushTurn;
   private List<PeerMessage> turnMessages = new ArrayList<>();
+  private final BulkBacklog backlog = new BulkBacklog();
+  private long chargedBytes;
   private boolean hasReadFrame;
   private @Nullable String versionMismatch;
 
@@ -64,6 +67,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     writer = new FrameWriter(channel);
     droppedMessages = loop.getMeters().counter("probekv.messages.dropped");
     channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
+    // Nothing can pass the bytes in the kernel's buffer.
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) UNSENT_BYTES.low());
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
@@ -106,13 +111,48 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   private void writeMessages(List<PeerMessage> messages) {
     for (PeerMessage message : messages) {
-      if (channel.isWritable()) {
+      if (backlog.isEmpty() && channel.isWritable()) {
         CODEC.write(writer.beginMessage(), message);
       } else {
-        droppedMessages.increment();
+        writeOrQueueMessage(message);
       }
     }
+    while (!backlog.isEmpty() && channel.isWritable()) {
+      CODEC.write(writer.beginMessage(), backlog.removeMessage());
+    }
     writer.flush();
+    chargeUnsentBytes();
+  }
+
+  private void writeOrQueueMessage(PeerMessage message) {
+    boolean mustWait = backlog.mustWait(message);
+    long queuedBytes = mustWait ? backlog.getSizeBytes() : channel.bytesBeforeWritable();
+    if (!isOpen() || DropPolicy.shouldDrop(message, queuedBytes, loop.getMemory())) {
+      droppedMessages.increment();
+    } else if (mustWait) {
+      backlog.addMessage(message);
+    } else {
+      CODEC.write(writer.beginMessage(), message);
+    }
+  }
+
+  private void chargeUnsentBytes() {
+    long unsentBytes = isOpen() ? backlog.getSizeBytes() + channel.bytesBeforeWritable() : 0;
+    loop.getMemory().chargeBytes(unsentBytes - chargedBytes);
+    chargedBytes = unsentBytes;
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      loop.runAtFlush(() -> writeMessages(List.of()));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    backlog.clear();
+    chargeUnsentBytes();
   }
 
   @Override

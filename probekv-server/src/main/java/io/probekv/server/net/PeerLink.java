@@ -2,6 +2,8 @@ package io.probekv.server.net;
 
 import io.netty.channel.Channel;
 import io.probekv.client.transport.FrameWriter;
+import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.DropPolicy;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.LinkPing;
@@ -21,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class PeerLink {
   private static final long REDIAL_DELAY_MS = 100;
   private static final long SIMULTANEOUS_DIAL_MS = 500;
-  private static final int MAX_MESSAGES_WHILE_DIALING = 4096;
   private final ServerLoop loop;
   private final NetworkSettings settings;
   private final int peerId;
@@ -30,6 +31,7 @@ final class PeerLink {
   private final List<PeerMessage> waitingMessages = new ArrayList<>();
   private @Nullable PeerConnection connection;
   private final LinkMonitor monitor = new LinkMonitor();
+  private long waitingBytes;
   private int connectionDialerId;
   private long connectedAtMs;
   private boolean isDialing;
@@ -60,8 +62,11 @@ final class PeerLink {
       connection.sendMessage(message);
       return;
     }
-    if (waitingMessages.size() < MAX_MESSAGES_WHILE_DIALING) {
+    if (!DropPolicy.shouldDrop(message, waitingBytes, loop.getMemory())) {
+      long messageBytes = Costs.estimateMessage(message);
       waitingMessages.add(message);
+      waitingBytes += messageBytes;
+      loop.getMemory().chargeBytes(messageBytes);
     }
     startDialing();
   }
@@ -159,7 +164,13 @@ final class PeerLink {
     }
     hasDialFailed = false;
     waitingMessages.forEach(attached::sendMessage);
+    clearWaitingMessages();
+  }
+
+  private void clearWaitingMessages() {
     waitingMessages.clear();
+    loop.getMemory().releaseBytes(waitingBytes);
+    waitingBytes = 0;
   }
 
   private void dialPeer() {
@@ -195,6 +206,6 @@ final class PeerLink {
   private void endDialing() {
     hasDialFailed = !isOpen();
     isDialing = false;
-    waitingMessages.clear();
+    clearWaitingMessages();
   }
 }

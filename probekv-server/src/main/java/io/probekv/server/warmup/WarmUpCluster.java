@@ -55,8 +55,7 @@ final class WarmUpCluster {
     ClusterMap map = InitialMap.build(1, servers, SHARD_COUNT);
     for (int i = 0; i < SERVER_COUNT; i++) {
       // The server's type of registry keeps the compiled calls to meters valid.
-      loops.addAll(
-          ServerLoop.startLoops(1, 0, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT)));
+      loops.addAll(ServerLoop.startLoops(1, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT)));
     }
     for (ServerInfo server : servers) {
       ServerLoop loop = loops.get(server.id() - 1);

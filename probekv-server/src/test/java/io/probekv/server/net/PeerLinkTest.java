@@ -34,7 +34,7 @@ class PeerLinkTest {
 
   @Test
   void resetBetweenConnectAndHandshakeIsAFailedDial() throws Exception {
-    ServerLoop loop = ServerLoop.startLoops(1, 0, new SimpleMeterRegistry()).get(0);
+    ServerLoop loop = ServerLoop.startLoops(1, new SimpleMeterRegistry()).get(0);
     try (ServerSocket peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       ClusterMap map = createMap(peer);
       AtomicInteger lookupCount = new AtomicInteger();
@@ -57,7 +57,7 @@ class PeerLinkTest {
 
   @Test
   void refusalByAnotherReleaseIsNotDeliveredAsAPeerMessage() throws Exception {
-    ServerLoop loop = ServerLoop.startLoops(1, 0, new SimpleMeterRegistry()).get(0);
+    ServerLoop loop = ServerLoop.startLoops(1, new SimpleMeterRegistry()).get(0);
     List<io.probekv.protocol.peer.PeerMessage> received = new CopyOnWriteArrayList<>();
     io.probekv.protocol.wire.WireWriter refusal = new WireWriter(64);
     refusal.writeFixedInt(0);

@@ -1,8 +1,8 @@
 package io.probekv.sim.fleet;
 
 import io.probekv.server.loop.NetworkDelayFilter;
+import io.probekv.server.loop.RecentTurns;
 import io.probekv.server.loop.ServerLoop;
-import io.probekv.server.loop.TurnPacer;
 import io.probekv.sim.CpuModel;
 import io.probekv.sim.Simulator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -70,7 +70,7 @@ final class Machine implements CpuModel {
   double lossProbability;
 
   private final SplittableRandom random;
-  private final TurnPacer pacer = new TurnPacer(0, 0);
+  private final RecentTurns recentTurns = new RecentTurns();
   private final NetworkDelayFilter networkDelay = new NetworkDelayFilter();
   private final Int2ObjectOpenHashMap<Packet> lastPacketsByReceiver = new Int2ObjectOpenHashMap<>();
   private final List<Packet> turnPackets = new ArrayList<>();
@@ -130,7 +130,7 @@ final class Machine implements CpuModel {
     turnWorkMicros = 0;
     loopBusyMicros += durationMicros;
     loopBusyUntilMicros = startMicros + durationMicros;
-    loopBusyUntilMicros += pacer.recordTurn(startMicros * 1000, loopBusyUntilMicros * 1000) / 1000;
+    recentTurns.recordTurn(loopBusyUntilMicros - startMicros);
     if (!turnPackets.isEmpty()) {
       List<Packet> packets = List.copyOf(turnPackets);
       turnPackets.clear();
@@ -180,8 +180,7 @@ final class Machine implements CpuModel {
   public int getQueueingDelayMicros() {
     return (int)
         Math.max(
-            pacer.getShortestRecentTurnNanos() / 1000,
-            networkDelay.getDelayMicros(simulator.getNowMicros()));
+            recentTurns.getShortestMicros(), networkDelay.getDelayMicros(simulator.getNowMicros()));
   }
 
   @Override

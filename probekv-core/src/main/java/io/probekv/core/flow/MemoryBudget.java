@@ -1,0 +1,88 @@
+package io.probekv.core.flow;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One loop's view of the bytes that its server holds for requests, locks, log entries and replies.
+ *
+ * <p>A charge never fails, because the bytes already exist. New work asks {@link #hasRoomFor}
+ * first, and the more it holds, the sooner it is refused. See journal/memory-budget.md.
+ */
+public final class MemoryBudget {
+  /** For an environment that does not model memory. */
+  public static final MemoryBudget UNLIMITED = new MemoryBudget(new Total(), Long.MAX_VALUE);
+
+  /** A holder of up to this many bytes may use the whole budget. */
+  private static final long SMALL_HOLDER_BYTES = 8 << 10;
+
+  /** Each doubling of a holder's size denies it one more of these parts, up to half of them. */
+  private static final int PART_COUNT = 16;
+
+  /** A loop reports smaller changes late, so that small transactions share no cache line. */
+  private static final long MAX_UNREPORTED_BYTES = 64 << 10;
+
+  private static final class Total {
+    volatile long bytes;
+
+    synchronized void addBytes(long delta) {
+      bytes += delta;
+    }
+  }
+
+  private final Total total;
+  private final long limitBytes;
+  private long unreportedBytes;
+
+  private MemoryBudget(Total total, long limitBytes) {
+    this.total = total;
+    this.limitBytes = limitBytes;
+  }
+
+  /** Returns one view of a new budget for each loop. */
+  public static List<MemoryBudget> createViews(long limitBytes, int loopCount) {
+    Total total = new Total();
+    return Stream.generate(() -> new MemoryBudget(total, limitBytes)).limit(loopCount).toList();
+  }
+
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
+  public long getUsedBytes() {
+    return total.bytes + unreportedBytes;
+  }
+
+  public void chargeBytes(long byteCount) {
+    if (limitBytes != Long.MAX_VALUE) {
+      unreportedBytes += byteCount;
+      if (Math.abs(unreportedBytes) > MAX_UNREPORTED_BYTES) {
+        total.addBytes(unreportedBytes);
+        unreportedBytes = 0;
+      }
+    }
+  }
+
+  /** Undoes a charge, which any loop of the server may have made. */
+  public void releaseBytes(long byteCount) {
+    chargeBytes(-byteCount);
+  }
+
+  /** Returns whether a transaction or a buffer may grow to {@code holderBytes} in total. */
+  public boolean hasRoomFor(long holderBytes) {
+    int doublingCount = Long.SIZE - Long.numberOfLeadingZeros(holderBytes / SMALL_HOLDER_BYTES);
+    int partCount = PART_COUNT - Math.min(PART_COUNT / 2, doublingCount);
+    return getUsedBytes() < limitBytes / PART_COUNT * partCount;
+  }
+
+  /** Returns the reason of an {@code OVERLOADED}, to follow the name of a server or shard. */
+  public String describeRefusal(long holderBytes) {
+    return "has no memory for a transaction of "
+        + holderBytes
+        + " bytes: "
+        + getUsedBytes()
+        + " of its budget of "
+        + limitBytes
+        + " are in use";
+  }
+}

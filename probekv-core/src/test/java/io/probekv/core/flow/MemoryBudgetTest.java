@@ -1,0 +1,50 @@
+package io.probekv.core.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class MemoryBudgetTest {
+  private static final long LIMIT_BYTES = 16 << 20;
+  private final List<MemoryBudget> views = MemoryBudget.createViews(LIMIT_BYTES, 2);
+  private final MemoryBudget memory = views.get(0);
+
+  @Test
+  void largerHoldersAreRefusedFirstOnEveryLoop() {
+    assertThat(listAdmittedSizes()).containsExactly(1 << 10, 64 << 10, 9 << 20);
+    views.get(1).chargeBytes(LIMIT_BYTES / 2);
+    assertThat(listAdmittedSizes()).containsExactly(1 << 10, 64 << 10);
+    views.get(1).chargeBytes(LIMIT_BYTES / 4);
+    assertThat(listAdmittedSizes()).containsExactly(1 << 10);
+    views.get(1).chargeBytes(LIMIT_BYTES / 4);
+    assertThat(listAdmittedSizes()).isEmpty();
+    memory.releaseBytes(LIMIT_BYTES);
+    assertThat(views).extracting(MemoryBudget::getUsedBytes).containsOnly(0L);
+  }
+
+  @Test
+  void fullQueueDropsCallsBeforeRaftAndAbortMessages() {
+    TxnId txnId = new TxnId(1, 0, 1, 1);
+    PeerMessage call = new ShardMessage.AwaitDependencies(1, txnId, 1, 1);
+    List<PeerMessage> messages =
+        List.of(
+            call,
+            new RaftMessage.TimeoutNow(1, 1),
+            new ShardMessage.Cancel(1, txnId, 1, 1, null),
+            new ShardMessage.Release(1, txnId, null));
+    assertThat(messages).noneMatch(message -> DropPolicy.shouldDrop(message, 1 << 20, memory));
+    assertThat(messages)
+        .filteredOn(message -> DropPolicy.shouldDrop(message, LIMIT_BYTES / 4, memory))
+        .containsExactly(call);
+    assertThat(messages).allMatch(message -> DropPolicy.shouldDrop(message, LIMIT_BYTES, memory));
+  }
+
+  private List<Integer> listAdmittedSizes() {
+    return List.of(1 << 10, 64 << 10, 9 << 20).stream().filter(memory::hasRoomFor).toList();
+  }
+}

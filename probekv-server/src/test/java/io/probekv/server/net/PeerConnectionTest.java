@@ -1,0 +1,106 @@
+package io.probekv.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.probekv.core.placement.InitialMap;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.peer.LogEntry;
+import io.probekv.protocol.peer.LogPosition;
+import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.wire.WireReader;
+import io.probekv.server.loop.ServerLoop;
+import io.probekv.server.security.Authenticator;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What a peer reads from a real connection, and in which order. */
+@Timeout(30)
+final class PeerConnectionTest {
+  private static final PeerMessage RELEASE =
+      new ShardMessage.Release(1, new TxnId(2, 0, 1, 1), null);
+
+  private final ServerLoop loop = ServerLoop.startLoops(1, new SimpleMeterRegistry()).get(0);
+  private final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  private final ClusterMap map =
+      InitialMap.build(
+          7, List.of(new ServerInfo(1, "a", "127.0.0.1:" + listener.getLocalPort())), 1);
+  private final PeerLink link =
+      new PeerLink(
+          loop,
+          new NetworkSettings("a", "b:1", 0, new BlockedPeers(), Authenticator.INSECURE, null),
+          1,
+          () -> map,
+          (senderId, message) -> {});
+
+  PeerConnectionTest() throws IOException {}
+
+  @AfterEach
+  void stopLoop() throws IOException {
+    loop.stopLoop(5000);
+    listener.close();
+  }
+
+  @Test
+  void smallMessagesPassBulkDataButEachRaftStreamKeepsItsOrder() throws IOException {
+    List<PeerMessage> messages = new ArrayList<>();
+    for (int sequence = 0; sequence < 10; sequence++) {
+      messages.add(createAppend(1, sequence, sequence < 9 ? 1 << 20 : 0));
+    }
+    messages.add(createAppend(2, 0, 1 << 20));
+    messages.add(createAppend(3, 0, 0));
+    messages.add(RELEASE);
+    loop.execute(() -> messages.forEach(link::sendMessage));
+
+    List<PeerMessage> received = readMessages(messages.size());
+    assertThat(received.indexOf(RELEASE)).isLessThanOrEqualTo(3);
+    assertThat(received.subList(0, 4)).anyMatch(message -> message.getRoutingKey() == 3);
+    assertThat(received.subList(0, 6)).anyMatch(message -> message.getRoutingKey() == 2);
+    assertThat(received)
+        .filteredOn(message -> message instanceof RaftMessage && message.getRoutingKey() == 1)
+        .extracting(message -> ((RaftMessage.Append) message).header().sequence())
+        .isEqualTo(LongStream.range(0, 10).boxed().toList());
+    assertThat(CompletableFuture.supplyAsync(loop.getMemory()::getUsedBytes, loop).join()).isZero();
+  }
+
+  private static PeerMessage createAppend(int groupId, long sequence, int payloadBytes) {
+    return new RaftMessage.Append(
+        groupId,
+        new RaftMessage.Header(1, 0, sequence),
+        0,
+        new LogPosition(1, sequence),
+        List.of(new LogEntry(1, (byte) 0, new byte[payloadBytes])),
+        0,
+        0);
+  }
+
+  private List<PeerMessage> readMessages(int messageCount) throws IOException {
+    List<PeerMessage> messages = new ArrayList<>();
+    try (Socket socket = listener.accept()) {
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      // The first frame is the handshake.
+      input.skipNBytes(input.readInt());
+      while (messages.size() < messageCount) {
+        WireReader frame = new WireReader(input.readNBytes(input.readInt()));
+        while (frame.hasRemaining()) {
+          messages.add(PeerConnection.CODEC.read(frame));
+        }
+      }
+    }
+    return messages;
+  }
+}
