@@ -1,5 +1,7 @@
 # A wall clock that is years ahead
 
+The guard described here was later replaced; see [shard time](shard-time.md).
+
 ## Problem
 
 Hybrid clocks adopt every timestamp that they see and never go back. `WallClockTest` sets one shard leader's clock

@@ -10,6 +10,7 @@ import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -81,7 +82,12 @@ class BackupProcessTest {
     for (int i = 1; i <= STATIC_KEY_COUNT; i++) {
       byte[] value = new byte[i % 10_000 == 0 ? Limits.MAX_VALUE_BYTES : i % 100];
       random.nextBytes(value);
-      writes.add(new Write.Put(Key.of("static:" + i), value, i % 2 == 0 ? 0 : 3_600_000));
+      writes.add(
+          new Write.Put(
+              Key.of("static:" + i),
+              value,
+              i % 2 == 0 ? 0 : 3_600_000,
+              i % 3 == 0 ? ValueKind.RECORD : ValueKind.PLAIN));
       if (i % 1000 == 0) {
         client.write(List.copyOf(writes));
         writes.clear();
@@ -125,8 +131,8 @@ class BackupProcessTest {
     expected.forEach(
         (key, entry) -> {
           assertThat(actual.get(key).value()).isEqualTo(entry.value());
-          assertThat(actual.get(key).expiresAtMicros() - entry.expiresAtMicros())
-              .isBetween(-1_000_000L, 60_000_000L);
+          assertThat(actual.get(key).kind()).isEqualTo(entry.kind());
+          assertThat(actual.get(key).ttlMs() - entry.ttlMs()).isBetween(-60_000L, 60_000L);
         });
   }
 

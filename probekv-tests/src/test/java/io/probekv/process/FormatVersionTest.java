@@ -7,6 +7,7 @@ import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.client.ServerConnection;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
@@ -142,7 +143,10 @@ final class FormatVersionTest {
         for (ScanEntry entry : page.entries()) {
           String key = entry.key().toString();
           values.put(key, new String(entry.value(), StandardCharsets.UTF_8));
-          assertThat(entry.expiresAtMicros() != 0)
+          if (key.startsWith("record")) {
+            assertThat(entry.kind()).isEqualTo(ValueKind.UNTYPED);
+          }
+          assertThat(entry.ttlMs() != 0)
               .as("%s expires", key)
               .isEqualTo(key.startsWith("expiring") || key.startsWith("record"));
         }

@@ -2,6 +2,7 @@ package io.probekv.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.core.shard.data.ExpirySweeper;
 import io.probekv.core.shard.data.PinnedSnapshot;
 import io.probekv.core.shard.data.ShardData;
@@ -39,7 +40,7 @@ class ShardDataTest {
   private final Store store = openStore();
   private final VersionCache cache = new VersionCache(16 << 10);
   private final Map<Key, TreeMap<Long, Commit>> history = new TreeMap<>();
-  private ShardData data = new ShardData(cache, store, 0);
+  private ShardData data = new ShardData(cache, store, 0, ExpiryCutoff.INITIAL);
   private long now = 100;
 
   @ParameterizedTest
@@ -106,7 +107,7 @@ class ShardDataTest {
     writeCheckpoint();
     data.addDelta(key, 10, 2);
     data.close();
-    data = new ShardData(cache, store, 1);
+    data = new ShardData(cache, store, 1, ExpiryCutoff.INITIAL);
     data.addDelta(key, 10, 2);
     assertThat(decodeCounter(data.readLatest(key))).isEqualTo(11);
   }
@@ -122,7 +123,7 @@ class ShardDataTest {
     insertKeys(400);
     assertThat(decodeCounter(data.readLatest(key))).isEqualTo(2);
     data.close();
-    data = new ShardData(cache, store, now);
+    data = new ShardData(cache, store, now, ExpiryCutoff.INITIAL);
     insertKeys(250);
     assertThat(data.readLatest(key)).isNull();
   }
@@ -151,7 +152,8 @@ class ShardDataTest {
     }
     writeCheckpoint();
     data.addDelta(Key.of("rewritten"), 7, 60);
-    sweeper.sweepKeys(StoreKeys.getDataRange(0, Key.SLOT_COUNT), 100);
+    sweeper.sweepKeys(
+        StoreKeys.getDataRange(0, Key.SLOT_COUNT), new ExpiryCutoff(100, 100, List.of()));
     writeCheckpoint();
     assertThat(store.get(StoreKeys.encodeDataKey(Key.of("expired")))).isNull();
     assertThat(decodeCounter(data.readLatest(Key.of("rewritten")))).isEqualTo(7);
@@ -214,6 +216,6 @@ class ShardDataTest {
   private static Long decodeCounter(byte[] stored) {
     return stored == null
         ? null
-        : Decimals.parseLong(StoredValues.decodeValue(stored, 0)).orElseThrow();
+        : Decimals.parseLong(StoredValues.decodeValue(stored)).orElseThrow();
   }
 }

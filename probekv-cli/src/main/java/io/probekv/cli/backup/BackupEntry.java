@@ -14,12 +14,8 @@ import java.util.Arrays;
  *     duration, so that no wall clock can shorten it.
  */
 public record BackupEntry(Key key, byte[] value, long ttlMs, ValueKind kind) {
-  static BackupEntry fromScanEntry(ScanEntry entry, long snapshotTimestamp) {
-    return new BackupEntry(
-        entry.key(),
-        entry.value(),
-        computeTtlMs(entry.expiresAtMicros(), snapshotTimestamp),
-        ValueKind.UNTYPED);
+  static BackupEntry fromScanEntry(ScanEntry entry) {
+    return new BackupEntry(entry.key(), entry.value(), entry.ttlMs(), entry.kind());
   }
 
   /** Returns the lifetime of a key that existed at {@code nowMicros}, rounded up. */

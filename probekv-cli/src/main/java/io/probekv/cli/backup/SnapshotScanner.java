@@ -62,8 +62,6 @@ final class SnapshotScanner {
     }
     TxnReply.Page page = transaction.scanPage(Key.of(""), cursor, Limits.MAX_SCAN_PAGE_KEYS);
     cursor = page.nextCursor();
-    return page.entries().stream()
-        .map(entry -> BackupEntry.fromScanEntry(entry, page.snapshotTimestamp()))
-        .toList();
+    return page.entries().stream().map(BackupEntry::fromScanEntry).toList();
   }
 }

@@ -43,7 +43,7 @@ public final class Node {
   private final Store store;
   private final ServerContext context;
   private final Placement placement;
-  private final WallClockGuard clockGuard;
+  private final ClusterClock clock;
   private final Coordinator coordinator;
   private final ShardHost shardHost;
   private final ReplicaHost replicaHost;
@@ -55,18 +55,14 @@ public final class Node {
     placement =
         new Placement(
             loop, context.startMap, index -> context.getNode(index).placement, context.mapListener);
-    clockGuard = new WallClockGuard(loop, placement.getRouter(), context.settings.maxClockLeadMs());
+    clock = new ClusterClock(loop, placement.getRouter(), index -> context.getNode(index).clock);
     coordinator =
-        new Coordinator(
-            loop,
-            placement.getRouter(),
-            new HybridClock(clockGuard::getTimeMicros),
-            context.settings.txn());
+        new Coordinator(loop, placement.getRouter(), createHybridClock(), context.settings.txn());
     shardHost =
         new ShardHost(
             loop,
             placement.getRouter(),
-            new HybridClock(clockGuard::getTimeMicros),
+            createHybridClock(),
             store,
             logStore::isDiskFull,
             context.settings.cacheBytes());
@@ -78,6 +74,12 @@ public final class Node {
     replicaHost.restrictDeferredFollowers(
         () -> getRouter().getClusterMap().servers().size() > ClusterMap.REPLICATION_FACTOR);
     context.registerNode(loop.getLoopIndex(), this);
+  }
+
+  private HybridClock createHybridClock() {
+    return context.settings.synchronizesClocks()
+        ? clock.createHybridClock()
+        : new HybridClock(loop::getWallClockMicros);
   }
 
   private StateMachine openStateMachine(int groupId, ReplicatedLog log) {
@@ -95,7 +97,7 @@ public final class Node {
         replicaHost,
         new ShardHostAdapter(shardHost),
         () -> coordinator.startDraining("was removed from the cluster"));
-    clockGuard.start();
+    clock.start();
     replicaHost.start();
     if (!context.isBootstrapping) {
       return;
@@ -137,12 +139,9 @@ public final class Node {
   /** Handles a message whose routing key selects this loop. */
   public void handleMessage(int from, PeerMessage message) {
     placement.checkSender(from);
-    if (clockGuard.tryHandleMessage(from, message)) {
-      return;
-    }
     if (message instanceof ShardMessage toShard) {
-      if (clockGuard.isCheckPending()) {
-        clockGuard.deferDelivery(() -> shardHost.handleMessage(from, toShard));
+      if (!clock.isSet()) {
+        clock.deferDelivery(() -> shardHost.handleMessage(from, toShard));
       } else {
         shardHost.handleMessage(from, toShard);
       }
@@ -154,6 +153,8 @@ public final class Node {
       shardHost.handleDetectorMessage(from, toShard);
     } else if (message instanceof DetectorMessage.ToCoordinator toCoordinator) {
       coordinator.getDetector().handleMessage(from, toCoordinator);
+    } else if (message instanceof PlacementMessage.ClockReading reading) {
+      clock.handleReading(from, reading);
     } else {
       placement.handleMessage(from, (PlacementMessage) message);
     }

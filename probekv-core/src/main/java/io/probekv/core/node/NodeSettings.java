@@ -7,30 +7,29 @@ import io.probekv.core.txn.TxnSettings;
  * The settings that all loops of a server share.
  *
  * @param cacheBytes the memory for cached keys and values on each loop
- * @param maxClockLeadMs how far the wall clock may step forward, or lead another server's, and
- *     still be used
+ * @param synchronizesClocks whether hybrid clocks follow {@link ClusterClock}, or the wall clock
  */
 public record NodeSettings(
-    TxnSettings txn, PlacementSettings placement, long cacheBytes, long maxClockLeadMs) {
+    TxnSettings txn, PlacementSettings placement, long cacheBytes, boolean synchronizesClocks) {
   public static final NodeSettings DEFAULT =
-      new NodeSettings(TxnSettings.DEFAULT, PlacementSettings.DEFAULT, 64L << 20, 500);
+      new NodeSettings(TxnSettings.DEFAULT, PlacementSettings.DEFAULT, 64L << 20, true);
 
   public NodeSettings withTxn(TxnSettings newTxn) {
-    return new NodeSettings(newTxn, placement, cacheBytes, maxClockLeadMs);
+    return new NodeSettings(newTxn, placement, cacheBytes, synchronizesClocks);
   }
 
   public NodeSettings withPlacement(PlacementSettings newPlacement) {
-    return new NodeSettings(txn, newPlacement, cacheBytes, maxClockLeadMs);
+    return new NodeSettings(txn, newPlacement, cacheBytes, synchronizesClocks);
   }
 
   public NodeSettings withCacheBytes(long newCacheBytes) {
-    return new NodeSettings(txn, placement, newCacheBytes, maxClockLeadMs);
+    return new NodeSettings(txn, placement, newCacheBytes, synchronizesClocks);
   }
 
   /**
    * For simulations that check the commit protocol against any clock. No server option selects it.
    */
-  public NodeSettings withUnlimitedClockLead() {
-    return new NodeSettings(txn, placement, cacheBytes, Long.MAX_VALUE);
+  public NodeSettings withUnsynchronizedClocks() {
+    return new NodeSettings(txn, placement, cacheBytes, false);
   }
 }

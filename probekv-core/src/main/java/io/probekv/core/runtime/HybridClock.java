@@ -2,12 +2,18 @@ package io.probekv.core.runtime;
 
 import java.util.function.LongSupplier;
 
-/** Timestamps in Unix microseconds that never decrease and exceed every timestamp observed. */
+/**
+ * Timestamps in microseconds, close to the Unix time, that never decrease and exceed every
+ * timestamp observed.
+ */
 public final class HybridClock {
+  /** How far the commit protocol puts a timestamp ahead of the physical time, by a ceiling. */
+  public static final long MAX_LEAD_MICROS = 150_000;
+
   private final LongSupplier getTimeMicros;
   private long latest;
 
-  /** {@code getTimeMicros} returns the Unix time, and may jump in either direction. */
+  /** {@code getTimeMicros} returns the physical time, which may jump in either direction. */
   public HybridClock(LongSupplier getTimeMicros) {
     this.getTimeMicros = getTimeMicros;
   }
@@ -16,6 +22,14 @@ public final class HybridClock {
   public long nextTimestamp() {
     latest = Math.max(latest + 1, getTimeMicros.getAsLong());
     return latest;
+  }
+
+  public long getLatestTimestamp() {
+    return latest;
+  }
+
+  public long getPhysicalMicros() {
+    return getTimeMicros.getAsLong();
   }
 
   public void observeTimestamp(long timestamp) {

@@ -22,6 +22,11 @@ public interface Loop {
   /** Returns a positive time for timeouts, which never decreases. It may be cached for one turn. */
   long getMonotonicMicros();
 
+  /** Like {@link #getMonotonicMicros}, but never cached: a process can pause inside a turn. */
+  default long readMonotonicMicros() {
+    return getMonotonicMicros();
+  }
+
   default long getMonotonicMs() {
     return getMonotonicMicros() / 1000;
   }

@@ -119,7 +119,7 @@ final class EarlyRelease {
   byte @Nullable [] readLatest(ShardTransaction reader, Key key) {
     UncommittedWrite write = findLatestWrite(key);
     if (write == null) {
-      return leadership.state.getData().readLatest(key);
+      return leadership.expiry.readLocked(reader.getTxnId(), key);
     }
     reader.addDependency(write.writer());
     return StoredValues.encodeValue(

@@ -21,6 +21,7 @@ final class Leadership {
   final ShardState state;
   final ReplicatedLog replica;
   final CommandLog log;
+  final ExpiryService expiry;
 
   /** The end of the slots that this leader serves. It shrinks as soon as a split is proposed. */
   int endSlot;
@@ -34,6 +35,7 @@ final class Leadership {
     this.replica = replica;
     this.log = new CommandLog(loop, replica);
     this.endSlot = state.getEndSlot();
+    this.expiry = new ExpiryService(this);
   }
 
   /**

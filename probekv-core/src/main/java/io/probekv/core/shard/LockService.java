@@ -202,8 +202,9 @@ final class LockService
         if (acquire.readsUncommitted()) {
           earlyRelease.releaseRequestedLock(key);
         }
+        LockMode mode = leadership.expiry.chooseLockMode(call.txnId(), key, acquire.mode());
         boolean isQueued =
-            table.acquire(transaction, call.waitId(), key, acquire.mode()) == AcquireResult.QUEUED;
+            table.acquire(transaction, call.waitId(), key, mode) == AcquireResult.QUEUED;
         queuedKeyCount += isQueued ? 1 : 0;
         admission.recordRequest(acquire, key, isQueued);
       }
@@ -224,7 +225,8 @@ final class LockService
         queuedKeyCount += result == AcquireResult.QUEUED ? 1 : 0;
       }
       for (Key key : conditionKeys) {
-        AcquireResult result = table.acquire(transaction, call.waitId(), key, LockMode.SHARED);
+        LockMode mode = leadership.expiry.chooseLockMode(call.txnId(), key, LockMode.SHARED);
+        AcquireResult result = table.acquire(transaction, call.waitId(), key, mode);
         queuedKeyCount += result == AcquireResult.QUEUED ? 1 : 0;
       }
     }
@@ -281,6 +283,7 @@ final class LockService
       transaction.waits.clear();
     }
     admission.releasePermit(transaction.getTxnId());
+    leadership.expiry.releaseKeys(transaction.getTxnId());
     table.releaseAll(transaction, successor);
     if (transaction.blockedReads != null) {
       transaction.blockedReads.forEach(SnapshotReader.BlockedRead::onWriterReleased);
@@ -302,10 +305,10 @@ final class LockService
     }
     byte[] stored = leadership.state.getData().readLatest(key);
     if (StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY) {
-      return Decimals.parseLong(StoredValues.decodeValue(stored, 0));
+      return Decimals.parseLong(StoredValues.decodeValue(stored));
     }
     // Adds before and after an expiry time do not commute.
-    return StoredValues.getExpiry(stored) <= leadership.clock.nextTimestamp()
+    return leadership.expiry.expireIfDue(key, StoredValues.getExpiry(stored))
         ? OptionalLong.of(0)
         : OptionalLong.empty();
   }

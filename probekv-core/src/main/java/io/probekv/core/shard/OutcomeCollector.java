@@ -97,8 +97,7 @@ final class OutcomeCollector {
 
   private boolean isRoundDue(long nowMs) {
     long outcomeCount = leadership.state.countRetainedOutcomes();
-    // Expired keys are deleted below the floor, which only a round raises.
-    return (outcomeCount > 0 || leadership.state.hasExpiringKeys())
+    return outcomeCount > 0
         && nowMs - roundStartMs
             >= (outcomeCount > URGENT_OUTCOME_COUNT ? URGENT_ROUND_PERIOD_MS : roundPeriodMs);
   }

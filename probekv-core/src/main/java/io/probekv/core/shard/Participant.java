@@ -209,13 +209,11 @@ final class Participant implements LockService.Listener {
   }
 
   private void sendValues(ShardTransaction transaction, ShardMessage.Acquire acquire) {
-    long timestamp = leadership.clock.nextTimestamp();
     ValueKinds kinds = new ValueKinds(acquire.keys().size());
     List<byte @Nullable []> values =
         environment.readValues(
             acquire,
             acquire.keys(),
-            timestamp,
             key -> kinds.recordValue(locks.getEarlyRelease().readLatest(transaction, key)));
     if (values != null) {
       environment.sendResponse(
@@ -223,7 +221,7 @@ final class Participant implements LockService.Listener {
               acquire.txnId(),
               acquire.waitId(),
               transaction.lockToken,
-              timestamp,
+              leadership.clock.nextTimestamp(),
               !transaction.dependencies.isEmpty(),
               locks.getDetector().takeBlockingNotice(transaction),
               leadership.loop.getQueueingDelayMicros(),

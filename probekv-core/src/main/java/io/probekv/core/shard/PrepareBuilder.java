@@ -1,14 +1,12 @@
 package io.probekv.core.shard;
 
 import io.probekv.core.lock.LockTable;
-import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
-import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
@@ -25,16 +23,16 @@ final class PrepareBuilder {
   private static final int MAX_LINEAR_SEARCH = 8;
 
   private final ShardMessage.Prepare request;
-  private final long timestamp;
+  private final Leadership leadership;
   private final List<Write> writes;
-  private final List<ScanEntry> replacements = new ArrayList<>(0);
+  private final List<ShardCommand.Replacement> replacements = new ArrayList<>(0);
   private final List<Key> readKeys = new ArrayList<>(0);
   private @Nullable Set<Key> writtenKeys;
   private int payloadBytes;
 
-  PrepareBuilder(ShardMessage.Prepare request, long timestamp) {
+  PrepareBuilder(ShardMessage.Prepare request, Leadership leadership) {
     this.request = request;
-    this.timestamp = timestamp;
+    this.leadership = leadership;
     this.writes = new ArrayList<>(request.writes().size());
   }
 
@@ -42,12 +40,12 @@ final class PrepareBuilder {
    * Evaluates the conditions, and the adds that escrow did not grant. Returns why one fails, or
    * null.
    */
-  @Nullable String resolveWrites(
-      ShardTransaction transaction, LockTable<ShardTransaction> table, ShardData data) {
+  @Nullable String resolveWrites(ShardTransaction transaction, LockTable<ShardTransaction> table) {
     for (Condition condition : request.conditions()) {
       String violation =
           condition.findViolation(
-              StoredValues.decodeValue(data.readLatest(condition.key()), timestamp));
+              StoredValues.decodeValue(
+                  leadership.expiry.readLocked(request.txnId(), condition.key())));
       if (violation != null) {
         return violation;
       }
@@ -56,7 +54,7 @@ final class PrepareBuilder {
       payloadBytes += write.getSizeBytes();
       if (write instanceof Write.Add add
           && table.getHeldMode(transaction, add.key()) == LockMode.EXCLUSIVE) {
-        String failure = resolveAdd(add, data.readLatest(add.key()));
+        String failure = resolveAdd(add, leadership.expiry.readLocked(request.txnId(), add.key()));
         if (failure != null) {
           return failure;
         }
@@ -93,7 +91,8 @@ final class PrepareBuilder {
         request.txnId(),
         request.options().age(),
         request.startTimestamp(),
-        timestamp,
+        leadership.clock.nextTimestamp(),
+        leadership.expiry.readPrepareTime(writes),
         request.participants(),
         writes,
         replacements,
@@ -102,16 +101,16 @@ final class PrepareBuilder {
   }
 
   private @Nullable String resolveAdd(Write.Add add, byte @Nullable [] stored) {
-    byte[] value = StoredValues.decodeValue(stored, timestamp);
+    byte[] value = StoredValues.decodeValue(stored);
     String violation = add.findViolation(value);
     if (violation != null) {
       return violation;
     }
     replacements.add(
-        new ScanEntry(
+        new ShardCommand.Replacement(
             add.key(),
             Decimals.formatLong(Decimals.parseLong(value).orElseThrow() + add.delta()),
-            value == null ? StoredValues.NO_EXPIRY : StoredValues.getExpiry(stored)));
+            StoredValues.getExpiry(stored)));
     return null;
   }
 

@@ -4,6 +4,7 @@ import io.probekv.core.lock.LockTable;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
 import io.probekv.core.runtime.Interval;
+import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
@@ -25,6 +26,9 @@ public final class Shard implements StateMachine {
   private static final long MAX_DIRTY_BYTES = 64 << 20;
 
   private static final long MIN_BACKLOG_BYTES = 1 << 20;
+
+  /** An expired key is deleted this much later, so that open snapshots can still read it. */
+  private static final int SWEEP_AGE_SECONDS = 10;
 
   private final int id;
   private final ShardEnvironment environment;
@@ -73,8 +77,9 @@ public final class Shard implements StateMachine {
 
   /** Returns the value that this replica has applied for {@code key}, without any isolation. */
   public byte @Nullable [] readAppliedValue(Key key) {
+    ShardData data = state.getData();
     return StoredValues.decodeValue(
-        state.getData().readLatest(key), environment.clock.nextTimestamp());
+        data.getExpiryHistory().getLatest().filterExpired(key, data.readLatest(key)));
   }
 
   /**
@@ -127,7 +132,7 @@ public final class Shard implements StateMachine {
   @Override
   public void onLeadershipGained() {
     environment.clock.observeTimestamp(state.getCeiling());
-    state.setKeepsHistory(true);
+    state.setLeading(true);
     leader = new ShardLeader(new Leadership(id, environment, state, log));
     searches.announceLeadership();
   }
@@ -147,7 +152,7 @@ public final class Shard implements StateMachine {
       leader.close();
       leader = null;
     }
-    state.setKeepsHistory(false);
+    state.setLeading(false);
   }
 
   @Override
@@ -222,7 +227,7 @@ public final class Shard implements StateMachine {
       leader.tick();
     }
     if (sweepInterval.tryStart(environment.loop.getMonotonicMs()) && !isBacklogged()) {
-      state.sweepExpiredKeys();
+      state.sweepExpiredKeys(environment.clockHistory.getTimestamp(SWEEP_AGE_SECONDS));
     }
   }
 }

@@ -47,16 +47,13 @@ final class ShardEnvironment {
     byte @Nullable [] readKey(Key key) throws E;
   }
 
-  /**
-   * Returns the values of {@code keys} at {@code timestamp}, or null after rejecting {@code call}
-   * for their size.
-   */
+  /** Returns the values of {@code keys}, or null after rejecting {@code call} for their size. */
   <E extends Exception> @Nullable List<byte @Nullable []> readValues(
-      ShardMessage.Call call, List<Key> keys, long timestamp, KeyReader<E> reader) throws E {
+      ShardMessage.Call call, List<Key> keys, KeyReader<E> reader) throws E {
     List<byte @Nullable []> values = new ArrayList<>(keys.size());
     long totalBytes = 0;
     for (Key key : keys) {
-      byte[] value = StoredValues.decodeValue(reader.readKey(key), timestamp);
+      byte[] value = StoredValues.decodeValue(reader.readKey(key));
       int valueBytes = value == null ? 0 : value.length;
       totalBytes += valueBytes;
       if (totalBytes > Limits.MAX_REPLY_BYTES) {

@@ -51,7 +51,8 @@ public final class ShardHost {
         new Shard(
             shardId,
             environment,
-            new ShardState(shardId, store, cache, environment.clock),
+            new ShardState(
+                shardId, store, cache, environment.clock, environment.loop::readMonotonicMicros),
             log,
             () -> shards.remove(shardId));
     shards.put(shardId, shard);

@@ -111,6 +111,7 @@ final class ShardLeader {
     collector.tick();
     splitter.tick();
     snapshots.expireReads();
+    leadership.expiry.tick();
     leadership.log.flushIdleCommands();
   }
 

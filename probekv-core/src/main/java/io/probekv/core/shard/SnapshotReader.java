@@ -1,6 +1,8 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.shard.data.SnapshotTooOldException;
+import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
@@ -26,14 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotReader {
   /**
-   * How far the ceiling leads the wall clock. A new leader's clock may jump by this much, and keys
-   * then expire that much early.
-   */
-  private static final long CEILING_LEAD_MICROS = 150_000;
-
-  /**
-   * Its lead over a clock that is already ahead of the wall clock, where repeated jumps would add
-   * up.
+   * How far the ceiling leads a timestamp that is already ahead of the physical time. A new
+   * leader's clock jumps to the ceiling, and repeated full leads would add up.
    */
   private static final long MIN_CEILING_LEAD_MICROS = 50_000;
 
@@ -91,6 +87,7 @@ final class SnapshotReader {
     this.leadership = leadership;
     this.environment = leadership.environment;
     this.locks = locks;
+    leadership.expiry.setCutoffListener(this::wakeCeilingWaiters);
   }
 
   void readSnapshot(ShardMessage.ReadSnapshot read) {
@@ -108,10 +105,14 @@ final class SnapshotReader {
                 read.keys(),
                 Long.MAX_VALUE,
                 () -> {
+                  if (!checkSlot(read, Leadership.getMaxSlot(read.keys()))) {
+                    return;
+                  }
+                  expireDueKeys(read.keys());
                   long timestamp = leadership.clock.nextTimestamp();
                   if (read.mode() == ShardMessage.SnapshotMode.READ_LATEST) {
                     readKeysAt(read, timestamp);
-                  } else if (checkSlot(read, Leadership.getMaxSlot(read.keys()))) {
+                  } else {
                     completeCall(read, timestamp, List.of());
                   }
                 }));
@@ -222,7 +223,6 @@ final class SnapshotReader {
                         environment.readValues(
                             read,
                             read.keys(),
-                            timestamp,
                             key -> leadership.state.getData().readAt(key, timestamp));
                     if (values != null) {
                       completeCall(read, timestamp, values);
@@ -295,25 +295,42 @@ final class SnapshotReader {
     read.awaitLastWriter();
   }
 
+  /** Expires those of {@code keys} that are due; all due keys if it is empty, as for a scan. */
+  private void expireDueKeys(List<Key> keys) {
+    if (keys.isEmpty()) {
+      leadership.expiry.proposeCutoff();
+    } else if (leadership.state.mayHaveDueKeys()) {
+      for (Key key : keys) {
+        leadership.expiry.expireIfDue(
+            key, StoredValues.getExpiry(leadership.state.getData().readLatest(key)));
+      }
+    }
+  }
+
+  private void wakeCeilingWaiters() {
+    List<Runnable> waiters = ceilingWaiters;
+    ceilingWaiters = new ArrayList<>();
+    waiters.forEach(Runnable::run);
+  }
+
+  /** Waits until the applied log fixes the ceiling and the expiry cutoff for {@code timestamp}. */
   private void awaitCeiling(ShardMessage.Call call, long timestamp, Runnable continuation) {
     long ceiling = leadership.state.getCeiling();
     long leadMicros =
         Math.max(
             MIN_CEILING_LEAD_MICROS,
-            leadership.loop.getWallClockMicros() + CEILING_LEAD_MICROS - timestamp);
+            leadership.clock.getPhysicalMicros() + HybridClock.MAX_LEAD_MICROS - timestamp);
     // Raising it at half of the lead keeps a steady stream of reads from ever waiting.
     if (!raisingCeiling && ceiling < timestamp + leadMicros / 2) {
       raisingCeiling = true;
       leadership.log.appendCommand(
           new ShardCommand.RaiseCeiling(timestamp + leadMicros),
           () -> {
-            List<Runnable> waiters = ceilingWaiters;
-            ceilingWaiters = new ArrayList<>();
             raisingCeiling = false;
-            waiters.forEach(Runnable::run);
+            wakeCeilingWaiters();
           });
     }
-    if (timestamp <= ceiling) {
+    if (timestamp <= ceiling && leadership.expiry.isAppliedUpTo(timestamp)) {
       continuation.run();
     } else if (ceilingWaiters.size() < MAX_CEILING_WAITERS) {
       ceilingWaiters.add(() -> awaitCeiling(call, timestamp, continuation));

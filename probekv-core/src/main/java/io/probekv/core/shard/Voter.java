@@ -62,8 +62,8 @@ final class Voter {
   /** Logs {@code request}, whose locks are all granted. */
   void logPrepare(ShardTransaction transaction, ShardMessage.Prepare request) {
     leadership.clock.observeTimestamp(request.startTimestamp());
-    PrepareBuilder builder = new PrepareBuilder(request, leadership.clock.nextTimestamp());
-    String failure = builder.resolveWrites(transaction, locks.getTable(), state.getData());
+    PrepareBuilder builder = new PrepareBuilder(request, leadership);
+    String failure = builder.resolveWrites(transaction, locks.getTable());
     if (failure != null) {
       refusePrepare(request, LockService.createDecline(transaction, failure));
       return;

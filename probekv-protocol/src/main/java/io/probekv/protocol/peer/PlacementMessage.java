@@ -76,19 +76,10 @@ public sealed interface PlacementMessage extends PeerMessage {
   @Tag(168)
   record ForwardedReply(@Fixed long requestId, Reply reply) implements PlacementMessage {}
 
-  /** Asks for the receiver's wall clock. {@code sentAtMicros} is the sender's monotonic time. */
+  /** The sender's cluster time or, unless that {@code isSet}, its wall clock. */
   @Tag(172)
-  record ClockQuery(int loopIndex, @Fixed long nonce, long sentAtMicros)
+  record ClockReading(@Fixed long timeMicros, boolean isSet, boolean requestsReply)
       implements PlacementMessage {}
-
-  /** The answer to a {@link ClockQuery}. */
-  @Tag(173)
-  record ClockReply(ClockQuery query, @Fixed long wallClockMicros) implements PlacementMessage {
-    @Override
-    public int getRoutingKey() {
-      return query.loopIndex();
-    }
-  }
 
   /**
    * An instruction of the placement leader to a group's leader. A stale or repeated one is

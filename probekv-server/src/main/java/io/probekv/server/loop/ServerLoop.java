@@ -163,7 +163,16 @@ public final class ServerLoop implements Loop, Executor {
   @Override
   public long getMonotonicMicros() {
     beginTurn();
-    return (turnStartNanos - START_NANOS) / 1000 + TimeUnit.DAYS.toMicros(1);
+    return toMonotonicMicros(turnStartNanos);
+  }
+
+  @Override
+  public long readMonotonicMicros() {
+    return toMonotonicMicros(System.nanoTime());
+  }
+
+  private static long toMonotonicMicros(long nanoTime) {
+    return (nanoTime - START_NANOS) / 1000 + TimeUnit.DAYS.toMicros(1);
   }
 
   @Override

@@ -7,7 +7,6 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
@@ -139,19 +138,6 @@ final class CommitRecoveryTest extends TwoShardFixture {
     simulator.runForMs(FORGET_MS);
 
     assertThat(getStats(1).retainedOutcomeCount()).isZero();
-  }
-
-  @Test
-  void ceilingAtWhichNextLeaderStartsExpiresNoKeyMoreThan150MsEarly() {
-    long ttlMs = 5000;
-    commitWrite(observer, new Write.Put(firstKey, new byte[] {'1'}, ttlMs));
-    // The next leader's wall clock then stands where it would after an immediate transfer.
-    getLeader(1).setClockSkewMs(ttlMs - 200);
-    cluster.awaitReply(
-        observer.openConnection(0).sendRequest(new TxnRequest.Get(List.of(firstKey))));
-    replaceLeader(1);
-
-    assertThat(readBothKeys()).containsExactly("1", null);
   }
 
   @Test

@@ -45,7 +45,7 @@ abstract class TwoShardFixture {
 
   /** Any clock skew that a test sets reaches the hybrid clocks. */
   TwoShardFixture() {
-    this(NodeSettings.DEFAULT.withUnlimitedClockLead());
+    this(NodeSettings.DEFAULT.withUnsynchronizedClocks());
   }
 
   TwoShardFixture(NodeSettings settings) {

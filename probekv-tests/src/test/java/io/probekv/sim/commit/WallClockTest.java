@@ -9,12 +9,14 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.SimTransaction;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Wall clocks that are wrong by years, under the default limit on a clock's lead. */
+/** Wall clocks that are wrong by years, with the default synchronization of hybrid clocks. */
 class WallClockTest extends TwoShardFixture {
   private static final long HOUR_MS = 3_600_000;
   private static final long TEN_YEARS_MS = 10 * 365 * 24 * HOUR_MS;
@@ -47,12 +49,10 @@ class WallClockTest extends TwoShardFixture {
     getLeader(1).setClockSkewMs(TEN_YEARS_MS);
 
     assertKeyExpiresOnTime(getLeader(1));
-    assertThat(getLeader(1).getProcess().getMeters().counter("probekv.clock.rejections").count())
-        .isPositive();
   }
 
   @Test
-  void serversOfOneZoneDoNotConfirmEachOthersClocks() {
+  void clocksOfOneZoneYearsAheadDeleteNoExpiringKey() {
     commitWrite(observer, createExpiringPut(firstKey, HOUR_MS));
 
     runWithClockAhead(
@@ -92,22 +92,59 @@ class WallClockTest extends TwoShardFixture {
   }
 
   @Test
-  void stepOfAllClocksIsAdoptedBeforeTheNextWrite() {
+  void stepOfAllClocksChangesNoLifetime() {
     commitWrite(observer, createExpiringPut(secondKey, HOUR_MS));
+    commitWrite(observer, createExpiringPut(firstKey, 5000));
     cluster.getServers().forEach(server -> server.setClockSkewMs(2 * HOUR_MS));
 
-    assertKeyExpiresOnTime(getLeader(1));
+    simulator.runForMs(4800);
+    assertThat(readBothKeys()).containsExactly("1", "1");
+    simulator.runForMs(400);
+    assertThat(readBothKeys()).containsExactly(null, "1");
   }
 
   @Test
-  void leaderServesAfterItsFirstClockQueriesAreLost() {
-    Runnable resumeQueries = holdMessages(PlacementMessage.ClockQuery.class::isInstance);
-    getLeader(1).setClockSkewMs(TEN_YEARS_MS);
-    simulator.runForMs(1000);
-    resumeQueries.run();
+  void restartedServersServeAfterTheirFirstClockReadingsAreLost() {
+    Runnable resumeReadings = holdMessages(PlacementMessage.ClockReading.class::isInstance);
+    restartServers(cluster.getServers());
+    resumeReadings.run();
 
     assertThat(heldMessages).isNotEmpty();
     assertKeyExpiresOnTime(observer);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-3600000, 0", "-400, 0", "400, 0", "3600000, 0",
+    "-3600000, 1", "-400, 1", "400, 1", "3600000, 1",
+    "-3600000, 2", "-400, 2", "400, 2", "3600000, 2"
+  })
+  void snapshotNeverSeesOnlyTheLaterOfTwoWritesFiveMsApart(long skewMs, int restartedShardCount) {
+    List<SimServer> skewed = new ArrayList<>(listFollowers(2));
+    skewed.add(getLeader(2));
+    skewed.forEach(server -> server.setClockSkewMs(skewMs));
+    restartServers(
+        List.of(List.<SimServer>of(), skewed, cluster.getServers()).get(restartedShardCount));
+    simulator.runForMs(200);
+
+    for (int round = 1; round <= 4; round++) {
+      int earlierShardId = 1 + round % 2;
+      List<Key> keys = round % 2 == 0 ? List.of(firstKey, secondKey) : List.of(secondKey, firstKey);
+      SimServer laterLeader = getLeader(3 - earlierShardId);
+      commitWrite(getLeader(earlierShardId), createAdd(keys.get(0), 1));
+      simulator.runForMs(5);
+      commitWrite(laterLeader, createAdd(keys.get(1), 1));
+      SimTransaction snapshot = beginSnapshot(laterLeader);
+
+      assertThat(awaitValues(snapshot.readKeys(keys.get(1)))).containsExactly("" + round);
+      assertThat(awaitValues(snapshot.readKeys(keys.get(0)))).containsExactly("" + round);
+    }
+  }
+
+  private void restartServers(List<SimServer> servers) {
+    servers.forEach(SimServer::kill);
+    servers.forEach(SimServer::start);
+    cluster.waitUntilHealthy();
   }
 
   private void runWithClockAhead(List<SimServer> servers, boolean restartsServers) {

@@ -37,9 +37,11 @@ final class FaultSimulation {
 
     SimLoad load = new SimLoad(cluster);
     FaultSchedule schedule = new FaultSchedule(cluster, load, coverage);
+    ExpiryLoad expiryLoad = new ExpiryLoad(cluster, coverage);
     schedule.runFaults();
     cluster.waitUntilHealthy();
     Attempt finalRead = load.checkHistory();
+    expiryLoad.checkKeysExpire();
     EndChecks checks = new EndChecks(cluster);
     cluster.waitUntilResolved("leak", LEAK_TIMEOUT_MS, checks::findLeak);
     cluster.waitUntilResolved(
@@ -74,11 +76,11 @@ final class FaultSimulation {
             : new PlacementSettings(3000, 1000, 500, random.nextBoolean());
     // A cache of a few entries makes reads go to the store.
     long cacheBytes = simulator.drawElement(List.of(4L << 10, 64L << 10, 16L << 20));
-    // The limit on a clock's lead would hide most forward jumps from the commit protocol.
+    // Synchronization would hide the wall clocks' errors from the commit protocol.
     NodeSettings node =
         Math.floorMod(simulator.getSeed(), 8) < 4
             ? NodeSettings.DEFAULT
-            : NodeSettings.DEFAULT.withUnlimitedClockLead();
+            : NodeSettings.DEFAULT.withUnsynchronizedClocks();
     return new SimCluster.Settings(
         simulator.drawElement(List.of(3, 3, 3, 4, 5, 6)),
         random.nextInt(1, 6),

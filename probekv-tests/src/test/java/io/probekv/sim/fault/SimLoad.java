@@ -148,6 +148,12 @@ public final class SimLoad {
   }
 
   private SimConnection openConnection() {
+    return openConnection(cluster);
+  }
+
+  /** Connects to a random loop of a random member, which may be down. */
+  static SimConnection openConnection(SimCluster cluster) {
+    Simulator simulator = cluster.getSimulator();
     ClusterMap map = cluster.getMap();
     List<SimServer> members =
         cluster.getServers().stream()

@@ -45,13 +45,10 @@ public final class ExpirySweeper {
     earliestExpiryInPass = Math.min(earliestExpiryInPass, expiry);
   }
 
-  /**
-   * Examines the next keys of {@code range}, and deletes those that expired before {@code
-   * timestamp}.
-   */
-  public void sweepKeys(KeyRange range, long timestamp) {
+  /** Examines the next keys of {@code range}, and deletes those that expired by {@code cutoff}. */
+  public void sweepKeys(KeyRange range, ExpiryCutoff cutoff) {
     if (cursor == null) {
-      if (earliestExpiry >= timestamp) {
+      if (earliestExpiry > cutoff.shardTime()) {
         return;
       }
       earliestExpiryInPass = NEVER;
@@ -61,7 +58,7 @@ public final class ExpirySweeper {
     remainingStepBytes = BYTES_PER_STEP;
     if (Arrays.compareUnsigned(remaining.start(), remaining.end()) < 0) {
       try (StoreView view = store.openView()) {
-        view.scan(remaining, (storeKey, stored) -> visitKey(storeKey, stored, timestamp));
+        view.scan(remaining, (storeKey, stored) -> visitKey(storeKey, stored, cutoff));
       }
     }
     if (cursor == null) {
@@ -69,19 +66,19 @@ public final class ExpirySweeper {
     }
   }
 
-  private boolean visitKey(byte[] storeKey, byte[] stored, long timestamp) {
+  private boolean visitKey(byte[] storeKey, byte[] stored, ExpiryCutoff cutoff) {
     if (remainingStepBytes <= 0) {
       cursor = storeKey;
       return false;
     }
     remainingStepBytes -= storeKey.length + stored.length;
     long expiry = StoredValues.getExpiry(stored);
-    if (expiry >= timestamp) {
-      recordExpiry(expiry);
-    } else if (expiry != StoredValues.NO_EXPIRY) {
+    if (expiry != StoredValues.NO_EXPIRY) {
       Key key = StoreKeys.decodeDataKey(storeKey);
-      if (StoredValues.getExpiry(data.peekLatest(key)) == expiry) {
-        data.putValue(key, null, expiry, false);
+      if (!cutoff.isExpired(key, expiry)) {
+        recordExpiry(expiry);
+      } else if (StoredValues.getExpiry(data.peekLatest(key)) == expiry) {
+        data.putValue(key, null, cutoff.timestamp(), false);
       }
     }
     return true;

@@ -26,13 +26,13 @@ public final class PinnedSnapshot {
 
   private final StoreView view;
   private final NavigableMap<byte[], Optional<byte[]>> earlierValues;
-  private final long timestamp;
+  private final ExpiryCutoff cutoff;
 
   PinnedSnapshot(
-      StoreView view, NavigableMap<byte[], Optional<byte[]>> earlierValues, long timestamp) {
+      StoreView view, NavigableMap<byte[], Optional<byte[]>> earlierValues, ExpiryCutoff cutoff) {
     this.view = view;
     this.earlierValues = earlierValues;
-    this.timestamp = timestamp;
+    this.cutoff = cutoff;
   }
 
   /**
@@ -117,9 +117,14 @@ public final class PinnedSnapshot {
         return false;
       }
       visitedBytes += storeKey.length + (stored == null ? 0 : stored.length);
-      byte[] value = StoredValues.decodeValue(stored, timestamp);
+      byte[] value = StoredValues.decodeValue(cutoff.filterExpired(key, stored));
       if (value != null) {
-        entries.add(new ScanEntry(key, value, StoredValues.getExpiry(stored)));
+        entries.add(
+            new ScanEntry(
+                key,
+                value,
+                StoredValues.computeTtlMs(stored, cutoff.shardTime()),
+                StoredValues.getKind(stored)));
       }
       return true;
     }

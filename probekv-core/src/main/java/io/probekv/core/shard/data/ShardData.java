@@ -25,6 +25,7 @@ public final class ShardData {
 
   private final VersionCache cache;
   private final Store store;
+  private final ExpiryHistory expiryHistory;
 
   /** Versions before this position belong to an earlier replica of the same slots. */
   private final long firstValidPosition;
@@ -41,7 +42,8 @@ public final class ShardData {
   private long firstCheckpointPosition = NO_LIMIT;
   private long dirtyBytes;
 
-  public ShardData(VersionCache cache, Store store, long openTimestamp) {
+  public ShardData(VersionCache cache, Store store, long openTimestamp, ExpiryCutoff cutoff) {
+    this.expiryHistory = new ExpiryHistory(cutoff);
     this.cache = cache;
     this.store = store;
     this.openTimestamp = openTimestamp;
@@ -49,6 +51,11 @@ public final class ShardData {
     cache.addEvictionLimit(evictionLimit);
   }
 
+  public ExpiryHistory getExpiryHistory() {
+    return expiryHistory;
+  }
+
+  /** Returns the newest value, even if it has expired. */
   public byte @Nullable [] readLatest(Key key) {
     return cache.getVersion(loadNewest(key)).copyValue();
   }
@@ -61,7 +68,9 @@ public final class ShardData {
         : store.get(StoreKeys.encodeDataKey(key));
   }
 
-  /** Returns the result of exactly the applied commits at or before {@code timestamp}. */
+  /**
+   * Returns the result of exactly the applied commits and cutoffs at or before {@code timestamp}.
+   */
   public byte @Nullable [] readAt(Key key, long timestamp) throws SnapshotTooOldException {
     Version version = cache.getVersion(loadNewest(key));
     requireHistory(timestamp);
@@ -79,7 +88,7 @@ public final class ShardData {
     }
     return hasVisibleAdds
         ? StoredValues.addDelta(version.copyValue(), visibleDelta)
-        : version.copyValue();
+        : expiryHistory.filterExpired(key, version.copyValue(), timestamp);
   }
 
   /**
@@ -148,6 +157,7 @@ public final class ShardData {
   public PinnedSnapshot pinSnapshot(long timestamp, int firstSlot, int endSlot)
       throws SnapshotTooOldException {
     requireHistory(timestamp);
+    ExpiryCutoff cutoff = expiryHistory.getCutoffAt(timestamp);
     Set<Key> changedKeys = new LinkedHashSet<>();
     cache.forEachVersionAfter(
         timestamp,
@@ -160,7 +170,7 @@ public final class ShardData {
     for (Key key : changedKeys) {
       earlierValues.put(StoreKeys.encodeDataKey(key), Optional.ofNullable(readAt(key, timestamp)));
     }
-    return new PinnedSnapshot(store.openView(), earlierValues, timestamp);
+    return new PinnedSnapshot(store.openView(), earlierValues, cutoff);
   }
 
   public void close() {

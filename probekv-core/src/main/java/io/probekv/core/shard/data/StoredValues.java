@@ -1,14 +1,15 @@
 package io.probekv.core.shard.data;
 
 import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.ValueKind;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored form of a value: a flag byte, an expiry time if the flag's lowest bit is set, then the
- * user's bytes. The other seven bits are the code of the value's kind.
+ * The stored form of a value: a flag byte, an expiry time in shard time if the flag's lowest bit is
+ * set, then the user's bytes. The other seven bits are the code of the value's kind.
  */
 public final class StoredValues {
   /** The expiry time of a value that never expires. */
@@ -44,26 +45,29 @@ public final class StoredValues {
         : ByteBuffer.wrap(stored).getLong(1);
   }
 
-  /**
-   * Returns the user's bytes, or null if the value is missing or has expired by {@code timestamp}.
-   */
-  public static byte @Nullable [] decodeValue(byte @Nullable [] stored, long timestamp) {
-    if (stored == null) {
-      return null;
-    }
+  /** Returns the user's bytes, or null for a missing value. */
+  public static byte @Nullable [] decodeValue(byte @Nullable [] stored) {
+    return stored == null
+        ? null
+        : Arrays.copyOfRange(
+            stored, (stored[0] & EXPIRY_FLAG) == 0 ? 1 : 1 + Long.BYTES, stored.length);
+  }
+
+  /** Returns the lifetime that an unexpired value has at {@code shardTime}, or 0 for no limit. */
+  public static long computeTtlMs(byte @Nullable [] stored, long shardTime) {
     long expiry = getExpiry(stored);
-    if (expiry == NO_EXPIRY) {
-      return Arrays.copyOfRange(stored, 1, stored.length);
-    }
-    return expiry <= timestamp ? null : Arrays.copyOfRange(stored, 1 + Long.BYTES, stored.length);
+    return expiry == NO_EXPIRY
+        ? 0
+        : Math.max(1, Math.min(Limits.MAX_TTL_MS, (expiry - shardTime + 999) / 1000));
   }
 
   /**
-   * Applies a logged add. A leader logs one for a value with an expiry time only after that time,
+   * Applies a logged add. A leader logs one for a value with an expiry time only after its cutoff,
    * so such a value counts as 0 whether or not this replica has deleted it yet.
    */
   static byte[] addDelta(byte @Nullable [] stored, long delta) {
-    long counter = Decimals.parseLong(decodeValue(stored, Long.MAX_VALUE)).orElseThrow();
+    long counter =
+        getExpiry(stored) != NO_EXPIRY ? 0 : Decimals.parseLong(decodeValue(stored)).orElseThrow();
     return encodeValue(Decimals.formatLong(counter + delta), NO_EXPIRY, ValueKind.PLAIN);
   }
 

@@ -1,7 +1,7 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
@@ -9,9 +9,14 @@ import io.probekv.protocol.peer.Vote;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Reads the log entries and metadata of disk format 1. These declarations must never change. */
+/**
+ * Reads the log entries and metadata of disk format 1. These declarations must never change.
+ *
+ * <p>Format 1 measured expiry in timestamps, so the shard time continues from the last one stored.
+ */
 final class Format1 {
   private static final int VERSION = 1;
   private static final Codec<Batch> BATCH_CODEC = Codec.of(Batch.class);
@@ -54,6 +59,7 @@ final class Format1 {
           txnId,
           age,
           startTimestamp,
+          timestamp,
           timestamp,
           participants,
           writes.stream().map(KeyWrite::upgrade).toList(),
@@ -143,8 +149,8 @@ final class Format1 {
   }
 
   private record Replacement(Key key, byte[] value, long expiry) {
-    ScanEntry upgrade() {
-      return new ScanEntry(key, value, expiry);
+    ShardCommand.Replacement upgrade() {
+      return new ShardCommand.Replacement(key, value, expiry);
     }
   }
 
@@ -156,20 +162,41 @@ final class Format1 {
   }
 
   static ShardCommand.Batch decodeBatch(byte[] entry) {
-    return new ShardCommand.Batch(
-        BATCH_CODEC.decode(entry).commands().stream().map(Command::upgrade).toList());
+    List<ShardCommand> commands = new ArrayList<>();
+    long timestamp = 0;
+    for (Command command : BATCH_CODEC.decode(entry).commands()) {
+      commands.add(command.upgrade());
+      if (command instanceof Prepare prepare) {
+        timestamp = Math.max(timestamp, prepare.timestamp());
+      } else if (command instanceof RaiseCeiling raise) {
+        timestamp = Math.max(timestamp, raise.timestamp());
+      } else if (command instanceof RaiseFloor raise) {
+        timestamp = Math.max(timestamp, raise.timestamp());
+      }
+    }
+    if (timestamp != 0) {
+      commands.add(new ShardCommand.Expire(createCutoff(timestamp)));
+    }
+    return new ShardCommand.Batch(commands);
+  }
+
+  private static ExpiryCutoff createCutoff(long timestamp) {
+    return new ExpiryCutoff(timestamp, timestamp, List.of());
   }
 
   static ShardMetadata decodeMetadata(byte[] bytes) {
     Metadata metadata = METADATA_CODEC.decode(bytes);
+    long timestamp = Math.max(metadata.maxTimestamp(), metadata.ceiling());
     return new ShardMetadata(
         ShardMetadata.FORMAT_VERSION,
         metadata.firstSlot(),
         metadata.endSlot(),
         metadata.floor(),
         metadata.ceiling(),
-        metadata.maxTimestamp(),
+        timestamp,
         metadata.forgottenTimestamp(),
+        Math.max(timestamp, ShardClock.INITIAL_TIME),
+        createCutoff(timestamp),
         metadata.earliestExpiry(),
         metadata.prepares().stream().map(Prepare::upgrade).toList(),
         metadata.unloggedOutcomes().stream().map(Outcome::upgrade).toList(),

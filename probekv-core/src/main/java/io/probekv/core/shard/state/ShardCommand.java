@@ -1,7 +1,7 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.Vote;
@@ -35,8 +35,9 @@ public sealed interface ShardCommand {
    * This shard's part of a transaction.
    *
    * @param timestamp the shard's clock when it had granted every lock
+   * @param shardTime where the TTLs of {@code writes} start, or {@link #NO_SHARD_TIME} without any
    * @param writes puts and deletes under exclusive locks, and adds under add locks
-   * @param replacements the results of adds under exclusive locks, which keep the key's expiry time
+   * @param replacements the results of adds under exclusive locks
    * @param readKeys keys that are locked and not written
    * @param dependencies earlier prepares whose writes it read or replaces; it commits only after
    *     them
@@ -47,12 +48,15 @@ public sealed interface ShardCommand {
       @Fixed long age,
       @Fixed long startTimestamp,
       @Fixed long timestamp,
+      long shardTime,
       int[] participants,
       List<Write> writes,
-      List<ScanEntry> replacements,
+      List<Replacement> replacements,
       List<Key> readKeys,
       List<TxnId> dependencies)
       implements ShardCommand {
+    public static final long NO_SHARD_TIME = 0;
+
     /** Returns whether applying this record commits the transaction. */
     public boolean isCommit() {
       return participants.length == 1 && dependencies.isEmpty();
@@ -69,6 +73,7 @@ public sealed interface ShardCommand {
           age,
           startTimestamp,
           Math.max(timestamp, commitTimestamp + 1),
+          shardTime,
           participants,
           writes,
           replacements,
@@ -76,6 +81,9 @@ public sealed interface ShardCommand {
           remaining);
     }
   }
+
+  /** A counter's new value, and the expiry time that it keeps. */
+  record Replacement(Key key, byte[] value, long expiry) {}
 
   /** The commit timestamp of a prepared transaction, or {@code ShardMessage.ABORTED}. */
   @Tag(1)
@@ -108,4 +116,8 @@ public sealed interface ShardCommand {
   /** Moves the slots from {@code splitSlot} on, in which nothing is locked, to a new shard. */
   @Tag(6)
   record Split(int splitSlot, int childShardId) implements ShardCommand {}
+
+  /** Expires the keys that {@code cutoff} covers. */
+  @Tag(7)
+  record Expire(ExpiryCutoff cutoff) implements ShardCommand {}
 }

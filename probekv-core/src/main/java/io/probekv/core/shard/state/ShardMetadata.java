@@ -1,5 +1,6 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreWriter;
@@ -16,6 +17,8 @@ record ShardMetadata(
     long ceiling,
     long maxTimestamp,
     long forgottenTimestamp,
+    long shardTime,
+    ExpiryCutoff cutoff,
     long earliestExpiry,
     List<ShardCommand.Prepare> prepares,
     List<ShardCommand.Outcome> unloggedOutcomes,
@@ -38,7 +41,13 @@ record ShardMetadata(
 
   /** Returns the metadata of a shard that has taken part in no transaction. */
   static ShardMetadata createInitial(
-      int firstSlot, int endSlot, long ceiling, long maxTimestamp, long earliestExpiry) {
+      int firstSlot,
+      int endSlot,
+      long ceiling,
+      long maxTimestamp,
+      long shardTime,
+      ExpiryCutoff cutoff,
+      long earliestExpiry) {
     return new ShardMetadata(
         FORMAT_VERSION,
         firstSlot,
@@ -47,6 +56,8 @@ record ShardMetadata(
         ceiling,
         maxTimestamp,
         0,
+        shardTime,
+        cutoff,
         earliestExpiry,
         List.of(),
         List.of(),

@@ -1,6 +1,7 @@
 package io.probekv.core.shard.state;
 
 import io.probekv.core.runtime.HybridClock;
+import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.core.shard.data.ExpirySweeper;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.StoredValues;
@@ -11,7 +12,6 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ public final class ShardState {
 
   private final int shardId;
   private final HybridClock clock;
+  private final ShardClock shardClock;
   private final ShardData data;
   private final ExpirySweeper sweeper;
   private final OutcomeLedger ledger;
@@ -55,11 +57,16 @@ public final class ShardState {
   private long maxTimestamp;
   private long earliestDirtyExpiry = ExpirySweeper.NEVER;
   private long earliestCheckpointExpiry = ExpirySweeper.NEVER;
-  private boolean keepsHistory;
+  private boolean isLeading;
   private long commitCount;
   private long writtenBytes;
 
-  public ShardState(int shardId, Store store, VersionCache cache, HybridClock clock) {
+  public ShardState(
+      int shardId,
+      Store store,
+      VersionCache cache,
+      HybridClock clock,
+      LongSupplier readMonotonicMicros) {
     ShardMetadata metadata = ShardMetadata.readFrom(store, shardId);
     this.shardId = shardId;
     this.clock = clock;
@@ -67,7 +74,8 @@ public final class ShardState {
     endSlot = metadata.endSlot();
     floor = metadata.floor();
     ceiling = metadata.ceiling();
-    data = new ShardData(cache, store, metadata.maxTimestamp());
+    shardClock = new ShardClock(readMonotonicMicros, metadata.shardTime());
+    data = new ShardData(cache, store, metadata.maxTimestamp(), metadata.cutoff());
     sweeper = new ExpirySweeper(store, data, metadata.earliestExpiry());
     ledger = new OutcomeLedger(store, shardId, metadata.forgottenTimestamp());
     observeTimestamp(metadata.maxTimestamp());
@@ -84,7 +92,14 @@ public final class ShardState {
   /** Returns the stored state of an empty shard. */
   public static StoreBatch createInitialState(int shardId, int firstSlot, int endSlot) {
     return writer ->
-        ShardMetadata.createInitial(firstSlot, endSlot, 0, 0, ExpirySweeper.NEVER)
+        ShardMetadata.createInitial(
+                firstSlot,
+                endSlot,
+                0,
+                0,
+                ShardClock.INITIAL_TIME,
+                ExpiryCutoff.INITIAL,
+                ExpirySweeper.NEVER)
             .writeTo(writer, shardId);
   }
 
@@ -132,12 +147,27 @@ public final class ShardState {
     return getEarliestExpiry() != ExpirySweeper.NEVER;
   }
 
+  /** Returns whether any key may have reached its expiry time. */
+  public boolean mayHaveDueKeys() {
+    return hasExpiringKeys() && getEarliestExpiry() <= readShardTime();
+  }
+
+  /** Returns the time in which expiry is measured; see {@link ShardClock}. */
+  public long readShardTime() {
+    return shardClock.readTime();
+  }
+
   /**
-   * Sets whether a write loads the value that it replaces. Only a leader serves snapshots that need
-   * it.
+   * Sets whether this replica leads. A leader keeps its own shard time, and its writes load the
+   * values that they replace, for snapshots.
    */
-  public void setKeepsHistory(boolean keepsHistory) {
-    this.keepsHistory = keepsHistory;
+  public void setLeading(boolean isLeading) {
+    this.isLeading = isLeading;
+  }
+
+  public boolean isUndecided(TxnId txnId) {
+    PreparedTransaction transaction = prepared.get(txnId);
+    return transaction != null && !transaction.isDecided();
   }
 
   public List<KeyRange> getKeyRanges() {
@@ -232,6 +262,9 @@ public final class ShardState {
   public void applyCommand(ShardCommand command) {
     if (command instanceof ShardCommand.Prepare prepare) {
       observeTimestamp(prepare.timestamp());
+      if (prepare.shardTime() != ShardCommand.Prepare.NO_SHARD_TIME) {
+        followShardTime(prepare.shardTime());
+      }
       if (prepare.isCommit()) {
         commitWrites(prepare, prepare.timestamp());
       } else {
@@ -249,6 +282,10 @@ public final class ShardState {
       fences.values().removeIf(fence -> fence.startTimestamp() < floor);
     } else if (command instanceof ShardCommand.RaiseCeiling raise) {
       ceiling = Math.max(ceiling, raise.timestamp());
+    } else if (command instanceof ShardCommand.Expire expire) {
+      observeTimestamp(expire.cutoff().timestamp());
+      data.getExpiryHistory().addCutoff(expire.cutoff());
+      followShardTime(expire.cutoff().shardTime());
     } else {
       ledger.forgetCommits((ShardCommand.Forget) command);
     }
@@ -263,18 +300,23 @@ public final class ShardState {
   public StoreBatch applySplit(ShardCommand.Split split) {
     ShardMetadata child =
         ShardMetadata.createInitial(
-            split.splitSlot(), endSlot, ceiling, maxTimestamp, getEarliestExpiry());
+            split.splitSlot(),
+            endSlot,
+            ceiling,
+            maxTimestamp,
+            readShardTime(),
+            getCutoff(),
+            getEarliestExpiry());
     endSlot = split.splitSlot();
     return writer -> child.writeTo(writer, split.childShardId());
   }
 
-  /**
-   * Deletes some expired keys. Every later leader's clock is above the floor, so none can read
-   * them.
-   */
-  public void sweepExpiredKeys() {
+  /** Deletes some of the keys that had expired at {@code timestamp}. */
+  public void sweepExpiredKeys(long timestamp) {
     if (hasExpiringKeys()) {
-      sweeper.sweepKeys(StoreKeys.getDataRange(firstSlot, endSlot), floor);
+      sweeper.sweepKeys(
+          StoreKeys.getDataRange(firstSlot, endSlot),
+          data.getExpiryHistory().findNearest(timestamp));
     }
   }
 
@@ -288,6 +330,8 @@ public final class ShardState {
             ceiling,
             maxTimestamp,
             ledger.getForgottenTimestamp(),
+            readShardTime(),
+            getCutoff(),
             getEarliestExpiry(),
             listPrepares(),
             listUnloggedOutcomes(),
@@ -317,6 +361,16 @@ public final class ShardState {
       if (writer != null) {
         writer.addDependent(transaction);
       }
+    }
+  }
+
+  private ExpiryCutoff getCutoff() {
+    return data.getExpiryHistory().getLatest();
+  }
+
+  private void followShardTime(long loggedTime) {
+    if (!isLeading) {
+      shardClock.setTime(Math.max(loggedTime, getCutoff().shardTime()));
     }
   }
 
@@ -373,18 +427,18 @@ public final class ShardState {
         putValue(
             put.key(),
             put.value(),
-            put.ttlMs() == 0 ? StoredValues.NO_EXPIRY : commitTimestamp + put.ttlMs() * 1000,
+            put.ttlMs() == 0 ? StoredValues.NO_EXPIRY : prepare.shardTime() + put.ttlMs() * 1000,
             put.kind(),
             commitTimestamp);
       } else {
-        data.putValue(write.key(), null, commitTimestamp, keepsHistory);
+        data.putValue(write.key(), null, commitTimestamp, isLeading);
       }
     }
-    for (ScanEntry replacement : prepare.replacements()) {
+    for (ShardCommand.Replacement replacement : prepare.replacements()) {
       putValue(
           replacement.key(),
           replacement.value(),
-          replacement.expiresAtMicros(),
+          replacement.expiry(),
           ValueKind.PLAIN,
           commitTimestamp);
     }
@@ -396,8 +450,7 @@ public final class ShardState {
     if (expiry != StoredValues.NO_EXPIRY) {
       earliestDirtyExpiry = Math.min(earliestDirtyExpiry, expiry);
     }
-    data.putValue(
-        key, StoredValues.encodeValue(value, expiry, kind), commitTimestamp, keepsHistory);
+    data.putValue(key, StoredValues.encodeValue(value, expiry, kind), commitTimestamp, isLeading);
   }
 
   private void observeTimestamp(long timestamp) {

@@ -1,0 +1,182 @@
+package io.probekv.core.node;
+
+import io.probekv.core.runtime.HybridClock;
+import io.probekv.core.runtime.Interval;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.runtime.ShardRouter;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage.ClockReading;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/**
+ * The physical time of one loop's hybrid clocks: the monotonic clock plus an offset that only
+ * rises. Servers exchange readings and adopt the highest, so they agree within a message delay.
+ *
+ * <p>A starting server takes the time of a running one. Wall clocks only set the time of a cluster
+ * whose servers all start together. Loop 0 does the exchanges. See journal/shard-time.md.
+ */
+final class ClusterClock {
+  private static final long TICK_MS = 100;
+
+  /** Bounds the drift between monotonic clocks to about a message delay. */
+  private static final long EXCHANGE_PERIOD_MS = 1000;
+
+  /** A larger rise of the offset is sent to every peer at once. */
+  private static final long MAX_SILENT_RISE_MICROS = 5000;
+
+  private static final int MAX_DEFERRED_MESSAGES = 1024;
+  private static final long NO_OFFSET = Long.MIN_VALUE / 2;
+
+  private final Loop loop;
+  private final ShardRouter router;
+  private final IntFunction<ClusterClock> getClockOfLoop;
+  private final List<HybridClock> hybridClocks = new ArrayList<>();
+  private final Interval exchangeInterval = new Interval(EXCHANGE_PERIOD_MS);
+  private final ArrayDeque<Runnable> deferredDeliveries = new ArrayDeque<>();
+  private long offsetMicros = NO_OFFSET;
+  private int exchangeCount;
+
+  ClusterClock(Loop loop, ShardRouter router, IntFunction<ClusterClock> getClockOfLoop) {
+    this.loop = loop;
+    this.router = router;
+    this.getClockOfLoop = getClockOfLoop;
+  }
+
+  HybridClock createHybridClock() {
+    HybridClock clock = new HybridClock(() -> loop.getMonotonicMicros() + offsetMicros);
+    hybridClocks.add(clock);
+    return clock;
+  }
+
+  void start() {
+    tick();
+  }
+
+  /** Returns whether the clock has a time. Until then, shards must choose no timestamps. */
+  boolean isSet() {
+    return offsetMicros != NO_OFFSET;
+  }
+
+  /** Runs {@code delivery} once the clock is set. Beyond the queue's bound, its message is lost. */
+  void deferDelivery(Runnable delivery) {
+    if (deferredDeliveries.size() < MAX_DEFERRED_MESSAGES) {
+      deferredDeliveries.add(delivery);
+    }
+  }
+
+  void handleReading(int senderId, ClockReading reading) {
+    if (reading.isSet()) {
+      publishTime(reading.timeMicros());
+    } else if (!isSet()) {
+      // A time that is too low is raised later, but one that is too high would stay.
+      publishTime(Math.min(reading.timeMicros(), loop.getWallClockMicros()));
+    }
+    if (reading.requestsReply()) {
+      sendReading(senderId, false);
+    }
+  }
+
+  private void tick() {
+    loop.schedule(TICK_MS, this::tick);
+    if (isSet()) {
+      followHybridClocks();
+    }
+    if (loop.getLoopIndex() != 0) {
+      return;
+    }
+    if (!isSet()) {
+      listPeers().forEach(peerId -> sendReading(peerId, true));
+      if (isQuorumAlone()) {
+        publishTime(loop.getWallClockMicros());
+      }
+    } else if (exchangeInterval.tryStart(loop.getMonotonicMs())) {
+      exchangeReadings();
+    }
+  }
+
+  /** The placement leader connects all servers. The other peers do while it is unreachable. */
+  private void exchangeReadings() {
+    List<Integer> peers = listPeers();
+    int hubId = router.getLeader(ClusterMap.PLACEMENT_GROUP_ID);
+    if (peers.contains(hubId)) {
+      sendReading(hubId, true);
+    }
+    if (!peers.isEmpty()) {
+      sendReading(peers.get(Math.floorMod(exchangeCount++, peers.size())), true);
+    }
+  }
+
+  /** Stored timestamps are ahead if the whole cluster restarted with earlier wall clocks. */
+  private void followHybridClocks() {
+    for (HybridClock clock : hybridClocks) {
+      long time = clock.getLatestTimestamp() - HybridClock.MAX_LEAD_MICROS;
+      if (time > loop.readMonotonicMicros() + offsetMicros) {
+        publishTime(time);
+      }
+    }
+  }
+
+  /** Raises the time of every loop of this server to {@code timeMicros}. */
+  private void publishTime(long timeMicros) {
+    long newOffsetMicros = timeMicros - loop.readMonotonicMicros();
+    if (newOffsetMicros <= offsetMicros) {
+      return;
+    }
+    for (int index = 0; index < loop.getLoopCount(); index++) {
+      ClusterClock clock = getClockOfLoop.apply(index);
+      if (clock != this) {
+        loop.runOnLoop(index, () -> clock.raiseOffset(newOffsetMicros));
+      }
+    }
+    raiseOffset(newOffsetMicros);
+  }
+
+  private void raiseOffset(long newOffsetMicros) {
+    long riseMicros = newOffsetMicros - offsetMicros;
+    offsetMicros = Math.max(offsetMicros, newOffsetMicros);
+    if (riseMicros > MAX_SILENT_RISE_MICROS) {
+      if (loop.getLoopIndex() == 0) {
+        listPeers().forEach(peerId -> sendReading(peerId, false));
+      }
+      followHybridClocks();
+    }
+    while (!deferredDeliveries.isEmpty()) {
+      deferredDeliveries.remove().run();
+    }
+  }
+
+  private void sendReading(int serverId, boolean requestsReply) {
+    long timeMicros =
+        isSet() ? loop.getMonotonicMicros() + offsetMicros : loop.getWallClockMicros();
+    loop.send(serverId, new ClockReading(timeMicros, isSet(), requestsReply));
+  }
+
+  private boolean isQuorumAlone() {
+    List<Integer> alone = List.of(loop.getServerId());
+    return router.getClusterMap().listGroups().stream()
+        .anyMatch(group -> group.replicas().equals(alone));
+  }
+
+  /** Returns the servers that this one is connected to anyway. */
+  private List<Integer> listPeers() {
+    ClusterMap map = router.getClusterMap();
+    int ownId = loop.getServerId();
+    int hubId = router.getLeader(ClusterMap.PLACEMENT_GROUP_ID);
+    Stream<Integer> serverIds =
+        hubId == ownId
+            ? map.servers().stream().map(ServerInfo::id)
+            : Stream.concat(
+                Stream.of(hubId),
+                map.listGroups().stream()
+                    .filter(group -> group.hasMember(ownId))
+                    .map(ShardInfo::replicas)
+                    .flatMap(List::stream));
+    return serverIds.filter(id -> id != ownId && id != 0).distinct().toList();
+  }
+}

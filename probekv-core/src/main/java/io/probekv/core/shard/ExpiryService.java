@@ -1,0 +1,201 @@
+package io.probekv.core.shard;
+
+import io.probekv.core.shard.data.ExpiryCutoff;
+import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.core.shard.state.ShardState;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Expires a leader's keys by logging {@link ExpiryCutoff}s. A cutoff is ordered like a transaction
+ * that deletes them, and it skips the keys that a lock holder has read.
+ *
+ * <p>Lock holders use the last proposed cutoff without waiting, because their prepare or the
+ * confirmation of their locks follows it in the log. See journal/shard-time.md.
+ */
+final class ExpiryService {
+  /** Bounds how late expiry is for a snapshot whose timestamp another shard chose. */
+  private static final long DUE_PERIOD_MS = 100;
+
+  /** Bounds the shard time that is lost when every replica restarts. */
+  private static final long IDLE_PERIOD_MS = 5000;
+
+  /** Bounds the size of a cutoff. Further locked keys delay the whole shard's expiry instead. */
+  private static final int MAX_LOCKED_KEYS = 64;
+
+  private static final long MAX_OVERDUE_MICROS = 1_000_000;
+
+  /** A key with an expiry time that lock holders have read. */
+  private static final class LockedKey {
+    final Key key;
+    final long expiry;
+    int readerCount;
+
+    LockedKey(Key key, long expiry) {
+      this.key = key;
+      this.expiry = expiry;
+    }
+  }
+
+  private final Leadership leadership;
+  private final ShardState state;
+  private final Map<Key, LockedKey> lockedKeys = new HashMap<>();
+  private final TreeSet<LockedKey> lockedKeysByExpiry =
+      new TreeSet<>(
+          Comparator.comparingLong((LockedKey locked) -> locked.expiry)
+              .thenComparing(locked -> locked.key));
+  private final Map<TxnId, Set<LockedKey>> lockedKeysByReader = new HashMap<>();
+
+  /** Earlier leaders' prepares. Their reads are unknown, so nothing expires before they end. */
+  private final ArrayDeque<TxnId> restoredPrepares = new ArrayDeque<>();
+
+  private final ArrayDeque<ExpiryCutoff> unappliedCutoffs = new ArrayDeque<>();
+  private ExpiryCutoff cutoff;
+  private long cutoffProposedMs;
+  private Runnable onCutoffApplied = () -> {};
+
+  ExpiryService(Leadership leadership) {
+    this.leadership = leadership;
+    this.state = leadership.state;
+    cutoff = state.getData().getExpiryHistory().getLatest();
+    cutoffProposedMs = leadership.loop.getMonotonicMs();
+    state.listPrepares().forEach(prepare -> restoredPrepares.add(prepare.txnId()));
+  }
+
+  void setCutoffListener(Runnable listener) {
+    onCutoffApplied = listener;
+  }
+
+  /** Returns the {@code shardTime} of a prepare with {@code writes}. */
+  long readPrepareTime(List<Write> writes) {
+    for (int i = 0; i < writes.size(); i++) {
+      if (writes.get(i) instanceof Write.Put put && put.ttlMs() != 0) {
+        return state.readShardTime();
+      }
+    }
+    return ShardCommand.Prepare.NO_SHARD_TIME;
+  }
+
+  /**
+   * Returns the committed value of {@code key}, or null if it is missing or has expired. It does
+   * not expire before {@link #releaseKeys} is called for {@code readerId}, which must hold its
+   * lock.
+   */
+  byte @Nullable [] readLocked(TxnId readerId, Key key) {
+    byte[] stored = state.getData().readLatest(key);
+    long expiry = StoredValues.getExpiry(stored);
+    if (expiry == StoredValues.NO_EXPIRY) {
+      return stored;
+    }
+    if (expireIfDue(key, expiry)) {
+      return null;
+    }
+    LockedKey locked = lockedKeys.computeIfAbsent(key, unused -> new LockedKey(key, expiry));
+    if (lockedKeysByReader.computeIfAbsent(readerId, unused -> new HashSet<>()).add(locked)
+        && locked.readerCount++ == 0) {
+      lockedKeysByExpiry.add(locked);
+    }
+    return stored;
+  }
+
+  /**
+   * Proposes a cutoff if the value of {@code key} with the time {@code expiry} is due, and returns
+   * whether it has expired.
+   */
+  boolean expireIfDue(Key key, long expiry) {
+    if (expiry != StoredValues.NO_EXPIRY
+        && !cutoff.isExpired(key, expiry)
+        && !lockedKeys.containsKey(key)
+        && expiry <= state.readShardTime()) {
+      proposeCutoff();
+    }
+    return cutoff.isExpired(key, expiry);
+  }
+
+  /**
+   * Returns {@code requested}, or {@code EXCLUSIVE} if {@code readerId} must wait for the current
+   * readers of an overdue key. Overlapping readers would otherwise keep it from ever expiring.
+   */
+  LockMode chooseLockMode(TxnId readerId, Key key, LockMode requested) {
+    LockedKey locked = lockedKeys.isEmpty() ? null : lockedKeys.get(key);
+    boolean mustWait =
+        locked != null
+            && locked.expiry + MAX_OVERDUE_MICROS <= state.readShardTime()
+            && !lockedKeysByReader.getOrDefault(readerId, Set.of()).contains(locked);
+    return mustWait ? LockMode.EXCLUSIVE : requested;
+  }
+
+  void releaseKeys(TxnId readerId) {
+    Set<LockedKey> keys = lockedKeysByReader.isEmpty() ? null : lockedKeysByReader.remove(readerId);
+    if (keys == null) {
+      return;
+    }
+    for (LockedKey locked : keys) {
+      if (--locked.readerCount == 0) {
+        lockedKeys.remove(locked.key);
+        lockedKeysByExpiry.remove(locked);
+      }
+    }
+  }
+
+  /** Returns whether every cutoff at or before {@code timestamp} is applied. */
+  boolean isAppliedUpTo(long timestamp) {
+    return unappliedCutoffs.isEmpty() || unappliedCutoffs.element().timestamp() > timestamp;
+  }
+
+  void tick() {
+    long elapsedMs = leadership.loop.getMonotonicMs() - cutoffProposedMs;
+    if (elapsedMs >= DUE_PERIOD_MS
+        && unappliedCutoffs.isEmpty()
+        && (elapsedMs >= IDLE_PERIOD_MS || state.mayHaveDueKeys())) {
+      proposeCutoff();
+    }
+  }
+
+  /** Expires every key that is due and not locked. */
+  void proposeCutoff() {
+    while (!restoredPrepares.isEmpty() && !state.isUndecided(restoredPrepares.element())) {
+      restoredPrepares.remove();
+    }
+    if (!restoredPrepares.isEmpty() || !state.hasExpiringKeys() || leadership.log.isClosed()) {
+      return;
+    }
+    long shardTime = state.readShardTime();
+    List<Key> dueLockedKeys = new ArrayList<>(0);
+    for (LockedKey locked : lockedKeysByExpiry) {
+      if (locked.expiry > shardTime) {
+        break;
+      }
+      if (dueLockedKeys.size() == MAX_LOCKED_KEYS) {
+        shardTime = locked.expiry - 1;
+        break;
+      }
+      dueLockedKeys.add(locked.key);
+    }
+    if (shardTime == cutoff.shardTime() && dueLockedKeys.equals(cutoff.lockedKeys())) {
+      return;
+    }
+    cutoff = new ExpiryCutoff(leadership.clock.nextTimestamp(), shardTime, dueLockedKeys);
+    cutoffProposedMs = leadership.loop.getMonotonicMs();
+    unappliedCutoffs.add(cutoff);
+    leadership.log.appendCommand(
+        new ShardCommand.Expire(cutoff),
+        () -> {
+          unappliedCutoffs.remove();
+          onCutoffApplied.run();
+        });
+  }
+}
