@@ -9,7 +9,7 @@ public enum ErrorCode {
   DEADLOCK(true),
   /** A lock wait passed its limit. Not committed. */
   LOCK_TIMEOUT(true),
-  /** The transaction was idle or open for too long. Not committed. */
+  /** The transaction was idle or open for too long, or its deadline passed. Not committed. */
   TXN_TIMEOUT(false),
   /** A shard was unreachable, or lost the transaction's locks or snapshot. Not committed. */
   UNAVAILABLE(true),
@@ -26,9 +26,7 @@ public enum ErrorCode {
   /** Contention without a deadlock. Not committed. */
   ABORTED(true),
   /** The idempotency key holds another request's record, or no record. Not committed. */
-  IDEMPOTENCY_MISMATCH(false),
-  /** The call's deadline passed. Not committed. */
-  TIMEOUT(false);
+  IDEMPOTENCY_MISMATCH(false);
 
   private final boolean retryable;
 

@@ -33,7 +33,7 @@ public final class Retries {
         failure ->
             isTransient(failure)
                 || failure.getCode() == ErrorCode.TXN_TIMEOUT
-                || failure.getCode() == ErrorCode.TIMEOUT);
+                || failure.getCode() == ErrorCode.TXN_TIMEOUT);
   }
 
   /**

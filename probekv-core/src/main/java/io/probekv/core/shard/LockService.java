@@ -16,7 +16,6 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -210,7 +209,8 @@ final class LockService
       }
     } else {
       ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
-      Set<Key> conditionKeys = collectConditionKeys(prepare);
+      Set<Key> conditionKeys =
+          prepare.conditions().isEmpty() ? Set.of() : collectConditionKeys(prepare);
       for (Write write : prepare.writes()) {
         hotKeys.recordRequest(write.key());
         boolean hasCondition = !conditionKeys.isEmpty() && conditionKeys.remove(write.key());
@@ -245,9 +245,6 @@ final class LockService
   }
 
   private static Set<Key> collectConditionKeys(ShardMessage.Prepare prepare) {
-    if (prepare.conditions().isEmpty()) {
-      return Collections.emptySet();
-    }
     Set<Key> keys = new LinkedHashSet<>();
     prepare.conditions().forEach(condition -> keys.add(condition.key()));
     return keys;

@@ -258,7 +258,8 @@ final class Transaction extends TrackedTransaction {
   void abortAsTimedOut() {
     if (!aborting) {
       abort(
-          ErrorCode.TIMEOUT, "the remaining timeout of " + options.timeoutMs() + " ms has passed");
+          ErrorCode.TXN_TIMEOUT,
+          "the remaining timeout of " + options.timeoutMs() + " ms has passed");
     }
   }
 

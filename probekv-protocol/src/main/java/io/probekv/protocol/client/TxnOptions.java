@@ -13,8 +13,8 @@ package io.probekv.protocol.client;
  *     committing. The client must report nothing from this attempt, not even an application's
  *     exception, until a commit of it succeeds.
  * @param timeoutMs the time left until the call's deadline, or 0 if it has none. At the deadline
- *     the attempt fails with {@code TIMEOUT}, or with {@code OUTCOME_UNKNOWN} if its prepares can
- *     no longer be cancelled in time.
+ *     the attempt fails with {@code TXN_TIMEOUT}, or with {@code OUTCOME_UNKNOWN} if its prepares
+ *     can no longer be cancelled in time.
  */
 public record TxnOptions(
     boolean readOnly,

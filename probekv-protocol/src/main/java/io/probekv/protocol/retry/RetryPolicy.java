@@ -143,11 +143,11 @@ public final class RetryPolicy {
           ErrorCode.OUTCOME_UNKNOWN, "an earlier attempt may have committed" + last);
     }
     return code.isRetryable() && isPastDeadline(nowMicros)
-        ? Reply.Failure.of(ErrorCode.TIMEOUT, describeTimeout(settings.timeoutMs) + last)
+        ? Reply.Failure.of(ErrorCode.TXN_TIMEOUT, describeTimeout(settings.timeoutMs) + last)
         : lastFailure;
   }
 
-  /** Returns the message of a {@code TIMEOUT}. */
+  /** Returns the message of a {@code TXN_TIMEOUT}. */
   public static String describeTimeout(int timeoutMs) {
     return "the timeout of " + timeoutMs + " ms has passed";
   }

@@ -66,15 +66,15 @@ class RetryPolicyTest {
     assertThat(failAttempts(call, ErrorCode.UNAVAILABLE, 1)).isEqualTo(1_000);
     nowMicros += 1_000;
     assertThat(call.isPastDeadline(nowMicros)).isTrue();
-    assertThat(getFinalCode(call, ErrorCode.UNAVAILABLE)).isEqualTo(ErrorCode.TIMEOUT);
+    assertThat(getFinalCode(call, ErrorCode.UNAVAILABLE)).isEqualTo(ErrorCode.TXN_TIMEOUT);
   }
 
   @Test
   void timeoutAfterAnUnknownOutcomeIsOutcomeUnknown() {
     RetryPolicy call = startCall("a", 500);
     failAttempts(call, ErrorCode.OUTCOME_UNKNOWN, 1);
-    assertThat(failAttempts(call, ErrorCode.TIMEOUT, 1)).isEqualTo(NO_RETRY);
-    assertThat(getFinalCode(call, ErrorCode.TIMEOUT)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(failAttempts(call, ErrorCode.TXN_TIMEOUT, 1)).isEqualTo(NO_RETRY);
+    assertThat(getFinalCode(call, ErrorCode.TXN_TIMEOUT)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
 
   private RetryPolicy startCall(String label, int timeoutMs) {

@@ -117,7 +117,7 @@ final class DeclineTest extends TwoShardFixture {
     CompletableFuture<Reply> commit =
         beginWithTimeout(500).commit(createAdd(firstKey, 1), createAdd(secondKey, 1));
 
-    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.TIMEOUT);
+    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.TXN_TIMEOUT);
     assertThat(simulator.getNowMs() - startMs).isBetween(500L, 560L);
     cluster.awaitReply(holder.rollback());
     assertThat(readBothKeys()).containsOnlyNulls();
