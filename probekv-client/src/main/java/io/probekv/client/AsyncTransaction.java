@@ -1,16 +1,21 @@
 package io.probekv.client;
 
+import io.probekv.protocol.Condition;
+import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.Operation;
+import io.probekv.protocol.RequestException;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteBuffer;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.retry.RetryPolicy;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,20 +28,45 @@ import org.jspecify.annotations.Nullable;
  * later read or commit fails with the same one. Thread-safe.
  */
 public final class AsyncTransaction implements TransactionWriter, AutoCloseable {
-  private static final CompletableFuture<?> NO_READS = CompletableFuture.completedFuture(null);
-
+  private final TransactionOptions options;
   private final Attempt attempt;
-  private final boolean readOnly;
-  private WriteBuffer buffer = new WriteBuffer();
-  private CompletableFuture<?> pendingReads = NO_READS;
-  private @Nullable ProbeKvException localFailure;
+  private final WriteBuffer buffer = new WriteBuffer();
+
+  /** Null unless a {@link Call} commits and retries this transaction. */
+  private final @Nullable LockHistory lockHistory;
+
+  private Attempt.@Nullable RequestFactory execution;
+  private int commitSlot;
   private boolean hasRead;
   private boolean ended;
-  private volatile boolean hasReadUncommitted;
 
-  AsyncTransaction(ClientLoop loop, TxnOptions options, boolean idempotent) {
-    this.attempt = new Attempt(loop, options, idempotent);
-    this.readOnly = options.readOnly();
+  private AsyncTransaction(
+      TransactionOptions options, Attempt attempt, @Nullable LockHistory lockHistory) {
+    this.options = options;
+    this.attempt = attempt;
+    this.lockHistory = lockHistory;
+  }
+
+  /** Begins a transaction that its user ends. */
+  static AsyncTransaction beginExplicit(ClientLoop loop, TransactionOptions options) {
+    RetryPolicy retries = options.withMaxAttempts(1).createRetryPolicy(loop.getNowMicros(), null);
+    Attempt attempt = new Attempt(loop, options, retries);
+    if (options.hasTimeout()) {
+      attempt.startDeadlineTimer();
+    }
+    return new AsyncTransaction(options, attempt, null);
+  }
+
+  /** Begins a transaction that a {@link Call} ends with {@link #endManaged}. */
+  static AsyncTransaction beginManaged(
+      ClientLoop loop, TransactionOptions options, RetryPolicy retries) {
+    return new AsyncTransaction(options, new Attempt(loop, options, retries), new LockHistory());
+  }
+
+  /** Begins the next attempt of a managed transaction that has ended. */
+  synchronized AsyncTransaction beginRetry() {
+    return new AsyncTransaction(
+        options, attempt.createRetry(), Objects.requireNonNull(lockHistory).createNext(buffer));
   }
 
   /**
@@ -64,7 +94,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
    * CONDITION_FAILED}.
    */
   public CompletableFuture<Long> getLong(Key key) {
-    return read(List.of(key), false, values -> WriteBuffer.parseCounter(key, values.get(0)));
+    return read(List.of(key), false, values -> parseCounter(key, values.get(0)));
   }
 
   public CompletableFuture<Long> getLong(String key) {
@@ -72,7 +102,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   }
 
   public CompletableFuture<Long> getLongForUpdate(Key key) {
-    return read(List.of(key), true, values -> WriteBuffer.parseCounter(key, values.get(0)));
+    return read(List.of(key), true, values -> parseCounter(key, values.get(0)));
   }
 
   public CompletableFuture<Long> getLongForUpdate(String key) {
@@ -99,9 +129,11 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
    * @param cursor empty for the first page, then the previous page's {@code nextCursor}
    */
   public CompletableFuture<TxnReply.Page> scanPage(Key prefix, byte[] cursor, int limit) {
+    byte[] copiedCursor =
+        Objects.requireNonNull(cursor, "cursor is null; the first is empty").clone();
     return sendRead(
         List.of(prefix),
-        (handle, begin) -> new TxnRequest.Scan(handle, begin, prefix, cursor, limit),
+        (handle, begin) -> new TxnRequest.Scan(handle, begin, prefix, copiedCursor, limit),
         TxnReply.Page.class::cast);
   }
 
@@ -109,51 +141,56 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   public synchronized void write(Write write) {
     requireOpen();
     try {
-      if (readOnly) {
-        throw new ProbeKvException(
-            ErrorCode.ERR, "a read-only transaction cannot write key " + write.key());
-      }
+      requireWritable(write.key());
       buffer.append(write);
-    } catch (ProbeKvException e) {
-      throw abortLocally(e);
+    } catch (RequestException e) {
+      attempt.decline(e);
+      // A false condition may follow from a stale read, so the next read or the commit reports it.
+      if (e.getCode() != ErrorCode.CONDITION_FAILED) {
+        throw new ProbeKvException(e.getCode(), e.getMessage());
+      }
     }
   }
 
   /**
    * Commits after the pending reads complete. Reads are valid only if this succeeds, even without
-   * writes.
+   * writes, or fails with {@code CONDITION_FAILED}.
+   *
+   * @throws IllegalStateException in the function of a call that commits by itself
    */
   public synchronized CompletableFuture<@Nullable Void> commit() {
+    if (lockHistory != null) {
+      throw new IllegalStateException(
+          "the function must not call commit(); the client commits when it returns");
+    }
     requireOpen();
-    WriteBuffer.View requiredRead = buffer.findRequiredRead();
-    CompletableFuture<?> reads =
-        requiredRead == null
-            ? pendingReads
-            : CompletableFuture.allOf(readView(requiredRead, true, values -> values), pendingReads);
-    ended = true;
-    if (localFailure != null) {
-      return CompletableFuture.failedFuture(localFailure);
-    }
-    List<Write> writes = buffer.getWrites();
-    if (writes.isEmpty() && !hasRead) {
-      return CompletableFuture.completedFuture(null);
-    }
-    int slot = hasRead ? 0 : writes.get(0).key().getSlot();
-    return reads.thenCompose(
-        ignored ->
-            attempt.send(
-                slot,
-                (handle, begin) -> new TxnRequest.Commit(handle, begin, writes),
-                reply -> null));
+    startCommit();
+    return attempt.getOutcome().copy();
   }
 
   /**
-   * Discards the writes and releases the locks. Does nothing after {@link #commit()}, and never
-   * fails.
+   * Ends the transaction without its writes, and succeeds only if its reads were valid. Call it
+   * before acting on a value without committing, such as declining a payment. If it fails with a
+   * retryable code, the value may have been stale.
+   */
+  public synchronized CompletableFuture<@Nullable Void> validateReads() {
+    requireOpen();
+    ended = true;
+    attempt.validate();
+    return attempt.getOutcome().copy();
+  }
+
+  /**
+   * Discards the writes and releases the locks. It does not validate the reads. Does nothing after
+   * {@link #commit()}, and never fails.
    */
   public synchronized CompletableFuture<@Nullable Void> rollback() {
     if (ended) {
       return CompletableFuture.completedFuture(null);
+    }
+    if (lockHistory != null) {
+      // The function may go on to throw.
+      return validateReads().exceptionally(failure -> null);
     }
     ended = true;
     return attempt.rollback();
@@ -166,91 +203,139 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     rollback();
   }
 
-  /** Sends a whole transaction, using only the attempt's routing and retries. */
-  CompletableFuture<@Nullable Void> execute(Key key, long recordTtlMs, List<Operation> operations) {
-    long sizeBytes = key.getBytes().length;
-    for (Operation operation : operations) {
-      WriteBuffer.requireWithinLimit(Limits.checkOperation(operation));
-      sizeBytes += operation.getSizeBytes();
+  Attempt getAttempt() {
+    return attempt;
+  }
+
+  synchronized boolean hasWrite(Key key) {
+    return buffer.hasWrite(key);
+  }
+
+  /** Commits, or else validates the reads. Returns false if the function has already ended it. */
+  synchronized boolean endManaged(boolean commits) {
+    if (ended) {
+      return false;
     }
-    WriteBuffer.requireWithinLimit(Limits.checkTotals(operations.size(), sizeBytes));
-    return attempt.send(
-        key.getSlot(),
+    if (commits) {
+      startCommit();
+    } else {
+      ended = true;
+      attempt.validate();
+    }
+    return true;
+  }
+
+  /** Makes the commit one {@link TxnRequest.Execute} of {@code operations}. */
+  synchronized void prepareExecution(Key key, List<Operation> operations) {
+    try {
+      requireWritable(key);
+      RequestException.requireWithinLimit(Limits.checkKeys(List.of(key)));
+      long sizeBytes = 0;
+      for (Operation operation : operations) {
+        RequestException.requireWithinLimit(Limits.checkOperation(operation));
+        sizeBytes += operation.getSizeBytes();
+      }
+      RequestException.requireWithinLimit(Limits.checkTotals(operations.size(), sizeBytes));
+    } catch (RequestException e) {
+      attempt.decline(e);
+    }
+    commitSlot = key.getSlot();
+    execution =
         (handle, begin) ->
             new TxnRequest.Execute(
-                handle, Objects.requireNonNull(begin), key, recordTtlMs, operations),
-        reply -> null);
-  }
-
-  boolean hasReadUncommitted() {
-    return hasReadUncommitted;
-  }
-
-  /** Commits without the writes, which proves that the reads were current. */
-  synchronized CompletableFuture<@Nullable Void> validateReads() {
-    buffer = new WriteBuffer();
-    return commit();
+                handle,
+                Objects.requireNonNull(begin),
+                key,
+                options.recordTtl().toMillis(),
+                operations);
   }
 
   /**
    * Reads the latest committed values outside the transaction, using only its routing and retries.
    */
   CompletableFuture<List<byte @Nullable []>> getCommitted(List<Key> keys) {
-    WriteBuffer.requireWithinLimit(Limits.checkKeys(keys));
     return keys.isEmpty()
         ? CompletableFuture.completedFuture(List.of())
-        : attempt.send(
-            keys.get(0).getSlot(),
-            (handle, begin) -> new TxnRequest.Get(keys),
+        : sendChecked(
+            keys,
+            (handle, begin) -> new TxnRequest.Get(keys, attempt.getRemainingMs()),
             reply -> ((TxnReply.Values) reply).values());
   }
 
-  private synchronized <T extends @Nullable Object> CompletableFuture<T> read(
-      List<Key> keys, boolean exclusive, Function<List<byte @Nullable []>, T> decoder) {
-    return keys.isEmpty()
-        ? CompletableFuture.completedFuture(decoder.apply(List.of()))
-        : readView(buffer.createView(keys), exclusive, decoder);
+  /** Locks {@code key} exclusively and decodes the reply, which ignores the buffered writes. */
+  <T extends @Nullable Object> CompletableFuture<T> getStoredForUpdate(
+      Key key, Function<TxnReply.Values, T> decoder) {
+    List<Key> keys = List.of(key);
+    return sendRead(
+        keys,
+        (handle, begin) -> new TxnRequest.Read(handle, begin, true, keys),
+        reply -> decoder.apply((TxnReply.Values) reply));
   }
 
-  private <T extends @Nullable Object> CompletableFuture<T> readView(
-      WriteBuffer.View view, boolean exclusive, Function<List<byte @Nullable []>, T> decoder) {
+  /** Parses a counter, or throws {@link RequestException}. */
+  static long parseCounter(Key key, byte @Nullable [] value) {
+    OptionalLong counter = Decimals.parseLong(value);
+    if (counter.isEmpty()) {
+      throw new RequestException(
+          ErrorCode.CONDITION_FAILED, "the value of key " + key + " is not a decimal int64");
+    }
+    return counter.getAsLong();
+  }
+
+  private void startCommit() {
+    ended = true;
+    if (execution != null) {
+      attempt.commit(commitSlot, execution);
+      return;
+    }
+    List<Write> writes = buffer.getWrites();
+    List<Condition> conditions = buffer.getConditions();
+    if (writes.isEmpty() && !hasRead) {
+      attempt.validate();
+    } else {
+      attempt.commit(
+          hasRead ? 0 : writes.get(0).key().getSlot(),
+          (handle, begin) -> new TxnRequest.Commit(handle, begin, writes, conditions));
+    }
+  }
+
+  private synchronized <T extends @Nullable Object> CompletableFuture<T> read(
+      List<Key> keys, boolean forUpdate, Function<List<byte @Nullable []>, T> decoder) {
+    if (keys.isEmpty()) {
+      return CompletableFuture.completedFuture(decoder.apply(List.of()));
+    }
+    WriteBuffer.View view = buffer.createView(keys);
+    boolean requested = forUpdate || view.hasPendingAdd();
+    boolean exclusive =
+        (lockHistory == null || options.readOnly())
+            ? requested
+            : lockHistory.recordRead(keys, requested);
     return sendRead(
-        view.keys(),
-        (handle, begin) ->
-            new TxnRequest.Read(handle, begin, exclusive || view.hasPendingAdd(), view.keys()),
-        reply -> {
-          TxnReply.Values values = (TxnReply.Values) reply;
-          if (values.hasUncommitted()) {
-            hasReadUncommitted = true;
-          }
-          return decoder.apply(view.applyWrites(values.values()));
-        });
+        keys,
+        (handle, begin) -> new TxnRequest.Read(handle, begin, exclusive, keys),
+        reply -> decoder.apply(view.applyWrites(((TxnReply.Values) reply).values())));
   }
 
   private synchronized <T extends @Nullable Object> CompletableFuture<T> sendRead(
       List<Key> keys, Attempt.RequestFactory factory, Function<Reply, T> decoder) {
     requireOpen();
-    String violation = Limits.checkKeys(keys);
-    ProbeKvException failure =
-        violation == null
-            ? localFailure
-            : abortLocally(new ProbeKvException(ErrorCode.ERR, violation));
-    if (failure != null) {
-      return CompletableFuture.failedFuture(failure);
-    }
     hasRead = true;
-    CompletableFuture<T> result = attempt.send(keys.get(0).getSlot(), factory, decoder);
-    pendingReads = pendingReads.isDone() ? result : CompletableFuture.allOf(pendingReads, result);
-    return result;
+    return sendChecked(keys, factory, decoder);
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A rollback never fails.
-  private ProbeKvException abortLocally(ProbeKvException cause) {
-    if (localFailure == null) {
-      localFailure = Objects.requireNonNullElse(attempt.getFirstFailure(), cause);
-      attempt.rollback();
+  private <T extends @Nullable Object> CompletableFuture<T> sendChecked(
+      List<Key> keys, Attempt.RequestFactory factory, Function<Reply, T> decoder) {
+    String violation = Limits.checkKeys(keys);
+    if (violation != null) {
+      attempt.decline(new RequestException(ErrorCode.ERR, violation));
     }
-    return localFailure;
+    return attempt.read(keys.get(0).getSlot(), factory, decoder);
+  }
+
+  private void requireWritable(Key key) {
+    if (options.readOnly()) {
+      throw new RequestException(ErrorCode.ERR, "a read-only transaction cannot write key " + key);
+    }
   }
 
   private void requireOpen() {

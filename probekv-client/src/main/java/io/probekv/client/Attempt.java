@@ -1,12 +1,17 @@
 package io.probekv.client;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.RequestException;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.retry.RetryPolicy;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The wire state of one attempt. Callers may be on any thread; the state changes only on the
  * attempt's loop.
+ *
+ * <p>An attempt reads, and then ends in one of three ways. It commits its writes; or it validates
+ * its reads with a commit without writes; or it fails. A failure that the client computes itself is
+ * a <em>decline</em>, and is reported only after validation, because a deposed leader serves stale
+ * reads.
  */
 final class Attempt {
   /** Builds a request once the handle is known. Only the first request has {@code begin}. */
@@ -21,51 +31,284 @@ final class Attempt {
     TxnRequest createRequest(long handle, @Nullable TxnOptions begin);
   }
 
+  /** How long after its deadline a commit waits for the coordinator to report its outcome. */
+  private static final long OUTCOME_GRACE_MICROS = 250_000;
+
   private static final Reply.Failure ROLLED_BACK =
       Reply.Failure.of(ErrorCode.ERR, "the transaction was rolled back");
+  private static final RequestFactory VALIDATION =
+      (handle, begin) -> new TxnRequest.Commit(handle, begin, List.of());
 
   private final ClientLoop loop;
-  private final TxnOptions options;
-  private final boolean idempotent;
+  private final TransactionOptions options;
+  private final RetryPolicy retries;
+  private final boolean readsUncommitted;
+  private final CompletableFuture<@Nullable Void> outcome = new CompletableFuture<>();
+  private final List<Read<?>> pendingReads = new ArrayList<>(2);
+
+  /** The reads that another thread has queued for the loop. A commit must not pass them. */
+  private final AtomicInteger queuedReadCount = new AtomicInteger();
+
+  private volatile Reply.@Nullable Failure decline;
+  private @Nullable RequestFactory commitFactory;
+  private @Nullable TxnRequest sentCommit;
+  private Reply.@Nullable Failure stopCause;
+  private @Nullable ProbeKvException failure;
   private @Nullable Connection connection;
   private long handle;
+  private long lastRequestId;
   private int routingSlot;
   private boolean openOnServer;
-  private volatile @Nullable ProbeKvException firstFailure;
+  private boolean commitStarted;
+  private boolean hasObservedValues;
+  private boolean hasReadUncommitted;
+  private boolean validated;
 
-  Attempt(ClientLoop loop, TxnOptions options, boolean idempotent) {
-    this.loop = loop;
-    this.options = options;
-    this.idempotent = idempotent;
+  Attempt(ClientLoop loop, TransactionOptions options, RetryPolicy retries) {
+    this(loop, options, retries, true);
   }
 
-  @Nullable ProbeKvException getFirstFailure() {
-    return firstFailure;
+  private Attempt(
+      ClientLoop loop, TransactionOptions options, RetryPolicy retries, boolean readsUncommitted) {
+    this.loop = loop;
+    this.options = options;
+    this.retries = retries;
+    this.readsUncommitted = readsUncommitted && retries.allowsRetry();
   }
 
   /**
-   * Sends a request. The first one selects the coordinator by {@code slot}. An exception from
-   * {@code decoder} fails the attempt.
+   * Returns the attempt that retries this one. A condition that is false after an undecided read
+   * gives {@code ABORTED}, and only committed reads can settle it.
    */
-  <T extends @Nullable Object> CompletableFuture<T> send(
-      int slot, RequestFactory factory, Function<Reply, T> decoder) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    loop.execute(
-        () -> sendOnLoop(slot, factory, reply -> handleReply(slot, reply, decoder, result)),
-        result);
-    return result;
+  Attempt createRetry() {
+    boolean needsCommittedReads =
+        hasReadUncommitted && failure != null && failure.getCode() == ErrorCode.ABORTED;
+    return new Attempt(loop, options, retries, readsUncommitted && !needsCommittedReads);
   }
 
-  private void sendOnLoop(int slot, RequestFactory factory, Consumer<Reply> callback) {
-    ProbeKvException failure = firstFailure;
-    if (failure != null) {
-      callback.accept(failure.toFailure());
+  /** Returns the time left until the deadline, or 0 without one. */
+  int getRemainingMs() {
+    return retries.getRemainingMs(loop.getNowMicros());
+  }
+
+  /** Returns the future that completes, on the loop, when the attempt ends. */
+  CompletableFuture<@Nullable Void> getOutcome() {
+    return outcome;
+  }
+
+  @Nullable ProbeKvException getFailure() {
+    return failure;
+  }
+
+  /** Returns whether the attempt has ended, and all that it observed is known to be valid. */
+  boolean isValidated() {
+    return validated;
+  }
+
+  /**
+   * Returns whether the outcome also settles the earlier attempts of an idempotent call, because it
+   * rests on a valid read of the call's record.
+   */
+  boolean isConclusive() {
+    return validated && (hasObservedValues || sentCommit instanceof TxnRequest.Execute);
+  }
+
+  /**
+   * Sends a read. The first request selects the coordinator by {@code slot}. A {@link
+   * RequestException} from {@code decoder} declines the attempt.
+   */
+  <T extends @Nullable Object> CompletableFuture<T> read(
+      int slot, RequestFactory factory, Function<Reply, T> decoder) {
+    Read<T> read = new Read<>(slot, factory, decoder);
+    queuedReadCount.incrementAndGet();
+    loop.execute(read);
+    return read.result;
+  }
+
+  /** Sends the request of {@code factory} after the pending reads, unless the attempt is ending. */
+  void commit(int slot, RequestFactory factory) {
+    loop.execute(
+        () -> {
+          if (commitFactory == null) {
+            commitFactory = factory;
+            routingSlot = connection == null ? slot : routingSlot;
+          }
+          sendCommitIfReady();
+        });
+  }
+
+  /** Ends the attempt without writes, and with success only if its reads were valid. */
+  void validate() {
+    commit(0, VALIDATION);
+  }
+
+  /** Makes the attempt fail with {@code cause} once its reads are validated. */
+  void decline(RequestException cause) {
+    if (decline == null) {
+      decline = Reply.Failure.of(cause.getCode(), cause.getMessage());
+    }
+    validate();
+  }
+
+  /** Releases the locks of an attempt that has not begun to commit. */
+  CompletableFuture<@Nullable Void> rollback() {
+    CompletableFuture<@Nullable Void> released = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          releaseLocks(reply -> released.complete(null));
+          fail(ROLLED_BACK);
+        });
+    return released;
+  }
+
+  /**
+   * Fails the attempt with {@code cause}. If its writes were sent, asks the coordinator to cancel
+   * them, and reports their outcome.
+   */
+  void stop(Reply.Failure cause) {
+    loop.execute(
+        () -> {
+          if (outcome.isDone() || stopCause != null) {
+            return;
+          }
+          stopCause = cause;
+          if (sentCommit == null
+              || connection == null
+              || !Connection.hasWrites(sentCommit)
+              || connection.tryWithdraw(lastRequestId)) {
+            fail(cause);
+          } else {
+            connection.send(new TxnRequest.Rollback(handle), true, reply -> {});
+          }
+        });
+  }
+
+  /** Makes the attempt expire by itself, for a transaction without a {@link Call}. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot fail.
+  void startDeadlineTimer() {
+    loop.execute(
+        () -> {
+          Runnable cancelTimer = loop.startDeadlineTimer(retries, this::expire);
+          outcome.whenComplete((committed, error) -> cancelTimer.run());
+        });
+  }
+
+  /** Stops the attempt at its deadline. Must be called on the loop. */
+  void expire() {
+    stop(options.createTimeoutFailure());
+    if (!outcome.isDone()) {
+      String message = "the commit was sent; " + options.createTimeoutFailure().message();
+      loop.schedule(
+          OUTCOME_GRACE_MICROS, () -> fail(Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, message)));
+    }
+  }
+
+  private final class Read<T extends @Nullable Object> implements Runnable, Consumer<Reply> {
+    final CompletableFuture<T> result = new CompletableFuture<>();
+    private final int slot;
+    private final RequestFactory factory;
+    private final Function<Reply, T> decoder;
+
+    Read(int slot, RequestFactory factory, Function<Reply, T> decoder) {
+      this.slot = slot;
+      this.factory = factory;
+      this.decoder = decoder;
+    }
+
+    @Override
+    public void run() {
+      queuedReadCount.decrementAndGet();
+      if (outcome.isDone() || decline != null) {
+        failWithAttempt();
+        sendCommitIfReady();
+        return;
+      }
+      pendingReads.add(this);
+      routingSlot = connection == null ? slot : routingSlot;
+      TxnRequest request = createRequest(factory, this);
+      if (request != null) {
+        openOnServer = !(request instanceof TxnRequest.Get);
+        sendRequest(request, this);
+      }
+    }
+
+    @Override
+    public void accept(Reply reply) {
+      if (outcome.isDone()) {
+        return;
+      }
+      if (reply instanceof Reply.Failure refusal) {
+        handleFailure(refusal);
+        return;
+      }
+      if (reply instanceof TxnReply.Values values) {
+        loop.getRoutingTable().recordLeader(slot, values.leaderId());
+        hasReadUncommitted |= values.hasUncommitted();
+      }
+      hasObservedValues |= openOnServer;
+      pendingReads.remove(this);
+      try {
+        result.complete(decoder.apply(reply));
+      } catch (RequestException e) {
+        decline(e);
+        failWithAttempt();
+      }
+      sendCommitIfReady();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot fail.
+    private void failWithAttempt() {
+      outcome.whenComplete(
+          (committed, error) ->
+              result.completeExceptionally(
+                  Objects.requireNonNullElseGet(error, () -> new ProbeKvException(ROLLED_BACK))));
+    }
+  }
+
+  private void sendCommitIfReady() {
+    if (commitFactory == null || commitStarted || outcome.isDone()) {
       return;
     }
+    RequestFactory factory = decline == null ? commitFactory : VALIDATION;
+    boolean hasPendingReads = !pendingReads.isEmpty() || queuedReadCount.get() > 0;
+    if (factory == VALIDATION && !hasObservedValues) {
+      handleCommitReply(new Reply.Ok());
+    } else if (!hasPendingReads) {
+      Consumer<Reply> callback = this::handleCommitReply;
+      commitStarted = true;
+      sentCommit = createRequest(factory, callback);
+      if (sentCommit != null) {
+        openOnServer = false;
+        sendRequest(sentCommit, callback);
+      }
+    }
+  }
+
+  private void handleCommitReply(Reply reply) {
+    if (outcome.isDone()) {
+      return;
+    }
+    if (reply instanceof Reply.Failure refusal) {
+      ErrorCode code = refusal.code();
+      validated = code == ErrorCode.CONDITION_FAILED || code == ErrorCode.IDEMPOTENCY_MISMATCH;
+      if (stopCause == null || validated || code == ErrorCode.OUTCOME_UNKNOWN) {
+        handleFailure(refusal);
+      } else {
+        fail(stopCause);
+      }
+    } else {
+      validated = true;
+      endAttempt(decline);
+    }
+  }
+
+  /**
+   * Returns the next request, or null if it cannot be sent, which {@code callback} is then told.
+   */
+  private @Nullable TxnRequest createRequest(RequestFactory factory, Consumer<Reply> callback) {
     boolean isFirst = connection == null;
     if (isFirst) {
-      routingSlot = slot;
-      connection = loop.selectConnection(slot);
+      connection = loop.selectConnection(routingSlot);
       handle = loop.allocateHandle();
     }
     if (connection == null) {
@@ -78,58 +321,59 @@ final class Attempt {
       // Deferred, so that a caller that starts a transaction from each completion does not recurse.
       loop.schedule(0, () -> callback.accept(cause));
     } else {
-      TxnRequest request = factory.createRequest(handle, isFirst ? options : null);
-      openOnServer = request instanceof TxnRequest.Read || request instanceof TxnRequest.Scan;
-      connection.send(request, idempotent || !Connection.hasWrites(request), callback);
+      return factory.createRequest(
+          handle,
+          isFirst
+              ? options.toAttemptOptions(retries.getAge(), readsUncommitted, getRemainingMs())
+              : null);
+    }
+    return null;
+  }
+
+  private void sendRequest(TxnRequest request, Consumer<Reply> callback) {
+    boolean abandonable = options.idempotent() || !Connection.hasWrites(request);
+    lastRequestId = Objects.requireNonNull(connection).send(request, abandonable, callback);
+  }
+
+  private void handleFailure(Reply.Failure cause) {
+    ErrorCode code = cause.code();
+    // The coordinator has already ended a refused attempt; a rollback would add to the overload.
+    openOnServer &= code != ErrorCode.OVERLOADED;
+    if ((code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN)
+        && connection != null
+        && connection.isResponsive()) {
+      // The coordinator may answer pings while it is draining or partitioned from its peers.
+      loop.suspectCoordinator(routingSlot, connection.getAddress());
+    }
+    fail(cause);
+  }
+
+  private void fail(Reply.Failure cause) {
+    if (!outcome.isDone()) {
+      endAttempt(cause);
     }
   }
 
-  private <T extends @Nullable Object> void handleReply(
-      int slot, Reply reply, Function<Reply, T> decoder, CompletableFuture<T> result) {
-    if (reply instanceof Reply.Failure failure) {
-      // The coordinator has already ended a refused attempt; a rollback would add to the overload.
-      openOnServer &= failure.code() != ErrorCode.OVERLOADED;
-
-      if (firstFailure == null
-          && connection != null
-          && connection.isResponsive()
-          && (failure.code() == ErrorCode.UNAVAILABLE
-              || failure.code() == ErrorCode.OUTCOME_UNKNOWN)) {
-        // The coordinator may answer pings while it is draining or partitioned from its peers.
-        loop.suspectCoordinator(routingSlot, connection.getAddress());
-      }
-      result.completeExceptionally(abort(new ProbeKvException(failure), () -> {}));
-      return;
+  /** Ends the attempt, with success if {@code cause} is null. Its pending reads fail. */
+  private void endAttempt(Reply.@Nullable Failure cause) {
+    releaseLocks(reply -> {});
+    if (cause == null) {
+      outcome.complete(null);
+    } else {
+      failure = new ProbeKvException(cause);
+      outcome.completeExceptionally(failure);
     }
-    if (reply instanceof TxnReply.Values values) {
-      loop.getRoutingTable().recordLeader(slot, values.leaderId());
-    }
-    try {
-      result.complete(decoder.apply(reply));
-    } catch (ProbeKvException e) {
-      result.completeExceptionally(abort(e, () -> {}));
+    for (int i = 0; i < pendingReads.size(); i++) {
+      pendingReads.get(i).failWithAttempt();
     }
   }
 
-  /** Releases the attempt's locks, unless its commit was sent. */
-  CompletableFuture<@Nullable Void> rollback() {
-    CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
-    loop.execute(
-        () -> abort(new ProbeKvException(ROLLED_BACK), () -> result.complete(null)), result);
-    // A stopped loop has closed its connections, which also rolls back.
-    return result.exceptionally(stopped -> null);
-  }
-
-  /** Ends the attempt and returns its first failure, which all of its requests report. */
-  private ProbeKvException abort(ProbeKvException cause, Runnable onReleased) {
-    ProbeKvException failure = Objects.requireNonNullElse(firstFailure, cause);
-    firstFailure = failure;
+  private void releaseLocks(Consumer<Reply> onReleased) {
     if (openOnServer && connection != null) {
       openOnServer = false;
-      connection.send(new TxnRequest.Rollback(handle), true, reply -> onReleased.run());
+      connection.send(new TxnRequest.Rollback(handle), true, onReleased);
     } else {
-      onReleased.run();
+      onReleased.accept(ROLLED_BACK);
     }
-    return failure;
   }
 }

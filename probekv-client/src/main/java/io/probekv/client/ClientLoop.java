@@ -1,26 +1,32 @@
 package io.probekv.client;
 
+import io.probekv.protocol.Key;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.retry.RetryBudget;
+import io.probekv.protocol.retry.RetryPolicy;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop of a client, with its connections, routing and retry budgets. A transaction stays
- * on one loop, so none of this needs a lock. Only {@link #execute}, {@link #getRuntime} and {@link
- * #getRoutingTable} may be called from other threads.
+ * One event loop of a client, with its connections, routing and retry budget. A transaction stays
+ * on one loop, so none of this needs a lock. Other threads may call only {@link #execute} and the
+ * getters.
  */
-final class ClientLoop {
+final class ClientLoop implements Executor {
   private static final long RECONNECT_INTERVAL_MS = 200;
-  private static final long REFRESH_INTERVAL_MS = 30_000;
-  private static final long STALE_REFRESH_INTERVAL_MS = 2_000;
+
+  // A small cluster's map is cheap to fetch, and all of its servers can be replaced sooner.
+  private static final long MIN_REFRESH_INTERVAL_MS = 2_000;
+  private static final long REFRESH_INTERVAL_MS_PER_SERVER = 250;
+  private static final long MAX_REFRESH_INTERVAL_MS = 30_000;
 
   private final ClientRuntime runtime;
   private final ClientOptions options;
@@ -28,14 +34,13 @@ final class ClientLoop {
   private final long clusterId;
   private final Map<String, ServerEndpoint> endpointsByAddress = new HashMap<>();
   private final Set<Runnable> delayedTasks = new HashSet<>();
-  private final RetryBudget overloadBudget = new RetryBudget();
-  private final RetryBudget outageBudget = new RetryBudget();
+  private final RetryBudget retryBudget = new RetryBudget();
   private volatile RoutingTable routingTable;
   private long elapsedMs;
   private long refreshedAtMs;
   private long lastHandle;
   private boolean mapSuspected;
-  private boolean closed;
+  private volatile boolean closed;
 
   ClientLoop(
       ClientRuntime runtime, ClientOptions options, List<String> seeds, RoutingTable routingTable) {
@@ -51,8 +56,12 @@ final class ClientLoop {
     scheduleTick();
   }
 
-  /** Runs {@code task} on this loop, or fails {@code result} if the loop has stopped. */
-  void execute(Runnable task, CompletableFuture<?> result) {
+  /**
+   * Runs {@code task} on this loop. Once that has stopped, the caller runs it, and every request
+   * that it sends fails.
+   */
+  @Override
+  public void execute(Runnable task) {
     if (runtime.isOnLoop()) {
       task.run();
       return;
@@ -60,8 +69,19 @@ final class ClientLoop {
     try {
       runtime.execute(task);
     } catch (RejectedExecutionException e) {
-      result.completeExceptionally(new ProbeKvException(ClientThreads.CLIENT_CLOSED));
+      task.run();
     }
+  }
+
+  /** Schedules {@code task} for the deadline of {@code retries}, and returns what cancels it. */
+  Runnable startDeadlineTimer(RetryPolicy retries, Runnable task) {
+    return closed
+        ? () -> {}
+        : runtime.startTimer(retries.getRemainingMs(getNowMicros()) * 1000L, task);
+  }
+
+  long getNowMicros() {
+    return runtime.getMonotonicMicros();
   }
 
   /** Runs {@code task} after {@code delayMicros}, or as soon as the client closes. */
@@ -88,12 +108,8 @@ final class ClientLoop {
     return routingTable;
   }
 
-  RetryBudget getOverloadBudget() {
-    return overloadBudget;
-  }
-
-  RetryBudget getOutageBudget() {
-    return outageBudget;
+  RetryBudget getRetryBudget() {
+    return retryBudget;
   }
 
   void suspectCoordinator(int slot, String address) {
@@ -122,15 +138,24 @@ final class ClientLoop {
           selectAlternative(
               routingTable.listAlternatives(slot, seeds, runtime.getRandom()), shardId);
     }
+    return connection;
+  }
+
+  /** Refreshes the map whether or not there is traffic, so that an idle client follows moves. */
+  private void refreshMapIfDue() {
+    long intervalMs =
+        mapSuspected ? 0 : REFRESH_INTERVAL_MS_PER_SERVER * routingTable.getMap().servers().size();
     if (elapsedMs - refreshedAtMs
-            >= (mapSuspected ? STALE_REFRESH_INTERVAL_MS : REFRESH_INTERVAL_MS)
-        && connection.isResponsive()) {
-      refreshedAtMs = elapsedMs;
+        < Math.max(MIN_REFRESH_INTERVAL_MS, Math.min(MAX_REFRESH_INTERVAL_MS, intervalMs))) {
+      return;
+    }
+    Connection connection = selectConnection(runtime.getRandom().nextInt(Key.SLOT_COUNT));
+    refreshedAtMs = elapsedMs;
+    if (connection != null) {
       boolean afterFailure = mapSuspected;
       mapSuspected = false;
       connection.send(new ClusterRequest.GetMap(), true, reply -> adoptMap(reply, afterFailure));
     }
-    return connection;
   }
 
   /** Prefers a responsive connection, then an open one. A closed one reports why it failed. */
@@ -171,6 +196,8 @@ final class ClientLoop {
           .removeIf(
               entry ->
                   !routingTable.hasServer(entry.getKey()) && !entry.getValue().hasOpenConnection());
+    } else {
+      mapSuspected = true;
     }
   }
 
@@ -187,9 +214,8 @@ final class ClientLoop {
     if (elapsedMs % RECONNECT_INTERVAL_MS == 0) {
       endpointsByAddress.values().forEach(ServerEndpoint::allowReconnects);
     }
-    overloadBudget.recordElapsed(Connection.TICK_MS);
-    outageBudget.recordElapsed(Connection.TICK_MS);
     listConnections().forEach(Connection::tick);
+    refreshMapIfDue();
   }
 
   void close() {

@@ -2,6 +2,7 @@ package io.probekv.client;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.probekv.protocol.Printable;
 import java.nio.file.Path;
 import java.time.Duration;
 import javax.net.ssl.SSLException;
@@ -17,15 +18,17 @@ import org.jspecify.annotations.Nullable;
  *     the connection; commits pending on it get {@code OUTCOME_UNKNOWN}
  * @param maxPendingTransactions asynchronous transactions beyond this number get {@code OVERLOADED}
  * @param sslContext null for plain TCP
+ * @param clusterId the only cluster to use, or 0 for the one on which the listed servers agree
  */
 public record ClientOptions(
     int threadCount,
     Duration failoverTimeout,
     Duration connectionTimeout,
     int maxPendingTransactions,
-    @Nullable SslContext sslContext) {
+    @Nullable SslContext sslContext,
+    long clusterId) {
   public static final ClientOptions DEFAULT =
-      new ClientOptions(2, Duration.ofSeconds(1), Duration.ofSeconds(10), 500_000, null);
+      new ClientOptions(2, Duration.ofSeconds(1), Duration.ofSeconds(10), 500_000, null, 0);
 
   public ClientOptions {
     Arguments.requireRange("threadCount", threadCount, 1, 256);
@@ -38,26 +41,44 @@ public record ClientOptions(
 
   public ClientOptions withThreadCount(int value) {
     return new ClientOptions(
-        value, failoverTimeout, connectionTimeout, maxPendingTransactions, sslContext);
+        value, failoverTimeout, connectionTimeout, maxPendingTransactions, sslContext, clusterId);
   }
 
   public ClientOptions withFailoverTimeout(Duration value) {
     return new ClientOptions(
-        threadCount, value, connectionTimeout, maxPendingTransactions, sslContext);
+        threadCount, value, connectionTimeout, maxPendingTransactions, sslContext, clusterId);
   }
 
   public ClientOptions withConnectionTimeout(Duration value) {
     return new ClientOptions(
-        threadCount, failoverTimeout, value, maxPendingTransactions, sslContext);
+        threadCount, failoverTimeout, value, maxPendingTransactions, sslContext, clusterId);
   }
 
   public ClientOptions withMaxPendingTransactions(int value) {
-    return new ClientOptions(threadCount, failoverTimeout, connectionTimeout, value, sslContext);
+    return new ClientOptions(
+        threadCount, failoverTimeout, connectionTimeout, value, sslContext, clusterId);
   }
 
   public ClientOptions withSslContext(@Nullable SslContext value) {
     return new ClientOptions(
-        threadCount, failoverTimeout, connectionTimeout, maxPendingTransactions, value);
+        threadCount, failoverTimeout, connectionTimeout, maxPendingTransactions, value, clusterId);
+  }
+
+  /** Refuses every cluster but the one with this hexadecimal id, which {@code status} prints. */
+  public ClientOptions withClusterId(String hex) {
+    if (!hex.matches("\\p{XDigit}{1,16}") || Long.parseUnsignedLong(hex, 16) == 0) {
+      throw new IllegalArgumentException(
+          "clusterId is '"
+              + Printable.escapeText(hex)
+              + "'; expected 1 to 16 hexadecimal digits, not 0");
+    }
+    return new ClientOptions(
+        threadCount,
+        failoverTimeout,
+        connectionTimeout,
+        maxPendingTransactions,
+        sslContext,
+        Long.parseUnsignedLong(hex, 16));
   }
 
   /**
@@ -69,7 +90,6 @@ public record ClientOptions(
       return withSslContext(
           SslContextBuilder.forClient()
               .protocols("TLSv1.3")
-              .endpointIdentificationAlgorithm("HTTPS")
               .trustManager(directory.resolve("ca.crt").toFile())
               .keyManager(
                   directory.resolve("tls.crt").toFile(), directory.resolve("tls.key").toFile())

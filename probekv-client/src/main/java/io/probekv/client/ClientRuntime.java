@@ -18,6 +18,9 @@ interface ClientRuntime {
 
   void schedule(long delayMicros, Runnable task);
 
+  /** Schedules {@code task}, and returns what cancels it. */
+  Runnable startTimer(long delayMicros, Runnable task);
+
   long getMonotonicMicros();
 
   /** Returns a random source for the calling thread. */

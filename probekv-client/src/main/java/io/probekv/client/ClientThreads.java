@@ -1,15 +1,16 @@
 package io.probekv.client;
 
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class ClientThreads {
   static final Reply.Failure CLIENT_CLOSED =
       Reply.Failure.of(ErrorCode.ERR, "the client is closed");
+  static final Reply.Failure INTERRUPTED =
+      Reply.Failure.of(ErrorCode.ERR, "the calling thread was interrupted");
 
   private ClientThreads() {}
 
@@ -27,6 +30,7 @@ final class ClientThreads {
     }
   }
 
+  @SuppressWarnings("deprecation") // Netty 4.1 lacks the replacement of NioEventLoopGroup.
   static EventLoopGroup createLoops(int threadCount) {
     DefaultThreadFactory factory =
         new DefaultThreadFactory("probekv-client", true) {
@@ -35,7 +39,7 @@ final class ClientThreads {
             return new LoopThread(task, name);
           }
         };
-    return new MultiThreadIoEventLoopGroup(threadCount, factory, NioIoHandler.newFactory());
+    return new io.netty.channel.nio.NioEventLoopGroup(threadCount, factory);
   }
 
   static void stopLoops(EventLoopGroup loops) {
@@ -52,20 +56,51 @@ final class ClientThreads {
     }
   }
 
-  /**
-   * Starts {@code operation} and waits for it. An interrupt does not end the wait, which would lose
-   * a commit's outcome.
-   */
+  /** Starts {@code operation} and waits for it, through any interrupt. */
   static <T extends @Nullable Object> T awaitResult(Supplier<CompletableFuture<T>> operation) {
+    return awaitResult(operation, () -> {});
+  }
+
+  /**
+   * Starts {@code operation} and waits for it. An interrupt runs {@code onInterrupt} and stays set.
+   * It does not end the wait, which would lose a commit's outcome.
+   */
+  static <T extends @Nullable Object> T awaitResult(
+      Supplier<CompletableFuture<T>> operation, Runnable onInterrupt) {
     requireBlockingAllowed();
-    try {
-      return operation.get().join();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof ProbeKvException failure) {
-        throw new ProbeKvException(failure.toFailure(), failure.getCause(), true);
-      }
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    if (Thread.currentThread().isInterrupted()) {
+      onInterrupt.run();
     }
+    CompletableFuture<T> result = operation.get();
+    try {
+      try {
+        return result.get();
+      } catch (InterruptedException e) {
+        onInterrupt.run();
+        Thread.currentThread().interrupt();
+        return result.join();
+      }
+    } catch (ExecutionException | CompletionException e) {
+      throw throwUnchecked(addStackTrace(Objects.requireNonNullElse(e.getCause(), e)));
+    }
+  }
+
+  /**
+   * Returns a copy of a {@link ProbeKvException} with this thread's stack, or else {@code failure}.
+   */
+  static Throwable addStackTrace(Throwable failure) {
+    if (!(failure instanceof ProbeKvException error)) {
+      return failure;
+    }
+    Throwable copy = new ProbeKvException(error.toFailure(), error.getCause(), true);
+    Arrays.stream(error.getSuppressed()).forEach(copy::addSuppressed);
+    return copy;
+  }
+
+  /** Throws {@code failure} as it is, since a Kotlin or Scala function may throw a checked one. */
+  @SuppressWarnings("unchecked")
+  static <E extends Throwable> RuntimeException throwUnchecked(Throwable failure) throws E {
+    throw (E) failure;
   }
 
   static Throwable unwrapFailure(Throwable failure) {

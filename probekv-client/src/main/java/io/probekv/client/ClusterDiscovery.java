@@ -10,15 +10,20 @@ import io.probekv.protocol.wire.Handshake;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Fetches the first cluster map. It asks one more seed on every tick or failure, so a dead seed
- * costs at most a tick.
+ * Fetches the first cluster map. Another cluster's server may have a seed's address, so it asks
+ * several seeds at once. A majority of them decides; without one, all that answer within the
+ * failover timeout must agree. It asks one more seed on every failure, and on every tick until one
+ * has answered.
  */
 final class ClusterDiscovery {
+  private static final int INITIAL_SEED_COUNT = 5;
   private static final int MAX_REPORTED_FAILURES = 5;
 
   private final EventLoop loop;
@@ -27,6 +32,8 @@ final class ClusterDiscovery {
   private final List<Connection> connections = new ArrayList<>();
   private final List<Reply.Failure> failures = new ArrayList<>();
   private final CompletableFuture<ClusterMap> result = new CompletableFuture<>();
+  private final Map<String, ClusterMap> mapsBySeed = new TreeMap<>();
+  private long msSinceFirstAnswer;
 
   ClusterDiscovery(EventLoop loop, List<String> seeds, ClientOptions options) {
     this.loop = loop;
@@ -48,33 +55,79 @@ final class ClusterDiscovery {
 
   private void tick() {
     List.copyOf(connections).forEach(Connection::tick);
-    askNextSeed();
+    if (mapsBySeed.isEmpty()) {
+      int count = connections.isEmpty() ? INITIAL_SEED_COUNT : 1;
+      for (int i = 0; i < count; i++) {
+        askNextSeed();
+      }
+    } else {
+      msSinceFirstAnswer += Connection.TICK_MS;
+      if (msSinceFirstAnswer >= options.failoverTimeout().toMillis()) {
+        decideWithoutMajority();
+      }
+    }
   }
 
   private void askNextSeed() {
     if (!result.isDone() && connections.size() < seeds.size()) {
+      String seed = seeds.get(connections.size());
       Connection connection =
           new Connection(
               new NettyRuntime(loop, options.sslContext()),
-              seeds.get(connections.size()),
+              seed,
               options,
-              new Handshake.Client(0, 0),
+              new Handshake.Client(options.clusterId(), 0),
               true);
       connections.add(connection);
-      connection.send(new ClusterRequest.GetMap(), false, this::handleReply);
+      connection.send(new ClusterRequest.GetMap(), false, reply -> handleReply(seed, reply));
     }
   }
 
-  private void handleReply(Reply reply) {
+  private void handleReply(String seed, Reply reply) {
     if (reply instanceof ClusterReply.CurrentMap current) {
-      result.complete(current.map());
-      return;
-    }
-    failures.add((Reply.Failure) reply);
-    if (failures.size() < seeds.size()) {
+      handleMap(seed, current.map());
+    } else {
+      failures.add((Reply.Failure) reply);
       loop.execute(this::askNextSeed);
+    }
+    if (failures.size() + mapsBySeed.size() == seeds.size()) {
+      decideWithoutMajority();
+    }
+  }
+
+  private void handleMap(String seed, ClusterMap map) {
+    if (options.clusterId() != 0 && options.clusterId() != map.clusterId()) {
+      failures.add(Reply.Failure.of(ErrorCode.ERR, describeSeed(seed, map)));
       return;
     }
+    mapsBySeed.put(seed, map);
+    long voteCount =
+        mapsBySeed.values().stream().filter(other -> other.clusterId() == map.clusterId()).count();
+    if (options.clusterId() != 0 || 2 * voteCount > connections.size()) {
+      result.complete(map);
+    }
+  }
+
+  private void decideWithoutMajority() {
+    long clusterCount = mapsBySeed.values().stream().map(ClusterMap::clusterId).distinct().count();
+    if (clusterCount == 1) {
+      result.complete(mapsBySeed.values().iterator().next());
+    } else if (clusterCount > 1) {
+      List<String> descriptions = new ArrayList<>();
+      mapsBySeed.forEach((seed, map) -> descriptions.add(describeSeed(seed, map)));
+      result.completeExceptionally(
+          new ProbeKvException(
+              ErrorCode.ERR, "the listed servers disagree: " + String.join("; ", descriptions)));
+    } else {
+      reportFailures();
+    }
+  }
+
+  private static String describeSeed(String seed, ClusterMap map) {
+    return "server " + seed + " is in cluster " + Long.toHexString(map.clusterId());
+  }
+
+  private void reportFailures() {
     boolean refused = failures.stream().anyMatch(failure -> failure.code() == ErrorCode.ERR);
     List<String> reasons =
         failures.stream().limit(MAX_REPORTED_FAILURES).map(Reply.Failure::message).toList();

@@ -1,6 +1,7 @@
 package io.probekv.client;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.RequestException;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnReply;
@@ -80,17 +81,33 @@ final class Connection implements Transport.Listener {
   }
 
   /**
-   * Sends {@code request} with the current batch. If {@code abandonable}, it fails at the failover
-   * timeout instead of the connection timeout.
+   * Sends {@code request} with the current batch, and returns its id. If {@code abandonable}, it
+   * fails at the failover timeout instead of the connection timeout.
    */
-  void send(Request request, boolean abandonable, Consumer<Reply> callback) {
+  long send(Request request, boolean abandonable, Consumer<Reply> callback) {
+    long requestId = ++lastRequestId;
     if (closeCause != null) {
       callback.accept(closeCause);
-      return;
+    } else {
+      pendingRequests.put(requestId, new PendingRequest(request, abandonable, callback));
+      if (established) {
+        writeRequest(requestId, request);
+      }
     }
-    pendingRequests.put(++lastRequestId, new PendingRequest(request, abandonable, callback));
-    if (established) {
-      transport.writeRequest(lastRequestId, request);
+    return requestId;
+  }
+
+  /** Drops a request, without its callback, if it has not been written. */
+  boolean tryWithdraw(long requestId) {
+    return !established && pendingRequests.remove(requestId) != null;
+  }
+
+  /** A request that cannot be encoded fails alone. */
+  private void writeRequest(long requestId, Request request) {
+    try {
+      transport.writeRequest(requestId, request);
+    } catch (RequestException e) {
+      onReply(requestId, Reply.Failure.of(e.getCode(), e.getMessage()));
     }
   }
 
@@ -163,8 +180,8 @@ final class Connection implements Transport.Listener {
     responsive = true;
     if (!established) {
       established = true;
-      pendingRequests.forEach(
-          (requestId, pending) -> transport.writeRequest(requestId, pending.request()));
+      new LinkedHashMap<>(pendingRequests)
+          .forEach((requestId, pending) -> writeRequest(requestId, pending.request()));
     }
   }
 

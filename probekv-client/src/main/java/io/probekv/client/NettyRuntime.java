@@ -4,13 +4,19 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.wire.Handshake;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The production {@link ClientRuntime}. {@code sslContext} is null for plain TCP. */
-record NettyRuntime(EventLoop eventLoop, @Nullable SslContext sslContext) implements ClientRuntime {
+record NettyRuntime(EventLoop eventLoop, @Nullable SslContext sslContext, HostResolver resolver)
+    implements ClientRuntime {
+  NettyRuntime(EventLoop eventLoop, @Nullable SslContext sslContext) {
+    this(eventLoop, sslContext, HostResolver.SYSTEM);
+  }
+
   @Override
   public boolean isOnLoop() {
     return eventLoop.inEventLoop();
@@ -25,6 +31,12 @@ record NettyRuntime(EventLoop eventLoop, @Nullable SslContext sslContext) implem
   @SuppressWarnings("FutureReturnValueIgnored") // Tasks report through their own futures.
   public void schedule(long delayMicros, Runnable task) {
     eventLoop.schedule(task, delayMicros, TimeUnit.MICROSECONDS);
+  }
+
+  @Override
+  public Runnable startTimer(long delayMicros, Runnable task) {
+    Future<?> timer = eventLoop.schedule(task, delayMicros, TimeUnit.MICROSECONDS);
+    return () -> timer.cancel(false);
   }
 
   @Override

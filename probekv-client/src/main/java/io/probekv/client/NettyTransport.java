@@ -8,8 +8,12 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.probekv.client.transport.FrameDecoder;
 import io.probekv.client.transport.FrameWriter;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.RequestException;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.wire.Handshake;
@@ -17,6 +21,7 @@ import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Transport} over TCP, with optional TLS. */
@@ -27,6 +32,7 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
   private final Listener listener;
   private @Nullable Channel channel;
   private @Nullable FrameWriter writer;
+  private boolean closed;
   private boolean flushScheduled;
   private boolean hasReceivedReply;
 
@@ -39,7 +45,23 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
   }
 
   @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to the listener.
   public void connect() {
+    runtime
+        .resolver()
+        .resolveHost(address.getHostString())
+        .whenCompleteAsync(
+            (host, failure) -> {
+              if (failure != null) {
+                reportError(ClientThreads.unwrapFailure(failure));
+              } else if (!closed) {
+                connectResolved(new InetSocketAddress(host, address.getPort()));
+              }
+            },
+            runtime.eventLoop());
+  }
+
+  private void connectResolved(InetSocketAddress resolved) {
     ChannelFuture connecting =
         new Bootstrap()
             .group(runtime.eventLoop())
@@ -47,7 +69,7 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)
             .handler(this)
-            .connect(address);
+            .connect(resolved);
     channel = connecting.channel();
     connecting.addListener(
         result -> {
@@ -60,9 +82,7 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
   @Override
   public void writeRequest(long requestId, Request request) {
     FrameWriter frames = Objects.requireNonNull(writer);
-    WireWriter output = frames.beginMessage();
-    output.writeVarLong(requestId);
-    Request.CODEC.write(output, request);
+    encodeRequest(frames.beginMessage(), requestId, request);
     if (!flushScheduled) {
       flushScheduled = true;
       runtime.execute(
@@ -73,9 +93,24 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
     }
   }
 
+  /** Appends a whole request or nothing, so that a bad one cannot corrupt its batch. */
+  private static void encodeRequest(WireWriter output, long requestId, Request request) {
+    int startSize = output.size();
+    try {
+      output.writeVarLong(requestId);
+      Request.CODEC.write(output, request);
+      RequestException.requireWithinLimit(
+          Limits.checkRange("frame length", output.size(), 0, Limits.MAX_FRAME_BYTES));
+    } catch (RuntimeException e) {
+      output.truncate(startSize);
+      throw new RequestException(ErrorCode.ERR, "cannot encode the request: " + e.getMessage());
+    }
+  }
+
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the socket's release.
   public void close() {
+    closed = true;
     if (channel != null) {
       channel.close();
     }
@@ -86,10 +121,13 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
     context.pipeline().addFirst(new FrameDecoder(Handshake.MAX_FRAME_BYTES));
     SslContext sslContext = runtime.sslContext();
     if (sslContext != null) {
-      context
-          .pipeline()
-          .addFirst(
-              sslContext.newHandler(context.alloc(), address.getHostString(), address.getPort()));
+      SslHandler handler =
+          sslContext.newHandler(context.alloc(), address.getHostString(), address.getPort());
+      // Netty 4.1 does not verify host names by default.
+      SSLParameters parameters = handler.engine().getSSLParameters();
+      parameters.setEndpointIdentificationAlgorithm("HTTPS");
+      handler.engine().setSSLParameters(parameters);
+      context.pipeline().addFirst(handler);
     }
   }
 

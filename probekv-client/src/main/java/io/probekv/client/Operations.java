@@ -3,7 +3,7 @@ package io.probekv.client;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
-import java.nio.charset.StandardCharsets;
+import io.probekv.protocol.Utf8;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,7 +102,7 @@ public final class Operations {
   }
 
   public Operations ifEquals(String key, String value) {
-    return ifEquals(key, value.getBytes(StandardCharsets.UTF_8));
+    return ifEquals(key, Utf8.encodeText(value));
   }
 
   /** Requires that {@code key} does not exist. */

@@ -5,7 +5,9 @@ import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
+import io.probekv.protocol.RequestException;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,36 +25,34 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>{@code
  * try (ProbeKvClient client = ProbeKvClient.connect("db1:7400,db2:7400")) {
- *   client.runTransaction(txn -> {
+ *   client.runTransactionWithoutResult(txn -> {
  *     txn.add("{customer:7}:balance", -500, 0);
  *     txn.add("{merchant:3}:balance", 500);
- *     return null;
  *   });
  * }
  * }</pre>
  */
 public final class ProbeKvClient implements AutoCloseable {
-  private final EventLoopGroup eventLoops;
-  private final List<ClientLoop> loops = new ArrayList<>();
+  private final List<ClientLoop> loops;
+  private final Runnable stopThreads;
   private final int maxPendingTransactions;
   private final AtomicInteger pendingTransactionCount = new AtomicInteger();
+  private final Runnable releasePendingSlot = pendingTransactionCount::decrementAndGet;
 
-  private ProbeKvClient(EventLoopGroup eventLoops, List<String> seeds, ClientOptions options) {
-    this.eventLoops = eventLoops;
+  /** Starts a client with one loop on each of {@code runtimes}. */
+  ProbeKvClient(
+      List<ClientRuntime> runtimes,
+      Runnable stopThreads,
+      List<String> seeds,
+      ClusterMap map,
+      ClientOptions options) {
+    RoutingTable routingTable = new RoutingTable(map);
+    this.loops =
+        runtimes.stream()
+            .map(runtime -> new ClientLoop(runtime, options, seeds, routingTable))
+            .toList();
+    this.stopThreads = stopThreads;
     this.maxPendingTransactions = options.maxPendingTransactions();
-    RoutingTable routingTable =
-        new RoutingTable(
-            ClientThreads.awaitResult(
-                new ClusterDiscovery(eventLoops.next(), seeds, options)::fetchMap));
-
-    for (int i = 0; i < options.threadCount(); i++) {
-      loops.add(
-          new ClientLoop(
-              new NettyRuntime(eventLoops.next(), options.sslContext()),
-              options,
-              seeds,
-              routingTable));
-    }
     loops.forEach(ClientLoop::start);
   }
 
@@ -63,7 +64,7 @@ public final class ProbeKvClient implements AutoCloseable {
    * Connects through any of {@code addresses}, a comma-separated list of {@code HOST:PORT}, and
    * learns the other servers.
    *
-   * @throws ProbeKvException if none of them answers
+   * @throws ProbeKvException if none of them answers, or if they belong to different clusters
    */
   public static ProbeKvClient connect(String addresses, ClientOptions options) {
     List<String> seeds =
@@ -71,7 +72,15 @@ public final class ProbeKvClient implements AutoCloseable {
     seeds.forEach(Addresses::parseAddress);
     EventLoopGroup eventLoops = ClientThreads.createLoops(options.threadCount());
     try {
-      return new ProbeKvClient(eventLoops, seeds, options);
+      ClusterMap map =
+          ClientThreads.awaitResult(
+              new ClusterDiscovery(eventLoops.next(), seeds, options)::fetchMap);
+      List<ClientRuntime> runtimes = new ArrayList<>();
+      for (int i = 0; i < options.threadCount(); i++) {
+        runtimes.add(new NettyRuntime(eventLoops.next(), options.sslContext()));
+      }
+      return new ProbeKvClient(
+          runtimes, () -> ClientThreads.stopLoops(eventLoops), seeds, map, options);
     } catch (RuntimeException e) {
       ClientThreads.stopLoops(eventLoops);
       throw e;
@@ -84,13 +93,27 @@ public final class ProbeKvClient implements AutoCloseable {
 
   /**
    * Runs {@code function} in a transaction, commits, and returns its result. Retryable aborts run
-   * it again, so it must have no other side effects. Any other exception rolls back and propagates.
-   * {@code OUTCOME_UNKNOWN} is not retried; see {@link #runIdempotent(String, TransactionOptions,
-   * Function)}.
+   * it again, so it must have no other side effects. Any exception from it rolls back, and
+   * propagates once the reads have proved valid. {@code OUTCOME_UNKNOWN} is not retried; see {@link
+   * #runIdempotent(String, TransactionOptions, Function)}.
    */
   public <T extends @Nullable Object> T runTransaction(
       TransactionOptions options, Function<Transaction, T> function) {
-    return BlockingRunner.run(selectLoop(), options, function);
+    return Call.runBlocking(
+        selectLoop(),
+        options,
+        transaction ->
+            CompletableFuture.completedFuture(function.apply(new Transaction(transaction))));
+  }
+
+  public void runTransactionWithoutResult(Consumer<Transaction> function) {
+    runTransactionWithoutResult(TransactionOptions.DEFAULT, function);
+  }
+
+  /** The form of {@code runTransaction} for a function without a result. */
+  public void runTransactionWithoutResult(
+      TransactionOptions options, Consumer<Transaction> function) {
+    runTransaction(options, addNullResult(function));
   }
 
   public <T extends @Nullable Object> CompletableFuture<T> runTransactionAsync(
@@ -100,7 +123,8 @@ public final class ProbeKvClient implements AutoCloseable {
 
   /**
    * The asynchronous form of {@code runTransaction}. The function runs on the client's event loop
-   * and must not block. Cancelling the returned future does not stop the transaction.
+   * and must not block. Cancelling or completing the returned future ends the call; a commit that
+   * was already sent may still succeed.
    */
   public <T extends @Nullable Object> CompletableFuture<T> runTransactionAsync(
       TransactionOptions options, Function<AsyncTransaction, CompletableFuture<T>> function) {
@@ -111,9 +135,7 @@ public final class ProbeKvClient implements AutoCloseable {
               ErrorCode.OVERLOADED,
               "the client has reached maxPendingTransactions " + maxPendingTransactions));
     }
-    return new AsyncRunner<>(selectLoop(), options, function)
-        .start()
-        .whenComplete((value, failure) -> pendingTransactionCount.decrementAndGet());
+    return Call.startAsync(selectLoop(), options, function, releasePendingSlot);
   }
 
   public <T extends @Nullable Object> T runIdempotent(
@@ -125,20 +147,27 @@ public final class ProbeKvClient implements AutoCloseable {
    * Commits {@code function} at most once per {@code key}, and retries through {@code
    * OUTCOME_UNKNOWN}. The result is stored under {@code key} in the same transaction, and later
    * calls return it without running the function. It must be null, or a {@code byte[]}, {@code
-   * String}, {@code Long}, {@code Integer} or {@code Boolean}.
+   * String}, {@code Long}, {@code Integer} or {@code Boolean}. The function must not write {@code
+   * key}.
+   *
+   * @throws ProbeKvException {@code IDEMPOTENCY_MISMATCH} if {@code key} holds anything but a
+   *     record with the same {@link TransactionOptions#withRequestDigest digest}
    */
   public <T extends @Nullable Object> T runIdempotent(
       String key, TransactionOptions options, Function<Transaction, T> function) {
-    Key recordKey = Key.of(key);
+    IdempotencyKey recordKey = new IdempotencyKey(Key.of(key), options);
     return runTransaction(
-        options.withIdempotent(true),
-        transaction -> {
-          byte[] stored = transaction.getForUpdate(recordKey);
-          return stored != null
-              ? IdempotencyRecord.<T>decodeResult(recordKey, stored)
-              : IdempotencyRecord.storeResult(
-                  transaction, recordKey, options, function.apply(transaction));
-        });
+        options.withIdempotent(true), transaction -> recordKey.runOnce(transaction, function));
+  }
+
+  public void runIdempotentWithoutResult(String key, Consumer<Transaction> function) {
+    runIdempotentWithoutResult(key, TransactionOptions.DEFAULT, function);
+  }
+
+  /** The form of {@code runIdempotent} for a function without a result. */
+  public void runIdempotentWithoutResult(
+      String key, TransactionOptions options, Consumer<Transaction> function) {
+    runIdempotent(key, options, addNullResult(function));
   }
 
   public <T extends @Nullable Object> CompletableFuture<T> runIdempotentAsync(
@@ -151,25 +180,9 @@ public final class ProbeKvClient implements AutoCloseable {
       String key,
       TransactionOptions options,
       Function<AsyncTransaction, CompletableFuture<T>> function) {
-    Key recordKey = Key.of(key);
+    IdempotencyKey recordKey = new IdempotencyKey(Key.of(key), options);
     return runTransactionAsync(
-        options.withIdempotent(true),
-        transaction ->
-            transaction
-                .getForUpdate(recordKey)
-                .thenCompose(
-                    stored -> {
-                      if (stored != null) {
-                        return CompletableFuture.completedFuture(
-                            IdempotencyRecord.<T>decodeResult(recordKey, stored));
-                      }
-                      return function
-                          .apply(transaction)
-                          .thenApply(
-                              result ->
-                                  IdempotencyRecord.storeResult(
-                                      transaction, recordKey, options, result));
-                    }));
+        options.withIdempotent(true), transaction -> recordKey.runOnceAsync(transaction, function));
   }
 
   public void execute(String key, Operations operations) {
@@ -184,7 +197,7 @@ public final class ProbeKvClient implements AutoCloseable {
    *     apply, and {@code IDEMPOTENCY_MISMATCH} if {@code key} was used for anything else
    */
   public void execute(String key, TransactionOptions options, Operations operations) {
-    ClientThreads.awaitResult(() -> executeAsync(key, options, operations));
+    Call.runBlocking(selectLoop(), options.withIdempotent(true), createExecution(key, operations));
   }
 
   public CompletableFuture<@Nullable Void> executeAsync(String key, Operations operations) {
@@ -194,11 +207,7 @@ public final class ProbeKvClient implements AutoCloseable {
   /** The asynchronous form of {@code execute}. */
   public CompletableFuture<@Nullable Void> executeAsync(
       String key, TransactionOptions options, Operations operations) {
-    Key recordKey = Key.of(key);
-    List<Operation> list = operations.toList();
-    return runTransactionAsync(
-        options.withIdempotent(true),
-        transaction -> transaction.execute(recordKey, options.recordTtl().toMillis(), list));
+    return runTransactionAsync(options.withIdempotent(true), createExecution(key, operations));
   }
 
   public Transaction beginTransaction() {
@@ -216,10 +225,7 @@ public final class ProbeKvClient implements AutoCloseable {
 
   /** Starts one asynchronous attempt without retries. The caller commits or closes it. */
   public AsyncTransaction beginAsyncTransaction(TransactionOptions options) {
-    return new AsyncTransaction(
-        selectLoop(),
-        options.toAttemptOptions(options.age(), /* readsUncommitted= */ false),
-        options.idempotent());
+    return AsyncTransaction.beginExplicit(selectLoop(), options);
   }
 
   /** Returns the latest committed value of {@code key}, or null. It takes no lock. */
@@ -229,7 +235,11 @@ public final class ProbeKvClient implements AutoCloseable {
 
   /** Returns the latest committed value of a counter. A missing key is 0. */
   public long getLong(String key) {
-    return WriteBuffer.parseCounter(Key.of(key), get(key));
+    try {
+      return AsyncTransaction.parseCounter(Key.of(key), get(key));
+    } catch (RequestException e) {
+      throw new ProbeKvException(Reply.Failure.of(e.getCode(), e.getMessage()), null, true);
+    }
   }
 
   /**
@@ -237,7 +247,7 @@ public final class ProbeKvClient implements AutoCloseable {
    * them.
    */
   public List<byte @Nullable []> getAll(List<Key> keys) {
-    return ClientThreads.awaitResult(() -> getAllAsync(keys));
+    return Call.runBlocking(selectLoop(), TransactionOptions.READ_ONLY, createGet(keys));
   }
 
   public CompletableFuture<List<byte @Nullable []>> getAllAsync(List<Key> keys) {
@@ -247,26 +257,16 @@ public final class ProbeKvClient implements AutoCloseable {
   /** Reads as {@link #getAll} does, with the retry settings of {@code options}. */
   public CompletableFuture<List<byte @Nullable []>> getAllAsync(
       TransactionOptions options, List<Key> keys) {
-    List<Key> copiedKeys = List.copyOf(keys);
-    return runTransactionAsync(options, transaction -> transaction.getCommitted(copiedKeys));
+    return runTransactionAsync(options, createGet(keys));
   }
 
   /** Commits {@code writes} as one transaction, in one round trip. */
   public void write(List<? extends Write> writes) {
-    runTransaction(
-        transaction -> {
-          writes.forEach(transaction::write);
-          return writes;
-        });
+    Call.runBlocking(selectLoop(), TransactionOptions.DEFAULT, createWrite(writes));
   }
 
   public CompletableFuture<@Nullable Void> writeAsync(List<? extends Write> writes) {
-    List<Write> copiedWrites = List.copyOf(writes);
-    return runTransactionAsync(
-        transaction -> {
-          copiedWrites.forEach(transaction::write);
-          return CompletableFuture.completedFuture(null);
-        });
+    return runTransactionAsync(createWrite(writes));
   }
 
   /** Returns the newest map that the client has seen, which may be stale. */
@@ -283,11 +283,44 @@ public final class ProbeKvClient implements AutoCloseable {
    */
   @Override
   public void close() {
-    loops.forEach(loop -> loop.execute(loop::close, new CompletableFuture<>()));
-    ClientThreads.stopLoops(eventLoops);
+    loops.forEach(loop -> loop.execute(loop::close));
+    stopThreads.run();
   }
 
   private ClientLoop selectLoop() {
     return loops.get(ThreadLocalRandom.current().nextInt(loops.size()));
+  }
+
+  private static Function<Transaction, @Nullable Object> addNullResult(
+      Consumer<Transaction> function) {
+    return transaction -> {
+      function.accept(transaction);
+      return null;
+    };
+  }
+
+  private static Function<AsyncTransaction, CompletableFuture<List<byte @Nullable []>>> createGet(
+      List<Key> keys) {
+    List<Key> copiedKeys = List.copyOf(keys);
+    return transaction -> transaction.getCommitted(copiedKeys);
+  }
+
+  private static Function<AsyncTransaction, CompletableFuture<@Nullable Void>> createWrite(
+      List<? extends Write> writes) {
+    List<Write> copiedWrites = List.copyOf(writes);
+    return transaction -> {
+      copiedWrites.forEach(transaction::write);
+      return CompletableFuture.completedFuture(null);
+    };
+  }
+
+  private static Function<AsyncTransaction, CompletableFuture<@Nullable Void>> createExecution(
+      String key, Operations operations) {
+    Key recordKey = Key.of(key);
+    List<Operation> copiedOperations = operations.toList();
+    return transaction -> {
+      transaction.prepareExecution(recordKey, copiedOperations);
+      return CompletableFuture.completedFuture(null);
+    };
   }
 }

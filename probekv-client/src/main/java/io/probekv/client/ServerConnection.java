@@ -22,7 +22,7 @@ public final class ServerConnection implements AutoCloseable {
   private final Future<?> timer;
 
   private ServerConnection(String address, ClientOptions options) {
-    Handshake.Client handshake = new Handshake.Client(0, 0);
+    Handshake.Client handshake = new Handshake.Client(options.clusterId(), 0);
     connection =
         CompletableFuture.supplyAsync(
                 () ->

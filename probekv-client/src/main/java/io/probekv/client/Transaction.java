@@ -1,27 +1,30 @@
 package io.probekv.client;
 
-import static io.probekv.client.ClientThreads.awaitResult;
-
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.TxnReply;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a transaction, whose reads block. After any {@link ProbeKvException} the attempt
- * has ended, and every later read or commit throws the same code.
+ * has ended, and every later read or commit throws the same code. An interrupt ends it with {@code
+ * ERR}, unless its commit can no longer be cancelled.
  */
 public final class Transaction implements TransactionWriter, AutoCloseable {
   private static final int SCAN_PAGE_KEYS = 1_000;
 
   private final AsyncTransaction delegate;
+  private final Runnable onInterrupt;
 
   Transaction(AsyncTransaction delegate) {
     this.delegate = delegate;
+    this.onInterrupt = () -> delegate.getAttempt().stop(ClientThreads.INTERRUPTED);
   }
 
   /**
@@ -106,19 +109,32 @@ public final class Transaction implements TransactionWriter, AutoCloseable {
     delegate.write(write);
   }
 
-  /** Commits. Reads are valid only if this succeeds, even without writes. */
+  /** Commits, as {@link AsyncTransaction#commit} does. */
   public void commit() {
     awaitResult(delegate::commit);
   }
 
+  /** Ends the transaction without its writes, as {@link AsyncTransaction#validateReads} does. */
+  public void validateReads() {
+    awaitResult(delegate::validateReads);
+  }
+
   /** Discards the writes and releases the locks. Does nothing after {@link #commit()}. */
   public void rollback() {
-    awaitResult(delegate::rollback);
+    ClientThreads.awaitResult(delegate::rollback);
   }
 
   /** Starts {@link #rollback()} without waiting for it. */
   @Override
   public void close() {
     delegate.close();
+  }
+
+  AsyncTransaction getDelegate() {
+    return delegate;
+  }
+
+  <T extends @Nullable Object> T awaitResult(Supplier<CompletableFuture<T>> operation) {
+    return ClientThreads.awaitResult(operation, onInterrupt);
   }
 }

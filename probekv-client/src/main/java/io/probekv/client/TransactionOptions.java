@@ -1,161 +1,206 @@
 package io.probekv.client;
 
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.retry.RetryBudget;
+import io.probekv.protocol.retry.RetryPolicy;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The settings of a transaction. Start from {@link #DEFAULT} or {@link #READ_ONLY}.
- *
- * @param readOnly reads one snapshot, takes no locks and cannot write
- * @param label appears in deadlock cycles and lock listings
- * @param lockTimeout the limit of one lock wait, or zero for the server's default
- * @param age 0, or {@link ProbeKvException#getAge()} of an earlier attempt whose priority to keep
- * @param retryTimeout no retry starts later than this after the first attempt
- * @param maxAttempts 1 disables retries
- * @param idempotent the function locks and checks a record of its own commit before anything else,
- *     so the client may retry after {@code OUTCOME_UNKNOWN}
- * @param recordTtl how long {@code runIdempotent} keeps its record, or zero for no expiry
- * @param abortListener called for every failed attempt, the last included; must not block
- */
-public record TransactionOptions(
-    boolean readOnly,
-    String label,
-    Duration lockTimeout,
-    long age,
-    Duration retryTimeout,
-    int maxAttempts,
-    boolean idempotent,
-    Duration recordTtl,
-    Consumer<ProbeKvException> abortListener) {
-  public static final TransactionOptions DEFAULT = createDefaults(false);
-  public static final TransactionOptions READ_ONLY = createDefaults(true);
+/** The settings of a transaction. Immutable; start from {@link #DEFAULT} or {@link #READ_ONLY}. */
+public final class TransactionOptions {
+  private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_DIGEST_BYTES = 256;
 
-  public TransactionOptions {
-    Arguments.requireRange("label length", label.length(), 0, Limits.MAX_LABEL_LENGTH);
-    Arguments.requireRange(
-        "lockTimeout in ms",
-        lockTimeout.toMillis(),
-        lockTimeout.isZero() ? 0 : 1,
-        Integer.MAX_VALUE);
-    Arguments.requireRange("retryTimeout in ms", retryTimeout.toMillis(), 0, Integer.MAX_VALUE);
-    Arguments.requireRange("maxAttempts", maxAttempts, 1, Integer.MAX_VALUE);
-    Arguments.requireRange(
-        "recordTtl in ms", recordTtl.toMillis(), recordTtl.isZero() ? 0 : 1, Limits.MAX_TTL_MS);
+  public static final TransactionOptions DEFAULT = new TransactionOptions(new Values());
+
+  /** Reads one snapshot, takes no locks and cannot write. */
+  public static final TransactionOptions READ_ONLY = DEFAULT.copyWith(v -> v.readOnly = true);
+
+  /** Changed only before the constructor has published it through a final field. */
+  private static final class Values implements Cloneable {
+    boolean readOnly;
+    String label = "";
+    Duration lockTimeout = Duration.ZERO;
+    long age;
+    Duration timeout = Duration.ZERO;
+    @Nullable Duration retryTimeout;
+    int maxAttempts = Integer.MAX_VALUE;
+    boolean idempotent;
+    Duration recordTtl = Duration.ZERO;
+    byte[] requestDigest = IdempotencyRecord.NO_DIGEST;
+    Consumer<ProbeKvException> abortListener = failure -> {};
+
+    @Override
+    public Values clone() {
+      try {
+        return (Values) super.clone();
+      } catch (CloneNotSupportedException e) {
+        throw new AssertionError(e);
+      }
+    }
   }
 
-  private static TransactionOptions createDefaults(boolean readOnly) {
-    return new TransactionOptions(
-        readOnly,
-        "",
-        Duration.ZERO,
-        0,
-        Duration.ofSeconds(30),
-        Integer.MAX_VALUE,
-        false,
-        Duration.ZERO,
-        failure -> {});
+  private final Values values;
+
+  private TransactionOptions(Values values) {
+    this.values = values;
   }
 
+  /** Sets the label, which appears in deadlock cycles and lock listings. */
   public TransactionOptions withLabel(String value) {
-    return new TransactionOptions(
-        readOnly,
-        value,
-        lockTimeout,
-        age,
-        retryTimeout,
-        maxAttempts,
-        idempotent,
-        recordTtl,
-        abortListener);
+    Arguments.requireRange("label length", value.length(), 0, Limits.MAX_LABEL_LENGTH);
+    return copyWith(v -> v.label = value);
   }
 
+  /**
+   * Sets the deadline of the whole call, with every wait and retry; zero means none. The call then
+   * fails with {@code TIMEOUT}, or with {@code OUTCOME_UNKNOWN} if it may have committed.
+   */
+  public TransactionOptions withTimeout(Duration value) {
+    Arguments.requireZeroOrMillis("timeout", value, Integer.MAX_VALUE);
+    return copyWith(v -> v.timeout = value);
+  }
+
+  /** Sets the limit of one lock wait; zero means the server's default. */
   public TransactionOptions withLockTimeout(Duration value) {
-    return new TransactionOptions(
-        readOnly,
-        label,
-        value,
-        age,
-        retryTimeout,
-        maxAttempts,
-        idempotent,
-        recordTtl,
-        abortListener);
+    Arguments.requireZeroOrMillis("lockTimeout", value, Integer.MAX_VALUE);
+    return copyWith(v -> v.lockTimeout = value);
   }
 
+  /** Keeps the priority of an earlier attempt, given its {@link ProbeKvException#getAge()}. */
   public TransactionOptions withAge(long value) {
-    return new TransactionOptions(
-        readOnly,
-        label,
-        lockTimeout,
-        value,
-        retryTimeout,
-        maxAttempts,
-        idempotent,
-        recordTtl,
-        abortListener);
+    return copyWith(v -> v.age = value);
   }
 
+  /** Starts no retry later than {@code value} after the call. It does not end a running attempt. */
   public TransactionOptions withRetryTimeout(Duration value) {
-    return new TransactionOptions(
-        readOnly,
-        label,
-        lockTimeout,
-        age,
-        value,
-        maxAttempts,
-        idempotent,
-        recordTtl,
-        abortListener);
+    Arguments.requireRange("retryTimeout in ms", value.toMillis(), 0, Integer.MAX_VALUE);
+    return copyWith(v -> v.retryTimeout = value);
   }
 
+  /** Limits the attempts; 1 disables retries. */
   public TransactionOptions withMaxAttempts(int value) {
-    return new TransactionOptions(
-        readOnly,
-        label,
-        lockTimeout,
-        age,
-        retryTimeout,
-        value,
-        idempotent,
-        recordTtl,
-        abortListener);
+    Arguments.requireRange("maxAttempts", value, 1, Integer.MAX_VALUE);
+    return copyWith(v -> v.maxAttempts = value);
   }
 
+  /**
+   * Declares that the function locks and checks a record of its own commit before anything else, so
+   * that the client may retry after {@code OUTCOME_UNKNOWN}.
+   */
   public TransactionOptions withIdempotent(boolean value) {
-    return new TransactionOptions(
-        readOnly,
-        label,
-        lockTimeout,
-        age,
-        retryTimeout,
-        maxAttempts,
-        value,
-        recordTtl,
-        abortListener);
+    return value == values.idempotent ? this : copyWith(v -> v.idempotent = value);
   }
 
+  /** Sets how long {@code runIdempotent} and {@code execute} keep a record; zero means forever. */
   public TransactionOptions withRecordTtl(Duration value) {
-    return new TransactionOptions(
-        readOnly,
-        label,
-        lockTimeout,
-        age,
-        retryTimeout,
-        maxAttempts,
-        idempotent,
-        value,
-        abortListener);
+    Arguments.requireZeroOrMillis("recordTtl", value, Limits.MAX_TTL_MS);
+    return copyWith(v -> v.recordTtl = value);
   }
 
+  /**
+   * Identifies the request of {@code runIdempotent}, in up to 256 bytes. A call whose key holds a
+   * record with another digest fails with {@code IDEMPOTENCY_MISMATCH}.
+   */
+  public TransactionOptions withRequestDigest(byte[] value) {
+    Arguments.requireRange("requestDigest length", value.length, 0, MAX_DIGEST_BYTES);
+    return copyWith(v -> v.requestDigest = value.clone());
+  }
+
+  /** Sets the listener of every failed attempt. It runs on an event loop, and must not block. */
   public TransactionOptions withAbortListener(Consumer<ProbeKvException> value) {
-    return new TransactionOptions(
-        readOnly, label, lockTimeout, age, retryTimeout, maxAttempts, idempotent, recordTtl, value);
+    Objects.requireNonNull(value, "abortListener");
+    return copyWith(v -> v.abortListener = value);
   }
 
-  TxnOptions toAttemptOptions(long attemptAge, boolean readsUncommitted) {
+  public boolean readOnly() {
+    return values.readOnly;
+  }
+
+  public String label() {
+    return values.label;
+  }
+
+  public Duration timeout() {
+    return values.timeout;
+  }
+
+  public Duration lockTimeout() {
+    return values.lockTimeout;
+  }
+
+  public long age() {
+    return values.age;
+  }
+
+  /** Returns the retry timeout: by default the timeout, or 30 s if there is none. */
+  public Duration retryTimeout() {
+    return Objects.requireNonNullElse(
+        values.retryTimeout, hasTimeout() ? values.timeout : DEFAULT_RETRY_TIMEOUT);
+  }
+
+  public int maxAttempts() {
+    return values.maxAttempts;
+  }
+
+  public boolean idempotent() {
+    return values.idempotent;
+  }
+
+  public Duration recordTtl() {
+    return values.recordTtl;
+  }
+
+  public Consumer<ProbeKvException> abortListener() {
+    return values.abortListener;
+  }
+
+  byte[] getRequestDigest() {
+    return values.requestDigest;
+  }
+
+  boolean hasTimeout() {
+    return !values.timeout.isZero();
+  }
+
+  Reply.Failure createTimeoutFailure() {
+    return Reply.Failure.of(
+        ErrorCode.TIMEOUT, RetryPolicy.describeTimeout((int) timeout().toMillis()));
+  }
+
+  RetryPolicy createRetryPolicy(long nowMicros, @Nullable RetryBudget budget) {
+    return new RetryPolicy(
+        new RetryPolicy.Settings(
+            label(),
+            (int) timeout().toMillis(),
+            (int) retryTimeout().toMillis(),
+            maxAttempts(),
+            idempotent()),
+        age(),
+        nowMicros,
+        budget);
+  }
+
+  TxnOptions toAttemptOptions(long attemptAge, boolean readsUncommitted, int remainingMs) {
     return new TxnOptions(
-        readOnly, attemptAge, (int) lockTimeout.toMillis(), label, idempotent, readsUncommitted);
+        readOnly(),
+        attemptAge,
+        (int) lockTimeout().toMillis(),
+        label(),
+        idempotent(),
+        readsUncommitted,
+        remainingMs);
+  }
+
+  private TransactionOptions copyWith(Consumer<Values> change) {
+    Values copy = values.clone();
+    change.accept(copy);
+    return new TransactionOptions(copy);
   }
 }

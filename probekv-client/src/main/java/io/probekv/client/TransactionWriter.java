@@ -3,8 +3,8 @@ package io.probekv.client;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.Utf8;
 import io.probekv.protocol.Write;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 
 /**
@@ -25,7 +25,7 @@ public interface TransactionWriter {
 
   /** Stores {@code value} as UTF-8. */
   default void put(String key, String value) {
-    put(key, value.getBytes(StandardCharsets.UTF_8));
+    put(key, Utf8.encodeText(value));
   }
 
   /** Stores a value that expires {@code ttl} after the commit. */

@@ -21,7 +21,11 @@ interface Transport {
   /** Starts to connect. The listener may be called before this returns. */
   void connect();
 
-  /** Sends {@code request} with the current batch. The transport must have connected. */
+  /**
+   * Sends {@code request} with the current batch. The transport must have connected.
+   *
+   * @throws io.probekv.protocol.RequestException if it cannot be encoded; nothing is sent then
+   */
   void writeRequest(long requestId, Request request);
 
   void close();

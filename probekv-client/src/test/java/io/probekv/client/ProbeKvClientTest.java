@@ -3,9 +3,10 @@ package io.probekv.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.probekv.protocol.Decimals;
+import io.netty.channel.EventLoopGroup;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
@@ -14,66 +15,23 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class ProbeKvClientTest {
-  private static final FakeServer.Handler SUCCEED = FakeServer::createSuccess;
-  private static final FakeServer.Handler DISCONNECT =
-      request -> {
-        throw new IOException("scripted disconnect");
-      };
-  private static final List<Write> WRITES = List.of(new Write.Delete(Key.of("k")));
-
-  private FakeServer leader;
-  private FakeServer follower;
-  private ProbeKvClient client;
-
-  @BeforeEach
-  void startServers() throws IOException {
-    leader = new FakeServer();
-    follower = new FakeServer();
-    leader.map =
-        new ClusterMap(
-            1,
-            1,
-            List.of(
-                new ServerInfo(1, "a", leader.getAddress()),
-                new ServerInfo(2, "b", follower.getAddress())),
-            List.of(new ShardInfo(1, 0, Key.SLOT_COUNT, List.of(1, 2), 1)),
-            List.of(1));
-    follower.map = leader.map;
-    // No failover may depend on the connection timeout, so it exceeds the test timeout.
-    client =
-        ProbeKvClient.connect(
-            leader.getAddress(),
-            ClientOptions.DEFAULT.withThreadCount(1).withConnectionTimeout(Duration.ofMinutes(5)));
-  }
-
-  @AfterEach
-  void stopServers() throws IOException {
-    client.close();
-    leader.close();
-    follower.close();
-  }
-
+class ProbeKvClientTest extends FakeClusterFixture {
   @Test
   void retryAfterDeadlockKeepsTheAgeAndUsesANewHandle() {
     scriptReplies(
         request -> new Reply.Failure(ErrorCode.DEADLOCK, "cycle", 77, null), SUCCEED, SUCCEED);
-    assertThat(client.runTransaction(ProbeKvClientTest::incrementCounter)).isEqualTo(1);
+    assertThat(client.runTransaction(FakeClusterFixture::incrementCounter)).isEqualTo(1);
     List<TxnRequest.Read> reads = leader.findRequests(TxnRequest.Read.class);
     assertThat(reads).extracting(read -> read.begin().age()).containsExactly(0L, 77L);
     assertThat(reads).extracting(TxnRequest.Read::handle).doesNotHaveDuplicates();
@@ -84,66 +42,6 @@ class ProbeKvClientTest {
     AtomicInteger requestCount = scriptReplies(DISCONNECT, SUCCEED);
     assertThatThrownBy(() -> client.write(WRITES)).hasMessageStartingWith("OUTCOME_UNKNOWN");
     assertThat(requestCount).hasValue(1);
-  }
-
-  @Test
-  void disconnectDuringIdempotentCommitReturnsTheStoredResult() {
-    AtomicInteger runCount = new AtomicInteger();
-    scriptReplies(
-        SUCCEED,
-        DISCONNECT,
-        request -> {
-          Write.Put stored =
-              (Write.Put) leader.findRequests(TxnRequest.Commit.class).get(0).writes().get(0);
-          return new TxnReply.Values(List.of(stored.value()), 0);
-        },
-        SUCCEED);
-    String result = client.runIdempotent("id", transaction -> "run " + runCount.incrementAndGet());
-    assertThat(result).isEqualTo("run 1");
-    assertThat(runCount).hasValue(1);
-  }
-
-  @Test
-  void definiteFailureAfterUnknownOutcomeIsStillOutcomeUnknown() {
-    scriptReplies(
-        SUCCEED, DISCONNECT, request -> Reply.Failure.of(ErrorCode.UNAVAILABLE, "shard 1"));
-    assertThatThrownBy(
-            () ->
-                client.runIdempotent(
-                    "id", TransactionOptions.DEFAULT.withMaxAttempts(2), transaction -> 1L))
-        .hasMessageStartingWith("OUTCOME_UNKNOWN");
-  }
-
-  @Test
-  void staleReadAfterUnknownOutcomeCannotReportADecline() {
-    FakeServer.Handler findRecord =
-        request -> new TxnReply.Values(List.of(IdempotencyRecord.encodeResult("paid")), 0);
-    for (boolean async : List.of(false, true)) {
-      scriptReplies(
-          SUCCEED,
-          request -> Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "timeout"),
-          SUCCEED,
-          request -> Reply.Failure.of(ErrorCode.UNAVAILABLE, "locks lost"),
-          findRecord,
-          SUCCEED);
-      AtomicInteger runCount = new AtomicInteger();
-      Supplier<String> payment =
-          () -> {
-            if (runCount.incrementAndGet() > 1) {
-              throw new IllegalStateException("declined");
-            }
-            return "paid";
-          };
-      String result =
-          async
-              ? client
-                  .runIdempotentAsync(
-                      "id", transaction -> CompletableFuture.completedFuture(payment.get()))
-                  .join()
-              : client.runIdempotent("id", transaction -> payment.get());
-      assertThat(result).isEqualTo("paid");
-      assertThat(runCount).hasValue(2);
-    }
   }
 
   @Test
@@ -178,7 +76,7 @@ class ProbeKvClientTest {
   void serverPausedDuringAReadIsAvoided() {
     client.write(WRITES);
     leader.paused = true;
-    assertThat(client.runTransaction(ProbeKvClientTest::incrementCounter)).isEqualTo(1);
+    assertThat(client.runTransaction(FakeClusterFixture::incrementCounter)).isEqualTo(1);
     assertThat(follower.findRequests(TxnRequest.Commit.class)).hasSize(1);
   }
 
@@ -228,58 +126,12 @@ class ProbeKvClientTest {
   }
 
   @Test
-  void exceptionFromTheFunctionRollsBackAndPropagates() {
-    RuntimeException declined = new IllegalStateException("declined");
-    assertThatThrownBy(
-            () ->
-                client.runTransaction(
-                    transaction -> {
-                      incrementCounter(transaction);
-                      throw declined;
-                    }))
-        .isSameAs(declined);
-    client.write(WRITES);
-    assertThat(leader.requests)
-        .extracting(request -> request.getClass().getSimpleName())
-        .containsExactly("Read", "Rollback", "Commit");
-  }
-
-  @Test
-  void exceptionAfterUncommittedReadIsRetriedOnCommittedValues() {
-    scriptUncommittedRead();
-    long value =
-        client.runTransaction(
-            transaction -> {
-              if (transaction.getLongForUpdate("k") < 0) {
-                throw new IllegalStateException("declined");
-              }
-              return 7L;
-            });
-    assertThat(value).isEqualTo(7);
-    assertThat(leader.findRequests(TxnRequest.Read.class))
-        .extracting(read -> read.begin().readsUncommitted())
-        .containsExactly(true, false);
-  }
-
-  @Test
-  void floorThatFailsOnUncommittedValueIsRetriedOnCommittedValues() {
-    scriptUncommittedRead();
-    CompletableFuture<Long> result =
-        client.runTransactionAsync(
-            transaction -> {
-              transaction.write(new Write.Add(Key.of("k"), 1, 0));
-              return transaction.getLongForUpdate("k");
-            });
-    assertThat(result.join()).isEqualTo(1);
-  }
-
-  @Test
   void transactionWithoutRetriesReadsOnlyCommittedValues() {
     try (Transaction transaction = client.beginTransaction()) {
       transaction.get("k");
     }
     client.runTransaction(
-        TransactionOptions.DEFAULT.withMaxAttempts(1), ProbeKvClientTest::incrementCounter);
+        TransactionOptions.DEFAULT.withMaxAttempts(1), FakeClusterFixture::incrementCounter);
     assertThat(leader.findRequests(TxnRequest.Read.class))
         .extracting(read -> read.begin().readsUncommitted())
         .containsExactly(false, false);
@@ -323,43 +175,128 @@ class ProbeKvClientTest {
   }
 
   @Test
-  void idempotencyRecordPreservesEachResultType() {
-    for (Object result : Arrays.asList(null, "", "text", 5L, 5, true, new byte[] {-1, 0})) {
-      assertThat(
-              (Object)
-                  IdempotencyRecord.decodeResult(
-                      Key.of("id"), IdempotencyRecord.encodeResult(result)))
-          .isEqualTo(result);
+  void abortedIsRetriedOnTheSameCoordinator() {
+    scriptReplies(failWith(ErrorCode.ABORTED), SUCCEED);
+    client.write(WRITES);
+    assertThat(leader.requests).hasSize(2);
+    assertThat(follower.requests).isEmpty();
+  }
+
+  @Test
+  void badArgumentsReachNoConnection() {
+    try (Transaction scan = client.beginTransaction(TransactionOptions.READ_ONLY)) {
+      assertThatThrownBy(() -> scan.scanPage(Key.of("p"), null, 50))
+          .hasMessageContaining("cursor is null");
+      assertThatThrownBy(() -> scan.scanPage(Key.of("p"), new byte[Limits.MAX_FRAME_BYTES], 50))
+          .hasMessageStartingWith("ERR cannot encode the request: frame length");
     }
-    assertThatThrownBy(() -> IdempotencyRecord.decodeResult(Key.of("id"), Decimals.formatLong(500)))
-        .hasMessageContaining("not an idempotency record");
+    assertThatThrownBy(
+            () -> client.write(List.of(new Write.Put(Key.of("k"), new byte[0], 0, null))))
+        .hasMessageStartingWith("ERR cannot encode");
+    assertThat(leader.requests).allMatch(TxnRequest.Rollback.class::isInstance);
   }
 
-  private void scriptUncommittedRead() {
-    leader.handler =
-        request ->
-            request instanceof TxnRequest.Read read && read.begin().readsUncommitted()
-                ? new TxnReply.Values(List.of(Decimals.formatLong(-5)), 1, true)
-                : SUCCEED.handleRequest(request);
+  @Test
+  void requestThatCannotBeEncodedDoesNotDisturbItsBatch() {
+    client.write(WRITES);
+    List<Write> malformed = List.of(new Write.Put(Key.of("k"), new byte[0], 0, null));
+    client
+        .runTransactionAsync(
+            transaction ->
+                CompletableFuture.allOf(
+                    client.writeAsync(WRITES),
+                    client.writeAsync(malformed).exceptionally(failure -> null),
+                    client.writeAsync(WRITES)))
+        .join();
+    assertThat(leader.findRequests(TxnRequest.Commit.class)).hasSize(3);
   }
 
-  private static long incrementCounter(Transaction transaction) {
-    long value = transaction.getLongForUpdate("k") + 1;
-    transaction.putLong("k", value);
-    return value;
+  @Test
+  void idleClientFollowsTheReplacementOfAllServers() throws IOException {
+    try (FakeServer replacement = new FakeServer()) {
+      replacement.map = createMap(1, 2, 3, replacement);
+      leader.map = replacement.map;
+      waitUntil(() -> client.getClusterMap().version() == 2);
+      leader.close();
+      follower.close();
+      client.write(WRITES);
+      assertThat(replacement.findRequests(TxnRequest.Commit.class)).hasSize(1);
+    }
   }
 
-  /**
-   * Answers the next requests to either server, rollbacks excepted, with {@code handlers} in order.
-   */
-  private AtomicInteger scriptReplies(FakeServer.Handler... handlers) {
-    AtomicInteger requestCount = new AtomicInteger();
-    leader.handler =
-        request ->
-            request instanceof TxnRequest.Rollback
-                ? new Reply.Ok()
-                : handlers[requestCount.getAndIncrement()].handleRequest(request);
-    follower.handler = leader.handler;
-    return requestCount;
+  @Test
+  void seedOfAnotherClusterIsOutvotedOrReported() throws IOException {
+    try (FakeServer foreign = new FakeServer()) {
+      foreign.map = createMap(0xab, 1, 1, foreign);
+      String pair = foreign.getAddress() + "," + leader.getAddress();
+      leader.paused = true;
+      CompletableFuture<ProbeKvClient> connecting =
+          CompletableFuture.supplyAsync(
+              () ->
+                  ProbeKvClient.connect(
+                      pair + "," + follower.getAddress(),
+                      ClientOptions.DEFAULT.withFailoverTimeout(Duration.ofMinutes(1))));
+      LockSupport.parkNanos(200_000_000);
+      leader.paused = false;
+      try (ProbeKvClient outvoted = connecting.join()) {
+        assertThat(outvoted.getClusterMap().clusterId()).isEqualTo(1);
+      }
+      assertThatThrownBy(() -> ProbeKvClient.connect(pair))
+          .hasMessageStartingWith("ERR the listed servers disagree")
+          .hasMessageContaining(foreign.getAddress() + " is in cluster ab");
+      ClientOptions pinned = ClientOptions.DEFAULT.withClusterId("1");
+      try (ProbeKvClient pinnedClient = ProbeKvClient.connect(pair, pinned)) {
+        assertThat(pinnedClient.getClusterMap().clusterId()).isEqualTo(1);
+      }
+      assertThatThrownBy(() -> ProbeKvClient.connect(foreign.getAddress(), pinned))
+          .hasMessageContaining("is in cluster ab");
+    }
+  }
+
+  @Test
+  void slowNameLookupDelaysNoOtherServer() {
+    CompletableFuture<Void> lookupStarted = new CompletableFuture<>();
+    CompletableFuture<InetAddress> slowAnswer = new CompletableFuture<>();
+    HostResolver resolver =
+        new HostResolver(
+            host -> {
+              if (host.equals("localhost")) {
+                return InetAddress.getLoopbackAddress();
+              }
+              lookupStarted.complete(null);
+              return slowAnswer.join();
+            });
+    String slowAddress = leader.getAddress().replace("localhost", "slow");
+    ClusterMap map =
+        new ClusterMap(
+            1,
+            2,
+            List.of(new ServerInfo(1, "a", slowAddress), leader.map.servers().get(1)),
+            leader.map.shards(),
+            List.of(1));
+    EventLoopGroup loops = ClientThreads.createLoops(1);
+    try (ProbeKvClient slowClient =
+        new ProbeKvClient(
+            List.of(new NettyRuntime(loops.next(), null, resolver)),
+            () -> ClientThreads.stopLoops(loops),
+            List.of(follower.getAddress()),
+            map,
+            ClientOptions.DEFAULT.withFailoverTimeout(Duration.ofMillis(300)))) {
+      slowClient.write(WRITES);
+      assertThat(lookupStarted).isDone();
+      assertThat(follower.findRequests(TxnRequest.Commit.class)).hasSize(1);
+    } finally {
+      slowAnswer.complete(InetAddress.getLoopbackAddress());
+    }
+  }
+
+  private static ClusterMap createMap(
+      long clusterId, int version, int serverId, FakeServer server) {
+    return new ClusterMap(
+        clusterId,
+        version,
+        List.of(new ServerInfo(serverId, "a", server.getAddress())),
+        List.of(new ShardInfo(1, 0, Key.SLOT_COUNT, List.of(serverId), serverId)),
+        List.of(serverId));
   }
 }

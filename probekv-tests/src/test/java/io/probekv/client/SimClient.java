@@ -8,6 +8,7 @@ import io.probekv.protocol.wire.Handshake;
 import io.probekv.sim.SimLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -25,31 +26,34 @@ public final class SimClient {
     Link openLink(String address, ReplySink replies, Runnable onReset);
   }
 
-  private final ClientLoop loop;
+  private final ProbeKvClient client;
 
   public SimClient(SimLoop simLoop, ClusterMap map, LinkFactory links) {
-    loop =
-        new ClientLoop(
-            new SimRuntime(simLoop, links),
-            ClientOptions.DEFAULT,
+    client =
+        new ProbeKvClient(
+            List.of(new SimRuntime(simLoop, links)),
+            () -> {},
             List.of(map.servers().get(0).address()),
-            new RoutingTable(map));
-    loop.start();
+            map,
+            ClientOptions.DEFAULT);
+  }
+
+  /** Returns the client. Only its asynchronous methods work in the simulator. */
+  public ProbeKvClient getClient() {
+    return client;
   }
 
   public <T> CompletableFuture<T> runTransaction(
       TransactionOptions options, Function<AsyncTransaction, CompletableFuture<T>> function) {
-    return new AsyncRunner<>(loop, options, function).start();
+    return client.runTransactionAsync(options, function);
   }
 
   public AsyncTransaction beginTransaction(TransactionOptions options) {
-    return new AsyncTransaction(
-        loop, options.toAttemptOptions(0, /* readsUncommitted= */ false), options.idempotent());
+    return client.beginAsyncTransaction(options);
   }
 
   public CompletableFuture<List<byte[]>> readCommitted(List<Key> keys) {
-    return runTransaction(
-        TransactionOptions.READ_ONLY, transaction -> transaction.getCommitted(keys));
+    return client.getAllAsync(keys);
   }
 
   private record SimRuntime(SimLoop loop, LinkFactory links) implements ClientRuntime {
@@ -66,6 +70,13 @@ public final class SimClient {
     @Override
     public void schedule(long delayMicros, Runnable task) {
       loop.scheduleMicros(delayMicros, task);
+    }
+
+    @Override
+    public Runnable startTimer(long delayMicros, Runnable task) {
+      AtomicReference<Runnable> pending = new AtomicReference<>(task);
+      schedule(delayMicros, () -> pending.get().run());
+      return () -> pending.set(() -> {});
     }
 
     @Override

@@ -29,6 +29,9 @@ public final class RetryPolicy {
   /** Enough to try each replica of a shard. */
   private static final int FREE_OUTAGE_RETRIES = 3;
 
+  /** The budget's constant refill alone would let a few refused calls retry until their timeout. */
+  private static final int MAX_OVERLOAD_RETRIES = 16;
+
   /**
    * The limits of a call.
    *
@@ -160,6 +163,9 @@ public final class RetryPolicy {
       budget.recordOutage(settings.label, nowMicros);
     }
     affectedByOutage |= isOutage;
+    if (budget != null && !affectedByOutage && retryIndex >= MAX_OVERLOAD_RETRIES) {
+      return NO_RETRY;
+    }
     if (budget == null
         || (isOutage && retryIndex < FREE_OUTAGE_RETRIES)
         || budget.tryAcquireToken(settings.label, nowMicros)) {

@@ -1,12 +1,8 @@
-package io.probekv.client;
+package io.probekv.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.probekv.protocol.Decimals;
-import io.probekv.protocol.Key;
-import io.probekv.protocol.Limits;
-import io.probekv.protocol.Write;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -71,7 +67,7 @@ class WriteBufferTest {
       buffer.append(new Write.Put(Key.of("k" + i % 8), value, 0));
     }
     assertThatThrownBy(() -> buffer.append(new Write.Put(KEY, value, 0)))
-        .hasMessageStartingWith("ERR transaction size in bytes");
+        .hasMessageStartingWith("transaction size in bytes");
   }
 
   private static Write drawWrite(Random random) {
@@ -109,14 +105,13 @@ class WriteBufferTest {
     try {
       WriteBuffer buffer = new WriteBuffer();
       writes.forEach(buffer::append);
-      WriteBuffer.View required = buffer.findRequiredRead();
-      if (required != null) {
-        required.applyWrites(Collections.nCopies(required.keys().size(), stored));
+      if (buffer.getConditions().stream().anyMatch(c -> c.findViolation(stored) != null)) {
+        return "CONDITION_FAILED";
       }
       byte[] result =
           buffer.createView(List.of(KEY)).applyWrites(Collections.singletonList(stored)).get(0);
       return result == null ? "null" : new String(result, StandardCharsets.UTF_8);
-    } catch (ProbeKvException e) {
+    } catch (RequestException e) {
       return e.getCode().name();
     }
   }

@@ -1,0 +1,273 @@
+package io.probekv.client;
+
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.retry.RetryBudget;
+import io.probekv.protocol.retry.RetryPolicy;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The retry loop: runs a function until an attempt commits, declines or cannot be retried. The
+ * state changes only on the call's loop. Only the function may run elsewhere.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to the result future.
+final class Call<T extends @Nullable Object> {
+  private static final Reply.Failure CANCELLED =
+      Reply.Failure.of(ErrorCode.ERR, "the call was cancelled");
+
+  private final ClientLoop loop;
+  private final TransactionOptions options;
+  private final Function<AsyncTransaction, CompletableFuture<T>> function;
+  private final Executor functionExecutor;
+  private final Runnable onEnded;
+  private final RetryPolicy retries;
+  private final CompletableFuture<T> result = new CompletableFuture<>();
+
+  /** The current attempt, or the next one during a backoff. */
+  private AsyncTransaction transaction;
+
+  private boolean functionReturned;
+  private @Nullable T value;
+  private @Nullable Throwable functionFailure;
+  private @Nullable ProbeKvException lastFailure;
+  private Reply.@Nullable Failure stopCause;
+  private @Nullable Runnable cancelTimer;
+  private @Nullable Throwable finalFailure;
+  private volatile boolean ended;
+
+  private Call(
+      ClientLoop loop,
+      TransactionOptions options,
+      Function<AsyncTransaction, CompletableFuture<T>> function,
+      Executor functionExecutor,
+      @Nullable RetryBudget budget,
+      Runnable onEnded) {
+    this.loop = loop;
+    this.options = options;
+    this.function = function;
+    this.functionExecutor = functionExecutor;
+    this.onEnded = onEnded;
+    this.retries = options.createRetryPolicy(loop.getNowMicros(), budget);
+    this.transaction = AsyncTransaction.beginManaged(loop, options, retries);
+  }
+
+  /**
+   * Starts a call whose function runs on {@code loop}. Completing the returned future in any way
+   * stops it. {@code onEnded} runs once, when the call has no attempt left.
+   */
+  static <T extends @Nullable Object> CompletableFuture<T> startAsync(
+      ClientLoop loop,
+      TransactionOptions options,
+      Function<AsyncTransaction, CompletableFuture<T>> function,
+      Runnable onEnded) {
+    Call<T> call = new Call<>(loop, options, function, loop, loop.getRetryBudget(), onEnded);
+    call.result.whenComplete((value, failure) -> call.stop(CANCELLED));
+    call.start();
+    return call.result;
+  }
+
+  /**
+   * Runs a call whose function runs on this thread. An interrupt stops it. The number of threads
+   * bounds such calls, so they need no retry budget.
+   */
+  static <T extends @Nullable Object> T runBlocking(
+      ClientLoop loop,
+      TransactionOptions options,
+      Function<AsyncTransaction, CompletableFuture<T>> function) {
+    ClientThreads.requireBlockingAllowed();
+    BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    Call<T> call = new Call<>(loop, options, function, tasks::add, null, () -> tasks.add(() -> {}));
+    call.start();
+    try {
+      while (!call.ended) {
+        tasks.take().run();
+      }
+    } catch (InterruptedException e) {
+      call.stop(ClientThreads.INTERRUPTED);
+      call.result.exceptionally(failure -> null).join();
+      Thread.currentThread().interrupt();
+    }
+    Throwable failure = call.finalFailure;
+    if (failure != null) {
+      throw ClientThreads.throwUnchecked(
+          failure == call.functionFailure ? failure : ClientThreads.addStackTrace(failure));
+    }
+    return call.result.join();
+  }
+
+  private void start() {
+    if (options.hasTimeout()) {
+      loop.execute(() -> cancelTimer = loop.startDeadlineTimer(retries, this::expire));
+    }
+    scheduleFunction();
+  }
+
+  private void scheduleFunction() {
+    AsyncTransaction current = transaction;
+    functionExecutor.execute(() -> runFunction(current));
+  }
+
+  private void runFunction(AsyncTransaction current) {
+    if (ended) {
+      return;
+    }
+    CompletableFuture<T> returned;
+    try {
+      returned = Objects.requireNonNull(function.apply(current), "the function's future is null");
+    } catch (Throwable e) {
+      loop.execute(() -> finishFunction(null, e));
+      return;
+    }
+    if (functionExecutor != loop && Thread.currentThread().isInterrupted()) {
+      stop(ClientThreads.INTERRUPTED);
+    }
+    returned.whenComplete(
+        (returnedValue, e) ->
+            loop.execute(
+                () ->
+                    finishFunction(
+                        returnedValue, e == null ? null : ClientThreads.unwrapFailure(e))));
+  }
+
+  private void finishFunction(@Nullable T returnedValue, @Nullable Throwable failure) {
+    if (ended) {
+      return;
+    }
+    if (result.isDone()) {
+      stop(CANCELLED);
+      return;
+    }
+    if (options.hasTimeout() && retries.isPastDeadline(loop.getNowMicros())) {
+      expire();
+      return;
+    }
+    functionReturned = true;
+    value = returnedValue;
+    functionFailure = failure;
+    Attempt attempt = transaction.getAttempt();
+    if (failure instanceof ProbeKvException abort && abort.isRetryable()) {
+      attempt.stop(abort.toFailure());
+    }
+    if (!transaction.endManaged(/* commits= */ failure == null) && failure == null) {
+      functionFailure =
+          new IllegalStateException("the function ended its transaction and then returned");
+    }
+    attempt.getOutcome().whenComplete((committed, error) -> finishAttempt(attempt));
+  }
+
+  private void finishAttempt(Attempt attempt) {
+    Throwable failure =
+        attempt.isValidated() && functionFailure != null ? functionFailure : attempt.getFailure();
+    if (failure == null) {
+      retries.recordCommit();
+      endCall(null);
+      return;
+    }
+    long delayMicros = RetryPolicy.NO_RETRY;
+    ProbeKvException abort = attempt.isValidated() ? null : attempt.getFailure();
+    if (abort != null) {
+      delayMicros =
+          retries.recordFailure(
+              abort.toFailure(), loop.getNowMicros(), loop.getRuntime().getRandom());
+    }
+    try {
+      if (failure instanceof ProbeKvException reported) {
+        options.abortListener().accept(reported);
+      }
+    } catch (Throwable listenerFailure) {
+      declineCall(attempt, listenerFailure);
+      return;
+    }
+    if (abort == null) {
+      declineCall(attempt, failure);
+    } else if (stopCause != null && abort.isRetryable()) {
+      failCall(stopCause, abort);
+    } else if (stopCause != null || delayMicros == RetryPolicy.NO_RETRY) {
+      failCall(abort.toFailure(), abort);
+    } else {
+      scheduleRetry(abort, delayMicros);
+    }
+  }
+
+  private void scheduleRetry(ProbeKvException cause, long delayMicros) {
+    lastFailure = cause;
+    transaction = transaction.beginRetry();
+    functionReturned = false;
+    functionFailure = null;
+    loop.schedule(
+        delayMicros,
+        () -> {
+          if (retries.isPastDeadline(loop.getNowMicros())) {
+            expire();
+          } else {
+            scheduleFunction();
+          }
+        });
+  }
+
+  private void expire() {
+    if (!ended) {
+      transaction.getAttempt().expire();
+      stop(options.createTimeoutFailure());
+    }
+  }
+
+  /** Ends the call, at once unless its commit is pending. */
+  private void stop(Reply.Failure cause) {
+    if (ended) {
+      return;
+    }
+    loop.execute(
+        () -> {
+          stopCause = Objects.requireNonNullElse(stopCause, cause);
+          transaction.getAttempt().stop(cause);
+          if (!functionReturned) {
+            failCall(cause, lastFailure);
+          }
+        });
+  }
+
+  /** Fails the call with {@code decline}, unless an earlier attempt may have committed. */
+  private void declineCall(Attempt attempt, Throwable decline) {
+    if (attempt.isConclusive() || !retries.isOutcomeUnknown()) {
+      endCall(decline);
+    } else {
+      failCall(Reply.Failure.of(ErrorCode.ERR, decline.toString()), decline);
+    }
+  }
+
+  /** Fails the call with {@code failure}, unless an earlier attempt may have committed. */
+  private void failCall(Reply.Failure failure, @Nullable Throwable cause) {
+    Reply.Failure reported = retries.getFinalFailure(failure, loop.getNowMicros());
+    boolean isCause = cause instanceof ProbeKvException last && reported.equals(last.toFailure());
+    ProbeKvException error = new ProbeKvException(reported, isCause ? null : cause, false);
+    if (functionFailure != null && !(functionFailure instanceof ProbeKvException)) {
+      error.addSuppressed(functionFailure);
+    }
+    endCall(error);
+  }
+
+  @SuppressWarnings("NullAway") // The value is null only if T is nullable.
+  private void endCall(@Nullable Throwable failure) {
+    if (ended) {
+      return;
+    }
+    finalFailure = failure;
+    ended = true;
+    if (cancelTimer != null) {
+      cancelTimer.run();
+    }
+    onEnded.run();
+    if (failure == null) {
+      result.complete(value);
+    } else {
+      result.completeExceptionally(failure);
+    }
+  }
+}
