@@ -60,7 +60,7 @@ public final class TransactionOptions {
 
   /**
    * Sets the deadline of the whole call, with every wait and retry; zero means none. The call then
-   * fails with {@code TIMEOUT}, or with {@code OUTCOME_UNKNOWN} if it may have committed.
+   * fails with {@code TXN_TIMEOUT}, or with {@code OUTCOME_UNKNOWN} if it may have committed.
    */
   public TransactionOptions withTimeout(Duration value) {
     Arguments.requireZeroOrMillis("timeout", value, Integer.MAX_VALUE);
@@ -171,7 +171,7 @@ public final class TransactionOptions {
 
   Reply.Failure createTimeoutFailure() {
     return Reply.Failure.of(
-        ErrorCode.TIMEOUT, RetryPolicy.describeTimeout((int) timeout().toMillis()));
+        ErrorCode.TXN_TIMEOUT, RetryPolicy.describeTimeout((int) timeout().toMillis()));
   }
 
   RetryPolicy createRetryPolicy(long nowMicros, @Nullable RetryBudget budget) {

@@ -33,9 +33,9 @@ class DeadlineTest extends FakeClusterFixture {
   void deadlineEndsALockWaitAndRollsBack() {
     scriptReplies(SILENT, SILENT);
     assertThatThrownBy(() -> client.runTransaction(SHORT, FakeClusterFixture::incrementCounter))
-        .hasMessage("TIMEOUT the timeout of 300 ms has passed");
+        .hasMessage("TXN_TIMEOUT the timeout of 300 ms has passed");
     assertThatThrownBy(() -> client.beginTransaction(SHORT).get("k"))
-        .hasMessageStartingWith("TIMEOUT");
+        .hasMessageStartingWith("TXN_TIMEOUT");
     waitUntil(() -> leader.findRequests(TxnRequest.Rollback.class).size() == 2);
     assertThat(leader.findRequests(TxnRequest.Read.class))
         .allSatisfy(read -> assertThat(read.begin().timeoutMs()).isBetween(1, 300));
@@ -45,7 +45,7 @@ class DeadlineTest extends FakeClusterFixture {
   void deadlineEndsTheRetries() {
     leader.handler = failWith(ErrorCode.OVERLOADED);
     assertThatThrownBy(() -> client.runTransaction(SHORT, FakeClusterFixture::incrementCounter))
-        .hasMessageStartingWith("TIMEOUT");
+        .hasMessageStartingWith("TXN_TIMEOUT");
     assertThat(leader.findRequests(TxnRequest.Read.class))
         .extracting(read -> read.begin().timeoutMs())
         .isSortedAccordingTo(Comparator.reverseOrder());
@@ -61,7 +61,7 @@ class DeadlineTest extends FakeClusterFixture {
               transaction.add("late", 1);
               return slowResult;
             });
-    assertThatThrownBy(call::join).hasMessageContaining("TIMEOUT");
+    assertThatThrownBy(call::join).hasMessageContaining("TXN_TIMEOUT");
     slowResult.complete("late");
     client.write(WRITES);
     assertThat(listSentWrites()).isEqualTo(WRITES);
@@ -70,11 +70,11 @@ class DeadlineTest extends FakeClusterFixture {
   @Test
   void deadlineDuringACommitReportsOnlyWhatTheCoordinatorConfirms() {
     Operations payment = new Operations().add("k", 1);
-    scriptReplies(SILENT, failWith(ErrorCode.TIMEOUT));
+    scriptReplies(SILENT, failWith(ErrorCode.TXN_TIMEOUT));
     assertThatThrownBy(() -> client.execute("id", SHORT, payment))
         .hasMessageStartingWith("OUTCOME_UNKNOWN");
     assertThatThrownBy(() -> client.execute("id", SHORT, payment))
-        .hasMessageStartingWith("TIMEOUT");
+        .hasMessageStartingWith("TXN_TIMEOUT");
   }
 
   @Test
@@ -83,7 +83,7 @@ class DeadlineTest extends FakeClusterFixture {
         ProbeKvClient.connect(follower.getAddress(), ClientOptions.DEFAULT.withThreadCount(1))) {
       leader.paused = true;
       assertThatThrownBy(() -> fresh.execute("id", SHORT, new Operations().add("k", 1)))
-          .hasMessageStartingWith("TIMEOUT");
+          .hasMessageStartingWith("TXN_TIMEOUT");
       leader.paused = false;
       fresh.write(WRITES);
     }

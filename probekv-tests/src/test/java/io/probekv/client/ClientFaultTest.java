@@ -99,7 +99,7 @@ class ClientFaultTest extends SimClientFixture {
             client.executeAsync("first", SHORT, deposit));
     CompletableFuture<Void> cancelled = client.executeAsync("second", deposit);
     for (CompletableFuture<?> call : calls) {
-      assertThatThrownBy(() -> awaitResult(call)).hasMessageStartingWith("TIMEOUT");
+      assertThatThrownBy(() -> awaitResult(call)).hasMessageStartingWith("TXN_TIMEOUT");
     }
     assertThat(simulator.getNowMs() - startMs).isBetween(500L, 520L);
     cancelled.cancel(false);
