@@ -204,7 +204,7 @@ public final class Server {
                     shared);
             nodes[loop.getLoopIndex()] = node;
             barrier.arriveAndAwaitAdvance();
-            loop.attachReceiver(node::handleMessage);
+            loop.attachReceiver(respPipelines.get(loop.getLoopIndex()).attachNode(node));
             node.start();
             if (!assignment.isBootstrapping()) {
               warmUp.watchNode(loop, node);

@@ -28,6 +28,13 @@ abstract class RespBadInputScenarios extends ClusterScenarios {
         .containsExactly("+OK", LARGEST_VALUE);
     assertThat(first.runCommand(createMultiSet(Limits.MAX_TRANSACTION_KEYS, "1"))).isEqualTo("+OK");
     assertThat(first.runCommand(createMultiSet(8, LARGEST_VALUE))).isEqualTo("+OK");
+    first.beginTransaction("");
+    assertThat(
+            first.runCommand(
+                IntStream.range(0, Limits.MAX_TRANSACTION_KEYS)
+                    .mapToObj(i -> " ADDMIN counter" + i + " 1 0")
+                    .collect(Collectors.joining("", "TXN.COMMIT TOKEN", ""))))
+        .isEqualTo("+OK");
   }
 
   @Test
@@ -37,7 +44,9 @@ abstract class RespBadInputScenarios extends ClusterScenarios {
     assertThat(first.runCommand("SET k v" + LARGEST_VALUE))
         .isEqualTo("-ERR value length 1048577 exceeds the limit of 1048576");
     assertThat(first.runCommand(createMultiSet(10_001, "1")))
-        .startsWith("-ERR argument count 20003 exceeds");
+        .startsWith("-ERR transaction key count 10001 exceeds");
+    assertThat(first.runCommand("MGET" + " k".repeat(50_000)))
+        .startsWith("-ERR argument count 50001 exceeds");
     assertThat(first.runCommand(createMultiSet(12, LARGEST_VALUE)))
         .startsWith("-ERR transaction size in bytes");
     assertThat(first.runCommand("PING")).isEqualTo("+PONG");
@@ -49,17 +58,15 @@ abstract class RespBadInputScenarios extends ClusterScenarios {
             first.runPipeline("SET wide " + LARGEST_VALUE, "MGET" + " wide".repeat(5_000)).get(1))
         .startsWith("-ERR")
         .contains("16777216");
-    assertThat(
-            first
-                .runPipeline("TXN.BEGIN", "TXN.MGET" + " wide".repeat(5_000), "TXN.ROLLBACK")
-                .get(1))
+    first.beginTransaction("");
+    assertThat(first.runCommand("TXN.GET TOKEN" + " wide".repeat(5_000)))
         .startsWith("-ERR")
         .contains("16777216");
     assertThat(
             first
                 .runPipeline(
-                    "TXN.BEGIN", "TXN.SET own " + LARGEST_VALUE, "TXN.MGET" + " own".repeat(5_000))
-                .get(2))
+                    "MULTI", "SET own " + LARGEST_VALUE, "MGET" + " own".repeat(5_000), "EXEC")
+                .get(3))
         .startsWith("-ERR reply size");
   }
 
@@ -94,14 +101,14 @@ abstract class RespBadInputScenarios extends ClusterScenarios {
 
   @Test
   void clientThatStopsReadingIsDisconnectedAndHarmsNoOther() throws IOException {
-    first.runPipeline("SET unread " + LARGEST_VALUE, "TXN.BEGIN", "TXN.GETFORUPDATE unread");
+    first.runCommand("SET unread " + LARGEST_VALUE);
+    first.beginTransaction("GETFORUPDATE unread");
     // 2 GB of replies, four times the server's heap.
-    first.sendCommands(Collections.nCopies(2_000, "TXN.GET unread").toArray(String[]::new));
+    first.sendCommands(Collections.nCopies(2_000, "TXN.GET TOKEN unread").toArray(String[]::new));
     try (RespClient neighbour = new RespClient(cluster.getServer(1).respAddress())) {
       assertThat(neighbour.runCommand("SET neighbour 1")).isEqualTo("+OK");
-      assertThat(
-              neighbour.runPipeline("TXN.BEGIN LOCKTIMEOUT 25000", "TXN.DEL unread", "TXN.COMMIT"))
-          .containsExactly("+OK", ":1", "+OK");
+      assertThat(neighbour.beginTransaction("LOCKTIMEOUT 25000 GETFORUPDATE unread")).hasSize(1);
+      assertThat(neighbour.runCommand("TXN.COMMIT TOKEN DEL unread")).isEqualTo("+OK");
     }
     assertThatThrownBy(() -> first.readReplies(100)).isInstanceOf(IOException.class);
   }

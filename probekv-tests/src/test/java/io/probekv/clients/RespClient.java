@@ -20,6 +20,7 @@ import java.util.List;
 final class RespClient implements AutoCloseable {
   private final Socket socket;
   private final InputStream input;
+  private String token = "";
 
   RespClient(String address) throws IOException {
     InetSocketAddress target = Addresses.parseAddress(address);
@@ -29,11 +30,27 @@ final class RespClient implements AutoCloseable {
     input = new BufferedInputStream(socket.getInputStream());
   }
 
-  /** Sends {@code commands}, each a list of words separated by spaces, in one write. */
+  /** Runs {@code TXN.BEGIN} with {@code options}, keeps the token, and returns the values. */
+  List<String> beginTransaction(String options) throws IOException {
+    sendCommands(("TXN.BEGIN " + options).strip());
+    String header = readLine();
+    assertThat(header).startsWith("*");
+    token = readReply();
+    return readReplies(Integer.parseInt(header.substring(1)) - 1);
+  }
+
+  String getToken() {
+    return token;
+  }
+
+  /**
+   * Sends {@code commands}, each a list of words separated by spaces, in one write. The word {@code
+   * TOKEN} stands for the token of the latest {@link #beginTransaction}.
+   */
   void sendCommands(String... commands) throws IOException {
     StringBuilder encoded = new StringBuilder();
     for (String command : commands) {
-      String[] words = command.split(" ", -1);
+      String[] words = command.replace(" TOKEN", " " + token).split(" ", -1);
       encoded.append('*').append(words.length).append("\r\n");
       for (String word : words) {
         encoded.append('$').append(word.length()).append("\r\n").append(word).append("\r\n");

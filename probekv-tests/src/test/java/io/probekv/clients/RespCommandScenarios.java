@@ -85,111 +85,165 @@ abstract class RespCommandScenarios extends ClusterScenarios {
   }
 
   @Test
-  void transactionReadsItsOwnWritesAndHidesThemUntilCommit() throws IOException {
+  void commitAppliesItsOperationsInOrderOnAnyConnection() throws IOException {
     first.runCommand("MSET t2 10 t3 x t4 1");
-    assertThat(
-            first.runPipeline(
-                "TXN.BEGIN",
-                "TXN.SET t1 a",
-                "TXN.ADD t2 -4 MIN 0",
-                "TXN.DEL t3 t0",
-                "TXN.MGET t1 t2 t3 t2",
-                "TXN.GET t4",
-                "TXN.ADD t4 1"))
-        .containsExactly("+OK", "+OK", "+OK", ":1", "[a, 6, nil, 6]", "1", "+OK");
-    assertThat(second.runCommand("MGET t1 t2 t3 t4")).isEqualTo("[nil, 10, x, 1]");
-    assertThat(first.runCommand("TXN.COMMIT")).isEqualTo("+OK");
-    assertThat(second.runCommand("MGET t1 t2 t3 t4")).isEqualTo("[a, 6, nil, 2]");
+    assertThat(first.beginTransaction("GETFORUPDATE t2 t1")).containsExactly("10", "nil");
+    assertThat(second.runCommand("TXN.GET " + first.getToken() + " t3 t4")).isEqualTo("[x, 1]");
+    String commit =
+        "TXN.COMMIT "
+            + first.getToken()
+            + " SET t1 5 ADD t1 1 ADDMIN t2 -4 0 DEL t3 IFEQ t3 x IFABSENT t1 IFEXISTS t4"
+            + " SETEX t4 1000 y";
+    assertThat(openConnection().runCommand(commit)).isEqualTo("+OK");
+    assertThat(first.runPipeline(commit, "TXN.ROLLBACK TOKEN", commit)).containsOnly("+OK");
+    assertThat(second.runCommand("MGET t1 t2 t3 t4")).isEqualTo("[6, 6, nil, y]");
+  }
+
+  @Test
+  void falseConditionNamesItsOperationAndCommitsNothing() throws IOException {
+    first.runCommand("SET c1 1");
+    for (String condition : List.of("IFEQ c1 2", "IFABSENT c1", "IFEXISTS c0", "ADDMIN c1 -2 0")) {
+      first.beginTransaction("");
+      assertThat(first.runCommand("TXN.COMMIT TOKEN SET c2 1 " + condition))
+          .startsWith("-CONDITION_FAILED")
+          .contains(condition.split(" ", -1)[0]);
+    }
+    assertThat(first.runCommand("MGET c1 c2")).isEqualTo("[1, nil]");
   }
 
   @Test
   void floorHoldsWhenTheAddIsOverwrittenOrCompensated() throws IOException {
-    for (String later : List.of("TXN.SET floor 9", "TXN.ADD floor 9")) {
-      assertThat(
-              first.runPipeline("TXN.BEGIN", "TXN.ADD floor -1 MIN 0", later, "TXN.COMMIT").get(3))
+    for (String later : List.of("SET floor 9", "ADD floor 9")) {
+      first.beginTransaction("");
+      assertThat(first.runCommand("TXN.COMMIT TOKEN ADDMIN floor -1 0 " + later))
+          .startsWith("-CONDITION_FAILED");
+      assertThat(first.runPipeline("MULTI", "ADD floor -1 MIN 0", later, "EXEC").get(3))
           .startsWith("-CONDITION_FAILED");
     }
     assertThat(first.runCommand("GET floor")).isEqualTo("nil");
   }
 
   @Test
-  void anyErrorRepeatsUntilTheTransactionEnds() throws IOException {
+  void invalidCommandEndsItsTransaction() throws IOException {
     for (String invalid :
-        List.of("SET e2 1", "TXN.SET e2", "TXN.ADD e2 x", "NOSUCH", "TXN.BEGIN", "MULTI")) {
+        List.of(
+            "TXN.GET TOKEN",
+            "TXN.GET TOKEN " + "k".repeat(5_000),
+            "TXN.SCAN TOKEN e 0",
+            "TXN.COMMIT TOKEN SET e1 1 SET e2",
+            "TXN.COMMIT TOKEN SET e1 1 ADD e2 x",
+            "TXN.COMMIT TOKEN SET e1 1 SET e2 " + "v".repeat(2 << 20),
+            "TXN.COMMIT TOKEN SET e1 1 SET e3 1")) {
+      first.beginTransaction("IDEMPOTENCY e3 GETFORUPDATE e1");
       List<String> replies =
-          first.runPipeline(
-              "TXN.BEGIN",
-              "TXN.SET e1 1",
-              invalid,
-              "TXN.SET e2 1",
-              "SET e2 1",
-              "TXN.BEGIN",
-              "TXN.COMMIT",
-              "MGET e1 e2");
-      assertThat(replies.get(2)).as(invalid).startsWith("-ERR ");
-      assertThat(replies.subList(3, 7)).containsOnly(replies.get(2));
-      assertThat(replies.get(7)).isEqualTo("[nil, nil]");
+          first.runPipeline(invalid, "TXN.COMMIT TOKEN SET e1 1", "MGET e1 e2 e3");
+      assertThat(replies.get(0)).startsWith("-ERR ");
+      assertThat(replies).containsExactly(replies.get(0), replies.get(0), "[nil, nil, nil]");
     }
   }
 
   @Test
-  void failedBeginBlocksTheRestOfThePipeline() throws IOException {
+  void commandsWithoutATokenShowTheSyntaxAndCommitNothing() throws IOException {
     List<String> replies =
-        first.runPipeline("TXN.BEGIN BOGUS", "SET f1 1", "TXN.ROLLBACK", "GET f1");
-    assertThat(replies.get(0)).startsWith("-ERR unexpected argument 'BOGUS'");
-    assertThat(replies).containsExactly(replies.get(0), replies.get(0), "+OK", "nil");
+        first.runPipeline(
+            "TXN.BEGIN IDEMPOTENCY r0",
+            "TXN.GETFORUPDATE r1",
+            "TXN.GET r1",
+            "TXN.MGET r1 r2",
+            "TXN.SCAN r 0 COUNT 5",
+            "TXN.SET r1 1",
+            "TXN.ADD r2 1 MIN 0",
+            "TXN.COMMIT",
+            "TXN.ROLLBACK");
+    assertThat(replies.subList(1, replies.size()))
+        .allMatch(reply -> reply.matches("-ERR .*TXN\\.[A-Z]+ token.*"));
+    assertThat(first.runCommand("MGET r0 r1 r2")).isEqualTo("[nil, nil, nil]");
   }
 
   @Test
-  void commandsResentOnANewConnectionDoNotAutocommit() throws IOException {
-    assertThat(first.runPipeline("TXN.SET r1 1", "TXN.COMMIT", "TXN.ROLLBACK", "GET r1"))
-        .map(reply -> reply.split(" ", -1)[0])
-        .containsExactly("-ERR", "-OUTCOME_UNKNOWN", "+OK", "nil");
+  void alteredTokenReachesNoTransaction() throws IOException {
+    first.beginTransaction("");
+    String token = first.getToken();
+    for (int i : new int[] {0, 7, 11, 27, 28, token.length() - 1}) {
+      String altered =
+          token.substring(0, i) + (token.charAt(i) == 'f' ? 'e' : 'f') + token.substring(i + 1);
+      assertThat(second.runCommand("TXN.COMMIT " + altered + " SET altered 1"))
+          .startsWith("-OUTCOME_UNKNOWN");
+    }
+    assertThat(first.runPipeline("TXN.COMMIT TOKEN", "GET altered")).containsExactly("+OK", "nil");
   }
 
   @Test
   void idempotencyKeyCommitsOnce() throws IOException {
-    String[] payment = {"TXN.BEGIN IDEMPOTENCY i1", "TXN.ADD i2 5", "TXN.COMMIT"};
-    assertThat(first.runPipeline(payment[0], "TXN.ROLLBACK")).containsOnly("+OK");
-    assertThat(first.runPipeline(payment)).containsOnly("+OK");
-    assertThat(second.runPipeline(payment)).allMatch(reply -> reply.startsWith("-DUPLICATE"));
+    first.beginTransaction("IDEMPOTENCY i1");
+    assertThat(first.runCommand("TXN.ROLLBACK TOKEN")).isEqualTo("+OK");
+    assertThat(first.beginTransaction("IDEMPOTENCY i1 GET i2")).containsExactly("nil");
+    assertThat(first.runCommand("TXN.COMMIT TOKEN ADD i2 5")).isEqualTo("+OK");
+    assertThat(second.runCommand("TXN.BEGIN IDEMPOTENCY i1")).startsWith("-DUPLICATE");
     assertThat(second.runCommand("GET i2")).isEqualTo("5");
+    assertThat(second.runPipeline("TXN.BEGIN IDEMPOTENCY i2", "TXN.EXEC i2 ADD i3 1"))
+        .allMatch(reply -> reply.startsWith("-IDEMPOTENCY_MISMATCH"));
+  }
+
+  @Test
+  void repeatedExecutionGetsTheFirstOutcome() throws IOException {
+    String declined = "TXN.EXEC o1 ADDMIN o3 -5 0 ADD o4 5";
+    String paid = "TXN.EXEC o2 EX 1000 ADDMIN o3 -5 0 ADD o4 5";
+    List<String> replies = first.runPipeline(declined, "ADD o3 20", paid, paid);
+    assertThat(replies.get(0)).startsWith("-CONDITION_FAILED").contains("ADDMIN o3");
+    assertThat(replies.subList(1, 4)).containsOnly("+OK");
+    assertThat(second.runPipeline(declined, paid)).containsExactly(replies.get(0), "+OK");
+    assertThat(second.runPipeline(paid + "0", "TXN.BEGIN IDEMPOTENCY o2"))
+        .allMatch(reply -> reply.startsWith("-IDEMPOTENCY_MISMATCH"));
+    assertThat(second.runPipeline("TXN.EXEC o5", "TXN.EXEC o5 SET o5 1"))
+        .allMatch(reply -> reply.startsWith("-ERR"));
+    assertThat(second.runCommand("MGET o3 o4 o5")).isEqualTo("[15, 5, nil]");
   }
 
   @Test
   void readOnlyTransactionKeepsItsSnapshotAndRefusesWrites() throws IOException {
-    assertThat(first.runPipeline("MSET s1 1 s2 1", "TXN.BEGIN READONLY", "TXN.GET s1"))
-        .endsWith("1");
+    first.runCommand("MSET s1 1 s2 1");
+    assertThat(first.beginTransaction("READONLY GET s1")).containsExactly("1");
     assertThat(second.runCommand("MSET s1 2 s2 2")).isEqualTo("+OK");
-    assertThat(first.runCommand("TXN.GET s2")).isEqualTo("1");
-    assertThat(first.runCommand("TXN.SET s2 3")).startsWith("-ERR a READONLY transaction");
+    assertThat(first.runCommand("TXN.GET TOKEN s2")).isEqualTo("[1]");
+    assertThat(first.runCommand("TXN.COMMIT TOKEN SET s2 3")).startsWith("-ERR a read-only");
   }
 
   @Test
   void scanReturnsPagesInOrder() throws IOException {
-    first.runPipeline("MSET {scan}:c 3 {scan}:a 1 {scan}:b 2 {scan}x 4", "TXN.BEGIN READONLY");
-    List<String> entries = new ArrayList<>();
-    String cursor = "0";
-    do {
-      first.sendCommands("TXN.SCAN {scan}: " + cursor + " COUNT 2");
-      assertThat(first.readLine()).isEqualTo("*2");
-      cursor = first.readReply();
-      entries.addAll(first.readReplies(Integer.parseInt(first.readLine().substring(1))));
-    } while (!cursor.equals("0"));
-    assertThat(entries).containsExactly("{scan}:a", "1", "{scan}:b", "2", "{scan}:c", "3");
+    first.runCommand("MSET {scan}:c 3 {scan}:a 1 {scan}:b 2 {scan}x 4");
+    first.beginTransaction("READONLY");
+    assertThat(scanEntries("TXN.SCAN " + first.getToken() + " {scan}: %s COUNT 2"))
+        .containsExactly("{scan}:a", "1", "{scan}:b", "2", "{scan}:c", "3");
   }
 
   @Test
   void keysAndIdempotencyRecordsExpire() throws IOException {
+    first.beginTransaction("IDEMPOTENCY x3 PX 200");
     assertThat(
             first.runPipeline(
                 "SET x1 1 PX 200",
                 "SET x2 1 EX 1000",
-                "TXN.BEGIN IDEMPOTENCY x3 PX 200",
-                "TXN.COMMIT"))
+                "TXN.COMMIT TOKEN PSETEX x4 200 1",
+                "TXN.EXEC x5 PX 200 SETEX x6 1000 1"))
         .containsOnly("+OK");
     await()
         .untilAsserted(
-            () -> assertThat(second.runCommand("MGET x1 x2 x3")).isEqualTo("[nil, 1, nil]"));
+            () ->
+                assertThat(second.runCommand("MGET x1 x2 x3 x4 x5 x6"))
+                    .isEqualTo("[nil, 1, nil, nil, nil, 1]"));
+  }
+
+  /** Runs {@code command} on the second connection with each cursor, and joins the pages. */
+  private List<String> scanEntries(String command) throws IOException {
+    List<String> entries = new ArrayList<>();
+    String cursor = "0";
+    do {
+      second.sendCommands(command.formatted(cursor));
+      assertThat(second.readLine()).isEqualTo("*2");
+      cursor = second.readReply();
+      entries.addAll(second.readReplies(Integer.parseInt(second.readLine().substring(1))));
+    } while (!cursor.equals("0"));
+    return entries;
   }
 }

@@ -26,22 +26,19 @@ abstract class RespLockingScenarios extends ClusterScenarios {
       members.add(openConnection());
       keys.add("ring" + size + ":" + i);
       assertThat(
-              members
-                  .get(i)
-                  .runPipeline("TXN.BEGIN LABEL member" + i, "TXN.GETFORUPDATE " + keys.get(i)))
-          .containsExactly("+OK", "nil");
+              members.get(i).beginTransaction("LABEL member" + i + " GETFORUPDATE " + keys.get(i)))
+          .containsExactly("nil");
     }
     for (int i = 0; i < size; i++) {
       members
           .get(i)
           .sendCommands(
-              "TXN.GETFORUPDATE " + keys.get((i + 1) % size),
-              "TXN.ADD survivors" + size + " 1",
-              "TXN.COMMIT");
+              "TXN.GETFORUPDATE TOKEN " + keys.get((i + 1) % size),
+              "TXN.COMMIT TOKEN ADD survivors" + size + " 1");
     }
     List<String> outcomes = new ArrayList<>();
     for (RespClient member : members) {
-      outcomes.add(member.readReplies(3).get(2));
+      outcomes.add(member.readReplies(2).get(1));
     }
     assertThat(outcomes)
         .filteredOn(outcome -> !outcome.equals("+OK"))
@@ -55,55 +52,54 @@ abstract class RespLockingScenarios extends ClusterScenarios {
 
   @Test
   void fiveSecondWaitBehindABusyHolderIsNotAborted() throws Exception {
-    first.runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE busy");
-    second.runCommand("TXN.BEGIN");
-    second.sendCommands("TXN.GETFORUPDATE busy", "TXN.COMMIT");
+    first.beginTransaction("GETFORUPDATE busy");
+    second.beginTransaction("");
+    second.sendCommands("TXN.GETFORUPDATE TOKEN busy", "TXN.COMMIT TOKEN");
     for (int i = 0; i < 10; i++) {
       Thread.sleep(500);
-      assertThat(first.runCommand("TXN.GETFORUPDATE busy" + i)).isEqualTo("nil");
+      assertThat(first.runCommand("TXN.GETFORUPDATE TOKEN busy" + i)).isEqualTo("[nil]");
     }
     assertThat(second.hasReply()).isFalse();
-    assertThat(first.runPipeline("TXN.SET busy done", "TXN.COMMIT")).containsOnly("+OK");
-    assertThat(second.readReplies(2)).containsExactly("done", "+OK");
+    assertThat(first.runCommand("TXN.COMMIT TOKEN SET busy done")).isEqualTo("+OK");
+    assertThat(second.readReplies(2)).containsExactly("[done]", "+OK");
   }
 
   @Test
-  void waitBeyondItsLimitIsLockTimeout() throws IOException {
-    first.runPipeline("TXN.BEGIN", "TXN.GET limited");
-    assertThat(second.runPipeline("TXN.BEGIN LOCKTIMEOUT 100", "TXN.GETFORUPDATE limited").get(1))
+  void waitEndsAtTheLockTimeoutOrTheDeadline() throws IOException {
+    first.beginTransaction("GET limited");
+    assertThat(second.runCommand("TXN.BEGIN LOCKTIMEOUT 100 GETFORUPDATE limited"))
         .startsWith("-LOCK_TIMEOUT");
+    assertThat(second.runCommand("TXN.BEGIN TIMEOUT 100 GETFORUPDATE limited"))
+        .startsWith("-TXN_TIMEOUT");
   }
 
   @Test
   void connectionClosedWhileWaitingReleasesItsLocks() throws IOException {
-    first.runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE closed1");
-    second.runPipeline(
-        "TXN.BEGIN LOCKTIMEOUT 60000", "TXN.GETFORUPDATE closed2", "TXN.SET closed2 1");
-    second.sendCommands("TXN.GETFORUPDATE closed1", "TXN.COMMIT");
+    first.beginTransaction("GETFORUPDATE closed1");
+    second.beginTransaction("LOCKTIMEOUT 60000 GETFORUPDATE closed2");
+    second.sendCommands("TXN.GETFORUPDATE TOKEN closed1", "TXN.COMMIT TOKEN SET closed2 1");
     second.close();
-    assertThat(openConnection().runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE closed2", "TXN.COMMIT"))
-        .containsExactly("+OK", "nil", "+OK");
+    assertThat(openConnection().beginTransaction("GETFORUPDATE closed2")).containsExactly("nil");
   }
 
   @Test
   void lockedKeyDoesNotBlockEarlierPipelinedCommands() throws IOException {
-    first.runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE held");
+    first.beginTransaction("GETFORUPDATE held");
     second.sendCommands("SET free 1", "SET held 1");
     assertThat(second.readReply()).isEqualTo("+OK");
-    assertThat(first.runCommand("TXN.COMMIT")).isEqualTo("+OK");
+    assertThat(first.runCommand("TXN.COMMIT TOKEN")).isEqualTo("+OK");
     assertThat(second.readReply()).isEqualTo("+OK");
   }
 
   @Test
   void commitReplyArrivesWhileTheNextPipelinedTransactionWaitsForALock() throws IOException {
-    first.runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE chained2");
-    second.runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE chained1");
-    second.sendCommands(
-        "TXN.SET chained1 1", "TXN.COMMIT", "TXN.BEGIN", "TXN.GETFORUPDATE chained2");
-    assertThat(second.readReplies(3)).containsOnly("+OK");
-    assertThat(first.runPipeline("TXN.GET chained1", "TXN.SET chained2 2", "TXN.COMMIT"))
-        .containsExactly("1", "+OK", "+OK");
-    assertThat(second.readReply()).isEqualTo("2");
+    first.beginTransaction("GETFORUPDATE chained2");
+    second.beginTransaction("GETFORUPDATE chained1");
+    second.sendCommands("TXN.COMMIT TOKEN SET chained1 1", "TXN.BEGIN GETFORUPDATE chained2");
+    assertThat(second.readReply()).isEqualTo("+OK");
+    assertThat(first.runPipeline("TXN.GET TOKEN chained1", "TXN.COMMIT TOKEN SET chained2 2"))
+        .containsExactly("[1]", "+OK");
+    assertThat(second.readReply()).endsWith(", 2]");
   }
 
   @ParameterizedTest
@@ -137,17 +133,14 @@ abstract class RespLockingScenarios extends ClusterScenarios {
   }
 
   @Test
-  void transactionAfterARetryableAbortInheritsItsAge() throws IOException {
-    openConnection().runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE age0");
-    assertThat(
-            first
-                .runPipeline("TXN.BEGIN LOCKTIMEOUT 100", "TXN.GETFORUPDATE age0", "TXN.COMMIT")
-                .get(2))
-        .startsWith("-LOCK_TIMEOUT");
-    second.runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE age2");
-    first.runPipeline("TXN.BEGIN", "TXN.GETFORUPDATE age1");
-    first.sendCommands("TXN.GETFORUPDATE age2", "TXN.COMMIT");
-    assertThat(second.runCommand("TXN.GETFORUPDATE age1")).startsWith("-DEADLOCK");
-    assertThat(first.readReplies(2)).containsExactly("nil", "+OK");
+  void retryInheritsTheAgeOfAFailedBegin() throws IOException {
+    openConnection().beginTransaction("GETFORUPDATE age0");
+    String failure = first.runCommand("TXN.BEGIN LOCKTIMEOUT 100 GETFORUPDATE age0");
+    assertThat(failure).startsWith("-LOCK_TIMEOUT");
+    second.beginTransaction("GETFORUPDATE age2");
+    first.beginTransaction(failure.substring(failure.indexOf("RETRY")) + " GETFORUPDATE age1");
+    first.sendCommands("TXN.GETFORUPDATE TOKEN age2", "TXN.COMMIT TOKEN");
+    assertThat(second.runCommand("TXN.GETFORUPDATE TOKEN age1")).startsWith("-DEADLOCK");
+    assertThat(first.readReplies(2)).containsExactly("[nil]", "+OK");
   }
 }

@@ -10,6 +10,7 @@ public sealed interface PeerMessage
         CoordinatorMessage,
         DetectorMessage,
         PlacementMessage,
+        TokenMessage,
         RelayedMessage,
         LinkPing {
   /** Returns a group id or a loop index. The receiving loop is this value modulo the loop count. */

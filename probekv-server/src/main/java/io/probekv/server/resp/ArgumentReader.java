@@ -1,13 +1,15 @@
 package io.probekv.server.resp;
 
-import io.probekv.client.ProbeKvException;
-import io.probekv.client.WriteBuffer;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.RequestException;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.TxnToken;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
@@ -22,7 +24,7 @@ final class ArgumentReader {
   private int index;
 
   ArgumentReader(RespCommand command) {
-    WriteBuffer.requireWithinLimit(command.violation());
+    RequestException.requireWithinLimit(command.violation());
     this.command = command;
   }
 
@@ -80,6 +82,35 @@ final class ArgumentReader {
     return value.getAsLong();
   }
 
+  int readPositiveInt(String name) {
+    return (int) readLong(name, 1, Integer.MAX_VALUE);
+  }
+
+  TxnToken readToken() {
+    TxnToken token = TxnToken.tryParse(readBytes("token"));
+    if (token == null) {
+      throw createError(quoteLastArgument() + " is not a token from TXN.BEGIN");
+    }
+    return token;
+  }
+
+  /** Reads the cursor of a scan, which is empty for the first page. */
+  byte[] readCursor() {
+    String cursor = new String(readBytes("cursor"), StandardCharsets.US_ASCII);
+    try {
+      return HexFormat.of().parseHex(cursor.equals(RespValue.NO_CURSOR) ? "" : cursor);
+    } catch (IllegalArgumentException e) {
+      throw createError("cursor is neither 0 nor the cursor of an earlier page");
+    }
+  }
+
+  /** Reads a key, a lifetime in the unit of {@code option}, and a value. */
+  Write.Put readExpiringPut(String option) {
+    Key key = readKey();
+    long ttlMs = readTtlMs(option);
+    return new Write.Put(key, readBytes("value"), ttlMs);
+  }
+
   /** Reads the argument of an {@code EX} or {@code PX} option. */
   long readTtlMs(String option) {
     long unitMs = option.equals("EX") ? 1000 : 1;
@@ -111,12 +142,12 @@ final class ArgumentReader {
     }
   }
 
-  ProbeKvException createUnexpectedArgumentError() {
+  RequestException createUnexpectedArgumentError() {
     return createError("unexpected argument " + quoteLastArgument());
   }
 
-  ProbeKvException createError(String message) {
-    return new ProbeKvException(ErrorCode.ERR, message + " (command " + command.name() + ")");
+  RequestException createError(String message) {
+    return new RequestException(ErrorCode.ERR, message + " (command " + command.name() + ")");
   }
 
   private String quoteLastArgument() {

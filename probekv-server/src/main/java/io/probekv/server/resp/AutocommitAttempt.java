@@ -1,23 +1,27 @@
 package io.probekv.server.resp;
 
-import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.retry.RetryPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * One attempt at commands of one connection that commit together. It ends in exactly one callback,
- * unless it is cancelled.
+ * One attempt at plain commands of one connection that commit together. It ends in exactly one
+ * callback, unless it is cancelled.
  */
 final class AutocommitAttempt {
-  final CoordinatorAccess coordinator;
+  final ClientIdentity client;
   final List<DataCommand> commands;
-  final TxnOptions options;
+  final RetryPolicy policy;
+
+  /** 0 for the server's default. */
+  final int lockTimeoutMs;
+
   final Consumer<List<RespValue>> onSuccess;
-  final Consumer<ProbeKvException> onFailure;
+  final Consumer<Reply.Failure> onFailure;
 
   /** The keys that it locks exclusively, possibly with repeats. */
   final List<Key> exclusiveKeys = new ArrayList<>();
@@ -25,17 +29,19 @@ final class AutocommitAttempt {
   private int keyCount;
   private long sizeBytes;
   private boolean cancelled;
-  private Runnable onEnd = () -> {};
+  private Runnable onCancel = () -> {};
 
   AutocommitAttempt(
-      CoordinatorAccess coordinator,
+      ClientIdentity client,
       List<DataCommand> commands,
-      TxnOptions options,
+      RetryPolicy policy,
+      int lockTimeoutMs,
       Consumer<List<RespValue>> onSuccess,
-      Consumer<ProbeKvException> onFailure) {
-    this.coordinator = coordinator;
+      Consumer<Reply.Failure> onFailure) {
+    this.client = client;
     this.commands = commands;
-    this.options = options;
+    this.policy = policy;
+    this.lockTimeoutMs = lockTimeoutMs;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
     commands.forEach(this::recordKeys);
@@ -53,42 +59,14 @@ final class AutocommitAttempt {
     return cancelled;
   }
 
-  /** Runs in a transaction of its own. */
-  void runAlone() {
-    runAlone(() -> {});
+  void setCancelListener(Runnable listener) {
+    onCancel = listener;
   }
 
-  /**
-   * Like {@link #runAlone()}. {@code endListener} runs once: before the callback, or on
-   * cancellation.
-   */
-  void runAlone(Runnable endListener) {
-    onEnd = endListener;
-    new RespTransaction(
-            coordinator,
-            options,
-            failure -> {
-              notifyEnd();
-              onFailure.accept(failure);
-            })
-        .executeAndCommit(
-            commands,
-            replies -> {
-              notifyEnd();
-              onSuccess.accept(replies);
-            });
-  }
-
-  /** Records that the connection has closed. */
+  /** Drops the attempt's writes, unless they can no longer be cancelled. */
   void cancel() {
     cancelled = true;
-    notifyEnd();
-  }
-
-  private void notifyEnd() {
-    Runnable listener = onEnd;
-    onEnd = () -> {};
-    listener.run();
+    onCancel.run();
   }
 
   private void recordKeys(DataCommand command) {

@@ -1,26 +1,34 @@
 package io.probekv.server.resp;
 
-import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.ErrorCode;
-import io.probekv.protocol.client.TxnOptions;
-import io.probekv.server.security.Role;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.retry.RetryPolicy;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs plain commands and {@code MULTI} blocks, each atomically.
+ * Runs one {@code MULTI} block or one batch of plain commands, each atomically. Stock clients do
+ * not expect a plain command to abort, so aborts are retried here.
  *
- * <p>Pipelined commands with the same access share one transaction, because one commit per command
- * would limit a connection to one command per replication round. The shared transaction is retried
- * after a deadlock. After any other abort its commands run one at a time, so that each gets its own
- * result.
+ * <p>A batch is pipelined commands with the same access. They share one transaction, because one
+ * commit per command would limit a connection to one command per replication round. If the shared
+ * transaction fails, its commands run one at a time, so that each gets its own result.
  */
 final class AutocommitExecutor {
-  private static final int MAX_BATCH_BYTES = 128 << 10;
+  /**
+   * With the time that a cancellation takes, under 2 s: the shortest default timeout after which a
+   * stock client sends the command again.
+   */
+  private static final int TIMEOUT_MS = 1_600;
+
+  /** Within {@link #TIMEOUT_MS}, so that a locked key is reported as such. */
+  private static final int LOCK_TIMEOUT_MS = 1_300;
 
   /** Short, so that one locked key does not delay the commands before it. */
   private static final int BATCH_LOCK_TIMEOUT_MS = 100;
@@ -28,179 +36,145 @@ final class AutocommitExecutor {
   /** Batches lock their shards in parallel, so two with common hot keys often deadlock. */
   private static final int MAX_BATCH_ATTEMPTS = 8;
 
-  private static final long RETRY_TIMEOUT_MS = 3_000;
-  private static final long FAILOVER_RETRY_DELAY_MS = 50;
-
-  private final CoordinatorAccess coordinator;
+  private final RespService service;
+  private final ClientIdentity client;
   private final Consumer<RespValue> output;
-  private final GroupCommitter groupCommitter;
-  private final ConnectionCommands connection;
-  private final ArrayDeque<DataCommand> unbatchedCommands = new ArrayDeque<>();
-  private @Nullable AutocommitAttempt pendingAttempt;
+  private final ArrayDeque<DataCommand> unbatchedCommands = new ArrayDeque<>(1);
 
-  AutocommitExecutor(
-      CoordinatorAccess coordinator,
-      GroupCommitter groupCommitter,
-      ConnectionCommands connection,
-      Consumer<RespValue> output) {
-    this.coordinator = coordinator;
+  /** Later commands of the batch on these keys fail at once, or each would add a timeout. */
+  private final Map<Key, Reply.Failure> timeoutsByKey = new HashMap<>();
+
+  private Runnable cancelAttempt = () -> {};
+  private boolean cancelled;
+
+  AutocommitExecutor(RespService service, ClientIdentity client, Consumer<RespValue> output) {
+    this.service = service;
+    this.client = client;
     this.output = output;
-    this.groupCommitter = groupCommitter;
-    this.connection = connection;
-  }
-
-  /**
-   * Parses {@code first}, and as many of the {@code following} commands as can share its
-   * transaction.
-   */
-  static List<DataCommand> parseBatch(RespCommand first, Iterable<RespCommand> following) {
-    List<DataCommand> batch = new ArrayList<>();
-    batch.add(DataCommandParser.parseCommand(first));
-    long sizeBytes = first.sizeBytes();
-    for (RespCommand command : following) {
-      sizeBytes += command.sizeBytes();
-      DataCommand next = sizeBytes <= MAX_BATCH_BYTES ? parseIfValid(command) : null;
-      if (next == null || next.access() != batch.get(0).access()) {
-        break;
-      }
-      batch.add(next);
-    }
-    return batch;
-  }
-
-  private static @Nullable DataCommand parseIfValid(RespCommand command) {
-    try {
-      return DataCommandParser.isPlainCommand(command.name())
-          ? DataCommandParser.parseCommand(command)
-          : null;
-    } catch (ProbeKvException reportedWhenItIsFirst) {
-      return null;
-    }
   }
 
   /** Emits one reply per command. */
   void executeBatch(List<DataCommand> batch) {
     if (batch.size() == 1) {
-      executeSeparately(batch);
+      executeSeparately(batch, createPolicy());
     } else {
-      runBatchAttempt(batch, 0, 1);
+      runBatchAttempt(batch, createPolicy(), 1);
     }
   }
 
   /** Emits one reply: the array of results, or the error that aborted all of {@code commands}. */
   void executeBlock(List<DataCommand> commands) {
-    new RetriedTransaction(commands, RespValue.Aggregate::new, output).runAttempt(0);
+    runWithRetries(
+        commands,
+        createPolicy(),
+        replies -> output.accept(new RespValue.Aggregate(replies)),
+        failure -> output.accept(RespValue.encodeReply(failure)));
   }
 
-  void cancelAttempt() {
-    if (pendingAttempt != null) {
-      pendingAttempt.cancel();
-    }
+  /** Drops the commands that have not committed. */
+  void cancel() {
+    cancelled = true;
+    cancelAttempt.run();
   }
 
-  private void runBatchAttempt(List<DataCommand> batch, long age, int attemptNumber) {
-    submitAttempt(
-        groupCommitter::submitBatch,
-        batch,
-        new TxnOptions(false, age, BATCH_LOCK_TIMEOUT_MS, connection.getClientName()),
-        replies -> replies.forEach(output),
+  private RetryPolicy createPolicy() {
+    return service.createRetryPolicy(client, TIMEOUT_MS, false);
+  }
+
+  private void runBatchAttempt(List<DataCommand> batch, RetryPolicy policy, int attemptNumber) {
+    AutocommitAttempt attempt =
+        new AutocommitAttempt(
+            client,
+            batch,
+            policy,
+            BATCH_LOCK_TIMEOUT_MS,
+            replies -> replies.forEach(output),
+            failure -> {
+              ErrorCode code = failure.code();
+              if (code == ErrorCode.OUTCOME_UNKNOWN || code == ErrorCode.TXN_TIMEOUT) {
+                RespValue reply = RespValue.encodeReply(explainTimeout(failure, null));
+                batch.forEach(command -> output.accept(reply));
+              } else if ((code == ErrorCode.DEADLOCK || code == ErrorCode.ABORTED)
+                  && attemptNumber < MAX_BATCH_ATTEMPTS) {
+                // The policy keeps the attempt's age.
+                policy.recordFailure(
+                    failure, service.loop.getMonotonicMicros(), service.loop.getRandom());
+                runBatchAttempt(batch, policy, attemptNumber + 1);
+              } else {
+                executeSeparately(batch, policy);
+              }
+            });
+    cancelAttempt = attempt::cancel;
+    service.groupCommitter.submitBatch(attempt);
+  }
+
+  /** The first command has the deadline of {@code policy}, and each later one its own. */
+  private void executeSeparately(List<DataCommand> commands, RetryPolicy policy) {
+    unbatchedCommands.addAll(commands);
+    executeCommand(unbatchedCommands.remove(), policy);
+  }
+
+  private void executeCommand(DataCommand command, RetryPolicy policy) {
+    runWithRetries(
+        List.of(command),
+        policy,
+        replies -> completeCommand(replies.get(0)),
         failure -> {
-          if (failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
-            batch.forEach(command -> output.accept(new RespValue.SimpleError(failure)));
-          } else if (failure.getCode() == ErrorCode.DEADLOCK
-              && attemptNumber < MAX_BATCH_ATTEMPTS) {
-            runBatchAttempt(batch, failure.getAge(), attemptNumber + 1);
-          } else {
-            executeSeparately(batch);
+          if (failure.code().isRetryable()) {
+            command.streamKeys().forEach(key -> timeoutsByKey.put(key, failure));
           }
+          completeCommand(RespValue.encodeReply(failure));
         });
   }
 
-  private void submitAttempt(
-      Consumer<AutocommitAttempt> committer,
-      List<DataCommand> commands,
-      TxnOptions options,
-      Consumer<List<RespValue>> onSuccess,
-      Consumer<ProbeKvException> onFailure) {
-    AutocommitAttempt attempt =
-        new AutocommitAttempt(
-            coordinator,
-            commands,
-            options,
-            replies -> {
-              pendingAttempt = null;
-              onSuccess.accept(replies);
-            },
-            failure -> {
-              pendingAttempt = null;
-              onFailure.accept(failure);
-            });
-    pendingAttempt = attempt;
-    Role role = connection.getRole();
-    // A group's session may write, so only a connection with that permission can join one.
-    if (role != null && role.compareTo(Role.READ_WRITE) >= 0) {
-      committer.accept(attempt);
-    } else {
-      attempt.runAlone();
-    }
-  }
-
-  private void executeSeparately(List<DataCommand> commands) {
-    unbatchedCommands.addAll(commands);
-    executeNextCommand();
-  }
-
-  private void executeNextCommand() {
-    DataCommand command = unbatchedCommands.poll();
-    if (command != null) {
-      new RetriedTransaction(
-              List.of(command),
-              replies -> replies.get(0),
-              reply -> {
-                output.accept(reply);
-                executeNextCommand();
-              })
-          .runAttempt(0);
-    }
-  }
-
-  /**
-   * Stock clients do not expect a plain command to abort, so deadlocks and leader changes are
-   * retried here.
-   */
-  private final class RetriedTransaction {
-    private final List<DataCommand> commands;
-    private final Function<List<RespValue>, RespValue> combiner;
-    private final Consumer<RespValue> callback;
-    private final long deadlineMs = coordinator.getMonotonicMs() + RETRY_TIMEOUT_MS;
-
-    RetriedTransaction(
-        List<DataCommand> commands,
-        Function<List<RespValue>, RespValue> combiner,
-        Consumer<RespValue> callback) {
-      this.commands = commands;
-      this.combiner = combiner;
-      this.callback = callback;
-    }
-
-    void runAttempt(long age) {
-      submitAttempt(
-          groupCommitter::submitCommand,
-          commands,
-          new TxnOptions(false, age, 0, connection.getClientName()),
-          replies -> callback.accept(combiner.apply(replies)),
-          this::handleFailure);
-    }
-
-    private void handleFailure(ProbeKvException failure) {
-      boolean isDeadlock = failure.getCode() == ErrorCode.DEADLOCK;
-      if ((isDeadlock || failure.getCode() == ErrorCode.UNAVAILABLE)
-          && coordinator.getMonotonicMs() < deadlineMs) {
-        coordinator.schedule(
-            isDeadlock ? 0 : FAILOVER_RETRY_DELAY_MS, () -> runAttempt(failure.getAge()));
-      } else {
-        callback.accept(new RespValue.SimpleError(failure));
+  private void completeCommand(RespValue reply) {
+    output.accept(reply);
+    while (!cancelled && !unbatchedCommands.isEmpty()) {
+      DataCommand command = unbatchedCommands.remove();
+      Reply.Failure timeout =
+          command
+              .streamKeys()
+              .map(timeoutsByKey::get)
+              .filter(Objects::nonNull)
+              .findAny()
+              .orElse(null);
+      if (timeout == null) {
+        executeCommand(command, createPolicy());
+        return;
       }
+      output.accept(RespValue.encodeReply(timeout));
     }
+  }
+
+  private void runWithRetries(
+      List<DataCommand> commands,
+      RetryPolicy policy,
+      Consumer<List<RespValue>> onSuccess,
+      Consumer<Reply.Failure> onFailure) {
+    RetryLoop retries =
+        new RetryLoop(
+            service.loop,
+            policy,
+            call -> {
+              AutocommitAttempt attempt =
+                  new AutocommitAttempt(
+                      client, commands, policy, LOCK_TIMEOUT_MS, onSuccess, call::handleFailure);
+              service.groupCommitter.submitCommand(attempt);
+              return attempt::cancel;
+            },
+            (failure, lastAbort) -> onFailure.accept(explainTimeout(failure, lastAbort)));
+    cancelAttempt = retries::cancel;
+    retries.startAttempt();
+  }
+
+  /** The client set no deadline, so it gets the retryable cause instead of {@code TXN_TIMEOUT}. */
+  private static Reply.Failure explainTimeout(
+      Reply.Failure failure, Reply.@Nullable Failure lastAbort) {
+    if (failure.code() != ErrorCode.TXN_TIMEOUT) {
+      return failure;
+    }
+    return lastAbort != null
+        ? lastAbort
+        : Reply.Failure.of(ErrorCode.UNAVAILABLE, failure.message());
   }
 }

@@ -2,19 +2,31 @@ package io.probekv.server.resp;
 
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.peer.TokenMessage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The arguments of {@code TXN.BEGIN}. The idempotency record expires after {@code recordTtlMs}, or
- * never if that is 0.
+ * The arguments of {@code TXN.BEGIN}.
+ *
+ * @param recordTtlMs the lifetime of the idempotency record, or 0 to keep it forever
+ * @param firstRead may have no keys
  */
-record BeginOptions(TxnOptions attemptOptions, @Nullable Key idempotencyKey, long recordTtlMs) {
-  static BeginOptions parseOptions(ArgumentReader arguments, long age, String defaultLabel) {
+record BeginOptions(
+    TxnOptions attemptOptions,
+    @Nullable Key idempotencyKey,
+    long recordTtlMs,
+    TokenMessage.Read firstRead) {
+  /** The attempt has {@code newAge}, unless it is read-only or inherits an age. */
+  static BeginOptions parseOptions(ArgumentReader arguments, long newAge, String defaultLabel) {
     boolean readOnly = false;
     Key idempotencyKey = null;
     String label = defaultLabel;
-    long lockTimeoutMs = 0;
+    long inheritedAge = 0;
+    int lockTimeoutMs = 0;
+    int timeoutMs = 0;
     long recordTtlMs = 0;
+    TokenMessage.Read firstRead = new TokenMessage.Read(false, List.of());
     while (arguments.hasNext()) {
       String option = arguments.readKeyword("option");
       switch (option) {
@@ -22,7 +34,11 @@ record BeginOptions(TxnOptions attemptOptions, @Nullable Key idempotencyKey, lon
         case "IDEMPOTENCY" -> idempotencyKey = arguments.readKey();
         case "EX", "PX" -> recordTtlMs = arguments.readTtlMs(option);
         case "LABEL" -> label = arguments.readText("label");
-        case "LOCKTIMEOUT" -> lockTimeoutMs = arguments.readLong(option, 1, Integer.MAX_VALUE);
+        case "LOCKTIMEOUT" -> lockTimeoutMs = arguments.readPositiveInt(option);
+        case "TIMEOUT" -> timeoutMs = arguments.readPositiveInt(option);
+        case "RETRY" -> inheritedAge = arguments.readToken().age();
+        case "GET", "GETFORUPDATE" ->
+            firstRead = new TokenMessage.Read(!option.equals("GET"), arguments.readKeys());
         default -> throw arguments.createUnexpectedArgumentError();
       }
     }
@@ -33,7 +49,12 @@ record BeginOptions(TxnOptions attemptOptions, @Nullable Key idempotencyKey, lon
       throw arguments.createError(
           "IDEMPOTENCY writes a record, so it cannot be combined with READONLY");
     }
+    long age = readOnly ? 0 : inheritedAge > 0 ? inheritedAge : newAge;
     return new BeginOptions(
-        new TxnOptions(readOnly, age, (int) lockTimeoutMs, label), idempotencyKey, recordTtlMs);
+        new TxnOptions(
+            readOnly, age, lockTimeoutMs, label, idempotencyKey != null, false, timeoutMs),
+        idempotencyKey,
+        recordTtlMs,
+        firstRead);
   }
 }

@@ -1,173 +1,124 @@
 package io.probekv.server.resp;
 
-import io.probekv.client.ProbeKvException;
-import io.probekv.client.WriteBuffer;
+import io.probekv.core.runtime.HybridClock;
 import io.probekv.protocol.ErrorCode;
-import java.util.ArrayDeque;
+import io.probekv.protocol.RequestException;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one connection's commands in order and emits exactly one reply for each. It does no I/O. */
+/**
+ * Turns each command of one connection into exactly one {@link Job}. Authentication, settings and
+ * {@code MULTI} take effect here, in the order of arrival.
+ */
 final class CommandInterpreter {
-  private static final RespValue QUEUED = new RespValue.SimpleString("QUEUED");
+  private static final Job OK = new Job.Immediate(RespValue.OK);
+  private static final Job QUEUED = new Job.Immediate(new RespValue.SimpleString("QUEUED"));
+  private static final Job EXECABORT =
+      new Job.Immediate(
+          new RespValue.SimpleError("EXECABORT Transaction discarded because of previous errors."));
 
   private final ConnectionCommands connectionCommands;
-  private final Consumer<RespValue> output;
-  private final TransactionCommands transactionCommands;
-  private final AutocommitExecutor autocommit;
-  private final ArrayDeque<RespCommand> queue = new ArrayDeque<>();
+  private final HybridClock ageClock;
+  private final JobScheduler scheduler;
   private @Nullable MultiBlock multiBlock;
-  private long queuedBytes;
-  private long runningBytes;
-  private int runningCount;
   private boolean quitReceived;
 
   CommandInterpreter(
-      CoordinatorAccess coordinator,
-      GroupCommitter groupCommitter,
-      ConnectionCommands connectionCommands,
-      Consumer<RespValue> output) {
+      ConnectionCommands connectionCommands, HybridClock ageClock, JobScheduler scheduler) {
     this.connectionCommands = connectionCommands;
-    this.output = output;
-    this.transactionCommands =
-        new TransactionCommands(coordinator, this::emitReply, connectionCommands::getClientName);
-    this.autocommit =
-        new AutocommitExecutor(coordinator, groupCommitter, connectionCommands, this::emitReply);
+    this.ageClock = ageClock;
+    this.scheduler = scheduler;
   }
 
-  void enqueueCommand(RespCommand command) {
-    queue.add(command);
-    queuedBytes += command.sizeBytes();
+  void submitCommand(RespCommand command) {
+    Job job;
+    try {
+      job = quitReceived ? null : createJob(command);
+    } catch (RequestException e) {
+      if (multiBlock != null) {
+        multiBlock.markFailed();
+      }
+      job = new Job.Immediate(new RespValue.SimpleError(e));
+    }
+    if (job != null) {
+      long blockBytes = job instanceof Job.Block block ? block.sizeBytes() : 0;
+      scheduler.enqueueJob(job, command.sizeBytes() + blockBytes, connectionCommands.isResp3());
+    }
   }
 
-  boolean canStartCommand() {
-    return runningCount == 0 && !queue.isEmpty() && !quitReceived;
-  }
-
-  boolean isIdle() {
-    return runningCount == 0 && queue.isEmpty();
+  void submitProtocolError(String message) {
+    if (!quitReceived) {
+      scheduler.enqueueJob(
+          new Job.Immediate(new RespValue.SimpleError("ERR Protocol error: " + message)), 0, false);
+    }
   }
 
   boolean hasQuit() {
     return quitReceived;
   }
 
-  long getQueuedBytes() {
-    return queuedBytes;
-  }
-
   long getBufferedBytes() {
-    return queuedBytes
-        + runningBytes
-        + transactionCommands.getBufferedBytes()
-        + (multiBlock == null ? 0 : multiBlock.getBufferedBytes());
+    return scheduler.getBufferedBytes() + (multiBlock == null ? 0 : multiBlock.getBufferedBytes());
   }
 
-  /** Abandons the running command, after its connection has closed. */
-  void close() {
-    autocommit.cancelAttempt();
-  }
-
-  void startNextCommand() {
-    try {
-      dispatchCommand(dequeueCommand());
-    } catch (ProbeKvException e) {
-      if (multiBlock != null) {
-        multiBlock.markFailed();
-      }
-      if (transactionCommands.isIdle()) {
-        emitReply(new RespValue.SimpleError(e));
-      } else {
-        transactionCommands.failTransaction(e);
-      }
-    }
-  }
-
-  private RespCommand dequeueCommand() {
-    RespCommand command = queue.remove();
-    queuedBytes -= command.sizeBytes();
-    runningBytes += command.sizeBytes();
-    runningCount++;
-    return command;
-  }
-
-  private void emitReply(RespValue reply) {
-    if (--runningCount == 0) {
-      runningBytes = 0;
-    }
-    output.accept(reply);
-  }
-
-  private void dispatchCommand(RespCommand command) {
+  private Job createJob(RespCommand command) {
     String name = command.name();
+    ClientIdentity client = connectionCommands.getClient();
     if (name.equals("QUIT")) {
       quitReceived = true;
-      emitReply(RespValue.OK);
-    } else if (connectionCommands.getRole() == null
-        && !name.equals("AUTH")
-        && !name.equals("HELLO")) {
-      emitReply(ConnectionCommands.NOT_AUTHENTICATED);
-    } else if (multiBlock != null) {
-      dispatchInMulti(multiBlock, command);
-    } else if (name.startsWith("TXN.") || transactionCommands.hasFailed()) {
-      transactionCommands.executeCommand(command);
-    } else if (DataCommandParser.isPlainCommand(name) || name.equals("MULTI")) {
-      startAutocommit(command);
-    } else if (name.equals("EXEC") || name.equals("DISCARD")) {
-      throw new ProbeKvException(ErrorCode.ERR, name + " without MULTI");
-    } else {
-      emitReply(connectionCommands.executeCommand(command));
+      return OK;
     }
-  }
-
-  private void startAutocommit(RespCommand command) {
-    if (!transactionCommands.isIdle()) {
-      throw new ProbeKvException(
-          ErrorCode.ERR, command.name() + " is not allowed after TXN.BEGIN; use the TXN. commands");
+    if (client == null) {
+      return new Job.Immediate(
+          name.equals("AUTH") || name.equals("HELLO")
+              ? connectionCommands.executeCommand(command)
+              : ConnectionCommands.NOT_AUTHENTICATED);
     }
-    if (command.name().equals("MULTI")) {
+    if (multiBlock != null) {
+      return createJobInMulti(multiBlock, command, client);
+    }
+    if (name.startsWith("TXN.")) {
+      return TransactionCommandParser.parseCommand(command, client, ageClock.nextTimestamp());
+    }
+    if (DataCommandParser.isPlainCommand(name)) {
+      return new Job.Plain(client, DataCommandParser.parseCommand(command));
+    }
+    if (name.equals("MULTI")) {
       // The block opens even if its arguments are invalid, so the rest of a pipeline cannot
       // autocommit.
       multiBlock = new MultiBlock();
       new ArgumentReader(command).requireEnd();
-      emitReply(RespValue.OK);
-      return;
+      return OK;
     }
-    List<DataCommand> batch = AutocommitExecutor.parseBatch(command, queue);
-    for (int i = 1; i < batch.size(); i++) {
-      dequeueCommand();
+    if (name.equals("EXEC") || name.equals("DISCARD")) {
+      throw new RequestException(ErrorCode.ERR, name + " without MULTI");
     }
-    autocommit.executeBatch(batch);
+    return new Job.Immediate(connectionCommands.executeCommand(command));
   }
 
-  private void dispatchInMulti(MultiBlock block, RespCommand command) {
+  private Job createJobInMulti(MultiBlock block, RespCommand command, ClientIdentity client) {
     boolean isDiscard = command.name().equals("DISCARD");
     if (!isDiscard && !command.name().equals("EXEC")) {
       block.addCommand(parseQueuedCommand(command), command.sizeBytes());
-      emitReply(QUEUED);
-      return;
+      return QUEUED;
     }
     multiBlock = null;
     new ArgumentReader(command).requireEnd();
     if (isDiscard) {
-      emitReply(RespValue.OK);
-    } else if (block.hasFailed()) {
-      emitReply(
-          new RespValue.SimpleError("EXECABORT Transaction discarded because of previous errors."));
-    } else {
-      runningBytes += block.getBufferedBytes();
-      autocommit.executeBlock(block.getCommands());
+      return OK;
     }
+    return block.hasFailed()
+        ? EXECABORT
+        : new Job.Block(client, block.getCommands(), block.getBufferedBytes());
   }
 
   private DataCommand parseQueuedCommand(RespCommand command) {
-    WriteBuffer.requireWithinLimit(command.violation());
+    RequestException.requireWithinLimit(command.violation());
     if (DataCommandParser.isPlainCommand(command.name())) {
       return DataCommandParser.parseCommand(command);
     }
     if (!command.name().equals("PING") && !command.name().equals("ECHO")) {
-      throw new ProbeKvException(
+      throw new RequestException(
           ErrorCode.ERR, "command '" + command.name() + "' is not allowed in MULTI");
     }
     RespValue reply = connectionCommands.executeCommand(command);

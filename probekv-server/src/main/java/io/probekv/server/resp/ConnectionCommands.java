@@ -2,8 +2,8 @@ package io.probekv.server.resp;
 
 import static io.probekv.server.resp.RespValue.encodeText;
 
-import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.RequestException;
 import io.probekv.server.security.Authenticator;
 import io.probekv.server.security.Role;
 import java.util.List;
@@ -27,7 +27,7 @@ final class ConnectionCommands {
 
   private final Authenticator authenticator;
   private final long connectionId;
-  private @Nullable Role role;
+  private @Nullable ClientIdentity client;
   private String clientName = "";
   private boolean resp3;
 
@@ -37,16 +37,12 @@ final class ConnectionCommands {
   }
 
   /** Returns null until the connection is authenticated. */
-  @Nullable Role getRole() {
-    return role;
+  @Nullable ClientIdentity getClient() {
+    return client;
   }
 
-  void setRole(@Nullable Role role) {
-    this.role = role;
-  }
-
-  String getClientName() {
-    return clientName;
+  void setUser(String user, Role role) {
+    client = new ClientIdentity(user, role, clientName);
   }
 
   boolean isResp3() {
@@ -79,20 +75,26 @@ final class ConnectionCommands {
                     + REDIS_VERSION
                     + "\r\nredis_mode:standalone\r\nloading:0\r\nrole:master\r\n");
           }
-          default -> throw createUnknownCommandError(command);
+          default ->
+              throw new RequestException(ErrorCode.ERR, "unknown command '" + command.name() + "'");
         };
     arguments.requireEnd();
     return reply;
   }
 
-  static ProbeKvException createUnknownCommandError(RespCommand command) {
-    return new ProbeKvException(ErrorCode.ERR, "unknown command '" + command.name() + "'");
-  }
-
   private boolean authenticateUser(String user, ArgumentReader arguments) {
     Role granted = authenticator.authenticate(user, arguments.readBytes("password"));
-    role = granted == null ? role : granted;
+    if (granted != null) {
+      setUser(user, granted);
+    }
     return granted != null;
+  }
+
+  private void setClientName(String name) {
+    clientName = name;
+    if (client != null) {
+      setUser(client.user(), client.role());
+    }
   }
 
   private RespValue executeHello(ArgumentReader arguments) {
@@ -105,12 +107,12 @@ final class ConnectionCommands {
     while (arguments.hasNext() && passwordAccepted) {
       switch (arguments.readKeyword("option")) {
         case "AUTH" -> passwordAccepted = authenticateUser(arguments.readText("user"), arguments);
-        case "SETNAME" -> clientName = arguments.readText("name");
+        case "SETNAME" -> setClientName(arguments.readText("name"));
         default -> throw arguments.createUnexpectedArgumentError();
       }
     }
     arguments.skipRemaining();
-    if (!passwordAccepted || role == null) {
+    if (!passwordAccepted || client == null) {
       return passwordAccepted ? NOT_AUTHENTICATED : WRONG_PASSWORD;
     }
     resp3 = version == 3;
@@ -138,7 +140,7 @@ final class ConnectionCommands {
       case "ID" -> new RespValue.Int64(connectionId);
       case "GETNAME" -> clientName.isEmpty() ? RespValue.NULL : encodeText(clientName);
       case "SETNAME" -> {
-        clientName = arguments.readText("name");
+        setClientName(arguments.readText("name"));
         yield RespValue.OK;
       }
       case "SETINFO" -> {

@@ -4,23 +4,24 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import java.util.function.Consumer;
 
-/**
- * What commands use of the coordinator. No callback runs inside the call that registered it, or
- * after the connection has closed.
- */
+/** One attempt at this loop's coordinator. */
 interface CoordinatorAccess {
-  long allocateHandle();
+  /** The handle of the attempt in its requests. */
+  long HANDLE = 1;
 
-  /** Sends {@code request}. At most one is pending on a connection. */
+  /** Creates attempts that have the permissions of a client. */
+  interface Factory {
+    CoordinatorAccess createAttempt(ClientIdentity client);
+  }
+
+  /**
+   * Sends {@code request} while no other is pending. {@code callback} runs once, after this call.
+   */
   void sendRequest(TxnRequest request, Consumer<Reply> callback);
 
-  /** Ends an attempt without waiting for a reply. */
-  void sendRollback(long handle);
+  /** Ends the attempt. The reply of a pending commit tells whether it was cancelled. */
+  void sendRollback();
 
-  /** Restarts the idle timeout of an attempt, after a command that needed no request. */
-  void recordActivity(long handle);
-
-  void schedule(long delayMs, Runnable task);
-
-  long getMonotonicMs();
+  /** Returns whether the attempt has begun and not ended. */
+  boolean isOpen();
 }

@@ -1,21 +1,25 @@
 package io.probekv.server.resp;
 
-import io.probekv.client.WriteBuffer;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A command on keys, as the keys that it reads and a function of their values. The same form runs
- * alone, in a batch, in {@code MULTI} and in an interactive transaction, and may be run again after
- * an abort.
+ * alone, in a batch and in {@code MULTI}, and may be run again after an abort.
  *
  * @param writes the puts and blind adds that {@code body} may buffer
  */
 record DataCommand(Access access, List<Key> readKeys, List<Write> writes, Body body) {
   DataCommand(Access access, List<Key> readKeys, Body body) {
     this(access, readKeys, List.of(), body);
+  }
+
+  Stream<Key> streamKeys() {
+    return Stream.concat(readKeys.stream(), writes.stream().map(Write::key));
   }
 
   enum Access {

@@ -1,8 +1,8 @@
 package io.probekv.server.resp;
 
-import io.probekv.client.WriteBuffer;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteBuffer;
 import io.probekv.server.resp.DataCommand.Access;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -12,12 +12,12 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The syntax and meaning of each command on keys. */
+/** The syntax and meaning of each plain command. */
 final class DataCommandParser {
-  private static final Map<String, Function<ArgumentReader, DataCommand>> PLAIN_PARSERS =
+  private static final Map<String, Function<ArgumentReader, DataCommand>> PARSERS =
       Map.ofEntries(
-          Map.entry("GET", arguments -> parseGet(arguments, Access.READ)),
-          Map.entry("MGET", arguments -> parseMultiGet(arguments, Access.READ)),
+          Map.entry("GET", DataCommandParser::parseGet),
+          Map.entry("MGET", DataCommandParser::parseMultiGet),
           Map.entry("EXISTS", DataCommandParser::parseExists),
           Map.entry("SET", DataCommandParser::parseSet),
           Map.entry("MSET", DataCommandParser::parseMultiSet),
@@ -36,61 +36,32 @@ final class DataCommandParser {
                       arguments.readKey(),
                       -arguments.readLong("decrement", -Long.MAX_VALUE, Long.MAX_VALUE))));
 
-  private static final Map<String, Function<ArgumentReader, DataCommand>> TRANSACTION_PARSERS =
-      Map.of(
-          "TXN.GET",
-          arguments -> parseGet(arguments, Access.READ),
-          "TXN.MGET",
-          arguments -> parseMultiGet(arguments, Access.READ),
-          "TXN.GETFORUPDATE",
-          arguments -> parseGet(arguments, Access.READ_FOR_UPDATE),
-          "TXN.MGETFORUPDATE",
-          arguments -> parseMultiGet(arguments, Access.READ_FOR_UPDATE),
-          "TXN.SET",
-          DataCommandParser::parseSet,
-          "TXN.MSET",
-          DataCommandParser::parseMultiSet,
-          "TXN.DEL",
-          DataCommandParser::parseDelete,
-          "TXN.ADD",
-          DataCommandParser::parseAdd);
-
   private DataCommandParser() {}
 
   static boolean isPlainCommand(String name) {
-    return PLAIN_PARSERS.containsKey(name);
+    return PARSERS.containsKey(name);
   }
 
-  static boolean isTransactionCommand(String name) {
-    return TRANSACTION_PARSERS.containsKey(name);
-  }
-
-  /** Parses a plain or transaction command, or throws {@code ERR}. */
+  /** Parses a plain command, or throws {@code ERR}. */
   static DataCommand parseCommand(RespCommand command) {
     ArgumentReader arguments = new ArgumentReader(command);
-    DataCommand parsed =
-        Objects.requireNonNull(
-                (isPlainCommand(command.name()) ? PLAIN_PARSERS : TRANSACTION_PARSERS)
-                    .get(command.name()))
-            .apply(arguments);
+    DataCommand parsed = Objects.requireNonNull(PARSERS.get(command.name())).apply(arguments);
     arguments.requireEnd();
     return parsed;
   }
 
-  private static DataCommand parseGet(ArgumentReader arguments, Access access) {
+  private static DataCommand parseGet(ArgumentReader arguments) {
     return new DataCommand(
-        access,
+        Access.READ,
         List.of(arguments.readKey()),
         (values, buffer) -> new RespValue.BulkString(values.get(0)));
   }
 
-  private static DataCommand parseMultiGet(ArgumentReader arguments, Access access) {
+  private static DataCommand parseMultiGet(ArgumentReader arguments) {
     return new DataCommand(
-        access,
+        Access.READ,
         arguments.readKeys(),
-        (values, buffer) ->
-            new RespValue.Aggregate(
-                values.stream().<RespValue>map(RespValue.BulkString::new).toList()));
+        (values, buffer) -> new RespValue.Aggregate(RespValue.encodeValues(values)));
   }
 
   private static DataCommand parseExists(ArgumentReader arguments) {

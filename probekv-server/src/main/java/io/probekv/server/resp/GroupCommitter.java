@@ -1,12 +1,14 @@
 package io.probekv.server.resp;
 
-import io.probekv.client.ProbeKvException;
+import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.server.security.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +35,8 @@ final class GroupCommitter {
    */
   private static final long LINGER_MS = 1;
 
-  private final Supplier<CoordinatorAccess> sessionFactory;
-  private final CoordinatorAccess scheduler;
+  private final Loop loop;
+  private final CoordinatorAccess.Factory attempts;
 
   /**
    * Groups of commands on one key, whose members would all wait for the same lock if they ran
@@ -50,10 +52,9 @@ final class GroupCommitter {
   /** The group whose successor most recently took a batch. */
   private @Nullable Group batchPredecessor;
 
-  /** {@code sessionFactory} opens sessions that may write and belong to no connection. */
-  GroupCommitter(Supplier<CoordinatorAccess> sessionFactory) {
-    this.sessionFactory = sessionFactory;
-    this.scheduler = sessionFactory.get();
+  GroupCommitter(Loop loop, CoordinatorAccess.Factory attempts) {
+    this.loop = loop;
+    this.attempts = attempts;
   }
 
   /** Runs one command or {@code MULTI} block. Any failure that it receives is its own. */
@@ -61,7 +62,7 @@ final class GroupCommitter {
     if (attempt.getKeyCount() == 1) {
       submitAttempt(singleKeyGroups, attempt, conflicting -> conflicting);
     } else {
-      attempt.runAlone();
+      runAlone(attempt);
     }
   }
 
@@ -72,6 +73,76 @@ final class GroupCommitter {
 
   boolean isIdle() {
     return singleKeyGroups.isEmpty() && batchGroups.isEmpty();
+  }
+
+  private void runAlone(AutocommitAttempt attempt) {
+    runTransaction(List.of(attempt), () -> {});
+  }
+
+  /**
+   * Runs {@code members} as one transaction, and {@code onEnd} before their callbacks. If one is
+   * cancelled, the transaction is, and the others get {@code ABORTED}.
+   */
+  private void runTransaction(List<AutocommitAttempt> members, Runnable onEnd) {
+    List<DataCommand> commands = new ArrayList<>();
+    int timeoutMs = Integer.MAX_VALUE;
+    AutocommitAttempt first = members.get(0);
+    for (AutocommitAttempt member : members) {
+      commands.addAll(member.commands);
+      timeoutMs = Math.min(timeoutMs, member.policy.getRemainingMs(loop.getMonotonicMicros()));
+    }
+    PlainTransaction transaction =
+        new PlainTransaction(
+            attempts.createAttempt(first.client),
+            commands,
+            replies -> {
+              onEnd.run();
+              distributeReplies(members, replies);
+            },
+            failure -> {
+              onEnd.run();
+              members.forEach(member -> reportFailure(members, member, failure));
+            });
+    members.forEach(member -> member.setCancelListener(transaction::cancel));
+    transaction.start(
+        new TxnOptions(
+            false,
+            first.policy.getAge(),
+            first.lockTimeoutMs,
+            first.client.name(),
+            false,
+            false,
+            timeoutMs));
+  }
+
+  private static void distributeReplies(List<AutocommitAttempt> members, List<RespValue> replies) {
+    int offset = 0;
+    for (AutocommitAttempt member : members) {
+      int end = offset + member.commands.size();
+      member.policy.recordCommit();
+      member.onSuccess.accept(replies.subList(offset, end));
+      offset = end;
+    }
+  }
+
+  private void reportFailure(
+      List<AutocommitAttempt> members, AutocommitAttempt member, Reply.Failure failure) {
+    if (member.isCancelled()) {
+      return;
+    }
+    boolean mayBeCausedByOthers =
+        switch (failure.code()) {
+          case CONDITION_FAILED, ERR -> true;
+          // The group has its first member's label, which the coordinator may be limiting.
+          case OVERLOADED -> !member.client.name().equals(members.get(0).client.name());
+          case TXN_TIMEOUT -> !member.policy.isPastDeadline(loop.getMonotonicMicros());
+          default -> false;
+        };
+    if (members.size() > 1 && mayBeCausedByOthers) {
+      runAlone(member);
+    } else {
+      member.onFailure.accept(failure);
+    }
   }
 
   /** Waiting batches share one successor, because several would conflict with each other. */
@@ -86,10 +157,12 @@ final class GroupCommitter {
       Map<Key, Group> groupsByKey,
       AutocommitAttempt attempt,
       UnaryOperator<Group> predecessorSelector) {
+    // A group has the permissions of its first member.
     if (attempt.exclusiveKeys.isEmpty()
+        || attempt.client.role().compareTo(Role.READ_WRITE) < 0
         || attempt.getKeyCount() > MAX_GROUP_KEYS / 2
         || attempt.getSizeBytes() > MAX_GROUP_BYTES / 2) {
-      attempt.runAlone();
+      runAlone(attempt);
       return;
     }
     for (Key key : attempt.exclusiveKeys) {
@@ -131,7 +204,7 @@ final class GroupCommitter {
       if (successor == null) {
         Group created = new Group(groupsByKey);
         successor = created;
-        scheduler.schedule(
+        loop.schedule(
             PREDECESSOR_TIMEOUT_MS,
             () -> {
               if (created.equals(successor)) {
@@ -145,13 +218,8 @@ final class GroupCommitter {
     void start() {
       members.removeIf(AutocommitAttempt::isCancelled);
       members.forEach(member -> member.exclusiveKeys.forEach(key -> groupsByKey.put(key, this)));
-      if (members.size() == 1) {
-        members.get(0).runAlone(this::finish);
-      } else if (!members.isEmpty()) {
-        List<DataCommand> commands = new ArrayList<>();
-        members.forEach(member -> commands.addAll(member.commands));
-        new RespTransaction(sessionFactory.get(), members.get(0).options, this::handleFailure)
-            .executeAndCommit(commands, this::distributeReplies);
+      if (!members.isEmpty()) {
+        runTransaction(List.copyOf(members), this::finish);
       }
     }
 
@@ -160,42 +228,11 @@ final class GroupCommitter {
           && sizeBytes + attempt.getSizeBytes() <= MAX_GROUP_BYTES;
     }
 
-    private void distributeReplies(List<RespValue> replies) {
-      int offset = 0;
-      for (AutocommitAttempt member : members) {
-        List<RespValue> memberReplies = replies.subList(offset, offset + member.commands.size());
-        offset += memberReplies.size();
-        member.coordinator.schedule(0, () -> member.onSuccess.accept(memberReplies));
-      }
-      finish();
-    }
-
-    private void handleFailure(ProbeKvException failure) {
-
-      for (AutocommitAttempt member : members) {
-        member.coordinator.schedule(
-            0,
-            mayBeCausedByOthers(failure, member)
-                ? member::runAlone
-                : () -> member.onFailure.accept(failure));
-      }
-      finish();
-    }
-
-    private boolean mayBeCausedByOthers(ProbeKvException failure, AutocommitAttempt member) {
-      return switch (failure.getCode()) {
-        case CONDITION_FAILED, ERR -> true;
-        // The group has its first member's label, which the coordinator may be limiting.
-        case OVERLOADED -> !member.options.label().equals(members.get(0).options.label());
-        default -> false;
-      };
-    }
-
     private void finish() {
       if (successor == null && members.size() == 1) {
         releaseKeys();
       } else {
-        scheduler.schedule(LINGER_MS, this::releaseKeys);
+        loop.schedule(LINGER_MS, this::releaseKeys);
       }
     }
 

@@ -1,8 +1,8 @@
 package io.probekv.server.resp;
 
-import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.RequestException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,13 +22,13 @@ final class MultiBlock {
     commands.add(command);
     bufferedBytes += sizeBytes;
     if (commands.size() > Limits.MAX_TRANSACTION_KEYS) {
-      throw new ProbeKvException(
+      throw new RequestException(
           ErrorCode.ERR,
           Limits.describeExcess(
               "MULTI command count", commands.size(), Limits.MAX_TRANSACTION_KEYS));
     }
     if (bufferedBytes > MAX_QUEUED_BYTES) {
-      throw new ProbeKvException(
+      throw new RequestException(
           ErrorCode.ERR,
           Limits.describeExcess("MULTI size in bytes", bufferedBytes, MAX_QUEUED_BYTES));
     }

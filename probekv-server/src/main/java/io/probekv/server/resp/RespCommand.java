@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name in upper case
  * @param arguments without the name
- * @param violation the limit that the command exceeded, in which case it has no arguments; or null
+ * @param violation the limit that the command exceeded, in which case arguments are missing; or
+ *     null
  * @param sizeBytes an estimate of the heap that it retains
  */
 record RespCommand(

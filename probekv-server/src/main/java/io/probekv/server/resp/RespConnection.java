@@ -12,15 +12,16 @@ import io.probekv.protocol.wire.WireWriter;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.net.ChannelErrors;
 import io.probekv.server.net.LoopContext;
+import io.probekv.server.security.Role;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The socket side of one RESP connection: one write per pipeline, and back pressure. Unsent replies
+ * The socket side of one RESP connection: one write per turn, and back pressure. Unsent replies
  * stop the commands, queued commands stop the reads, and all buffers count toward the loop's
  * budget.
  */
-final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
+final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
+    implements JobScheduler.Output {
   private static final int MAX_QUEUED_BYTES = 1 << 20;
   private static final int INITIAL_OUTPUT_BYTES = 256;
   private static final int OUTPUT_CHUNK_BYTES = 16 << 10;
@@ -31,68 +32,54 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static final long WRITE_TIMEOUT_MS = 10_000;
 
-  /** The longest time that a reply waits for the later replies of its pipeline. */
-  private static final long MAX_REPLY_DELAY_MS = 20;
-
   private final LoopContext context;
   private final Channel channel;
   private final RespParser parser = new RespParser();
   private final ConnectionCommands connectionCommands;
-  private final SessionAccess session;
+  private final JobScheduler scheduler;
   private final CommandInterpreter interpreter;
   private WireWriter output = new WireWriter(INITIAL_OUTPUT_BYTES);
-  private @Nullable RespValue protocolError;
   private long unsentBytes;
   private long sentBytes;
 
-  /** Until this time, replies wait for the rest of their pipeline. */
-  private long replyDeadlineMs;
-
-  private boolean replyTimerScheduled;
   private boolean flushScheduled;
   private boolean writeTimerScheduled;
-  private boolean closing;
+  private boolean inputEnded;
 
-  RespConnection(LoopContext context, GroupCommitter groupCommitter, Channel channel) {
+  RespConnection(LoopContext context, RespService service, Channel channel) {
     this.context = context;
     this.channel = channel;
-    this.connectionCommands =
-        new ConnectionCommands(
-            context.getAuthenticator(), context.getLoop().getRandom().nextLong(1, 1L << 52));
-    this.session = new SessionAccess(context, connectionCommands::getRole, this::processCommands);
-    this.interpreter =
-        new CommandInterpreter(session, groupCommitter, connectionCommands, this::writeReply);
+    long connectionId = context.getLoop().getRandom().nextLong(1, 1L << 52);
+    this.connectionCommands = new ConnectionCommands(context.getAuthenticator(), connectionId);
+    this.scheduler = new JobScheduler(service, connectionId, this);
+    this.interpreter = new CommandInterpreter(connectionCommands, service.ageClock, scheduler);
     channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext unused, ByteBuf input) {
-    if (closing || protocolError != null) {
+    if (inputEnded) {
       return;
     }
     context.beginTurn();
-    if (connectionCommands.getRole() == null) {
-      connectionCommands.setRole(context.getAuthenticator().findRole(channel));
-    }
-    // A client that sends while commands are pending is not waiting for the end of one pipeline.
-    replyDeadlineMs =
-        interpreter.isIdle() ? context.getLoop().getMonotonicMs() + MAX_REPLY_DELAY_MS : 0;
-    if (output.size() > 0) {
-      scheduleFlush();
+    if (connectionCommands.getClient() == null) {
+      authenticateByCertificate();
     }
     try {
-      parser.parseInput(input, interpreter::enqueueCommand);
+      parser.parseInput(input, interpreter::submitCommand);
+      inputEnded = interpreter.hasQuit();
     } catch (MalformedMessageException e) {
-      protocolError = new RespValue.SimpleError("ERR Protocol error: " + e.getMessage());
+      inputEnded = true;
+      interpreter.submitProtocolError(String.valueOf(e.getMessage()));
     }
-    FatalErrors.runOrHalt(this::processCommands);
+    FatalErrors.runOrHalt(scheduler::advance);
     recordBufferUsage();
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext unused) {
     if (channel.isWritable()) {
-      context.getLoop().runAtTurnEnd(this::processCommands);
+      context.getLoop().runAtTurnEnd(scheduler::advance);
     } else {
       startWriteTimer();
     }
@@ -101,7 +88,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void channelInactive(ChannelHandlerContext unused) {
     context.beginTurn();
-    FatalErrors.runOrHalt(this::closeSession);
+    FatalErrors.runOrHalt(scheduler::close);
     recordBufferUsage();
   }
 
@@ -110,43 +97,39 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
     ChannelErrors.closeAfterError(channel, cause);
   }
 
-  private void processCommands() {
-    while (!closing && channel.isWritable() && interpreter.canStartCommand()) {
-      interpreter.startNextCommand();
-    }
-    if (closing) {
-      return;
-    }
-    if (interpreter.hasQuit() || (protocolError != null && interpreter.isIdle())) {
-      closeAfterReplies();
-      return;
-    }
-    channel.config().setAutoRead(interpreter.getQueuedBytes() < MAX_QUEUED_BYTES);
+  @Override
+  public boolean isWritable() {
+    return channel.isWritable();
   }
 
-  private void closeSession() {
-    closing = true;
-    session.close();
-    interpreter.close();
-  }
-
-  private void closeAfterReplies() {
-    closeSession();
-    if (protocolError != null) {
-      writeReply(protocolError);
+  @Override
+  public void onAdvanced() {
+    if (inputEnded && scheduler.isIdle()) {
+      scheduler.close();
+      writeOutput();
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      startWriteTimer();
+    } else {
+      channel.config().setAutoRead(scheduler.getQueuedBytes() < MAX_QUEUED_BYTES);
     }
-    writeOutput();
-    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-    startWriteTimer();
   }
 
-  private void writeReply(RespValue reply) {
-    reply.writeTo(output, connectionCommands.isResp3());
+  @Override
+  public void writeReply(RespValue reply, boolean resp3) {
+    reply.writeTo(output, resp3);
     if (output.size() >= OUTPUT_CHUNK_BYTES) {
       writeOutput();
       recordBufferUsage();
     }
     scheduleFlush();
+  }
+
+  private void authenticateByCertificate() {
+    String user = context.getAuthenticator().findUser(channel);
+    Role role = context.getAuthenticator().findRole(channel);
+    if (user != null && role != null) {
+      connectionCommands.setUser(user, role);
+    }
   }
 
   private void scheduleFlush() {
@@ -158,30 +141,9 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void flushTurn() {
     flushScheduled = false;
-    long remainingMs = replyDeadlineMs - context.getLoop().getMonotonicMs();
-    if (remainingMs > 0 && unsentBytes == 0 && !interpreter.isIdle()) {
-      startReplyTimer(remainingMs);
-      return;
-    }
     writeOutput();
     channel.flush();
     recordBufferUsage();
-  }
-
-  private void startReplyTimer(long delayMs) {
-    if (!replyTimerScheduled) {
-      replyTimerScheduled = true;
-      context
-          .getLoop()
-          .schedule(
-              delayMs,
-              () -> {
-                replyTimerScheduled = false;
-                if (output.size() > 0 && !closing) {
-                  scheduleFlush();
-                }
-              });
-    }
   }
 
   private void writeOutput() {

@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class RespParser {
   private static final int MAX_LINE_BYTES = 16 << 10;
   private static final int MAX_NAME_BYTES = 64;
-  private static final int MAX_ARGUMENT_COUNT = 2 * Limits.MAX_TRANSACTION_KEYS + 1;
+
+  /** {@code TXN.EXEC} has four words before its operations, and each operation up to four. */
+  private static final int MAX_ARGUMENT_COUNT = 4 * Limits.MAX_TRANSACTION_KEYS + 4;
+
+  private static final int KEPT_WORD_COUNT = 2;
   private static final int MAX_SKIPPED_ARGUMENT_COUNT = 1 << 20;
   private static final int ARGUMENT_OVERHEAD_BYTES = 48;
 
@@ -39,6 +43,7 @@ final class RespParser {
   private State state = State.COMMAND_HEADER;
   private List<byte[]> words = new ArrayList<>();
   private @Nullable String violation;
+  private boolean isSkippingBody;
   private int remainingWordCount;
   private int remainingBodyBytes;
   private int payloadBytes;
@@ -111,9 +116,16 @@ final class RespParser {
     remainingBodyBytes =
         parseLength("value length", Limits.MAX_VALUE_BYTES, Limits.MAX_FRAME_BYTES);
     if (violation == null) {
-      violation = Limits.checkTotals(0, (long) payloadBytes + remainingBodyBytes - MAX_NAME_BYTES);
+      // The coordinator checks the exact size, without the name, keywords and numbers.
+      violation =
+          Limits.checkTotals(
+              0, (long) payloadBytes + remainingBodyBytes - MAX_NAME_BYTES - 8L * words.size());
     }
-    if (violation == null) {
+    // An oversized command keeps its name and token, so that its error can end the transaction.
+    isSkippingBody =
+        violation != null
+            && (words.size() >= KEPT_WORD_COUNT || remainingBodyBytes > MAX_NAME_BYTES);
+    if (!isSkippingBody) {
       words.add(new byte[remainingBodyBytes]);
       payloadBytes += remainingBodyBytes;
     }
@@ -122,7 +134,7 @@ final class RespParser {
 
   private void readBody(ByteBuf input) {
     int length = Math.min(remainingBodyBytes, input.readableBytes());
-    if (violation == null) {
+    if (!isSkippingBody) {
       byte[] word = words.get(words.size() - 1);
       input.readBytes(word, word.length - remainingBodyBytes, length);
     } else {
@@ -176,7 +188,7 @@ final class RespParser {
     output.accept(
         new RespCommand(
             name,
-            violation == null ? words.subList(1, words.size()) : List.of(),
+            words.isEmpty() ? words : words.subList(1, words.size()),
             violation,
             getBufferedBytes() + 4 * ARGUMENT_OVERHEAD_BYTES));
     words = new ArrayList<>();

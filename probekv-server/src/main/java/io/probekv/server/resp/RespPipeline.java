@@ -1,22 +1,50 @@
 package io.probekv.server.resp;
 
 import io.netty.channel.ChannelPipeline;
+import io.probekv.core.node.Node;
+import io.probekv.protocol.peer.TokenMessage;
+import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.net.LoopContext;
-import io.probekv.server.security.Role;
+import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The entry point of the Redis wire protocol adapter on one loop. */
 public final class RespPipeline {
   private final LoopContext context;
-  private final GroupCommitter groupCommitter;
+  private final RespService service;
+  private @Nullable Node node;
 
   public RespPipeline(LoopContext context) {
     this.context = context;
-    this.groupCommitter =
-        new GroupCommitter(() -> new SessionAccess(context, () -> Role.READ_WRITE, () -> {}));
+    ServerLoop loop = context.getLoop();
+    this.service =
+        new RespService(
+            loop,
+            client -> new SessionAccess(loop, context.findCoordinator(), client),
+            this::isMember,
+            new SecureRandom());
   }
 
   /** Makes an accepted connection, which is registered with this loop, serve RESP. */
   public void install(ChannelPipeline pipeline) {
-    pipeline.addLast(new RespConnection(context, groupCommitter, pipeline.channel()));
+    pipeline.addLast(new RespConnection(context, service, pipeline.channel()));
+  }
+
+  /**
+   * Returns the loop's receiver: it handles token messages, and passes the rest to {@code node}.
+   */
+  public ServerLoop.MessageHandler attachNode(Node node) {
+    this.node = node;
+    return (senderId, message) -> {
+      if (message instanceof TokenMessage tokenMessage) {
+        service.tokenRouter.handleMessage(senderId, tokenMessage);
+      } else {
+        node.handleMessage(senderId, message);
+      }
+    };
+  }
+
+  private boolean isMember(int serverId) {
+    return node != null && node.getRouter().getClusterMap().findServer(serverId) != null;
   }
 }

@@ -1,9 +1,14 @@
 package io.probekv.server.resp;
 
-import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.Printable;
+import io.probekv.protocol.RequestException;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +17,47 @@ sealed interface RespValue {
   RespValue OK = new SimpleString("OK");
   RespValue NULL = new BulkString(null);
 
+  /**
+   * Starts and ends a scan, as in Redis. Other cursors have an even number of hexadecimal digits.
+   */
+  String NO_CURSOR = "0";
+
+  /** Returns the length of the bulk strings in this value. */
+  default long getPayloadBytes() {
+    return 0;
+  }
+
   void writeTo(WireWriter output, boolean resp3);
 
   static RespValue encodeText(String text) {
     return new BulkString(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static List<RespValue> encodeValues(List<byte @Nullable []> values) {
+    List<RespValue> elements = new ArrayList<>(values.size() + 1);
+    values.forEach(value -> elements.add(new BulkString(value)));
+    return elements;
+  }
+
+  /** Converts the coordinator's reply to a request. */
+  static RespValue encodeReply(Reply reply) {
+    if (reply instanceof Reply.Failure failure) {
+      return new SimpleError(failure.code() + " " + failure.message());
+    }
+    if (reply instanceof TxnReply.Values values) {
+      return new Aggregate(encodeValues(values.values()));
+    }
+    if (reply instanceof TxnReply.Page page) {
+      List<RespValue> keysAndValues = new ArrayList<>();
+      for (ScanEntry entry : page.entries()) {
+        keysAndValues.add(new BulkString(entry.key().getBytes()));
+        keysAndValues.add(new BulkString(entry.value()));
+      }
+      String cursor =
+          page.nextCursor() == null ? NO_CURSOR : HexFormat.of().formatHex(page.nextCursor());
+      return new Aggregate(List.of(encodeText(cursor), new Aggregate(keysAndValues)));
+    }
+    return OK;
   }
 
   /** A status line. */
@@ -28,8 +70,8 @@ sealed interface RespValue {
 
   /** An error line that starts with its code. The message may contain users' text. */
   record SimpleError(String message) implements RespValue {
-    SimpleError(ProbeKvException failure) {
-      this(String.valueOf(failure.getMessage()));
+    SimpleError(RequestException failure) {
+      this(failure.getCode() + " " + failure.getMessage());
     }
 
     @Override
@@ -49,6 +91,11 @@ sealed interface RespValue {
   /** A binary string, or null. */
   record BulkString(byte @Nullable [] bytes) implements RespValue {
     @Override
+    public long getPayloadBytes() {
+      return bytes == null ? 0 : bytes.length;
+    }
+
+    @Override
     public void writeTo(WireWriter output, boolean resp3) {
       if (bytes == null) {
         writeLine(output, resp3 ? '_' : '$', resp3 ? "" : "-1");
@@ -63,6 +110,15 @@ sealed interface RespValue {
   record Aggregate(List<RespValue> elements, boolean isMap) implements RespValue {
     Aggregate(List<RespValue> elements) {
       this(elements, false);
+    }
+
+    @Override
+    public long getPayloadBytes() {
+      long sizeBytes = 0;
+      for (RespValue element : elements) {
+        sizeBytes += element.getPayloadBytes();
+      }
+      return sizeBytes;
     }
 
     @Override

@@ -1,36 +1,36 @@
 package io.probekv.server.resp;
 
-import io.probekv.client.WriteBuffer;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteBuffer;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.server.security.Role;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.function.Consumer;
 
-/**
- * An in-memory store with a virtual clock. It takes no locks, and answers a request only when told
- * to.
- */
-final class FakeCoordinator {
-  private record Call(Session session, TxnRequest request, Consumer<Reply> callback) {}
+/** An in-memory store. It takes no locks, and answers a request only when told to. */
+final class FakeCoordinator implements CoordinatorAccess.Factory {
+  private record Call(Attempt attempt, TxnRequest request, Consumer<Reply> callback) {}
 
-  private record Timer(long deadlineMs, Runnable task) {}
-
+  private final FakeLoop loop;
   private final Map<Key, byte[]> values = new HashMap<>();
   private final ArrayDeque<Call> calls = new ArrayDeque<>();
-  private final PriorityQueue<Timer> timers =
-      new PriorityQueue<>(Comparator.comparingLong(Timer::deadlineMs));
-  private long nowMs;
   private int commitCount;
+
+  FakeCoordinator(FakeLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public CoordinatorAccess createAttempt(ClientIdentity client) {
+    return new Attempt(client.role());
+  }
 
   int getPendingRequestCount() {
     return calls.size();
@@ -40,29 +40,22 @@ final class FakeCoordinator {
     return commitCount;
   }
 
-  void advanceClock(long durationMs) {
-    nowMs += durationMs;
-    while (!timers.isEmpty() && timers.element().deadlineMs() <= nowMs) {
-      timers.remove().task().run();
-    }
-  }
-
   /** Answers the pending requests, and those that follow from them without a delay. */
   void answerRequests() {
     while (!calls.isEmpty()) {
       Call call = calls.element();
-      String denial = call.session().role.checkRequest(call.request());
+      String error =
+          call.attempt().rolledBack
+              ? "the transaction was rolled back"
+              : call.attempt().role.checkRequest(call.request());
       answerNextRequest(
-          denial == null
-              ? executeRequest(call.request())
-              : Reply.Failure.of(ErrorCode.ERR, denial));
+          error == null ? executeRequest(call.request()) : Reply.Failure.of(ErrorCode.ERR, error));
     }
   }
 
   void answerNextRequest(Reply reply) {
-    Call call = calls.remove();
-    call.session().schedule(0, () -> call.callback().accept(reply));
-    advanceClock(0);
+    calls.remove().callback().accept(reply);
+    loop.advanceClock(0);
   }
 
   private Reply executeRequest(TxnRequest request) {
@@ -83,22 +76,12 @@ final class FakeCoordinator {
     return keys.stream().map(values::get).toList();
   }
 
-  final class Session implements CoordinatorAccess {
+  private final class Attempt implements CoordinatorAccess {
     private final Role role;
-    private boolean closed;
+    private boolean rolledBack;
 
-    Session(Role role) {
+    Attempt(Role role) {
       this.role = role;
-    }
-
-    void close() {
-      closed = true;
-      calls.removeIf(call -> call.session().equals(this));
-    }
-
-    @Override
-    public long allocateHandle() {
-      return 1;
     }
 
     @Override
@@ -107,26 +90,13 @@ final class FakeCoordinator {
     }
 
     @Override
-    public void sendRollback(long handle) {}
-
-    @Override
-    public void recordActivity(long handle) {}
-
-    @Override
-    public void schedule(long delayMs, Runnable task) {
-      timers.add(
-          new Timer(
-              nowMs + delayMs,
-              () -> {
-                if (!closed) {
-                  task.run();
-                }
-              }));
+    public void sendRollback() {
+      rolledBack = true;
     }
 
     @Override
-    public long getMonotonicMs() {
-      return nowMs;
+    public boolean isOpen() {
+      return !rolledBack;
     }
   }
 }

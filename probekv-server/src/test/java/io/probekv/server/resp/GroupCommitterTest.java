@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.wire.WireWriter;
-import io.probekv.server.security.Authenticator;
 import io.probekv.server.security.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -18,9 +16,10 @@ import org.junit.jupiter.api.Test;
  * running.
  */
 class GroupCommitterTest {
-  private final FakeCoordinator coordinator = new FakeCoordinator();
-  private final GroupCommitter committer =
-      new GroupCommitter(() -> coordinator.new Session(Role.READ_WRITE));
+  private final FakeLoop loop = new FakeLoop();
+  private final FakeCoordinator coordinator = new FakeCoordinator(loop);
+  private final RespService service =
+      new RespService(loop, coordinator, serverId -> false, loop.getRandom());
   private final Client first = new Client("INCR hot");
 
   @Test
@@ -57,15 +56,14 @@ class GroupCommitterTest {
   @Test
   void refusalOfOneClientsLabelDoesNotFailAnotherClient() {
     Client limited = new Client("CLIENT SETNAME limited\nINCR hot");
-    limited.interpreter.startNextCommand();
     Client unnamed = new Client("INCR hot");
     coordinator.answerRequests();
-    coordinator.advanceClock(1);
+    loop.advanceClock(1);
 
     coordinator.answerNextRequest(Reply.Failure.of(ErrorCode.OVERLOADED, "injected"));
-    runToCompletion();
+    coordinator.answerRequests();
 
-    assertThat(limited.replies).containsExactly("+OK", "-OVERLOADED");
+    assertThat(limited.replies).containsExactly("+OK");
     assertThat(unnamed.replies).containsExactly(":2");
   }
 
@@ -125,11 +123,23 @@ class GroupCommitterTest {
   }
 
   @Test
+  void connectionThatClosesInARunningGroupLosesOnlyItsOwnWrite() {
+    Client closing = new Client("INCRBY hot 100");
+    Client survivor = new Client("INCR hot");
+    coordinator.answerRequests();
+    loop.advanceClock(1);
+    assertThat(coordinator.getPendingRequestCount()).isEqualTo(1);
+    closing.close();
+    runToCompletion();
+    assertThat(survivor.replies).containsExactly(":2");
+  }
+
+  @Test
   void successorOfABlockedGroupStartsAfterTheTimeout() {
     Client second = new Client("INCR hot");
-    coordinator.advanceClock(49);
+    loop.advanceClock(49);
     assertThat(coordinator.getPendingRequestCount()).isEqualTo(1);
-    coordinator.advanceClock(1);
+    loop.advanceClock(1);
     assertThat(coordinator.getPendingRequestCount()).isEqualTo(2);
     assertThat(second.replies).isEmpty();
   }
@@ -150,7 +160,7 @@ class GroupCommitterTest {
     List<Client> clients =
         List.of(new Client(pipeline), new Client(pipeline), new Client(pipeline));
     coordinator.answerRequests();
-    coordinator.advanceClock(1);
+    loop.advanceClock(1);
     assertThat(coordinator.getPendingRequestCount()).isEqualTo(1);
     return clients.subList(1, 3);
   }
@@ -158,42 +168,32 @@ class GroupCommitterTest {
   private void runToCompletion() {
     for (int i = 0; i < 10; i++) {
       coordinator.answerRequests();
-      coordinator.advanceClock(1);
+      loop.advanceClock(1);
     }
-    assertThat(committer.isIdle()).isTrue();
+    assertThat(service.groupCommitter.isIdle()).isTrue();
   }
 
   /** A connection that sends one command or one batch, and keeps the first word of each reply. */
   private final class Client {
-    final List<String> replies = new ArrayList<>();
-    private final FakeCoordinator.Session session;
-    private final CommandInterpreter interpreter;
+    final List<String> replies;
+    private final FakeConnection connection;
 
     Client(String pipeline) {
       this(Role.READ_WRITE, pipeline);
     }
 
     Client(Role role, String pipeline) {
-      ConnectionCommands connection = new ConnectionCommands(Authenticator.INSECURE, 1);
-      connection.setRole(role);
-      session = coordinator.new Session(role);
-      interpreter = new CommandInterpreter(session, committer, connection, this::recordReply);
+      connection = new FakeConnection(service, role);
+      replies = connection.firstWords;
       new RespParser()
           .parseInput(
               Unpooled.copiedBuffer(pipeline + "\n", StandardCharsets.US_ASCII),
-              interpreter::enqueueCommand);
-      interpreter.startNextCommand();
+              connection.interpreter::submitCommand);
+      connection.scheduler.advance();
     }
 
     void close() {
-      session.close();
-      interpreter.close();
-    }
-
-    private void recordReply(RespValue reply) {
-      WireWriter output = new WireWriter(64);
-      reply.writeTo(output, false);
-      replies.add(new String(output.toByteArray(), StandardCharsets.UTF_8).split("\\s", -1)[0]);
+      connection.scheduler.close();
     }
   }
 }

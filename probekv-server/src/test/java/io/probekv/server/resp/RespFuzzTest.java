@@ -11,18 +11,15 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.wire.MalformedMessageException;
-import io.probekv.protocol.wire.WireWriter;
-import io.probekv.server.security.Authenticator;
 import io.probekv.server.security.Role;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** Fuzzes the parser and the interpreter. {@link #fuzzerTestOneInput} is also a Jazzer target. */
@@ -47,18 +44,21 @@ public class RespFuzzTest {
           "AUTH p",
           "CLIENT SETNAME n",
           "TXN.BEGIN",
-          "TXN.BEGIN READONLY",
-          "TXN.BEGIN IDEMPOTENCY i PX 9 LABEL l LOCKTIMEOUT 5",
-          "TXN.GET a",
-          "TXN.MGETFORUPDATE a b",
+          "TXN.BEGIN READONLY GET a",
+          "TXN.BEGIN IDEMPOTENCY i PX 9 LABEL l LOCKTIMEOUT 5 TIMEOUT 9 GET a",
+          "TXN.BEGIN RETRY TOKEN GETFORUPDATE a b",
+          "TXN.GET TOKEN a",
+          "TXN.GETFORUPDATE TOKEN a b",
+          "TXN.SCAN TOKEN a 0 COUNT 5",
+          "TXN.COMMIT TOKEN",
+          "TXN.COMMIT TOKEN IFEQ a 1 SETEX a 1 x ADDMIN b -1 0 DEL b",
+          "TXN.COMMIT TOKEN SET a x ADD a 1",
+          "TXN.DECLINE TOKEN",
+          "TXN.ROLLBACK TOKEN",
+          "TXN.EXEC i EX 5 IFABSENT a ADD b 1",
           "TXN.SET a 1",
-          "TXN.DEL a",
-          "TXN.ADD a -1 MIN 0",
-          "TXN.SCAN a 0 COUNT 5",
-          "TXN.COMMIT",
-          "TXN.COMMIT",
-          "TXN.ROLLBACK",
-          "TXN.ROLLBACK");
+          "TXN.COMMIT");
+  private static final Pattern TOKEN_PATTERN = Pattern.compile("[0-9a-f]{60}");
 
   @Test
   void mutatedPipelinesGetOneReplyPerCommandAndLeakNoTransaction() {
@@ -84,39 +84,47 @@ public class RespFuzzTest {
     assertThat(describeCommands(parseInChunks(input, 1 + random.nextInt(7))))
         .isEqualTo(describeCommands(commands));
     commands.removeIf(command -> command.name().equals("QUIT"));
-    commands.addAll(
-        parseInChunks("DISCARD\nTXN.ROLLBACK\n".getBytes(StandardCharsets.US_ASCII), 1));
+    commands.addAll(parseInChunks("DISCARD\n".getBytes(StandardCharsets.US_ASCII), 1));
 
-    RandomCoordinator coordinator = new RandomCoordinator(random);
-    ConnectionCommands connection = new ConnectionCommands(Authenticator.INSECURE, 1);
-    connection.setRole(Role.READ_WRITE);
-    List<RespValue> replies = new ArrayList<>();
-    GroupCommitter groupCommitter = new GroupCommitter(() -> coordinator);
-    CommandInterpreter interpreter =
-        new CommandInterpreter(coordinator, groupCommitter, connection, replies::add);
-    commands.forEach(interpreter::enqueueCommand);
-    while (!interpreter.isIdle()) {
-      if (interpreter.canStartCommand()) {
-        interpreter.startNextCommand();
-      } else {
-        coordinator.callbacks.remove().run();
-      }
+    FakeLoop loop = new FakeLoop();
+    RandomCoordinator coordinator = new RandomCoordinator(loop, random);
+    RespService service = new RespService(loop, coordinator, serverId -> false, random);
+    FakeConnection connection = new FakeConnection(service, Role.READ_WRITE);
+    for (RespCommand command : commands) {
+      connection.interpreter.submitCommand(insertToken(command, connection.replies, random));
+      connection.scheduler.advance();
+      loop.advanceClock(random.nextInt(200));
     }
-    assertThat(replies).hasSameSizeAs(commands);
-    assertThat(coordinator.openHandles).isEmpty();
-    assertThat(groupCommitter.isIdle()).isTrue();
-    assertThat(interpreter.getBufferedBytes()).isZero();
-    replies.stream()
-        .filter(RespValue.SimpleError.class::isInstance)
-        .forEach(RespFuzzTest::checkSingleLine);
+    for (int i = 0; i < 10_000 && !connection.scheduler.isIdle(); i++) {
+      loop.advanceClock(50);
+    }
+    assertThat(connection.replies).hasSameSizeAs(commands);
+    assertThat(connection.replies)
+        .filteredOn(reply -> reply.startsWith("-"))
+        .allMatch(reply -> reply.lines().count() == 1);
+    assertThat(connection.interpreter.getBufferedBytes()).isZero();
+    assertThat(connection.scheduler.getQueuedBytes()).isZero();
+
+    connection.scheduler.close();
+    loop.advanceClock(RandomCoordinator.MAX_DELAY_MS);
+    assertThat(coordinator.openCount).isZero();
+    assertThat(service.tokenTable.getOpenCount()).isZero();
+    assertThat(service.groupCommitter.isIdle()).isTrue();
     return coordinator.commitCount;
   }
 
-  private static void checkSingleLine(RespValue reply) {
-    WireWriter output = new WireWriter(64);
-    reply.writeTo(output, false);
-    assertThat(new String(output.toByteArray(), StandardCharsets.UTF_8).lines().count())
-        .isEqualTo(1);
+  /** Replaces each argument {@code TOKEN} by a token from {@code replies}. */
+  private static RespCommand insertToken(RespCommand command, List<String> replies, Random random) {
+    List<String> tokens =
+        TOKEN_PATTERN.matcher(String.join("", replies)).results().map(MatchResult::group).toList();
+    String token = tokens.isEmpty() ? "0".repeat(60) : tokens.get(random.nextInt(tokens.size()));
+    List<byte[]> arguments = new ArrayList<>(command.arguments());
+    arguments.replaceAll(
+        argument ->
+            new String(argument, StandardCharsets.US_ASCII).equals("TOKEN")
+                ? token.getBytes(StandardCharsets.US_ASCII)
+                : argument);
+    return new RespCommand(command.name(), arguments, command.violation(), command.sizeBytes());
   }
 
   private static List<RespCommand> parseInChunks(byte[] input, int chunkBytes) {
@@ -161,75 +169,87 @@ public class RespFuzzTest {
     return input;
   }
 
-  /** Answers with random values and failures, and checks the rules for handles. */
-  private static final class RandomCoordinator implements CoordinatorAccess {
-    final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
-    final Set<Long> openHandles = new HashSet<>();
-    int commitCount;
-    private final Random random;
-    private long lastHandle;
+  /** Answers with random values, failures and delays, and checks the rules for attempts. */
+  private static final class RandomCoordinator implements CoordinatorAccess.Factory {
+    static final int MAX_DELAY_MS = 500;
 
-    RandomCoordinator(Random random) {
+    int openCount;
+    int commitCount;
+    private final FakeLoop loop;
+    private final Random random;
+
+    RandomCoordinator(FakeLoop loop, Random random) {
+      this.loop = loop;
       this.random = random;
     }
 
     @Override
-    public long allocateHandle() {
-      return ++lastHandle;
+    public CoordinatorAccess createAttempt(ClientIdentity client) {
+      return new Attempt();
     }
 
-    @Override
-    public void sendRequest(TxnRequest request, Consumer<Reply> callback) {
-      List<ErrorCode> codes = List.of(ErrorCode.values());
-      Reply success = executeRequest(request);
-      Reply reply =
-          random.nextInt(5) > 0
-              ? success
-              : Reply.Failure.of(codes.get(random.nextInt(codes.size())), "injected");
-      schedule(0, () -> callback.accept(reply));
-    }
+    private final class Attempt implements CoordinatorAccess {
+      private boolean begun;
+      private boolean open;
+      private boolean pending;
 
-    @Override
-    public void sendRollback(long handle) {
-      openHandles.remove(handle);
-    }
-
-    @Override
-    public void recordActivity(long handle) {
-      assertThat(openHandles).contains(handle);
-    }
-
-    @Override
-    public void schedule(long delayMs, Runnable task) {
-      assertThat(callbacks).isEmpty();
-      callbacks.add(task);
-    }
-
-    @Override
-    public long getMonotonicMs() {
-      return lastHandle;
-    }
-
-    private Reply executeRequest(TxnRequest request) {
-      if (request instanceof TxnRequest.Read read) {
-        checkHandle(read.handle(), read.begin());
-        return drawValues(read.keys());
+      @Override
+      public void sendRequest(TxnRequest request, Consumer<Reply> callback) {
+        assertThat(pending).isFalse();
+        pending = true;
+        List<ErrorCode> codes = List.of(ErrorCode.values());
+        Reply success = executeRequest(request);
+        Reply reply =
+            random.nextInt(5) > 0
+                ? success
+                : Reply.Failure.of(codes.get(random.nextInt(codes.size())), "injected");
+        loop.schedule(
+            random.nextInt(4) > 0 ? 0 : random.nextInt(MAX_DELAY_MS),
+            () -> {
+              pending = false;
+              callback.accept(reply);
+            });
       }
-      if (request instanceof TxnRequest.Scan scan) {
-        checkHandle(scan.handle(), scan.begin());
-        return new TxnReply.Page(List.of(), null, 1);
+
+      @Override
+      public void sendRollback() {
+        openCount -= open ? 1 : 0;
+        open = false;
       }
-      if (request instanceof TxnRequest.Commit commit) {
-        checkHandle(commit.handle(), commit.begin());
-        openHandles.remove(commit.handle());
+
+      @Override
+      public boolean isOpen() {
+        return open;
+      }
+
+      private Reply executeRequest(TxnRequest request) {
+        if (request instanceof TxnRequest.Read read) {
+          checkBegin(read.begin());
+          return drawValues(read.keys());
+        }
+        if (request instanceof TxnRequest.Scan scan) {
+          checkBegin(scan.begin());
+          return new TxnReply.Page(List.of(), null, 1);
+        }
+        if (request instanceof TxnRequest.Get get) {
+          return drawValues(get.keys());
+        }
+        checkBegin(
+            request instanceof TxnRequest.Commit commit
+                ? commit.begin()
+                : ((TxnRequest.Execute) request).begin());
+        sendRollback();
         commitCount++;
         return new Reply.Ok();
       }
-      return drawValues(((TxnRequest.Get) request).keys());
-    }
 
-    private void checkHandle(long handle, TxnOptions begin) {
-      assertThat(openHandles.add(handle)).isEqualTo(begin != null);
+      private void checkBegin(TxnOptions begin) {
+        assertThat(begin == null).isEqualTo(begun);
+        assertThat(open).isEqualTo(begun);
+        openCount += begun ? 0 : 1;
+        begun = true;
+        open = true;
+      }
     }
 
     private Reply drawValues(List<Key> keys) {

@@ -1,0 +1,10 @@
+package io.probekv.server.resp;
+
+import io.probekv.server.security.Role;
+
+/**
+ * Who sent a command.
+ *
+ * @param name set by {@code CLIENT SETNAME}; the default label of transactions
+ */
+record ClientIdentity(String user, Role role, String name) {}

@@ -1,0 +1,151 @@
+package io.probekv.server.resp;
+
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.TokenMessage;
+import io.probekv.protocol.peer.TxnToken;
+import io.probekv.protocol.retry.RetryPolicy;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Starts the jobs of one connection, and reports the reply of each. */
+final class JobRunner {
+  /** Covers a failover. A client that gives up sooner can safely send the command again. */
+  private static final int EXECUTE_TIMEOUT_MS = 10_000;
+
+  private final RespService service;
+  private final long connectionId;
+  private final BiConsumer<ReplySlot, RespValue> onReply;
+
+  JobRunner(RespService service, long connectionId, BiConsumer<ReplySlot, RespValue> onReply) {
+    this.service = service;
+    this.connectionId = connectionId;
+    this.onReply = onReply;
+  }
+
+  /** Runs the plain commands of {@code slots}, which have the same client and access. */
+  void startBatch(List<ReplySlot> slots) {
+    Iterator<ReplySlot> unanswered = slots.iterator();
+    AutocommitExecutor executor =
+        new AutocommitExecutor(
+            service,
+            ((Job.Plain) slots.get(0).job).client(),
+            reply -> onReply.accept(unanswered.next(), reply));
+    List<DataCommand> commands = new ArrayList<>(slots.size());
+    slots.forEach(slot -> commands.add(((Job.Plain) slot.job).command()));
+    slots.get(slots.size() - 1).cancelTask = executor::cancel;
+    executor.executeBatch(commands);
+  }
+
+  void startJob(ReplySlot slot) {
+    Consumer<Reply> callback = reply -> onReply.accept(slot, RespValue.encodeReply(reply));
+    if (slot.job instanceof Job.Block block) {
+      AutocommitExecutor executor =
+          new AutocommitExecutor(service, block.client(), reply -> onReply.accept(slot, reply));
+      slot.cancelTask = executor::cancel;
+      executor.executeBlock(block.commands());
+    } else if (slot.job instanceof Job.Begin begin) {
+      slot.token =
+          service.tokenRouter.beginTransaction(
+              connectionId,
+              begin.client(),
+              begin.options(),
+              reply ->
+                  onReply.accept(
+                      slot, encodeBeginReply(Objects.requireNonNull(slot.token), reply)));
+    } else if (slot.job instanceof Job.Execute execute) {
+      slot.cancelTask = startExecute(execute, callback)::cancel;
+    } else {
+      Job.Step step = (Job.Step) slot.job;
+      service.tokenRouter.executeStep(
+          connectionId,
+          step.client().user(),
+          step.token(),
+          step.step(),
+          reply -> callback.accept(step.syntaxError() == null ? reply : step.syntaxError()));
+    }
+  }
+
+  /** Aborts the transaction of {@code slot}, a {@code TXN.BEGIN} that has started or a step. */
+  void abortTransaction(ReplySlot slot, Reply.Failure cause) {
+    ClientIdentity client =
+        slot.job instanceof Job.Begin begin ? begin.client() : ((Job.Step) slot.job).client();
+    service.tokenRouter.executeStep(
+        connectionId,
+        client.user(),
+        Objects.requireNonNull(slot.token),
+        new TokenMessage.Rollback(cause),
+        reply -> {});
+  }
+
+  void closeConnection() {
+    service.tokenRouter.closeConnection(connectionId);
+  }
+
+  private static RespValue encodeBeginReply(TxnToken token, Reply reply) {
+    if (reply instanceof Reply.Failure failure) {
+      // The client has no other way to learn the token, which carries the age.
+      String hint =
+          failure.code().isRetryable() ? "; begin again with RETRY " + token.format() : "";
+      return RespValue.encodeReply(Reply.Failure.of(failure.code(), failure.message() + hint));
+    }
+    List<RespValue> elements = RespValue.encodeValues(((TxnReply.Values) reply).values());
+    elements.add(0, RespValue.encodeText(token.format()));
+    return new RespValue.Aggregate(elements);
+  }
+
+  private RetryLoop startExecute(Job.Execute execute, Consumer<Reply> callback) {
+    RetryLoop retries =
+        new RetryLoop(
+            service.loop,
+            service.createRetryPolicy(execute.client(), EXECUTE_TIMEOUT_MS, true),
+            call -> startExecuteAttempt(execute, call, callback),
+            (failure, lastAbort) -> callback.accept(allowForResend(failure)));
+    retries.startAttempt();
+    return retries;
+  }
+
+  private Runnable startExecuteAttempt(
+      Job.Execute execute, RetryLoop call, Consumer<Reply> onOutcome) {
+    RetryPolicy policy = call.getPolicy();
+    int timeoutMs = policy.getRemainingMs(service.loop.getMonotonicMicros());
+    CoordinatorAccess attempt = service.attempts.createAttempt(execute.client());
+    attempt.sendRequest(
+        new TxnRequest.Execute(
+            CoordinatorAccess.HANDLE,
+            new TxnOptions(
+                false, policy.getAge(), 0, execute.client().name(), true, false, timeoutMs),
+            execute.idempotencyKey(),
+            execute.recordTtlMs(),
+            execute.operations()),
+        reply -> {
+          if (reply instanceof Reply.Failure failure
+              && failure.code() != ErrorCode.CONDITION_FAILED
+              && failure.code() != ErrorCode.IDEMPOTENCY_MISMATCH) {
+            call.handleFailure(failure);
+          } else {
+            policy.recordCommit();
+            onOutcome.accept(reply);
+          }
+        });
+    return attempt::sendRollback;
+  }
+
+  /**
+   * Clients resend silently, so an earlier copy of the command may have committed. {@code
+   * TXN_TIMEOUT} is final and would deny that.
+   */
+  private static Reply.Failure allowForResend(Reply.Failure failure) {
+    return failure.code() == ErrorCode.TXN_TIMEOUT
+        ? Reply.Failure.of(
+            ErrorCode.OUTCOME_UNKNOWN, "send the command again; " + failure.message())
+        : failure;
+  }
+}

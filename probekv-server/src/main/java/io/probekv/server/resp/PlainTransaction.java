@@ -1,0 +1,132 @@
+package io.probekv.server.resp;
+
+import static io.probekv.server.resp.CoordinatorAccess.HANDLE;
+
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.RequestException;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteBuffer;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at plain commands. It reads all their keys in one request, so they see one state of
+ * each, and it reports no result or error before a commit has validated that read. If no command
+ * writes, it takes no locks. It ends in exactly one callback.
+ */
+final class PlainTransaction {
+  private static final Reply.Failure CANCELLED =
+      Reply.Failure.of(ErrorCode.ABORTED, "a client of the shared transaction disconnected");
+
+  private final CoordinatorAccess coordinator;
+  private final List<DataCommand> commands;
+  private final Consumer<List<RespValue>> onSuccess;
+  private final Consumer<Reply.Failure> onFailure;
+  private boolean cancelled;
+
+  PlainTransaction(
+      CoordinatorAccess coordinator,
+      List<DataCommand> commands,
+      Consumer<List<RespValue>> onSuccess,
+      Consumer<Reply.Failure> onFailure) {
+    this.coordinator = coordinator;
+    this.commands = commands;
+    this.onSuccess = onSuccess;
+    this.onFailure = onFailure;
+  }
+
+  void start(TxnOptions options) {
+    List<Key> keys = new ArrayList<>();
+    boolean hasWrites = false;
+    for (DataCommand command : commands) {
+      keys.addAll(command.readKeys());
+      hasWrites |= command.access() != DataCommand.Access.READ;
+    }
+    if (keys.isEmpty()) {
+      evaluateAndCommit(options, List.of());
+    } else if (hasWrites) {
+      sendRequest(
+          new TxnRequest.Read(HANDLE, options, true, keys),
+          reply -> evaluateAndCommit(null, ((TxnReply.Values) reply).values()));
+    } else {
+      sendRequest(
+          new TxnRequest.Get(keys, options.timeoutMs()),
+          reply -> evaluateCommands(((TxnReply.Values) reply).values()).report().run());
+    }
+  }
+
+  /** Fails the attempt with {@code ABORTED}, unless its commit can no longer be cancelled. */
+  void cancel() {
+    cancelled = true;
+    coordinator.sendRollback();
+  }
+
+  /** What to commit, and what to run once that has succeeded. */
+  private record Evaluation(WriteBuffer buffer, Runnable report) {}
+
+  private void evaluateAndCommit(@Nullable TxnOptions begin, List<byte @Nullable []> values) {
+    if (cancelled) {
+      onFailure.accept(CANCELLED);
+      return;
+    }
+    Evaluation evaluation = evaluateCommands(values);
+    WriteBuffer buffer = evaluation.buffer();
+    sendRequest(
+        new TxnRequest.Commit(HANDLE, begin, buffer.getWrites(), buffer.getConditions()),
+        reply -> evaluation.report().run());
+  }
+
+  private Evaluation evaluateCommands(List<byte @Nullable []> storedValues) {
+    WriteBuffer buffer = new WriteBuffer();
+    List<RespValue> replies = new ArrayList<>(commands.size());
+    int offset = 0;
+    long copiedBytes = 0;
+    for (byte[] value : storedValues) {
+      copiedBytes += value == null ? 0 : value.length;
+    }
+    try {
+      for (DataCommand command : commands) {
+        int end = offset + command.readKeys().size();
+        WriteBuffer.View view = buffer.createView(command.readKeys());
+        // The coordinator bounds stored values, but a buffered value can be copied many times too.
+        for (Write write : view.writes()) {
+          copiedBytes += write instanceof Write.Put put ? put.value().length : 0;
+        }
+        if (copiedBytes > Limits.MAX_REPLY_BYTES) {
+          throw new RequestException(
+              ErrorCode.ERR,
+              Limits.describeExcess("reply size in bytes", copiedBytes, Limits.MAX_REPLY_BYTES));
+        }
+        replies.add(
+            command.body().evaluate(view.applyWrites(storedValues.subList(offset, end)), buffer));
+        offset = end;
+      }
+    } catch (RequestException e) {
+      return new Evaluation(
+          new WriteBuffer(), () -> onFailure.accept(Reply.Failure.of(e.getCode(), e.getMessage())));
+    }
+    return new Evaluation(buffer, () -> onSuccess.accept(replies));
+  }
+
+  private void sendRequest(TxnRequest request, Consumer<Reply> callback) {
+    coordinator.sendRequest(
+        request,
+        reply -> {
+          if (reply instanceof Reply.Failure failure) {
+            coordinator.sendRollback();
+            boolean isUnknown = failure.code() == ErrorCode.OUTCOME_UNKNOWN;
+            onFailure.accept(cancelled && !isUnknown ? CANCELLED : failure);
+          } else {
+            callback.accept(reply);
+          }
+        });
+  }
+}

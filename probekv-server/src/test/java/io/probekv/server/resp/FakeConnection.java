@@ -1,0 +1,41 @@
+package io.probekv.server.resp;
+
+import io.probekv.protocol.wire.WireWriter;
+import io.probekv.server.security.Authenticator;
+import io.probekv.server.security.Role;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A connection without a socket, which keeps its replies as RESP2 text. */
+final class FakeConnection implements JobScheduler.Output {
+  final List<String> replies = new ArrayList<>();
+  final List<String> firstWords = new ArrayList<>();
+  final JobScheduler scheduler;
+  final CommandInterpreter interpreter;
+
+  FakeConnection(RespService service, Role role) {
+    long connectionId = service.loop.getRandom().nextLong();
+    ConnectionCommands commands = new ConnectionCommands(Authenticator.INSECURE, connectionId);
+    commands.setUser("default", role);
+    scheduler = new JobScheduler(service, connectionId, this);
+    interpreter = new CommandInterpreter(commands, service.ageClock, scheduler);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return true;
+  }
+
+  @Override
+  public void writeReply(RespValue reply, boolean resp3) {
+    WireWriter output = new WireWriter(64);
+    reply.writeTo(output, false);
+    String text = new String(output.toByteArray(), StandardCharsets.UTF_8);
+    replies.add(text);
+    firstWords.add(text.split("\\s", -1)[0]);
+  }
+
+  @Override
+  public void onAdvanced() {}
+}

@@ -1,0 +1,202 @@
+package io.probekv.server.resp;
+
+import io.netty.buffer.Unpooled;
+import io.probekv.core.node.Node;
+import io.probekv.core.node.NodeSettings;
+import io.probekv.protocol.peer.TokenMessage;
+import io.probekv.server.security.Authenticator;
+import io.probekv.server.security.Role;
+import io.probekv.sim.SimCluster;
+import io.probekv.sim.SimLoop;
+import io.probekv.sim.SimProcess;
+import io.probekv.sim.SimServer;
+import io.probekv.sim.Simulator;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** A simulated cluster of three servers with two loops each, which serve RESP without sockets. */
+final class SimRespCluster {
+  static final int SERVER_COUNT = 3;
+  static final int LOOP_COUNT = 2;
+
+  final SimCluster cluster;
+  final Simulator simulator;
+  private final Map<Integer, List<RespService>> servicesByServerId = new HashMap<>();
+  private final List<Client> clients = new ArrayList<>();
+
+  SimRespCluster(long seed) {
+    cluster =
+        SimCluster.startCluster(
+            seed, new SimCluster.Settings(SERVER_COUNT, 4, LOOP_COUNT, NodeSettings.DEFAULT));
+    simulator = cluster.getSimulator();
+    cluster.getServers().forEach(this::attachServices);
+  }
+
+  Client connect(int serverId, int loopIndex) {
+    Client client = new Client(cluster.getServer(serverId).getProcess(), loopIndex);
+    clients.add(client);
+    return client;
+  }
+
+  void killServer(int serverId) {
+    cluster.getServer(serverId).kill();
+    List.copyOf(clients).stream()
+        .filter(client -> !client.process.isRunning())
+        .forEach(Client::close);
+  }
+
+  void startServer(int serverId) {
+    cluster.getServer(serverId).start();
+    attachServices(cluster.getServer(serverId));
+  }
+
+  int getOpenTokenCount() {
+    return servicesByServerId.values().stream()
+        .flatMap(List::stream)
+        .mapToInt(service -> service.tokenTable.getOpenCount())
+        .sum();
+  }
+
+  String awaitReply(CompletableFuture<String> reply) {
+    simulator.runUntil("a reply", 60_000, reply::isDone);
+    return reply.join();
+  }
+
+  /** Returns the token in the reply of {@code TXN.BEGIN}. */
+  static String parseToken(String reply) {
+    return reply.split("[\\[,\\]]", -1)[1];
+  }
+
+  private void attachServices(SimServer server) {
+    List<RespService> services = new ArrayList<>();
+    for (SimLoop loop : server.getProcess().getLoops()) {
+      Node node = server.getNode(loop.getLoopIndex());
+      RespService service =
+          new RespService(
+              loop,
+              client -> new SessionAccess(loop, node.getCoordinator(), client),
+              serverId -> node.getRouter().getClusterMap().findServer(serverId) != null,
+              simulator.getRandom().split());
+      loop.setMessageHandler(
+          (senderId, message) -> {
+            if (message instanceof TokenMessage tokenMessage) {
+              service.tokenRouter.handleMessage(senderId, tokenMessage);
+            } else {
+              node.handleMessage(senderId, message);
+            }
+          });
+      services.add(service);
+    }
+    servicesByServerId.put(server.getId(), services);
+  }
+
+  private static String formatReply(RespValue reply) {
+    if (reply instanceof RespValue.Aggregate array) {
+      return array.elements().stream()
+          .map(SimRespCluster::formatReply)
+          .collect(Collectors.joining(", ", "[", "]"));
+    }
+    if (reply instanceof RespValue.BulkString bulk) {
+      return bulk.bytes() == null ? "nil" : new String(bulk.bytes(), StandardCharsets.UTF_8);
+    }
+    if (reply instanceof RespValue.SimpleError error) {
+      return "-" + error.message();
+    }
+    return reply instanceof RespValue.Int64 number
+        ? ":" + number.value()
+        : "+" + ((RespValue.SimpleString) reply).text();
+  }
+
+  /** A connection. Its unanswered commands get {@link #CLOSED} when it closes. */
+  final class Client implements JobScheduler.Output {
+    static final String CLOSED = "closed";
+
+    boolean isReading = true;
+    private final SimProcess process;
+    private final SimLoop loop;
+    private final JobScheduler scheduler;
+    private final CommandInterpreter interpreter;
+    private final ArrayDeque<CompletableFuture<String>> pendingReplies = new ArrayDeque<>();
+    private boolean closed;
+
+    private Client(SimProcess process, int loopIndex) {
+      this.process = process;
+      loop = process.getLoop(loopIndex);
+      RespService service = servicesByServerId.get(process.getServerId()).get(loopIndex);
+      long connectionId = simulator.getRandom().nextLong();
+      ConnectionCommands commands = new ConnectionCommands(Authenticator.INSECURE, connectionId);
+      commands.setUser("default", Role.READ_WRITE);
+      scheduler = new JobScheduler(service, connectionId, this);
+      interpreter = new CommandInterpreter(commands, service.ageClock, scheduler);
+      closed = !process.isRunning();
+    }
+
+    CompletableFuture<String> sendCommand(String command) {
+      return sendPipeline(command).get(0);
+    }
+
+    List<CompletableFuture<String>> sendPipeline(String... commands) {
+      List<CompletableFuture<String>> replies = new ArrayList<>();
+      for (int i = 0; i < commands.length; i++) {
+        replies.add(closed ? CompletableFuture.completedFuture(CLOSED) : new CompletableFuture<>());
+      }
+      if (!closed) {
+        pendingReplies.addAll(replies);
+        String input = String.join("\n", commands) + "\n";
+        loop.submitTask(
+            () -> {
+              new RespParser()
+                  .parseInput(
+                      Unpooled.copiedBuffer(input, StandardCharsets.UTF_8),
+                      interpreter::submitCommand);
+              scheduler.advance();
+            });
+      }
+      return replies;
+    }
+
+    String runCommand(String command) {
+      return awaitReply(sendCommand(command));
+    }
+
+    /** Runs {@code TXN.BEGIN} with {@code arguments}, and returns the token. */
+    String beginTransaction(String arguments) {
+      return parseToken(runCommand("TXN.BEGIN " + arguments));
+    }
+
+    boolean isClosed() {
+      return closed;
+    }
+
+    void close() {
+      closed = true;
+      clients.remove(this);
+      loop.submitTask(scheduler::close);
+      while (!pendingReplies.isEmpty()) {
+        pendingReplies.remove().complete(CLOSED);
+      }
+    }
+
+    @Override
+    public boolean isWritable() {
+      return isReading;
+    }
+
+    @Override
+    public void writeReply(RespValue reply, boolean resp3) {
+      CompletableFuture<String> pending = pendingReplies.poll();
+      if (pending != null) {
+        simulator.scheduleMicros(50, () -> pending.complete(formatReply(reply)));
+      }
+    }
+
+    @Override
+    public void onAdvanced() {}
+  }
+}
