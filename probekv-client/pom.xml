@@ -32,6 +32,35 @@
           </archive>
         </configuration>
       </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <!-- Spring Boot 3.0 replaces the client's Netty with this version. -->
+          <execution>
+            <id>netty-4.1</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>**/NettyVersionTest.java</include>
+              </includes>
+              <reportNameSuffix>netty-4.1</reportNameSuffix>
+              <systemPropertyVariables>
+                <expectedNettyVersion>4.1.</expectedNettyVersion>
+              </systemPropertyVariables>
+              <classpathDependencyExcludes>io.netty:*</classpathDependencyExcludes>
+              <additionalClasspathDependencies>
+                <additionalClasspathDependency>
+                  <groupId>io.netty</groupId>
+                  <artifactId>netty-handler</artifactId>
+                  <version>4.1.85.Final</version>
+                </additionalClasspathDependency>
+              </additionalClasspathDependencies>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
     </plugins>
   </build>
 
