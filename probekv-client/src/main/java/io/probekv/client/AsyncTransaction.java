@@ -16,6 +16,7 @@ import io.probekv.protocol.retry.RetryPolicy;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   private final WriteBuffer buffer = new WriteBuffer();
 
   /** Null unless a {@link Call} commits and retries this transaction. */
-  private final @Nullable LockHistory lockHistory;
+  private final @Nullable LockPlanner lockPlanner;
 
   private Attempt.@Nullable RequestFactory execution;
   private int commitSlot;
@@ -41,10 +42,10 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   private boolean ended;
 
   private AsyncTransaction(
-      TransactionOptions options, Attempt attempt, @Nullable LockHistory lockHistory) {
+      TransactionOptions options, Attempt attempt, @Nullable LockPlanner lockPlanner) {
     this.options = options;
     this.attempt = attempt;
-    this.lockHistory = lockHistory;
+    this.lockPlanner = lockPlanner;
   }
 
   /** Begins a transaction that its user ends. */
@@ -60,13 +61,21 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   /** Begins a transaction that a {@link Call} ends with {@link #endManaged}. */
   static AsyncTransaction beginManaged(
       ClientLoop loop, TransactionOptions options, RetryPolicy retries) {
-    return new AsyncTransaction(options, new Attempt(loop, options, retries), new LockHistory());
+    return new AsyncTransaction(
+        options,
+        new Attempt(loop, options, retries),
+        new LockPlanner(loop.getUpgradeStatistics(), options.label()));
   }
 
   /** Begins the next attempt of a managed transaction that has ended. */
   synchronized AsyncTransaction beginRetry() {
-    return new AsyncTransaction(
-        options, attempt.createRetry(), Objects.requireNonNull(lockHistory).createNext(buffer));
+    Objects.requireNonNull(lockPlanner).recordAbort(buffer);
+    return new AsyncTransaction(options, attempt.createRetry(), lockPlanner);
+  }
+
+  /** Records that a managed transaction has committed. */
+  synchronized void recordCommit() {
+    Objects.requireNonNull(lockPlanner).recordCommit(buffer);
   }
 
   /**
@@ -159,7 +168,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
    * @throws IllegalStateException in the function of a call that commits by itself
    */
   public synchronized CompletableFuture<@Nullable Void> commit() {
-    if (lockHistory != null) {
+    if (lockPlanner != null) {
       throw new IllegalStateException(
           "the function must not call commit(); the client commits when it returns");
     }
@@ -188,7 +197,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     if (ended) {
       return CompletableFuture.completedFuture(null);
     }
-    if (lockHistory != null) {
+    if (lockPlanner != null) {
       // The function may go on to throw.
       return validateReads().exceptionally(failure -> null);
     }
@@ -305,15 +314,33 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
       return CompletableFuture.completedFuture(decoder.apply(List.of()));
     }
     WriteBuffer.View view = buffer.createView(keys);
-    boolean requested = forUpdate || view.hasPendingAdd();
-    boolean exclusive =
-        (lockHistory == null || options.readOnly())
-            ? requested
-            : lockHistory.recordRead(keys, requested);
+    requireOpen();
+    boolean exclusive = prepareLocks(keys, forUpdate || view.hasPendingAdd());
     return sendRead(
         keys,
         (handle, begin) -> new TxnRequest.Read(handle, begin, exclusive, keys),
         reply -> decoder.apply(view.applyWrites(((TxnReply.Values) reply).values())));
+  }
+
+  /** Takes the locks that must precede a read of {@code keys}, and returns if it is exclusive. */
+  private boolean prepareLocks(List<Key> keys, boolean exclusive) {
+    if (lockPlanner == null || options.readOnly() || Limits.checkKeys(keys) != null) {
+      return exclusive;
+    }
+    if (exclusive) {
+      lockPlanner.recordExclusiveRead(keys);
+      return true;
+    }
+    List<List<Key>> steps = lockPlanner.planSharedRead(keys);
+    if (steps.isEmpty()) {
+      return false;
+    }
+    // The read itself is the last step, if that adds no other lock.
+    boolean isLastStep =
+        Set.copyOf(keys).containsAll(steps.get(steps.size() - 1))
+            && lockPlanner.isLockedExclusively(keys);
+    steps.subList(0, steps.size() - (isLastStep ? 1 : 0)).forEach(attempt::lockBeforeLaterReads);
+    return isLastStep;
   }
 
   private synchronized <T extends @Nullable Object> CompletableFuture<T> sendRead(

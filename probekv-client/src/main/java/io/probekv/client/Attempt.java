@@ -1,6 +1,7 @@
 package io.probekv.client;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
@@ -59,6 +60,7 @@ final class Attempt {
   private long lastRequestId;
   private int routingSlot;
   private boolean openOnServer;
+  private boolean awaitsBarrier;
   private boolean commitStarted;
   private boolean hasObservedValues;
   private boolean hasReadUncommitted;
@@ -119,7 +121,17 @@ final class Attempt {
    */
   <T extends @Nullable Object> CompletableFuture<T> read(
       int slot, RequestFactory factory, Function<Reply, T> decoder) {
-    Read<T> read = new Read<>(slot, factory, decoder);
+    return queueRead(new Read<>(slot, factory, decoder, false));
+  }
+
+  /** Locks {@code keys} exclusively, and holds later reads back until that is done. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The later reads report a failure.
+  void lockBeforeLaterReads(List<Key> keys) {
+    RequestFactory factory = (handle, begin) -> new TxnRequest.Read(handle, begin, true, keys);
+    queueRead(new Read<>(keys.get(0).getSlot(), factory, reply -> reply, true));
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> queueRead(Read<T> read) {
     queuedReadCount.incrementAndGet();
     loop.execute(read);
     return read.result;
@@ -208,8 +220,11 @@ final class Attempt {
     private final int slot;
     private final RequestFactory factory;
     private final Function<Reply, T> decoder;
+    private final boolean isBarrier;
+    private boolean isSent;
 
-    Read(int slot, RequestFactory factory, Function<Reply, T> decoder) {
+    Read(int slot, RequestFactory factory, Function<Reply, T> decoder, boolean isBarrier) {
+      this.isBarrier = isBarrier;
       this.slot = slot;
       this.factory = factory;
       this.decoder = decoder;
@@ -224,6 +239,15 @@ final class Attempt {
         return;
       }
       pendingReads.add(this);
+      send();
+    }
+
+    private void send() {
+      if (isSent || awaitsBarrier || outcome.isDone()) {
+        return;
+      }
+      isSent = true;
+      awaitsBarrier = isBarrier;
       routingSlot = connection == null ? slot : routingSlot;
       TxnRequest request = createRequest(factory, this);
       if (request != null) {
@@ -247,6 +271,10 @@ final class Attempt {
       }
       hasObservedValues |= openOnServer;
       pendingReads.remove(this);
+      if (isBarrier) {
+        awaitsBarrier = false;
+        List.copyOf(pendingReads).forEach(Read::send);
+      }
       try {
         result.complete(decoder.apply(reply));
       } catch (RequestException e) {

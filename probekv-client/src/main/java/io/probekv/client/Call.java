@@ -166,6 +166,7 @@ final class Call<T extends @Nullable Object> {
         attempt.isValidated() && functionFailure != null ? functionFailure : attempt.getFailure();
     if (failure == null) {
       retries.recordCommit();
+      transaction.recordCommit();
       endCall(null);
       return;
     }

@@ -35,6 +35,7 @@ final class ClientLoop implements Executor {
   private final Map<String, ServerEndpoint> endpointsByAddress = new HashMap<>();
   private final Set<Runnable> delayedTasks = new HashSet<>();
   private final RetryBudget retryBudget = new RetryBudget();
+  private final UpgradeStatistics upgradeStatistics = new UpgradeStatistics(this::getNowMicros);
   private volatile RoutingTable routingTable;
   private long elapsedMs;
   private long refreshedAtMs;
@@ -110,6 +111,10 @@ final class ClientLoop implements Executor {
 
   RetryBudget getRetryBudget() {
     return retryBudget;
+  }
+
+  UpgradeStatistics getUpgradeStatistics() {
+    return upgradeStatistics;
   }
 
   void suspectCoordinator(int slot, String address) {

@@ -12,7 +12,8 @@ class NettyVersionTest extends FakeClusterFixture {
     assertThat(Version.identify().values())
         .extracting(Version::artifactVersion)
         .isNotEmpty()
-        .allMatch(version -> version.startsWith(System.getProperty("expectedNettyVersion", "4.2.")));
+        .allMatch(
+            version -> version.startsWith(System.getProperty("expectedNettyVersion", "4.2.")));
     assertThat(client.runTransaction(FakeClusterFixture::incrementCounter)).isEqualTo(1);
     assertThat(listSentWrites()).hasSize(1);
   }
