@@ -1,5 +1,6 @@
 package io.probekv.cli;
 
+import io.probekv.cli.admin.AcceptLossCommand;
 import io.probekv.cli.admin.DrainCommand;
 import io.probekv.cli.admin.InitCommand;
 import io.probekv.cli.admin.RemoveCommand;
@@ -53,6 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RemoveCommand.class,
       SplitCommand.class,
       VouchCommand.class,
+      AcceptLossCommand.class,
       BackupCommand.class,
       VerifyBackupCommand.class,
       RestoreCommand.class,

@@ -20,6 +20,7 @@ public final class SimNetwork {
   private static final class Link {
     long lastArrivalMicros;
     int blockCount;
+    SimProcess receiver;
   }
 
   private final Simulator simulator;
@@ -42,11 +43,21 @@ public final class SimNetwork {
     if (previous != null && previous.isRunning()) {
       throw new IllegalStateException("server " + serverId + " is already running");
     }
+    return startDuplicateProcess(serverId, loopCount);
+  }
+
+  /** Starts a process whether or not another one runs with {@code serverId}. */
+  public SimProcess startDuplicateProcess(int serverId, int loopCount) {
     SimProcess process = new SimProcess(simulator, this, serverId, loopCount);
     processes.put(serverId, process);
     refusingServerIds.remove(serverId);
     simulator.traceEvent(() -> "start server " + serverId + " with " + loopCount + " loops");
     return process;
+  }
+
+  /** While {@code receiver} runs, it gets what {@code from} sends to its server id. */
+  public void routeLink(int from, SimProcess receiver) {
+    getLink(from, receiver.getServerId()).receiver = receiver;
   }
 
   /**
@@ -136,7 +147,9 @@ public final class SimNetwork {
 
   /** Hands a message to its receiver now, regardless of filters and partitions. */
   public void deliverMessage(Envelope envelope) {
-    SimProcess receiver = processes.get(envelope.to());
+    SimProcess routed = getLink(envelope.from(), envelope.to()).receiver;
+    SimProcess receiver =
+        routed != null && routed.isRunning() ? routed : processes.get(envelope.to());
     if (receiver != null) {
       receiver
           .getLoop(envelope.message().getRoutingKey() % receiver.getLoops().size())

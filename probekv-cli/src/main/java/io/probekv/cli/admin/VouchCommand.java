@@ -3,7 +3,9 @@ package io.probekv.cli.admin;
 import io.probekv.cli.ConnectOptions;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -15,7 +17,8 @@ import picocli.CommandLine.Option;
     name = "vouch",
     description = {
       "Declare that a server's disk is current, so that its replicas stop waiting for absent members.",
-      "If the disk was restored from an older copy, acknowledged commits can be lost."
+      "It is refused for a disk that is provably empty or old. If the disk was restored from an older",
+      "copy in a way that left no proof, acknowledged commits can be lost."
     })
 public final class VouchCommand implements Callable<Integer> {
   @Mixin ConnectOptions connect = new ConnectOptions();
@@ -28,19 +31,30 @@ public final class VouchCommand implements Callable<Integer> {
   int serverId;
 
   @Override
-  public Integer call() {
-    ServerInfo server = new AdminClient(connect).fetchMap().findServer(serverId);
+  public Integer call() throws IOException {
+    ClusterMap map = new AdminClient(connect).fetchMap();
+    ServerInfo server = map.findServer(serverId);
     if (server == null) {
       throw new IllegalArgumentException("--server " + serverId + " is not a member");
     }
-    List<Integer> groupIds =
+    ClusterReply.Resumed reply =
         new AdminClient(List.of(server.address()), connect.createClientOptions())
-            .callServer(new ClusterRequest.Vouch(serverId), ClusterReply.Vouched.class)
-            .groupIds();
-    System.out.println(
-        groupIds.isEmpty()
-            ? "Server " + serverId + " has no replica with data that waits for recovery."
-            : "Server " + serverId + " resumed the groups " + groupIds + ".");
+            .callServer(new ClusterRequest.Vouch(serverId), ClusterReply.Resumed.class);
+    if (!reply.groupIds().isEmpty()) {
+      System.out.println("Server " + serverId + " resumed the groups " + reply.groupIds() + ".");
+    }
+    if (!reply.refusedGroupIds().isEmpty()) {
+      throw new IOException(
+          "the disk of server "
+              + serverId
+              + " is empty or old for the groups "
+              + reply.refusedGroupIds()
+              + ". Bring the absent servers back. If their disks are lost too, start them on empty"
+              + " directories and run 'probekv accept-loss'");
+    }
+    if (reply.groupIds().isEmpty()) {
+      System.out.println("Server " + serverId + " has no replica that waits for recovery.");
+    }
     return 0;
   }
 }

@@ -1,6 +1,7 @@
 package io.probekv.cli.status;
 
 import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.cluster.ShardInfo;
@@ -8,11 +9,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The health of one replication group, with the causes of any problem.
  *
  * @param leaderId 0 if no server reports that it leads
+ * @param possibleLoss the commits that may be missing, if the group waits for {@code accept-loss}
  */
 public record ShardHealth(
     int id,
@@ -21,12 +25,19 @@ public record ShardHealth(
     State state,
     int leaderId,
     List<Integer> replicas,
-    List<String> causes) {
+    List<String> causes,
+    @Nullable String possibleLoss) {
   /** A degraded group has a leader, and an unavailable one has none. */
   public enum State {
     HEALTHY,
     DEGRADED,
     UNAVAILABLE
+  }
+
+  public String formatName() {
+    return id == ClusterMap.PLACEMENT_GROUP_ID
+        ? "placement group"
+        : "shard " + id + " (slots " + firstSlot + "-" + (endSlot - 1) + ")";
   }
 
   /** {@code causesByServer} has the problems that affect every replica of a server. */
@@ -65,7 +76,19 @@ public record ShardHealth(
         state,
         leader == null ? 0 : leader.status().serverId(),
         voters,
-        causes);
+        causes,
+        leader == null ? findPossibleLoss(voters, replicas) : null);
+  }
+
+  private static @Nullable String findPossibleLoss(
+      List<Integer> voters, List<InspectReply.Replica> replicas) {
+    return replicas.stream()
+        .map(InspectReply.Replica::status)
+        .filter(status -> voters.contains(status.serverId()))
+        .map(ReplicaStatus::possibleLoss)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   private static String diagnoseReplica(

@@ -87,19 +87,10 @@ public final class StatusCommand implements Callable<Integer> {
       System.out.println();
     }
     for (ShardHealth shard : shards) {
-      String name =
-          shard.id() == ClusterMap.PLACEMENT_GROUP_ID
-              ? "placement group"
-              : "shard "
-                  + shard.id()
-                  + " (slots "
-                  + shard.firstSlot()
-                  + "-"
-                  + (shard.endSlot() - 1)
-                  + ")";
+
       printLine(
           "%-30s  %-11s  leader %s of %s  %s",
-          name,
+          shard.formatName(),
           shard.state(),
           shard.leaderId() == 0 ? "-" : shard.leaderId(),
           shard.replicas(),

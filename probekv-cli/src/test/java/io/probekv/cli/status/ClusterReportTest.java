@@ -62,7 +62,8 @@ final class ClusterReportTest {
       List<ReplicaStatus.Follower> followers,
       boolean isDiskFull) {
     ReplicaStatus replica =
-        new ReplicaStatus(1, serverId, role, 2, 1, MEMBERSHIP, MEMBERSHIP, 9, 9, 9, followers, "");
+        new ReplicaStatus(
+            1, serverId, role, 2, 1, MEMBERSHIP, MEMBERSHIP, 9, 9, 9, followers, "", null);
     return new InspectReply.Status(
         serverId,
         0,

@@ -28,8 +28,6 @@ import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -170,7 +168,9 @@ public final class Node {
     } else if (request instanceof ClusterRequest.GetMap) {
       onReply.accept(new ClusterReply.CurrentMap(loop.getServerId(), getRouter().getClusterMap()));
     } else if (request instanceof ClusterRequest.Vouch) {
-      vouchForReplicas(loop.getLoopCount(), new ArrayList<>(), onReply);
+      replicaHost.vouchForServer(onReply);
+    } else if (request instanceof ClusterRequest.AcceptLoss acceptance) {
+      replicaHost.acceptLoss(acceptance.groupIds(), onReply);
     } else {
       placement.forwardRequest(request, onReply);
     }
@@ -190,27 +190,6 @@ public final class Node {
     return request instanceof ClusterRequest.Join join
         ? MembershipRules.checkServer(join.zone(), join.address())
         : null;
-  }
-
-  /** Visits the loops in turn, and replies once it is back on the first. */
-  private void vouchForReplicas(
-      int remainingLoopCount, List<Integer> groupIds, Consumer<Reply> onReply) {
-    if (remainingLoopCount == 0) {
-      onReply.accept(new ClusterReply.Vouched(groupIds.stream().sorted().toList()));
-      return;
-    }
-    for (ReplicaStatus status : replicaHost.getStatuses()) {
-      if (replicaHost.vouchForReplica(status.groupId())) {
-        groupIds.add(status.groupId());
-      }
-    }
-    int nextLoopIndex = (loop.getLoopIndex() + 1) % loop.getLoopCount();
-    loop.runOnLoop(
-        nextLoopIndex,
-        () ->
-            context
-                .getNode(nextLoopIndex)
-                .vouchForReplicas(remainingLoopCount - 1, groupIds, onReply));
   }
 
   /**

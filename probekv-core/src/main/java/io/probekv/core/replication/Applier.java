@@ -3,6 +3,7 @@ package io.probekv.core.replication;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.LogEntry;
+import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import java.util.List;
 
 /** Runs one {@link StateMachine} instance: feeds it committed commands and serves its requests. */
@@ -195,7 +196,12 @@ final class Applier implements ReplicatedLog {
         replica.mayHaveAppliedOnLostDisk(appliedIndex) ? 0 : context.logStore.getContinuityId();
     checkpointer.addFork(
         ReplicaRecord.createInitial(
-            childGroupId, appliedMembership.voters(), appliedMembership.learners(), continuityId),
+                childGroupId,
+                appliedMembership.voters(),
+                appliedMembership.learners(),
+                continuityId)
+            .withParent(
+                new ForkPoint(replica.groupId, appliedIndex), replica.fencing.getIncarnations()),
         childState);
     Leadership leadership = replica.getLeadership();
     if (leadership != null) {

@@ -186,6 +186,7 @@ final class Elector {
     RaftMessage request =
         new RaftMessage.VoteRequest(
             replica.groupId,
+            replica.fencing.getOwnIncarnation(),
             replica.getTerm() + (isPreVote ? 1 : 0),
             electionId,
             isPreVote,
@@ -244,7 +245,11 @@ final class Elector {
             && (request.isPreVote() ? grantPreVote(from, request) : grantVote(from, request));
     RaftMessage reply =
         new RaftMessage.VoteReply(
-            replica.groupId, replica.getTerm(), request.electionId(), isGranted);
+            replica.groupId,
+            replica.fencing.getOwnIncarnation(),
+            replica.getTerm(),
+            request.electionId(),
+            isGranted);
     if (isGranted && !request.isPreVote()) {
       context.logStore.sync(() -> context.loop.send(from, reply));
     } else {

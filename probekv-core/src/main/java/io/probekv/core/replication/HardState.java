@@ -1,8 +1,15 @@
 package io.probekv.core.replication;
 
+import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasLostData whether the replica must recover whatever the continuity id says
  * @param recoveredIndex the last log index when recovery finished; a lost disk may have applied
  *     entries up to it
+ * @param lostIndex the same for the last recovery from a disk that was not intact
+ * @param incarnations the newest known one of each server that has ever recovered in this group
  * @param tombstone set once the replica is removed
  */
 record HardState(
@@ -22,36 +31,115 @@ record HardState(
     @Fixed long continuityId,
     boolean hasLostData,
     long recoveredIndex,
+    long lostIndex,
+    List<Incarnation> incarnations,
     RaftMessage.@Nullable Removed tombstone) {
   /** The replica may have voted in this term before it lost its disk. No server has this id. */
   static final int NO_VOTE_LEFT = Integer.MAX_VALUE;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final Codec<HardState> CODEC = Codec.of(HardState.class);
-  static final HardState INITIAL = new HardState(VERSION, 0, 0, 0, false, 0, null);
+  static final HardState INITIAL = new HardState(VERSION, 0, 0, 0, false, 0, 0, List.of(), null);
+
+  record Version1(
+      int version,
+      long term,
+      int votedFor,
+      @Fixed long continuityId,
+      boolean hasLostData,
+      long recoveredIndex,
+      RaftMessage.@Nullable Removed tombstone) {
+    private static final Codec<Version1> CODEC = Codec.of(Version1.class);
+  }
 
   static HardState decode(byte[] bytes) {
-    return StoredFormats.decodeVersioned(CODEC, VERSION, "hard state", bytes);
+    if (StoredFormats.readVersion(bytes) != 1) {
+      return StoredFormats.decodeVersioned(CODEC, VERSION, "hard state", bytes);
+    }
+    Version1 old = Version1.CODEC.decode(bytes);
+    return new HardState(
+        VERSION,
+        old.term(),
+        old.votedFor(),
+        old.continuityId(),
+        old.hasLostData(),
+        old.recoveredIndex(),
+        0,
+        List.of(),
+        old.tombstone());
   }
 
   byte[] encode() {
     return CODEC.encode(this);
   }
 
+  @Nullable Incarnation findIncarnation(int serverId) {
+    for (Incarnation incarnation : incarnations) {
+      if (incarnation.serverId() == serverId) {
+        return incarnation;
+      }
+    }
+    return null;
+  }
+
   HardState withVote(long newTerm, int candidateId) {
     return new HardState(
-        version, newTerm, candidateId, continuityId, hasLostData, recoveredIndex, null);
+        version,
+        newTerm,
+        candidateId,
+        continuityId,
+        hasLostData,
+        recoveredIndex,
+        lostIndex,
+        incarnations,
+        null);
+  }
+
+  /** Adds those of {@code others} that have a higher number than the server's known one. */
+  HardState withIncarnations(List<Incarnation> others) {
+    Map<Integer, Incarnation> newest = new TreeMap<>();
+    for (Incarnation added : Stream.concat(incarnations.stream(), others.stream()).toList()) {
+      newest.merge(
+          added.serverId(),
+          added,
+          BinaryOperator.maxBy(Comparator.comparingLong(Incarnation::number)));
+    }
+    return new HardState(
+        version,
+        term,
+        votedFor,
+        continuityId,
+        hasLostData,
+        recoveredIndex,
+        lostIndex,
+        List.copyOf(newest.values()),
+        tombstone);
   }
 
   HardState withLostData() {
-    return new HardState(version, term, votedFor, 0, true, recoveredIndex, null);
+    return new HardState(
+        version, term, votedFor, continuityId, true, recoveredIndex, lostIndex, incarnations, null);
   }
 
-  HardState withRecoveryFinished(long currentContinuityId, long lastIndex) {
-    return new HardState(version, term, NO_VOTE_LEFT, currentContinuityId, false, lastIndex, null);
+  HardState withRecoveryFinished(long currentContinuityId, long lastIndex, boolean wasIntact) {
+    return new HardState(
+        version,
+        term,
+        NO_VOTE_LEFT,
+        currentContinuityId,
+        false,
+        lastIndex,
+        wasIntact ? lostIndex : lastIndex,
+        incarnations,
+        null);
   }
 
   HardState withTombstone(RaftMessage.Removed removal) {
-    return new HardState(version, term, NO_VOTE_LEFT, 0, true, 0, removal);
+    return new HardState(version, term, NO_VOTE_LEFT, 0, true, 0, 0, incarnations, removal);
+  }
+
+  /** Returns what a new replica of the group on this server must keep. */
+  HardState toInitialState() {
+    return new HardState(version, 0, 0, 0, hasLostData, 0, 0, incarnations, null);
   }
 }

@@ -2,6 +2,7 @@ package io.probekv.core.replication;
 
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.storage.KeyRange;
+import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -11,8 +12,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the {@link ReplicaHost}s of one server share: each other's addresses, and the key ranges in
- * use.
+ * What the {@link ReplicaHost}s of one server share: each other's addresses, the key ranges in use,
+ * and how much of each log a lost disk may have applied.
  *
  * <p>A lagging parent and the child of its split would write the same store keys, so a replica
  * claims its ranges before it accepts a snapshot. No method is on the path of a transaction.
@@ -20,7 +21,21 @@ import org.jspecify.annotations.Nullable;
 public final class LocalReplicas {
   private final Map<Integer, ReplicaHost> startedHosts = new TreeMap<>();
   private final Map<Object, List<KeyRange>> claimsByOwner = new LinkedHashMap<>();
+  private final Map<Integer, Long> lostIndexesByGroup = new TreeMap<>();
   private boolean areAllHostsStarted;
+
+  /**
+   * Notes that no lost disk of this server has applied an entry of the group after {@code index}.
+   */
+  synchronized void setLostIndex(int groupId, long index) {
+    lostIndexesByGroup.put(groupId, index);
+  }
+
+  /** Returns whether a lost disk of this server may have held the child of {@code forkPoint}. */
+  synchronized boolean mayHaveForkedOnLostDisk(ForkPoint forkPoint) {
+    return forkPoint.index()
+        <= lostIndexesByGroup.getOrDefault(forkPoint.parentGroupId(), Long.MAX_VALUE);
+  }
 
   /** Registers a host whose stored replicas have all claimed their ranges. */
   synchronized void registerHost(Loop loop, ReplicaHost host) {

@@ -65,7 +65,11 @@ final class LogReceiver {
       loop.send(
           senderId,
           new RaftMessage.AppendRejected(
-              replica.groupId, append.header(), hint, replica.getCondition()));
+              replica.groupId,
+              replica.fencing.getOwnIncarnation(),
+              append.header(),
+              hint,
+              replica.getCondition()));
       return;
     }
     List<LogEntry> entries = append.entries();
@@ -81,7 +85,7 @@ final class LogReceiver {
         return;
       }
       if (firstNewIndex <= log.getLastIndex()) {
-        replica.donor.closeStreams();
+        replica.responder.closeStreams();
       }
       log.appendEntries(firstNewIndex, entries.subList(knownCount, entries.size()));
     }
@@ -116,6 +120,7 @@ final class LogReceiver {
           senderId,
           new RaftMessage.AppendAccepted(
               replica.groupId,
+              replica.fencing.getOwnIncarnation(),
               acceptedHeader,
               Math.min(verifiedIndex, log.getDurableIndex()),
               replica.getCondition()));

@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams the local log to one peer, for a leader or a {@link RecoveryDonor}.
+ * Streams the local log to one peer, for a leader or a {@link RecoveryResponder}.
  *
  * <p>It pipelines appends within a window. After a rejection or a long silence it probes with empty
  * appends until one is accepted. If the peer needs deleted entries, it sends a snapshot and then
@@ -240,12 +240,14 @@ final class LogSender {
         peerId,
         new RaftMessage.Append(
             replica.groupId,
+            replica.fencing.getOwnIncarnation(),
             header,
             catchUpId == 0 ? log.getMembership().index() : 0,
             log.getPosition(nextIndex - 1),
             entries,
             log.getCommitIndex(),
-            roundTrip.getEstimateMs()));
+            roundTrip.getEstimateMs(),
+            log.getMembership().isLearner(peerId) ? replica.fencing.getIncarnations() : List.of()));
     if (!entries.isEmpty()) {
       long bytes = 0;
       for (LogEntry entry : entries) {

@@ -1,8 +1,10 @@
 package io.probekv.core.replication;
 
 import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.peer.RaftMessage.DiskState;
 import io.probekv.protocol.peer.RaftMessage.RecoveryReply;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * that entry. So the replica asks all members, and is finished once it has the highest term and the
  * best log that they report. It catches up from the leader or, if it hears none, from the member
  * with that log.
+ *
+ * <p>That argument needs one disk of each quorum to be intact. If a whole quorum has lost its
+ * disks, the replica waits for an operator to accept the loss.
  */
 final class Recovery {
   /**
@@ -28,10 +34,16 @@ final class Recovery {
    */
   private static final int POLL_MS = 1000;
 
+  /**
+   * The terms that are skipped after an accepted loss, so that a lost disk that returns has no
+   * entry that seems to match a new one.
+   */
+  private static final long SKIPPED_TERM_COUNT = 1_000_000;
+
   private final Replica replica;
   private final HostContext context;
   private final RaftLog log;
-  private final long nonce;
+
   private final long startedAtMs;
   private final Set<Integer> hintedServers = new TreeSet<>();
   private final Map<Integer, RecoveryReply> replies = new TreeMap<>();
@@ -39,17 +51,54 @@ final class Recovery {
   /** Any complete set of replies gives a safe target, so this is the lowest one so far. */
   private @Nullable LogPosition target;
 
+  private long nonce;
+  private boolean isClaimDurable;
+
   private boolean isVouched;
-  private int donorId;
+  private boolean isLossAccepted;
+  private int sourceId;
   private long catchUpId;
-  private long donorContactAtMs;
+  private long sourceContactAtMs;
 
   Recovery(Replica replica) {
     this.replica = replica;
     context = replica.context;
     log = replica.log;
-    nonce = context.drawNonce();
     startedAtMs = context.nowMs;
+  }
+
+  void start() {
+    claimIncarnationAfter(replica.fencing.getOwnIncarnation().number());
+  }
+
+  /** Starts again, because another disk has claimed {@code predecessor} for this replica. */
+  void restartAfter(Incarnation predecessor) {
+    replica.saveHardState(replica.getHardState().withLostData());
+    claimIncarnationAfter(predecessor.number());
+  }
+
+  private void claimIncarnationAfter(long previousNumber) {
+    long claimNonce = context.drawNonce();
+    nonce = claimNonce;
+    isClaimDurable = false;
+    replies.clear();
+    target = null;
+    replica.fencing.claimIncarnationAfter(previousNumber);
+    replica.fencing.runWhenDurable(
+        () -> {
+          if (nonce == claimNonce) {
+            isClaimDurable = true;
+            sendRequests(true);
+          }
+        });
+  }
+
+  /**
+   * The replica is silent until this holds. After another reboot it would otherwise take its own
+   * claim for another disk's.
+   */
+  boolean isClaimDurable() {
+    return isClaimDurable;
   }
 
   /** Names a server to ask while no membership is known. */
@@ -59,34 +108,60 @@ final class Recovery {
     }
   }
 
-  /** Stops waiting for silent members, on an operator's word that they hold nothing newer. */
-  void vouch() {
-    isVouched = true;
+  /**
+   * Stops waiting for silent members, on an operator's word that the disk is current. Returns false
+   * if it provably is not.
+   */
+  boolean tryVouch() {
+    isVouched = replica.getDiskState() == DiskState.INTACT;
+    return isVouched;
+  }
+
+  /**
+   * Resumes from the best surviving log. Returns false unless the replica waits for that decision.
+   */
+  boolean tryAcceptLoss() {
+    if (describePossibleLoss() == null) {
+      return false;
+    }
+    isLossAccepted = true;
+    replica.observeTerm(replica.getTerm() + SKIPPED_TERM_COUNT);
+    return true;
   }
 
   boolean isCurrentCatchUp(long id) {
     return id == catchUpId;
   }
 
-  void recordDonorContact() {
-    donorContactAtMs = context.nowMs;
+  void recordSourceContact() {
+    sourceContactAtMs = context.nowMs;
   }
 
-  /** Refuses the donor's delayed requests, which could otherwise replace a leader's entries. */
+  /**
+   * Refuses the catch-up source's delayed requests, which could otherwise replace a leader's
+   * entries.
+   */
   void cancelCatchUp() {
-    donorId = 0;
+    sourceId = 0;
     catchUpId = 0;
   }
 
   void tick() {
+    if (!isClaimDurable) {
+      return;
+    }
     if (context.isHeartbeatTick()) {
+
       sendRequests(context.nowMs % POLL_MS == 0);
       requestCatchUp();
     }
     updateTarget();
   }
 
-  void sendRequests(boolean includesAnswered) {
+  private void sendRequests(boolean includesAnswered) {
+    if (!isClaimDurable) {
+      return;
+    }
     Map<Integer, Long> recipients = getRequiredMembers();
     if (recipients.isEmpty()) {
       hintedServers.forEach(serverId -> recipients.put(serverId, 0L));
@@ -96,17 +171,23 @@ final class Recovery {
           if (serverId != context.serverId
               && (includesAnswered || !replies.containsKey(serverId))) {
             context.loop.send(
-                serverId, new RaftMessage.RecoveryRequest(replica.groupId, nonce, membershipIndex));
+                serverId,
+                new RaftMessage.RecoveryRequest(
+                    replica.groupId, replica.fencing.getOwnIncarnation(), nonce, membershipIndex));
           }
         });
   }
 
   void handleReply(int from, RecoveryReply reply) {
+    replica.fencing.mergeIncarnations(from, reply.incarnations());
     if (reply.nonce() != nonce) {
       return;
     }
     replica.observeTerm(reply.term());
     replies.put(from, reply);
+    if (reply.forkPoint() != null) {
+      replica.setForkPoint(reply.forkPoint());
+    }
     // A learner is in no quorum, and will be promoted only on the acknowledgements of this
     // recovery.
     if (reply.isConfirmedLearner()) {
@@ -115,11 +196,8 @@ final class Recovery {
     updateTarget();
   }
 
-  /**
-   * Returns the members of the newest committed membership and of every later one, each with the
-   * newest index that lists it.
-   */
-  private Map<Integer, Long> getRequiredMembers() {
+  /** Returns the newest committed membership and every later one. */
+  private List<Membership> listRequiredMemberships() {
     Membership committed = log.getCommittedMembership();
     List<Membership> memberships = new ArrayList<>(List.of(log.getMembership()));
     for (RecoveryReply reply : replies.values()) {
@@ -131,8 +209,13 @@ final class Recovery {
     long committedIndex = committed.index();
     memberships.removeIf(membership -> membership.index() <= committedIndex);
     memberships.add(committed);
+    return memberships;
+  }
+
+  /** Returns the members to ask, each with the index of the newest membership that lists it. */
+  private Map<Integer, Long> getRequiredMembers() {
     Map<Integer, Long> members = new TreeMap<>();
-    for (Membership membership : memberships) {
+    for (Membership membership : listRequiredMemberships()) {
       membership
           .getMembers()
           .forEach(serverId -> members.merge(serverId, membership.index(), Math::max));
@@ -147,16 +230,64 @@ final class Recovery {
   }
 
   private void updateTarget() {
-    boolean ignoresSilentMembers = isVouched && context.nowMs - startedAtMs >= POLL_MS;
+    replies
+        .values()
+        .removeIf(reply -> reply.sender() != null && replica.fencing.isReplaced(reply.sender()));
+    boolean ignoresSilentMembers =
+        isVouched
+            && replica.getDiskState() == DiskState.INTACT
+            && context.nowMs - startedAtMs >= POLL_MS;
     if (getRequiredMembers().containsKey(context.serverId)
-        && (ignoresSilentMembers || getSilentMembers().isEmpty())) {
-      lowerTarget(
-          replies.values().stream()
-              .map(RecoveryReply::lastPosition)
-              .max(Comparator.naturalOrder())
-              .orElse(LogPosition.EMPTY));
+        && (ignoresSilentMembers || getSilentMembers().isEmpty())
+        && (isLossAccepted || listLostQuorum().isEmpty())) {
+      lowerTarget(getBestPosition());
     }
     finishIfCaughtUp();
+  }
+
+  private LogPosition getBestPosition() {
+    return replies.values().stream()
+        .map(RecoveryReply::lastPosition)
+        .reduce(
+            log.getPosition(log.getDurableIndex()),
+            BinaryOperator.maxBy(Comparator.naturalOrder()));
+  }
+
+  /** Returns the servers that have lost their disks, if they include this one and a quorum. */
+  private List<Integer> listLostQuorum() {
+    if (replica.getDiskState() == DiskState.INTACT) {
+      return List.of();
+    }
+    Set<Integer> lostIds = new TreeSet<>(List.of(context.serverId));
+    replies.forEach(
+        (serverId, reply) -> {
+          if (reply.diskState() != DiskState.INTACT) {
+            lostIds.add(serverId);
+          }
+        });
+    return listRequiredMemberships().stream()
+            .anyMatch(membership -> membership.containsQuorum(lostIds))
+        ? List.copyOf(lostIds)
+        : List.of();
+  }
+
+  /**
+   * Describes the commits that may be missing if the replica waits for an operator, or returns
+   * null.
+   */
+  @Nullable String describePossibleLoss() {
+    List<Integer> lostIds = listLostQuorum();
+    if (target != null || isLossAccepted || lostIds.isEmpty() || !getSilentMembers().isEmpty()) {
+      return null;
+    }
+    LogPosition best = getBestPosition();
+    return "servers "
+        + lostIds
+        + " have lost their disks, so any commit after entry "
+        + best.index()
+        + " of term "
+        + best.term()
+        + " is missing";
   }
 
   private void lowerTarget(LogPosition position) {
@@ -189,11 +320,11 @@ final class Recovery {
     if (bestId == 0) {
       return;
     }
-    if (bestId != donorId || context.nowMs - donorContactAtMs > POLL_MS) {
-      donorId = bestId;
+    if (bestId != sourceId || context.nowMs - sourceContactAtMs > POLL_MS) {
+      sourceId = bestId;
       catchUpId = context.drawNonce();
-      recordDonorContact();
-      context.loop.send(donorId, new RaftMessage.CatchUpRequest(replica.groupId, catchUpId, best));
+      recordSourceContact();
+      context.loop.send(sourceId, new RaftMessage.CatchUpRequest(replica.groupId, catchUpId, best));
     }
   }
 
@@ -201,8 +332,14 @@ final class Recovery {
     if (getRequiredMembers().isEmpty()) {
       return "recovering: no server that holds the group has answered";
     }
+    String possibleLoss = describePossibleLoss();
+    if (possibleLoss != null) {
+      return "stopped: " + possibleLoss + "; see 'probekv accept-loss'";
+    }
     if (target == null) {
-      return "recovering: the disk may be old, and servers "
+      return "recovering: the disk "
+          + (replica.getDiskState() == DiskState.INTACT ? "may be old" : "is empty or old")
+          + ", and servers "
           + getSilentMembers()
           + " have not answered";
     }

@@ -7,6 +7,8 @@ import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.RaftMessage.Condition;
+import io.probekv.protocol.peer.RaftMessage.DiskState;
+import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +42,11 @@ final class Replica {
   final RaftLog log;
   final StoredState state;
   final Elector elector;
-  final RecoveryDonor donor;
+  final RecoveryResponder responder;
+  final Fencing fencing;
   private final LogReceiver receiver;
   private HardState hardState;
+  private @Nullable ForkPoint forkPoint;
   private @Nullable Recovery recovery;
   private @Nullable Leadership leadership;
   private int leaderId;
@@ -57,12 +61,14 @@ final class Replica {
   Replica(HostContext context, ReplicaRecord record, HardState hardState) {
     this.context = context;
     this.groupId = record.groupId();
-    this.hardState = hardState;
+    this.hardState = hardState.withIncarnations(record.inheritedIncarnations());
+    forkPoint = record.forkPoint();
     log = new RaftLog(context, record, this::onEntriesDurable);
     state = new StoredState(this, record);
     elector = new Elector(this);
-    donor = new RecoveryDonor(this);
+    responder = new RecoveryResponder(this);
     receiver = new LogReceiver(this);
+    fencing = new Fencing(this);
   }
 
   /** Starts from {@code storedLog}, which is null for a replica that is new to the log. */
@@ -70,24 +76,25 @@ final class Replica {
     ReplicaRecord record = state.getRecord();
     boolean isStoreBehindLog =
         storedLog != null && storedLog.firstIndex() > record.applied().index() + 1;
-    if (isStoreBehindLog || record.isEmpty()) {
+    long continuityId = context.logStore.getContinuityId();
+    boolean isProven =
+        hardState.continuityId() == continuityId || record.creationContinuityId() == continuityId;
+    boolean hasLostData =
+        isStoreBehindLog || (!isProven && storedLog != null && context.logStore.hasLostWrites());
+    if (hasLostData) {
       hardState = hardState.withLostData();
     }
-    if (isStoreBehindLog || storedLog == null) {
+    if (hasLostData || storedLog == null) {
       saveHardState(hardState);
     }
     log.loadEntries(storedLog);
-    long continuityId = context.logStore.getContinuityId();
-    boolean isCurrent =
-        !hardState.hasLostData()
-            && (hardState.continuityId() == continuityId
-                || record.creationContinuityId() == continuityId);
-    recovery = isCurrent ? null : new Recovery(this);
+    recovery = isProven && !hardState.hasLostData() ? null : new Recovery(this);
     observeTerm(log.getLastPosition().term());
     elector.stopCampaign();
     state.openStateMachine();
+    publishLostIndex();
     if (recovery != null) {
-      recovery.sendRequests(true);
+      recovery.start();
     }
   }
 
@@ -113,6 +120,10 @@ final class Replica {
 
   @Nullable Recovery getRecovery() {
     return recovery;
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   boolean isRecovering() {
@@ -143,6 +154,29 @@ final class Replica {
     return recovery != null || index <= hardState.recoveredIndex();
   }
 
+  DiskState getDiskState() {
+    if (hardState.continuityId() != 0 || state.getRecord().creationContinuityId() != 0) {
+      return hardState.hasLostData() ? DiskState.OUTDATED : DiskState.INTACT;
+    }
+    // A server that missed a fork has lost nothing.
+    return forkPoint == null || context.localReplicas.mayHaveForkedOnLostDisk(forkPoint)
+        ? DiskState.RECREATED
+        : DiskState.INTACT;
+  }
+
+  @Nullable ForkPoint getForkPoint() {
+    return forkPoint;
+  }
+
+  void setForkPoint(ForkPoint point) {
+    forkPoint = point;
+  }
+
+  private void publishLostIndex() {
+    context.localReplicas.setLostIndex(
+        groupId, getDiskState() == DiskState.INTACT ? hardState.lostIndex() : Long.MAX_VALUE);
+  }
+
   boolean shouldAvoidLeading() {
     Applier applier = state.getApplier();
     return context.isHandingOver
@@ -157,6 +191,7 @@ final class Replica {
     }
     boolean isBehind =
         !state.isComplete()
+            || !fencing.isDurable()
             || log.getCommitIndex() - state.getAppliedIndex() > MAX_HEALTHY_BACKLOG_ENTRIES;
     return isBehind || shouldAvoidLeading() ? Condition.IMPAIRED : Condition.HEALTHY;
   }
@@ -182,9 +217,10 @@ final class Replica {
       elector.tick();
     }
     if (recovery != null) {
+      publishLostIndex();
       recovery.tick();
     }
-    donor.tick();
+    responder.tick();
     Applier applier = state.getApplier();
     if (applier != null) {
       applier.tick();
@@ -198,7 +234,17 @@ final class Replica {
         recovery.addHint(from);
       }
     }
-    if (message instanceof RaftMessage.StreamReply reply) {
+    if (recovery != null && !recovery.isClaimDurable()) {
+      return;
+    }
+    if (message instanceof RaftMessage.FromIncarnation stamped
+        && stamped.sender() != null
+        && !fencing.admitSender(stamped.sender())) {
+      return;
+    }
+    if (message instanceof RaftMessage.Fenced fenced) {
+      fencing.mergeIncarnations(from, List.of(fenced.current()));
+    } else if (message instanceof RaftMessage.StreamReply reply) {
       handleStreamReply(from, reply);
     } else if (message instanceof RaftMessage.StreamMessage request) {
       handleStreamRequest(from, request);
@@ -214,11 +260,11 @@ final class Replica {
     } else if (message instanceof RaftMessage.VoteReply reply) {
       elector.handleVoteReply(from, reply);
     } else if (message instanceof RaftMessage.RecoveryRequest request) {
-      donor.handleRecoveryRequest(from, request);
+      responder.handleRecoveryRequest(from, request);
     } else if (message instanceof RaftMessage.RecoveryReply reply && recovery != null) {
       recovery.handleReply(from, reply);
     } else if (message instanceof RaftMessage.CatchUpRequest request) {
-      donor.handleCatchUpRequest(from, request);
+      responder.handleCatchUpRequest(from, request);
     } else if (message instanceof RaftMessage.TimeoutNow request && request.term() == getTerm()) {
       restartTransferTimer();
       elector.startElection();
@@ -234,6 +280,7 @@ final class Replica {
             from,
             new RaftMessage.AppendRejected(
                 groupId,
+                fencing.getOwnIncarnation(),
                 new RaftMessage.Header(getTerm(), 0, 0),
                 LogPosition.EMPTY,
                 getCondition()));
@@ -244,19 +291,21 @@ final class Replica {
       setLeaderId(from);
       if (request instanceof RaftMessage.Append append) {
         elector.setRoundTripMs(append.roundTripMs());
+        fencing.mergeIncarnations(from, append.incarnations());
       }
       elector.recordLeaderContact();
       if (recovery != null) {
         recovery.cancelCatchUp();
       }
     } else if (recovery != null) {
-      recovery.recordDonorContact();
+      recovery.recordSourceContact();
     }
     receiver.handleRequest(from, request);
   }
 
   /**
-   * Returns whether {@code header} comes from the current term's leader or from the chosen donor.
+   * Returns whether {@code header} comes from the current term's leader or from the catch-up
+   * source.
    */
   boolean isCurrentStream(RaftMessage.Header header) {
     if (isClosed) {
@@ -270,9 +319,18 @@ final class Replica {
   private void handleStreamReply(int from, RaftMessage.StreamReply reply) {
     observeTerm(reply.header().term());
     if (reply.header().catchUpId() != 0) {
-      donor.handleReply(from, reply);
+      responder.handleReply(from, reply);
     } else if (leadership != null && reply.header().term() == getTerm()) {
       leadership.handleReply(from, reply);
+    }
+  }
+
+  /** Voids the votes and acknowledgements of {@code serverId}, once for each {@code nonce}. */
+  void discardResponses(int serverId, long nonce) {
+    elector.discardVote(serverId);
+    LogSender sender = leadership == null ? null : leadership.findSender(serverId);
+    if (sender != null) {
+      sender.discardAcknowledgements(nonce);
     }
   }
 
@@ -318,7 +376,7 @@ final class Replica {
     saveHardState(hardState.withVote(term, candidateId));
   }
 
-  private void saveHardState(HardState next) {
+  void saveHardState(HardState next) {
     hardState = next;
     context.logStore.saveHardState(groupId, next.encode());
   }
@@ -336,7 +394,7 @@ final class Replica {
 
   void becomeLeader() {
     LOGGER.info("Server {} leads group {} in term {}", context.serverId, groupId, getTerm());
-    donor.closeStreams();
+    responder.closeStreams();
     setLeaderId(context.serverId);
     leadership = new Leadership(this, Objects.requireNonNull(state.getApplier()));
     leadership.appendEntry(EntryTypes.NO_OP, new byte[0]);
@@ -351,7 +409,11 @@ final class Replica {
     recovery = null;
     context.metrics.recoveries.increment();
     saveHardState(
-        hardState.withRecoveryFinished(context.logStore.getContinuityId(), log.getLastIndex()));
+        hardState.withRecoveryFinished(
+            context.logStore.getContinuityId(),
+            log.getLastIndex(),
+            getDiskState() == DiskState.INTACT));
+    publishLostIndex();
     context.logStore.sync(receiver::scheduleAcknowledgement);
   }
 
@@ -370,7 +432,7 @@ final class Replica {
   void close() {
     isClosed = true;
     becomeFollower();
-    donor.closeStreams();
+    responder.closeStreams();
     receiver.close();
     state.closeStateMachine();
   }
@@ -388,7 +450,8 @@ final class Replica {
         log.getCommitIndex(),
         state.getAppliedIndex(),
         leadership == null ? List.of() : leadership.getFollowerStatuses(),
-        describeWait());
+        describeWait(),
+        recovery == null ? null : recovery.describePossibleLoss());
   }
 
   private Role getRole() {

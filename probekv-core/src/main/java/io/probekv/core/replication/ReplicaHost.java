@@ -5,17 +5,24 @@ import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
+import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.peer.RaftMessage.DiskState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +41,11 @@ public final class ReplicaHost {
 
   /** The hard states of removed replicas: at most one for each group of the cluster. */
   private final Int2ObjectOpenHashMap<HardState> tombstones = new Int2ObjectOpenHashMap<>();
+
+  /**
+   * The hard states found at the start, for replicas that had no state yet and are created again.
+   */
+  private final Int2ObjectOpenHashMap<HardState> storedHardStates = new Int2ObjectOpenHashMap<>();
 
   /**
    * Groups whose state is being written for the first time, or deleted. Their messages are dropped.
@@ -69,6 +81,8 @@ public final class ReplicaHost {
           HardState hardState = decodeHardState(storedLog);
           if (hardState.tombstone() != null) {
             tombstones.put((int) groupId, hardState);
+          } else {
+            storedHardStates.put((int) groupId, hardState);
           }
         });
     for (ReplicaRecord record : ReplicaRecord.readAll(context.store)) {
@@ -145,6 +159,7 @@ public final class ReplicaHost {
       context.store.flush(onDurable);
       return;
     }
+
     ReplicaRecord record =
         ReplicaRecord.createInitial(groupId, voters, List.of(), context.logStore.getContinuityId());
     busyGroups.add(groupId);
@@ -185,6 +200,7 @@ public final class ReplicaHost {
   void startForkedReplica(
       int parentGroupId, ReplicaRecord record, boolean isFirstLeader, Runnable onStarted) {
     int groupId = record.groupId();
+
     if (busyGroups.contains(groupId)) {
       context.loop.schedule(
           Timeouts.TICK_MS,
@@ -193,12 +209,13 @@ public final class ReplicaHost {
     }
     // A replica that a faster member's message created is still empty: the parent had claimed its
     // range.
+    HardState hardState = createHardState(groupId);
     Replica empty = replicas.get(groupId);
     if (empty != null) {
       empty.close();
       context.localReplicas.releaseClaim(empty.state);
     }
-    Replica child = openReplica(record, HardState.INITIAL, null);
+    Replica child = openReplica(record, hardState, null);
     if (tombstones.containsKey(groupId)) {
       deleteReplica(child);
     } else {
@@ -220,8 +237,20 @@ public final class ReplicaHost {
   }
 
   private Replica openEmptyReplica(int groupId) {
+    HardState hardState = createHardState(groupId);
     tombstones.remove(groupId);
-    return openReplica(ReplicaRecord.createEmpty(groupId), HardState.INITIAL, null);
+    return openReplica(ReplicaRecord.createEmpty(groupId), hardState, null);
+  }
+
+  /** Returns the hard state of a new replica, which succeeds any earlier one of its group. */
+  private HardState createHardState(int groupId) {
+    Replica previous = replicas.get(groupId);
+    HardState hardState =
+        previous != null
+            ? previous.getHardState()
+            : tombstones.getOrDefault(
+                groupId, storedHardStates.getOrDefault(groupId, HardState.INITIAL));
+    return hardState.toInitialState();
   }
 
   /**
@@ -296,10 +325,14 @@ public final class ReplicaHost {
             from,
             new RaftMessage.RecoveryReply(
                 request.groupId(),
+                null,
                 request.nonce(),
                 hardState.term(),
                 LogPosition.EMPTY,
                 false,
+                DiskState.INTACT,
+                hardState.incarnations(),
+                null,
                 removal.membership(),
                 removal.membership(),
                 false));
@@ -348,17 +381,49 @@ public final class ReplicaHost {
   }
 
   /**
-   * Lets a recovering replica rejoin without hearing from every member. It still catches up with
-   * those that answer. If a silent member alone holds a commit, that commit is lost. Returns
-   * whether the replica was recovering.
+   * Lets the server's recovering replicas rejoin without hearing from every member, except those
+   * whose disk is provably empty or old. They still catch up with the members that answer.
    */
-  public boolean vouchForReplica(int groupId) {
-    Replica replica = replicas.get(groupId);
-    if (replica == null || replica.getRecovery() == null) {
-      return false;
+  public void vouchForServer(Consumer<? super ClusterReply.Resumed> onReply) {
+    resumeRecoveries(groupId -> true, Recovery::tryVouch, onReply);
+  }
+
+  /** Lets the server's replicas of {@code groupIds} resume although a quorum has lost its disks. */
+  public void acceptLoss(List<Integer> groupIds, Consumer<? super ClusterReply.Resumed> onReply) {
+    resumeRecoveries(Set.copyOf(groupIds)::contains, Recovery::tryAcceptLoss, onReply);
+  }
+
+  private void resumeRecoveries(
+      IntPredicate isSelected,
+      Predicate<Recovery> tryResume,
+      Consumer<? super ClusterReply.Resumed> onReply) {
+    Set<Integer> resumedIds = new TreeSet<>();
+    Set<Integer> refusedIds = new TreeSet<>();
+    visitReplicas(
+        context.loop.getLoopCount(),
+        replica -> {
+          if (replica.getRecovery() != null && isSelected.test(replica.groupId)) {
+            (tryResume.test(replica.getRecovery()) ? resumedIds : refusedIds).add(replica.groupId);
+          }
+        },
+        () ->
+            onReply.accept(
+                new ClusterReply.Resumed(List.copyOf(resumedIds), List.copyOf(refusedIds))));
+  }
+
+  /** Visits the loops in turn, and runs {@code onDone} once it is back on the first. */
+  private void visitReplicas(int remainingLoopCount, Consumer<Replica> visitor, Runnable onDone) {
+    if (remainingLoopCount == 0) {
+      onDone.run();
+      return;
     }
-    replica.getRecovery().vouch();
-    return true;
+    replicas.values().forEach(visitor);
+    int nextLoopIndex = (context.loop.getLoopIndex() + 1) % context.loop.getLoopCount();
+    context.loop.runOnLoop(
+        nextLoopIndex,
+        () ->
+            Objects.requireNonNull(context.localReplicas.findHost(nextLoopIndex))
+                .visitReplicas(remainingLoopCount - 1, visitor, onDone));
   }
 
   /** Returns the server that the local replica believes to lead, or 0. */

@@ -6,7 +6,9 @@ import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.core.storage.StoreWriter;
 import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogPosition;
+import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
 import java.util.ArrayList;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param applied the last entry that the stored state includes
  * @param creationContinuityId the disk's continuity id if the replica was created with its group,
  *     or 0
+ * @param forkPoint null unless this replica was forked from a local parent
+ * @param inheritedIncarnations what that parent had recorded
  * @param partialRanges null if the state is complete; otherwise the ranges that a snapshot has
  *     partly filled
  */
@@ -28,14 +32,26 @@ record ReplicaRecord(
     LogPosition applied,
     Membership membership,
     @Fixed long creationContinuityId,
+    @Nullable ForkPoint forkPoint,
+    List<Incarnation> inheritedIncarnations,
     @Nullable List<KeyRange> partialRanges) {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final Codec<ReplicaRecord> CODEC = Codec.of(ReplicaRecord.class);
 
   /** No group has this id, so records are outside every snapshot and one scan lists them. */
   private static final int DIRECTORY_GROUP_ID = -1;
 
   private static final String DIRECTORY = "replica";
+
+  record Version1(
+      int version,
+      int groupId,
+      LogPosition applied,
+      Membership membership,
+      @Fixed long creationContinuityId,
+      @Nullable List<KeyRange> partialRanges) {
+    private static final Codec<Version1> CODEC = Codec.of(Version1.class);
+  }
 
   /**
    * A group's initial state counts as entry 1, so that it is more up to date than an empty replica.
@@ -48,11 +64,14 @@ record ReplicaRecord(
         new LogPosition(1, 1),
         new Membership(1, List.copyOf(voters), List.copyOf(learners)),
         continuityId,
+        null,
+        List.of(),
         null);
   }
 
   static ReplicaRecord createEmpty(int groupId) {
-    return new ReplicaRecord(VERSION, groupId, LogPosition.EMPTY, Membership.UNKNOWN, 0, List.of());
+    return new ReplicaRecord(
+        VERSION, groupId, LogPosition.EMPTY, Membership.UNKNOWN, 0, null, List.of(), List.of());
   }
 
   static List<ReplicaRecord> readAll(Store store) {
@@ -60,10 +79,25 @@ record ReplicaRecord(
     try (StoreView view = store.openView()) {
       view.scan(
           StoreKeys.getMetadataRange(DIRECTORY_GROUP_ID, DIRECTORY),
-          (key, value) ->
-              records.add(StoredFormats.decodeVersioned(CODEC, VERSION, "replica record", value)));
+          (key, value) -> records.add(decode(value)));
     }
     return records;
+  }
+
+  private static ReplicaRecord decode(byte[] bytes) {
+    if (StoredFormats.readVersion(bytes) != 1) {
+      return StoredFormats.decodeVersioned(CODEC, VERSION, "replica record", bytes);
+    }
+    Version1 old = Version1.CODEC.decode(bytes);
+    return new ReplicaRecord(
+        VERSION,
+        old.groupId(),
+        old.applied(),
+        old.membership(),
+        old.creationContinuityId(),
+        null,
+        List.of(),
+        old.partialRanges());
   }
 
   static byte[] encodeKey(int groupId) {
@@ -80,10 +114,37 @@ record ReplicaRecord(
 
   ReplicaRecord withCompleteState(LogPosition position, Membership appliedMembership) {
     return new ReplicaRecord(
-        version, groupId, position, appliedMembership, creationContinuityId, null);
+        version,
+        groupId,
+        position,
+        appliedMembership,
+        creationContinuityId,
+        forkPoint,
+        inheritedIncarnations,
+        null);
   }
 
   ReplicaRecord withPartialState(List<KeyRange> ranges) {
-    return new ReplicaRecord(version, groupId, applied, membership, creationContinuityId, ranges);
+    return new ReplicaRecord(
+        version,
+        groupId,
+        applied,
+        membership,
+        creationContinuityId,
+        forkPoint,
+        inheritedIncarnations,
+        ranges);
+  }
+
+  ReplicaRecord withParent(ForkPoint point, List<Incarnation> parentIncarnations) {
+    return new ReplicaRecord(
+        version,
+        groupId,
+        applied,
+        membership,
+        creationContinuityId,
+        point,
+        parentIncarnations,
+        partialRanges);
   }
 }

@@ -7,8 +7,12 @@ import io.probekv.protocol.wire.WireReader;
 final class StoredFormats {
   private StoredFormats() {}
 
+  static int readVersion(byte[] bytes) {
+    return new WireReader(bytes).readVarInt();
+  }
+
   static <T> T decodeVersioned(Codec<T> codec, int supportedVersion, String name, byte[] bytes) {
-    int version = new WireReader(bytes).readVarInt();
+    int version = readVersion(bytes);
     if (version != supportedVersion) {
       throw new IllegalStateException(
           "the stored "

@@ -89,7 +89,7 @@ final class StoredState {
     if (!context.localReplicas.tryExtendClaim(this, newRanges)) {
       return false;
     }
-    replica.donor.closeStreams();
+    replica.responder.closeStreams();
     closeStateMachine();
     List<KeyRange> oldRanges = ranges;
     ranges = newRanges;

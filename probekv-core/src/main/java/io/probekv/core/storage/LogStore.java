@@ -38,6 +38,14 @@ public interface LogStore {
   long getContinuityId();
 
   /**
+   * Returns whether the log was empty at this start, or provably lacked something that was synced.
+   */
+  boolean hasLostWrites();
+
+  /** Makes the next start draw a new continuity id. It takes effect at once. */
+  void revokeContinuity();
+
+  /**
    * Replaces the group's term, vote and other small state, which outlives {@link #releaseEntries}.
    */
   void saveHardState(int groupId, byte[] hardState);

@@ -24,7 +24,9 @@ public sealed interface ClusterReply extends Reply {
   @Tag(35)
   record Joined(int serverId, ClusterMap map) implements ClusterReply {}
 
-  /** The replicas of {@code groupIds} stopped waiting for recovery. */
+  /**
+   * The replicas of {@code groupIds} stopped waiting. Those of {@code refusedGroupIds} still wait.
+   */
   @Tag(36)
-  record Vouched(List<Integer> groupIds) implements ClusterReply {}
+  record Resumed(List<Integer> groupIds, List<Integer> refusedGroupIds) implements ClusterReply {}
 }

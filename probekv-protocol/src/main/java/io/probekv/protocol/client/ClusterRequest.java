@@ -3,6 +3,7 @@ package io.probekv.protocol.client;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.wire.Tag;
+import java.util.List;
 
 /** A request about membership or placement. Each is idempotent. Tags 32 to 63. */
 public sealed interface ClusterRequest extends Request {
@@ -35,8 +36,15 @@ public sealed interface ClusterRequest extends Request {
 
   /**
    * Declares that the disk of {@code serverId}, which must be the receiver, is current. The reply
-   * is {@link ClusterReply.Vouched}.
+   * is {@link ClusterReply.Resumed}.
    */
   @Tag(38)
   record Vouch(int serverId) implements ClusterRequest {}
+
+  /**
+   * Lets the receiver's replicas of {@code groupIds} resume although a quorum has lost its disks.
+   * The reply is {@link ClusterReply.Resumed}.
+   */
+  @Tag(39)
+  record AcceptLoss(List<Integer> groupIds) implements ClusterRequest {}
 }

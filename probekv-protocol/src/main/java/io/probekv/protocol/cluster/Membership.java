@@ -44,11 +44,11 @@ public record Membership(long index, List<Integer> voters, List<Integer> learner
         : List.of();
   }
 
-  /** Returns whether {@code voterIds}, which are all voters, include a quorum. */
-  public boolean containsQuorum(Set<Integer> voterIds) {
+  /** Returns whether {@code serverIds} include a quorum. */
+  public boolean containsQuorum(Set<Integer> serverIds) {
     List<Integer> stayingVoters = listStayingVoters();
-    return voterIds.size() >= getQuorumSize()
-        || (!stayingVoters.isEmpty() && voterIds.containsAll(stayingVoters));
+    return voters.stream().filter(serverIds::contains).count() >= getQuorumSize()
+        || (!stayingVoters.isEmpty() && serverIds.containsAll(stayingVoters));
   }
 
   /** Returns the size of a majority. */

@@ -1,6 +1,7 @@
 package io.probekv.protocol.cluster;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's view of its group.
@@ -9,6 +10,8 @@ import java.util.List;
  * @param membership the newest membership in the log, which may not be committed
  * @param followers the progress of every other member, on a leader only
  * @param waitReason why the replica cannot take full part in its group, or the empty string
+ * @param possibleLoss if the replica waits for an operator to accept the loss of a quorum's disks,
+ *     the commits that may be missing; otherwise null
  */
 public record ReplicaStatus(
     int groupId,
@@ -22,7 +25,8 @@ public record ReplicaStatus(
     long commitIndex,
     long appliedIndex,
     List<Follower> followers,
-    String waitReason) {
+    String waitReason,
+    @Nullable String possibleLoss) {
   /** Returns a copy whose {@code waitReason} ends with {@code reason}. */
   public ReplicaStatus appendWaitReason(String reason) {
     return new ReplicaStatus(
@@ -37,7 +41,8 @@ public record ReplicaStatus(
         commitIndex,
         appliedIndex,
         followers,
-        waitReason.isEmpty() ? reason : waitReason + "; " + reason);
+        waitReason.isEmpty() ? reason : waitReason + "; " + reason,
+        possibleLoss);
   }
 
   /** What a replica is doing. */

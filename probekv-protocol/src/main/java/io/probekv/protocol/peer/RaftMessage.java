@@ -4,6 +4,7 @@ import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message between replicas of one group. Tags 0 to 39. */
 public sealed interface RaftMessage extends PeerMessage {
@@ -21,6 +22,12 @@ public sealed interface RaftMessage extends PeerMessage {
      * hint.
      */
     long membershipIndex();
+  }
+
+  /** A message that counts only if no later incarnation has replaced its sender. */
+  interface FromIncarnation {
+    /** Returns null if the sender is the tombstone of a removed replica. */
+    @Nullable Incarnation sender();
   }
 
   /** A message of the stream that copies one replica's log or snapshot to another. */
@@ -49,6 +56,19 @@ public sealed interface RaftMessage extends PeerMessage {
     RECOVERING
   }
 
+  /** What a replica knows about writes that its disk has lost. */
+  enum DiskState {
+    /** Nothing shows a loss, although after a reboot nothing excludes one. */
+    INTACT,
+    /** The replica was created on this disk, but may have existed on an earlier one. */
+    RECREATED,
+    /** The disk is provably old, or another process has used its identity. */
+    OUTDATED
+  }
+
+  /** The entry of the parent group's log that created a group. */
+  record ForkPoint(int parentGroupId, long index) {}
+
   /** Store keys from {@code start} (inclusive) to {@code end} (exclusive). */
   record SnapshotRange(byte[] start, byte[] end) {}
 
@@ -59,27 +79,33 @@ public sealed interface RaftMessage extends PeerMessage {
   /**
    * Carries the entries after {@code previous}. Without entries it is a heartbeat, answered without
    * an fsync.
+   *
+   * @param incarnations for a learner, all that the sender knows; otherwise empty
    */
   @Tag(1)
   record Append(
       int groupId,
+      Incarnation sender,
       Header header,
       long membershipIndex,
       LogPosition previous,
       List<LogEntry> entries,
       long commitIndex,
-      int roundTripMs)
-      implements RaftMessage, ToMember, StreamMessage {}
+      int roundTripMs,
+      List<Incarnation> incarnations)
+      implements RaftMessage, FromIncarnation, ToMember, StreamMessage {}
 
   /** The receiver's log durably matches the sender's up to {@code matchIndex}. */
   @Tag(2)
-  record AppendAccepted(int groupId, Header header, long matchIndex, Condition condition)
-      implements RaftMessage, StreamReply {}
+  record AppendAccepted(
+      int groupId, Incarnation sender, Header header, long matchIndex, Condition condition)
+      implements RaftMessage, FromIncarnation, StreamReply {}
 
   /** No entry after {@code hint} can match. An empty hint asks for a snapshot. */
   @Tag(3)
-  record AppendRejected(int groupId, Header header, LogPosition hint, Condition condition)
-      implements RaftMessage, StreamReply {}
+  record AppendRejected(
+      int groupId, Incarnation sender, Header header, LogPosition hint, Condition condition)
+      implements RaftMessage, FromIncarnation, StreamReply {}
 
   /**
    * Asks for a vote in {@code term}. A pre-vote names the next term and changes nothing on the
@@ -88,27 +114,30 @@ public sealed interface RaftMessage extends PeerMessage {
   @Tag(4)
   record VoteRequest(
       int groupId,
+      Incarnation sender,
       long term,
       @Fixed long electionId,
       boolean isPreVote,
       LogPosition lastPosition,
       long membershipIndex)
-      implements RaftMessage, ToMember {}
+      implements RaftMessage, FromIncarnation, ToMember {}
 
   /** Answers a {@link VoteRequest}; {@code term} is the voter's own. */
   @Tag(5)
-  record VoteReply(int groupId, long term, @Fixed long electionId, boolean isGranted)
-      implements RaftMessage {}
+  record VoteReply(
+      int groupId, Incarnation sender, long term, @Fixed long electionId, boolean isGranted)
+      implements RaftMessage, FromIncarnation {}
 
   /**
-   * Asks for the receiver's position, and voids the sender's earlier acknowledgements and votes.
+   * Asks for the receiver's position, fences the sender's earlier incarnations, and voids their
+   * acknowledgements and votes.
    */
   @Tag(6)
-  record RecoveryRequest(int groupId, @Fixed long nonce, long membershipIndex)
-      implements RaftMessage, ToMember {}
+  record RecoveryRequest(int groupId, Incarnation sender, @Fixed long nonce, long membershipIndex)
+      implements RaftMessage, FromIncarnation, ToMember {}
 
   /**
-   * Answers a {@link RecoveryRequest}.
+   * Answers a {@link RecoveryRequest}, once the requester's incarnation is durably recorded.
    *
    * @param lastPosition includes entries that are not yet durable
    * @param isConfirmedLearner whether a leader, confirmed by a quorum after the request, states
@@ -117,14 +146,18 @@ public sealed interface RaftMessage extends PeerMessage {
   @Tag(7)
   record RecoveryReply(
       int groupId,
+      @Nullable Incarnation sender,
       @Fixed long nonce,
       long term,
       LogPosition lastPosition,
       boolean hasState,
+      DiskState diskState,
+      List<Incarnation> incarnations,
+      @Nullable ForkPoint forkPoint,
       Membership committedMembership,
       Membership membership,
       boolean isConfirmedLearner)
-      implements RaftMessage {}
+      implements RaftMessage, FromIncarnation {}
 
   /**
    * Asks a member whose log has reached {@code target} to stream it to a recovering replica that
@@ -176,4 +209,8 @@ public sealed interface RaftMessage extends PeerMessage {
   /** As of {@code commitIndex} the group has {@code membership}, which excludes the receiver. */
   @Tag(13)
   record Removed(int groupId, long commitIndex, Membership membership) implements RaftMessage {}
+
+  /** Refuses a message, because the receiver's server has the incarnation {@code current}. */
+  @Tag(14)
+  record Fenced(int groupId, Incarnation current) implements RaftMessage {}
 }

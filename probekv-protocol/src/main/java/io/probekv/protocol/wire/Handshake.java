@@ -62,7 +62,7 @@ public sealed interface Handshake {
       throw new MalformedMessageException("the first frame is not a probekv handshake");
     }
     int version = input.readVarInt();
-    if (version < CLIENT_VERSION || version > PEER_VERSION) {
+    if (version < 1 || version > PEER_VERSION) {
       throw createVersionError(version);
     }
     Handshake handshake = CODEC.read(input);

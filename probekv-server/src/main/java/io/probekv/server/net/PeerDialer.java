@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.probekv.client.transport.Addresses;
 import io.probekv.client.transport.FrameDecoder;
 import io.probekv.protocol.Limits;
@@ -16,13 +17,18 @@ import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.loop.Sockets;
 import io.probekv.server.security.Role;
 import java.net.InetSocketAddress;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /** Opens one connection to another server: name lookup, TCP and TLS. */
 final class PeerDialer {
   /** Below the kernel's first SYN retransmission, so that a healed partition is noticed sooner. */
   private static final int CONNECT_TIMEOUT_MS = 900;
+
+  /** It grows, so that one slow lookup delays no other. */
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("probekv-resolver", true));
 
   private final ServerLoop loop;
   private final NetworkSettings settings;
@@ -41,13 +47,12 @@ final class PeerDialer {
   void dialAddress(String address) {
     InetSocketAddress unresolved = Addresses.parseAddress(address);
     // A name lookup blocks, and its result may change between attempts.
-    ForkJoinPool.commonPool()
-        .execute(
-            () -> {
-              InetSocketAddress resolved =
-                  new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
-              loop.execute(resolved.isUnresolved() ? onFailed : () -> connectSocket(resolved));
-            });
+    RESOLVER.execute(
+        () -> {
+          InetSocketAddress resolved =
+              new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
+          loop.execute(resolved.isUnresolved() ? onFailed : () -> connectSocket(resolved));
+        });
   }
 
   private void connectSocket(InetSocketAddress address) {

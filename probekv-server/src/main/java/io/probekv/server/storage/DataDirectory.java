@@ -30,15 +30,21 @@ public final class DataDirectory implements Closeable {
     DurableFiles.createDirectories(path);
     FileChannel channel =
         FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    return new DataDirectory(
+        path, lockChannel(channel, "data directory " + path + " is in use by another process"));
+  }
+
+  /** Locks and returns {@code channel}, or closes it and throws {@code conflictMessage}. */
+  static FileChannel lockChannel(FileChannel channel, String conflictMessage) throws IOException {
     try {
       if (channel.tryLock() == null) {
-        throw new IOException("data directory " + path + " is in use by another process");
+        throw new IOException(conflictMessage);
       }
     } catch (IOException | OverlappingFileLockException e) {
       channel.close();
       throw e;
     }
-    return new DataDirectory(path, channel);
+    return channel;
   }
 
   public Path getPath() {

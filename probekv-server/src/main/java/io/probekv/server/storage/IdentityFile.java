@@ -4,6 +4,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,11 +19,15 @@ import org.jspecify.annotations.Nullable;
 record IdentityFile(ServerIdentity identity, boolean hasChecksum) {
   static final String NAME = "identity.properties";
 
-  private static final char FORMAT_VERSION = '1';
+  private static final char FORMAT_VERSION = '2';
+
+  /** A directory of the older version opens, and is upgraded before its storage is. */
+  private static final List<Character> READABLE_VERSIONS = List.of('1', FORMAT_VERSION);
+
   private static final Pattern VERSION_LINE = Pattern.compile("(?m)^format_version *= *([0-9]+)$");
   private static final Pattern CONTENTS =
       Pattern.compile(
-          "(?:checksum=(?<checksum>[0-9a-f]{8})\n)?(?<body>format_version=1\n"
+          "(?:checksum=(?<checksum>[0-9a-f]{8})\n)?(?<body>format_version=[12]\n"
               + "cluster_id=(?<cluster>[0-9a-f]{1,16})\nserver_id=(?<server>[0-9]{1,9})\n)");
 
   /** The checksum comes first, so that a truncated file never passes as one without a checksum. */
@@ -58,19 +63,23 @@ record IdentityFile(ServerIdentity identity, boolean hasChecksum) {
    */
   static void checkVersion(Path file, String text) throws IOException {
     Matcher matcher = VERSION_LINE.matcher(text);
-    if (!matcher.find() || matcher.group(1).equals(String.valueOf(FORMAT_VERSION))) {
+    if (!matcher.find()) {
       return;
     }
     String version = matcher.group(1);
-    String corrected =
-        text.substring(0, matcher.start(1)) + FORMAT_VERSION + text.substring(matcher.end(1));
-    IdentityFile original = parseText(corrected);
-    boolean differsInOneBit =
-        version.length() == 1 && Integer.bitCount(version.charAt(0) ^ FORMAT_VERSION) == 1;
-    if (!differsInOneBit || original == null || !original.hasChecksum()) {
-      throw new IOException(
-          file + " has format_version " + version + "; this release reads " + FORMAT_VERSION);
+    for (char readable : READABLE_VERSIONS) {
+      IdentityFile original =
+          parseText(
+              text.substring(0, matcher.start(1)) + readable + text.substring(matcher.end(1)));
+      int flippedBitCount =
+          version.length() == 1 ? Integer.bitCount(version.charAt(0) ^ readable) : -1;
+      if (flippedBitCount == 0
+          || (flippedBitCount == 1 && original != null && original.hasChecksum())) {
+        return;
+      }
     }
+    throw new IOException(
+        file + " has format_version " + version + "; this release reads " + READABLE_VERSIONS);
   }
 
   /**
@@ -81,7 +90,8 @@ record IdentityFile(ServerIdentity identity, boolean hasChecksum) {
     return "checksum=".startsWith(remainder)
         || "format_version=1\n".startsWith(remainder)
         || remainder.startsWith("checksum=")
-        || remainder.contains("format_version=1\n");
+        || READABLE_VERSIONS.stream()
+            .anyMatch(version -> remainder.contains("format_version=" + version + "\n"));
   }
 
   private static String computeChecksum(String body) {

@@ -2,6 +2,7 @@ package io.probekv.server.storage;
 
 import io.probekv.core.storage.log.SyncCounter;
 import io.probekv.protocol.cluster.ClusterMap;
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -43,7 +44,27 @@ final class MappedSyncCounter implements SyncCounter {
       return new MappedSyncCounter(ByteBuffer.allocateDirect(SIZE_BYTES));
     }
     Path file = resolveFile(directory, identity);
-    try (FileChannel channel =
+    try (FileChannel channel = openFile(directory, file)) {
+      return new MappedSyncCounter(channel.map(FileChannel.MapMode.READ_WRITE, 0, SIZE_BYTES));
+    }
+  }
+
+  /**
+   * Claims {@code identity} on this machine until the result is closed. Two processes that shared a
+   * counter could both take their directories for current. Call it after {@link #open}, because
+   * closing any channel of a file releases its lock.
+   */
+  static Closeable lockIdentity(Path directory, ServerIdentity identity) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return () -> {};
+    }
+    return DataDirectory.lockChannel(
+        openFile(directory, resolveFile(directory, identity)),
+        "another process on this machine already runs as " + identity);
+  }
+
+  private static FileChannel openFile(Path directory, Path file) throws IOException {
+    FileChannel channel =
         FileChannel.open(
             file,
             Set.of(
@@ -51,10 +72,14 @@ final class MappedSyncCounter implements SyncCounter {
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 LinkOption.NOFOLLOW_LINKS),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try {
       requireOwnership(directory, file);
-      return new MappedSyncCounter(channel.map(FileChannel.MapMode.READ_WRITE, 0, SIZE_BYTES));
+    } catch (IOException e) {
+      channel.close();
+      throw e;
     }
+    return channel;
   }
 
   static Path resolveFile(Path directory, ServerIdentity identity) {

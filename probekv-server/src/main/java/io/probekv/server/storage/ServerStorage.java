@@ -47,6 +47,7 @@ public final class ServerStorage implements Closeable {
     state.prepareDirectories(identity);
     RocksDatabase database;
     try {
+      resources.push(MappedSyncCounter.lockIdentity(settings.syncCounterDirectory(), identity));
       SegmentFiles files =
           new SegmentFiles(state.getLogPath(), settings.log().segmentBytes(), diskSpace);
       resources.push(files::close);

@@ -26,6 +26,14 @@ final class DiscardingLog implements LogStore {
   }
 
   @Override
+  public boolean hasLostWrites() {
+    return false;
+  }
+
+  @Override
+  public void revokeContinuity() {}
+
+  @Override
   public void saveHardState(int groupId, byte[] hardState) {}
 
   @Override

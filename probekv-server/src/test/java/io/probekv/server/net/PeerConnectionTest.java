@@ -7,6 +7,7 @@ import io.probekv.core.placement.InitialMap;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.PeerMessage;
@@ -80,12 +81,14 @@ final class PeerConnectionTest {
   private static PeerMessage createAppend(int groupId, long sequence, int payloadBytes) {
     return new RaftMessage.Append(
         groupId,
+        new Incarnation(1, 0, 1),
         new RaftMessage.Header(1, 0, sequence),
         0,
         new LogPosition(1, sequence),
         List.of(new LogEntry(1, (byte) 0, new byte[payloadBytes])),
         0,
-        0);
+        0,
+        List.of());
   }
 
   private List<PeerMessage> readMessages(int messageCount) throws IOException {

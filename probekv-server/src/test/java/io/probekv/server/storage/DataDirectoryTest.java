@@ -19,7 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DataDirectoryTest {
   private static final ServerIdentity IDENTITY = new ServerIdentity(0x1234_5678_9abc_def0L, 12);
   private static final String TEXT = IdentityFile.formatText(IDENTITY);
-  private static final String TEXT_WITHOUT_CHECKSUM = TEXT.substring(TEXT.indexOf('\n') + 1);
+  private static final String TEXT_WITHOUT_CHECKSUM =
+      TEXT.substring(TEXT.indexOf('\n') + 1).replace("version=2", "version=1");
 
   @TempDir Path root;
   private DataDirectory directory;
@@ -70,11 +71,18 @@ class DataDirectoryTest {
   }
 
   @Test
+  void versionOneIsUpgradedSoThatTheOlderReleaseRefusesIt() throws IOException {
+    writeIdentityText(TEXT_WITHOUT_CHECKSUM);
+    directory.writeIdentity(IDENTITY);
+    assertThat(root.resolve(IdentityFile.NAME)).content().contains("format_version=2");
+  }
+
+  @Test
   void newerVersionIsRefusedAndUnchanged() throws IOException {
     new StateDirectory(directory).prepareDirectories(IDENTITY);
     for (String text :
         List.of(
-            TEXT.replace("version=1", "version=2"),
+            TEXT.replace("version=2", "version=4"),
             TEXT_WITHOUT_CHECKSUM.replace("version=1", "version=3"),
             "checksum=00000000\n" + TEXT_WITHOUT_CHECKSUM.replace("version=1", "version=3"))) {
       writeIdentityText(text);

@@ -150,7 +150,7 @@ class RebuildTest {
         .extracting(ReplicaStatus::role)
         .containsOnly(ReplicaStatus.Role.RECOVERING);
     assertThat(fixture.sendRequest(new ClusterRequest.Vouch(2)))
-        .isEqualTo(new ClusterReply.Vouched(List.of(0, 1, 2)));
+        .isEqualTo(new ClusterReply.Resumed(List.of(0, 1, 2), List.of()));
     fixture.payments.stopAndAudit();
   }
 }

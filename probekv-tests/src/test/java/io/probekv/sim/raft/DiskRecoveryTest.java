@@ -1,6 +1,7 @@
 package io.probekv.sim.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
@@ -64,16 +65,6 @@ class DiskRecoveryTest {
         .allMatch(server -> server.findOwner(0).getLength(0) == expectedCount);
   }
 
-  /** Camunda 30290. */
-  @Test
-  void twoEmptyDisksRecoverFromTheThirdInsteadOfOverwritingIt() {
-    cluster.commitValues(0, 300, 2000);
-    cluster.awaitConvergence();
-    leader.restartWithEmptyDisk();
-    restarted.restartWithEmptyDisk();
-    checkAllHoldValueCount(301);
-  }
-
   /** braft 292. */
   @Test
   void wipedFollowerOfIdleGroupIsRepairedWithoutAWrite() {
@@ -107,7 +98,9 @@ class DiskRecoveryTest {
   @Test
   void recoveryEndsWhenTheBestReportedLogIsLost() {
     cluster.network.isolateServer(1);
-    leader.disk.setExtraLatencyMicros(60_000_000);
+    SimDisk.Image image = leader.disk.copyImage();
+    Runnable allowAppends =
+        cluster.network.addFilter(sent -> !(sent.message() instanceof RaftMessage.Append));
     long lost = leader.proposeValue();
     restarted.losePower();
     other.losePower();
@@ -118,8 +111,8 @@ class DiskRecoveryTest {
     cluster.waitUntil(
         "a target", () -> restarted.findStatus().waitReason().contains("catching up"));
     leader.losePower();
-    leader.disk.setExtraLatencyMicros(0);
-    leader.startProcess();
+    allowAppends.run();
+    leader.restartWithImage(image);
     checkAllHoldValueCount(1);
     assertThat(cluster.model.isCommitted(lost)).isFalse();
   }
@@ -185,6 +178,7 @@ class DiskRecoveryTest {
             2,
             new RaftMessage.VoteRequest(
                 1,
+                other.getInitialIncarnation(),
                 status.term(),
                 7,
                 false,
@@ -192,8 +186,9 @@ class DiskRecoveryTest {
                 1)));
     cluster.runForMs(50);
     assertThat(replies)
-        .extracting(Envelope::message)
-        .containsExactly(new RaftMessage.VoteReply(1, status.term(), 7, false));
+        .map(sent -> (RaftMessage.VoteReply) sent.message())
+        .extracting("term", "electionId", "isGranted")
+        .containsExactly(tuple(status.term(), 7L, false));
   }
 
   @Test
@@ -228,7 +223,7 @@ class DiskRecoveryTest {
     restarted.startProcess();
     cluster.runForMs(5000);
     assertThat(cluster.findLeader(0)).isNull();
-    assertThat(restarted.getHost().vouchForReplica(1)).isTrue();
+    assertThat(restarted.vouch().groupIds()).containsExactly(1);
     cluster.commitValue();
   }
 }

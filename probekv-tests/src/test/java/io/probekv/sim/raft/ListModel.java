@@ -30,6 +30,11 @@ final class ListModel {
     return committedValues.size();
   }
 
+  /** Forgets the values of {@code slot} after the first {@code length}, whose loss was accepted. */
+  void truncateSlot(int slot, int length) {
+    lists.get(slot).size(length);
+  }
+
   /** Records an applied or stored value, and fails if any replica had another one there. */
   void checkValue(int slot, int offset, long value) {
     LongArrayList list = lists.get(slot);

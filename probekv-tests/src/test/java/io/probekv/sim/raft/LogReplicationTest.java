@@ -140,7 +140,11 @@ class LogReplicationTest {
             2,
             1,
             new RaftMessage.AppendAccepted(
-                1, header, leader.findStatus().lastIndex(), RaftMessage.Condition.HEALTHY)));
+                1,
+                cluster.getServer(2).getInitialIncarnation(),
+                header,
+                leader.findStatus().lastIndex(),
+                RaftMessage.Condition.HEALTHY)));
     assertThat(commitsWithinMs(value, 3000)).isFalse();
   }
 

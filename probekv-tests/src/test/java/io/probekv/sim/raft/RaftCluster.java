@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Simulated servers under {@link RaftMessageInvariants}. Group 1 starts on servers 1 to 3, led by
@@ -25,6 +26,7 @@ final class RaftCluster {
   final SimNetwork network;
   final ListModel model = new ListModel();
   final List<RaftServer> servers = new ArrayList<>();
+  final Runnable stopMessageInvariants;
   private final long retainedLogBytes;
   private long lastValue;
 
@@ -32,7 +34,7 @@ final class RaftCluster {
     this.retainedLogBytes = retainedLogBytes;
     simulator = new Simulator(seed);
     network = new SimNetwork(simulator);
-    network.addFilter(new RaftMessageInvariants());
+    stopMessageInvariants = network.addFilter(new RaftMessageInvariants());
     List<Integer> voters = List.of(1, 2, 3);
     for (int serverId = 1; serverId <= serverCount; serverId++) {
       RaftServer server = new RaftServer(this, serverId);
@@ -69,6 +71,16 @@ final class RaftCluster {
 
   RaftServer getServer(int serverId) {
     return servers.get(serverId - 1);
+  }
+
+  /**
+   * Ends the use of {@code retired} for good. Its duplicate {@code survivor} keeps the server id.
+   */
+  void retireServer(RaftServer retired, RaftServer survivor) {
+    retired.killProcess();
+    servers.remove(servers.size() - 1);
+    servers.set(survivor.id - 1, survivor);
+    survivor.takeOverLinks();
   }
 
   long drawValue() {
@@ -150,21 +162,23 @@ final class RaftCluster {
     }
   }
 
-  private boolean hasConverged() {
-    for (int slot = 0; slot < ListModel.SLOT_COUNT; slot++) {
-      ReplicaStatus status = findLeaderStatus(slot);
-      if (status == null
-          || status.appliedIndex() < status.lastIndex()
-          || !status.followers().stream().allMatch(ReplicaStatus.Follower::isCaughtUp)) {
+  boolean hasConverged() {
+    return IntStream.range(0, ListModel.SLOT_COUNT).allMatch(this::hasConverged);
+  }
+
+  private boolean hasConverged(int slot) {
+    ReplicaStatus status = findLeaderStatus(slot);
+    if (status == null
+        || status.appliedIndex() < status.lastIndex()
+        || !status.followers().stream().allMatch(ReplicaStatus.Follower::isCaughtUp)) {
+      return false;
+    }
+    for (int memberId : status.membership().getMembers()) {
+      ListStateMachine owner = getServer(memberId).findOwner(slot);
+      if (owner == null
+          || owner.groupId != status.groupId()
+          || owner.getLength(slot) != model.getLength(slot)) {
         return false;
-      }
-      for (int memberId : status.membership().getMembers()) {
-        ListStateMachine owner = getServer(memberId).findOwner(slot);
-        if (owner == null
-            || owner.groupId != status.groupId()
-            || owner.getLength(slot) != model.getLength(slot)) {
-          return false;
-        }
       }
     }
     return true;

@@ -3,11 +3,14 @@ package io.probekv.sim.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.replication.LocalReplicas;
+import io.probekv.core.replication.ProcessReplacedException;
 import io.probekv.core.replication.ReplicaHost;
 import io.probekv.core.replication.ReplicaListener;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.storage.Store;
+import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.SimProcess;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** A simulated server that runs only replica hosts and {@link ListStateMachine}s. */
@@ -27,6 +31,8 @@ final class RaftServer {
   private final List<ReplicaHost> hosts = new ArrayList<>();
   private final Map<Integer, ListStateMachine> machines = new TreeMap<>();
   SimProcess process;
+  int replacementCount;
+  Runnable onReplaced = () -> {};
 
   RaftServer(RaftCluster cluster, int id) {
     this.cluster = cluster;
@@ -35,7 +41,8 @@ final class RaftServer {
   }
 
   void startProcess() {
-    process = cluster.network.startProcess(id, 1 + cluster.simulator.getRandom().nextInt(3));
+    process =
+        cluster.network.startDuplicateProcess(id, 1 + cluster.simulator.getRandom().nextInt(3));
     disk.open(process);
     LocalReplicas localReplicas = new LocalReplicas();
     for (SimLoop loop : process.getLoops()) {
@@ -48,10 +55,59 @@ final class RaftServer {
               localReplicas,
               (groupId, log) -> openMachine(groupId, log, store),
               new ReplicaListener() {});
-      loop.setMessageHandler((from, message) -> host.handleMessage(from, (RaftMessage) message));
+      loop.setMessageHandler((from, message) -> handleMessage(host, from, (RaftMessage) message));
       hosts.add(host);
       host.start();
     }
+  }
+
+  private void handleMessage(ReplicaHost host, int from, RaftMessage message) {
+    try {
+      host.handleMessage(from, message);
+    } catch (ProcessReplacedException e) {
+      cluster.simulator.traceEvent(e::getMessage);
+      replacementCount++;
+      killProcess();
+      onReplaced.run();
+    }
+  }
+
+  /** Returns the incarnation of a replica that has never recovered. */
+  Incarnation getInitialIncarnation() {
+    return new Incarnation(id, 0, disk.getLogStore(0).getContinuityId());
+  }
+
+  /**
+   * Starts a second process with this id on another machine, from {@code image} unless it is null.
+   */
+  RaftServer startDuplicate(SimDisk.Image image) {
+    RaftServer duplicate = new RaftServer(cluster, id);
+    if (image != null) {
+      duplicate.disk.restoreImage(image);
+    }
+    cluster.servers.add(duplicate);
+    duplicate.startProcess();
+    return duplicate;
+  }
+
+  /** Makes this process the receiver of all messages to its server id. */
+  void takeOverLinks() {
+    cluster.servers.forEach(peer -> cluster.network.routeLink(peer.id, process));
+  }
+
+  ClusterReply.Resumed vouch() {
+    return awaitReply(getHost()::vouchForServer);
+  }
+
+  ClusterReply.Resumed acceptLoss() {
+    return awaitReply(onReply -> getHost().acceptLoss(List.of(RaftCluster.GROUP_ID), onReply));
+  }
+
+  private ClusterReply.Resumed awaitReply(Consumer<Consumer<ClusterReply.Resumed>> request) {
+    CompletableFuture<ClusterReply.Resumed> reply = new CompletableFuture<>();
+    request.accept(reply::complete);
+    cluster.waitUntil("the reply of server " + id, reply::isDone);
+    return reply.join();
   }
 
   private ListStateMachine openMachine(int groupId, ReplicatedLog log, Store store) {

@@ -1,5 +1,7 @@
 package io.probekv.sim.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.probekv.core.replication.ReplicaHost;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * One seeded run of writes, reads, faults, membership changes and splits, followed by a check of
@@ -25,6 +28,9 @@ final class RaftSimulation {
   /** Lower seeds include regression seeds, so they keep the faults with which they failed. */
   static final long FIRST_CLUSTER_POWER_LOSS_SEED = 10_000;
 
+  /** From this seed on, processes are duplicated, and every fourth seed loses a quorum of disks. */
+  static final long FIRST_IDENTITY_FAULT_SEED = 20_000;
+
   private final RaftCluster cluster;
   private final Simulator simulator;
   private final RandomGenerator random;
@@ -32,11 +38,19 @@ final class RaftSimulation {
   private final Map<Integer, Membership> committedMemberships = new TreeMap<>();
   private int lastGroupId = RaftCluster.GROUP_ID;
   private int lostDiskCount;
+  private int duplicateCount;
+  private RaftServer duplicate;
+
+  /** Whether the process that remains of two may not yet know that it is replaced. */
+  private boolean isIdentityUnsettled;
+
+  private int lostGroupId;
 
   RaftSimulation(long seed) {
     cluster = new RaftCluster(seed, 3 + (int) (seed % 3), (16L << 10) << (seed % 4));
     simulator = cluster.simulator;
     random = simulator.getRandom();
+    cluster.servers.forEach(this::restartWhenReplaced);
   }
 
   /** Arguments: the first seed, the number of seeds, and optionally {@code trace}. */
@@ -45,6 +59,8 @@ final class RaftSimulation {
     long failureCount = 0;
     long commitCount = 0;
     long lostDiskCount = 0;
+    long duplicateCount = 0;
+    long lostQuorumCount = 0;
     for (long seed = firstSeed; seed < firstSeed + Long.parseLong(arguments[1]); seed++) {
       RaftSimulation simulation = new RaftSimulation(seed);
       if (arguments.length > 2) {
@@ -53,6 +69,8 @@ final class RaftSimulation {
       try {
         commitCount += simulation.runSeed();
         lostDiskCount += simulation.lostDiskCount;
+        duplicateCount += simulation.duplicateCount;
+        lostQuorumCount += simulation.lostGroupId != 0 ? 1 : 0;
       } catch (AssertionError | RuntimeException failure) {
         failureCount++;
         System.out.println(
@@ -68,13 +86,22 @@ final class RaftSimulation {
             + commitCount
             + " commits, "
             + lostDiskCount
-            + " lost disks");
+            + " lost disks, "
+            + duplicateCount
+            + " duplicate processes, "
+            + lostQuorumCount
+            + " lost quorums");
     System.exit(failureCount == 0 ? 0 : 1);
   }
 
   /** Returns the number of committed values. */
   int runSeed() {
     cluster.awaitConvergence();
+    boolean losesQuorum =
+        simulator.getSeed() >= FIRST_IDENTITY_FAULT_SEED && simulator.getSeed() % 4 == 1;
+    if (losesQuorum) {
+      commitToEachSlot();
+    }
     List<Consumer<RaftServer>> faults = selectFaults();
     double faultProbability = 0.003 * (1 << random.nextInt(5));
     double changeProbability = 0.02 * random.nextInt(4);
@@ -95,6 +122,12 @@ final class RaftSimulation {
       if (simulator.drawBoolean(faultProbability)) {
         simulator.drawElement(faults).accept(simulator.drawElement(cluster.servers));
       }
+      if (duplicate != null && simulator.drawBoolean(0.03)) {
+        rerouteLink();
+      }
+      if (losesQuorum && step > STEP_COUNT / 2) {
+        loseQuorumOfDisks(slot);
+      }
       simulator.runForMs(random.nextLong(2 * STEP_MS));
     }
     checkRecovery();
@@ -114,6 +147,10 @@ final class RaftSimulation {
                 server -> images.put(server.id, server.disk.copyImage())));
     if (simulator.getSeed() >= FIRST_CLUSTER_POWER_LOSS_SEED) {
       faults.add(server -> cutAllPowerAfterCommit());
+    }
+    if (simulator.getSeed() >= FIRST_IDENTITY_FAULT_SEED) {
+      faults.add(this::duplicateServer);
+      faults.add(this::duplicateServer);
     }
     faults.removeIf(fault -> random.nextInt(3) == 0);
     faults.add(this::restartServer);
@@ -145,7 +182,78 @@ final class RaftSimulation {
         server.disk.wipe();
       }
     }
-    scheduleRepair(server::startProcess);
+    scheduleRestart(server);
+  }
+
+  private void scheduleRestart(RaftServer server) {
+    scheduleRepair(
+        () -> {
+          if (cluster.servers.contains(server)) {
+            server.startProcess();
+          }
+        });
+  }
+
+  private void restartWhenReplaced(RaftServer server) {
+    server.onReplaced = () -> scheduleRestart(server);
+  }
+
+  /** Runs two processes with one id for up to 10 s. Either may then be the one that remains. */
+  private void duplicateServer(RaftServer original) {
+    if (!isFullyReplicated()) {
+      return;
+    }
+    duplicateCount++;
+    isIdentityUnsettled = true;
+    duplicate =
+        original.startDuplicate(
+            random.nextBoolean() ? original.disk.copyImage() : images.get(original.id));
+    restartWhenReplaced(duplicate);
+    simulator.scheduleMs(
+        random.nextLong(10_000),
+        () -> {
+          if (random.nextBoolean()) {
+            cluster.retireServer(original, duplicate);
+          } else {
+            cluster.retireServer(duplicate, original);
+          }
+          duplicate = null;
+        });
+  }
+
+  private void rerouteLink() {
+    RaftServer receiver = random.nextBoolean() ? duplicate : cluster.getServer(duplicate.id);
+    cluster.network.routeLink(simulator.drawElement(cluster.servers).id, receiver.process);
+  }
+
+  /** Once in a run, wipes a majority of a group's voters after a commit that only they hold. */
+  private void loseQuorumOfDisks(int slot) {
+    if (!isFullyReplicated()) {
+      return;
+    }
+    RaftServer leader = cluster.findLeader(slot);
+    ReplicaStatus status = cluster.findLeaderStatus(slot);
+    Membership membership = status.membership();
+    if (!membership.equals(status.committedMembership())) {
+      return;
+    }
+    List<RaftServer> lostServers =
+        Stream.concat(Stream.of(leader.id), membership.voters().stream())
+            .distinct()
+            .limit(membership.getQuorumSize())
+            .map(cluster::getServer)
+            .toList();
+    Runnable heal =
+        cluster.network.addFilter(sent -> lostServers.contains(cluster.getServer(sent.to())));
+    long value = leader.proposeValue(slot, 0);
+    simulator.tryRunUntil(500, () -> cluster.model.isCommitted(value));
+    heal.run();
+    lostGroupId = status.groupId();
+    for (RaftServer server : lostServers) {
+      server.losePower();
+      server.disk.wipe();
+      scheduleRestart(server);
+    }
   }
 
   private void cutAllPowerAfterCommit() {
@@ -159,13 +267,17 @@ final class RaftSimulation {
       server.disk.setExtraLatencyMicros(0);
       if (server.process.isRunning()) {
         server.losePower();
-        scheduleRepair(server::startProcess);
+        scheduleRestart(server);
       }
     }
   }
 
   /** A group tolerates one lost disk at a time. */
   private boolean isFullyReplicated() {
+    if (lostGroupId != 0 || duplicate != null || (isIdentityUnsettled && !cluster.hasConverged())) {
+      return false;
+    }
+    isIdentityUnsettled = false;
     for (int slot = 0; slot < ListModel.SLOT_COUNT; slot++) {
       ReplicaStatus leaderStatus = cluster.findLeaderStatus(slot);
       if (leaderStatus == null) {
@@ -271,13 +383,24 @@ final class RaftSimulation {
     }
   }
 
-  private void checkRecovery() {
-    cluster.network.setConditions(NetworkConditions.DEFAULT);
-    simulator.runForMs(11_000);
-    cluster.awaitConvergence();
+  private void commitToEachSlot() {
     for (int slot = 0; slot < ListModel.SLOT_COUNT; slot++) {
       cluster.commitValues(slot, 1, 0);
     }
+  }
+
+  private void checkRecovery() {
+    cluster.network.setConditions(NetworkConditions.DEFAULT);
+    simulator.runForMs(11_000);
+    if (lostGroupId != 0) {
+      assertThat(cluster.servers)
+          .map(server -> server.findStatus(lostGroupId))
+          .as("replicas of group %d, which has lost a quorum of disks", lostGroupId)
+          .noneMatch(status -> status != null && status.role() == ReplicaStatus.Role.LEADER);
+      return;
+    }
+    cluster.awaitConvergence();
+    commitToEachSlot();
     // Reopening checks the stored state of every replica.
     cluster.servers.forEach(RaftServer::losePower);
     cluster.servers.forEach(RaftServer::startProcess);

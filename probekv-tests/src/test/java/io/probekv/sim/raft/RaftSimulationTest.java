@@ -3,6 +3,7 @@ package io.probekv.sim.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,8 +17,13 @@ class RaftSimulationTest {
   }
 
   static LongStream listSeeds() {
-    long firstSeed = RaftSimulation.FIRST_CLUSTER_POWER_LOSS_SEED;
-    return LongStream.concat(LongStream.range(0, 60), LongStream.range(firstSeed, firstSeed + 40));
+    long powerLossSeed = RaftSimulation.FIRST_CLUSTER_POWER_LOSS_SEED;
+    long identitySeed = RaftSimulation.FIRST_IDENTITY_FAULT_SEED;
+    return Stream.of(
+            LongStream.range(0, 60),
+            LongStream.range(powerLossSeed, powerLossSeed + 40),
+            LongStream.range(identitySeed, identitySeed + 40))
+        .flatMapToLong(seeds -> seeds);
   }
 
   @ParameterizedTest

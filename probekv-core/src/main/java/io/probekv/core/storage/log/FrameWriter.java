@@ -19,6 +19,7 @@ final class FrameWriter {
   private final int segmentBytes;
   private final long logId;
   private final long epoch;
+  private final boolean hasLostWrites;
   private WireWriter buffer = new WireWriter(INITIAL_BUFFER_BYTES);
   private long syncedSequence;
   private boolean started;
@@ -42,6 +43,9 @@ final class FrameWriter {
         lastFrame != null
             && lastFrame.epoch() == counter.getEpoch()
             && lastFrame.sequence() >= counter.getSequence();
+    hasLostWrites =
+        lastFrame == null
+            || (counter.getEpoch() != 0 && lastFrame.sequence() < counter.getSequence());
     epoch = provenCurrent ? counter.getEpoch() : (random.nextLong() | 1);
     counter.setEpoch(epoch);
     if (lastFrame != null) {
@@ -53,6 +57,15 @@ final class FrameWriter {
 
   long getEpoch() {
     return epoch;
+  }
+
+  boolean hasLostWrites() {
+    return hasLostWrites;
+  }
+
+  /** Any thread may call it. */
+  void revokeEpoch() {
+    counter.setEpoch(0);
   }
 
   /**

@@ -30,7 +30,7 @@ final class LoopLogStore implements LogStore {
   private final Executor executor;
   private final LogDriver driver;
   private final Map<Integer, RecoveredLog> recoveredLogs;
-  private final long epoch;
+  private final FrameWriter writer;
   private List<LogRecord> records = new ArrayList<>();
   private List<Runnable> callbacks = new ArrayList<>();
   private boolean submitScheduled;
@@ -40,12 +40,12 @@ final class LoopLogStore implements LogStore {
       Executor executor,
       LogDriver driver,
       Map<Integer, RecoveredLog> recoveredLogs,
-      long epoch) {
+      FrameWriter writer) {
     this.loop = loop;
     this.executor = executor;
     this.driver = driver;
     this.recoveredLogs = recoveredLogs;
-    this.epoch = epoch;
+    this.writer = writer;
     recoveredLogs.forEach(
         (groupId, log) -> {
           GroupRange range = getRange(groupId);
@@ -63,7 +63,17 @@ final class LoopLogStore implements LogStore {
 
   @Override
   public long getContinuityId() {
-    return epoch;
+    return writer.getEpoch();
+  }
+
+  @Override
+  public boolean hasLostWrites() {
+    return writer.hasLostWrites();
+  }
+
+  @Override
+  public void revokeContinuity() {
+    writer.revokeEpoch();
   }
 
   @Override

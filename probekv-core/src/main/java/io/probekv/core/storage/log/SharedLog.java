@@ -63,11 +63,7 @@ public final class SharedLog {
   public LogStore openHandle(Loop loop, Executor executor, LogDriver driver) {
     LoopLogStore handle =
         new LoopLogStore(
-            loop,
-            executor,
-            driver,
-            recoveredLogsByLoop.get(loop.getLoopIndex()),
-            writer.getEpoch());
+            loop, executor, driver, recoveredLogsByLoop.get(loop.getLoopIndex()), writer);
     driver.submitTask(log -> log.handles.add(handle));
     return handle;
   }

@@ -9,27 +9,26 @@ import java.util.TreeMap;
  * Serves other members' {@link Recovery}: answers their questions and, while there is no leader,
  * streams the log to them.
  */
-final class RecoveryDonor {
+final class RecoveryResponder {
   private final Replica replica;
   private final RaftLog log;
   private final Map<Integer, LogSender> streams = new TreeMap<>();
 
-  RecoveryDonor(Replica replica) {
+  RecoveryResponder(Replica replica) {
     this.replica = replica;
     log = replica.log;
   }
 
   void handleRecoveryRequest(int from, RaftMessage.RecoveryRequest request) {
-    replica.elector.discardVote(from);
-    sendReply(from, request, false);
-    Leadership leadership = replica.getLeadership();
-    LogSender sender = leadership == null ? null : leadership.findSender(from);
-    if (leadership != null && sender != null) {
-      sender.discardAcknowledgements(request.nonce());
-      if (isLearner(from)) {
-        leadership.confirmLeadership(() -> sendReply(from, request, isLearner(from)));
-      }
-    }
+    replica.discardResponses(from, request.nonce());
+    replica.fencing.runWhenDurable(
+        () -> {
+          sendReply(from, request, false);
+          Leadership leadership = replica.getLeadership();
+          if (leadership != null && isLearner(from)) {
+            leadership.confirmLeadership(() -> sendReply(from, request, isLearner(from)));
+          }
+        });
   }
 
   private boolean isLearner(int serverId) {
@@ -43,10 +42,14 @@ final class RecoveryDonor {
         serverId,
         new RaftMessage.RecoveryReply(
             replica.groupId,
+            replica.fencing.getOwnIncarnation(),
             request.nonce(),
             replica.getTerm(),
             log.getLastPosition(),
             replica.state.isComplete(),
+            replica.getDiskState(),
+            replica.fencing.getIncarnations(),
+            replica.getForkPoint(),
             log.getCommittedMembership(),
             log.getMembership(),
             isConfirmedLearner));

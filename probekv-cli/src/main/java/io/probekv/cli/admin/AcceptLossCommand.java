@@ -1,0 +1,95 @@
+package io.probekv.cli.admin;
+
+import io.probekv.cli.ConnectOptions;
+import io.probekv.cli.status.ClusterReport;
+import io.probekv.cli.status.ShardHealth;
+import io.probekv.protocol.Printable;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code probekv accept-loss}. */
+@Command(
+    name = "accept-loss",
+    description = {
+      "Resume shards that have lost most of their disks from the best replica that is left.",
+      "Without --shards it only lists them, with the commits that may be missing."
+    })
+public final class AcceptLossCommand implements Callable<Integer> {
+  @Mixin ConnectOptions connect = new ConnectOptions();
+  @Spec CommandSpec spec = CommandSpec.create();
+
+  @Option(
+      names = "--shards",
+      split = ",",
+      paramLabel = "ID",
+      description = "The shards to resume; 0 is the placement group.")
+  List<Integer> shardIds = List.of();
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterReport report =
+        ClusterReport.fetchReport(connect.getAddresses(), connect.createClientOptions());
+    List<ShardHealth> stopped =
+        report.shards().stream()
+            .filter(shard -> shard.possibleLoss() != null)
+            .filter(shard -> shardIds.isEmpty() || shardIds.contains(shard.id()))
+            .toList();
+    List<Integer> stoppedIds = stopped.stream().map(ShardHealth::id).toList();
+    for (int shardId : shardIds) {
+      if (!stoppedIds.contains(shardId)) {
+        throw new IllegalArgumentException(
+            "shard "
+                + shardId
+                + " in --shards does not wait for the acceptance of a loss; see 'probekv status'");
+      }
+    }
+    if (stopped.isEmpty()) {
+      printLine("No shard waits for the acceptance of a loss.");
+      return 0;
+    }
+    stopped.forEach(shard -> printLine(shard.formatName() + ": " + shard.possibleLoss()));
+    printLine(
+        "Acknowledged transactions may be missing, or be applied only on their other shards.");
+    if (shardIds.isEmpty()) {
+      printLine(
+          "Nothing was changed. To accept that, repeat the command with --shards "
+              + stoppedIds.stream().map(String::valueOf).collect(Collectors.joining(",")));
+      return 1;
+    }
+    resumeShards(report, stopped);
+    printLine("Resumed the shards " + stoppedIds + ".");
+    return 0;
+  }
+
+  private void resumeShards(ClusterReport report, List<ShardHealth> stopped) throws IOException {
+    Set<Integer> remainingIds = new HashSet<>(shardIds);
+    for (ClusterReport.ServerRow server : report.servers()) {
+      if (server.up()
+          && stopped.stream().anyMatch(shard -> shard.replicas().contains(server.id()))) {
+        new AdminClient(List.of(server.address()), connect.createClientOptions())
+            .callServer(new ClusterRequest.AcceptLoss(shardIds), ClusterReply.Resumed.class)
+            .groupIds()
+            .forEach(remainingIds::remove);
+      }
+    }
+    if (!remainingIds.isEmpty()) {
+      throw new IOException(
+          "no server resumed the shards " + remainingIds + "; see 'probekv status'");
+    }
+  }
+
+  private void printLine(String line) {
+    spec.commandLine().getOut().println(Printable.escapeText(line));
+  }
+}
