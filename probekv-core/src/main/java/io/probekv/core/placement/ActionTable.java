@@ -8,9 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The replica moves and leadership transfers in progress, and the limits on starting more. */
 final class ActionTable {
+  private static final Logger LOG = LoggerFactory.getLogger(ActionTable.class);
   private static final int MAX_MOVES_PER_SENDER = 2;
 
   /** The cluster runs at most one move for this many servers. */
@@ -20,8 +23,8 @@ final class ActionTable {
   private static final long MOVE_TIMEOUT_MS = 30 * 60_000;
   private static final long TRANSFER_TIMEOUT_MS = 3_000;
 
-  /** A group is not balanced again for this many balance intervals. */
-  private static final int GROUP_COOLDOWN_INTERVALS = 5;
+  /** The budget of transfers holds this many seconds' worth. */
+  private static final int TRANSFER_BURST_SECONDS = 4;
 
   /**
    * A change of a group's voters. {@code receiverId} needs a snapshot, or is 0 if no server does.
@@ -39,6 +42,8 @@ final class ActionTable {
   private final Int2LongOpenHashMap cooldownEndMsByServer = new Int2LongOpenHashMap();
   private final Int2LongOpenHashMap cooldownEndMsByGroup = new Int2LongOpenHashMap();
   private int maxMoveCount = MIN_CLUSTER_MOVES;
+  private double transferBudget;
+  private double maxTransferBudget;
 
   ActionTable(Loop loop, ReportTable reports, PlacementSettings settings) {
     this.loop = loop;
@@ -62,6 +67,23 @@ final class ActionTable {
             < MAX_MOVES_PER_SENDER;
   }
 
+  boolean canStartTransfer() {
+    return transferBudget >= 1;
+  }
+
+  /** An urgent transfer may borrow from later seconds, so balancing cannot delay it. */
+  boolean canStartUrgentTransfer() {
+    return transferBudget >= 1 - maxTransferBudget;
+  }
+
+  void refillTransferBudget(int shardCount, long elapsedMs) {
+    double transfersPerSecond =
+        Math.max(1, shardCount * settings.balance().transferSharePerSecond());
+    maxTransferBudget = TRANSFER_BURST_SECONDS * transfersPerSecond;
+    transferBudget =
+        Math.min(maxTransferBudget, transferBudget + transfersPerSecond * elapsedMs / 1000);
+  }
+
   boolean isServerInCooldown(int serverId) {
     return loop.getMonotonicMs() < cooldownEndMsByServer.get(serverId);
   }
@@ -72,16 +94,22 @@ final class ActionTable {
 
   void startCooldown(int groupId, int fromServerId, int toServerId) {
     long nowMs = loop.getMonotonicMs();
-    cooldownEndMsByGroup.put(
-        groupId, nowMs + GROUP_COOLDOWN_INTERVALS * settings.balanceIntervalMs());
+    cooldownEndMsByGroup.put(groupId, nowMs + settings.balance().settlingMs());
     cooldownEndMsByServer.put(fromServerId, nowMs + settings.balanceIntervalMs());
     cooldownEndMsByServer.put(toServerId, nowMs + settings.balanceIntervalMs());
   }
 
   /**
    * Starts a move. If the leader is not in {@code targetReplicas}, the last of them succeeds it.
+   * {@code kind} is a metric's tag, and {@code reason} is logged.
    */
-  void startMove(ShardInfo group, List<Integer> targetReplicas, String reason) {
+  void startMove(ShardInfo group, List<Integer> targetReplicas, String kind, String reason) {
+    LOG.info(
+        "Moving group {} from servers {} to {}: {}",
+        group.id(),
+        group.replicas(),
+        targetReplicas,
+        reason);
     int receiverId =
         targetReplicas.stream().filter(id -> !group.replicas().contains(id)).findFirst().orElse(0);
     moves.put(
@@ -91,10 +119,17 @@ final class ActionTable {
             group.leaderHint(),
             receiverId,
             loop.getMonotonicMs() + MOVE_TIMEOUT_MS));
-    loop.getMeters().counter("probekv.placement.moves", "reason", reason).increment();
+    loop.getMeters().counter("probekv.placement.moves", "reason", kind).increment();
   }
 
-  void startTransfer(ShardInfo group, int targetServerId) {
+  void startTransfer(ShardInfo group, int targetServerId, String reason) {
+    LOG.info(
+        "Transferring the leadership of group {} from server {} to {}: {}",
+        group.id(),
+        group.leaderHint(),
+        targetServerId,
+        reason);
+    transferBudget--;
     transfers.put(
         group.id(),
         new Transfer(group.term(), targetServerId, loop.getMonotonicMs() + TRANSFER_TIMEOUT_MS));

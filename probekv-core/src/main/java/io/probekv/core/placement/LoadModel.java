@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * The load of each server and loop as it will be after the actions in progress, for one plan.
@@ -19,38 +18,7 @@ import java.util.stream.Stream;
  * which stands for stored data and lets an idle cluster balance too.
  */
 final class LoadModel {
-  /**
-   * What leading adds to a replica's weight, as a multiple of it: locks, reads and coordination.
-   */
-  private static final double LEADER_FACTOR = 2;
-
-  /** The weight of all slots, as a share of the cluster's commit rate. */
-  private static final double DATA_SHARE = 0.5;
-
-  /** Rates far below this many commits per second on each server are not worth a move. */
-  private static final double MIN_DATA_WEIGHT_PER_SERVER = 50;
-
-  /**
-   * The relative cost of a shard's commits above the median rate. They are a hot key's: batched,
-   * and coordinated elsewhere.
-   */
-  private static final double HOT_COMMIT_FACTOR = 0.25;
-
-  /** Fewer commits per second do not batch, whatever the median. */
-  private static final double MIN_HOT_RATE = 250;
-
-  /**
-   * A dominant shard has this many times the median rate: twice that of a typical server's replicas
-   * together.
-   */
-  private static final double DOMINANT_RATE_FACTOR = 24;
-
-  private static final double MIN_DOMINANT_RATE = 1000;
-
-  /** Shards with this many times the median rate are kept on different servers. */
-  private static final double SEPARATION_RATE_FACTOR = 4;
-
-  private static final double MIN_SEPARATION_RATE = 100;
+  /** Replicas with common peers share connections, and so packets. */
   private static final double COMMON_PEER_FACTOR = 0.9;
 
   private static final class ServerLoad {
@@ -70,28 +38,32 @@ final class LoadModel {
 
   private final ReportTable reports;
   private final ActionTable actions;
+  private final PlacementSettings.Balance settings;
   private final Map<Integer, ServerLoad> servers = new HashMap<>();
-  private final double weightPerSlot;
   private final double hotRate;
-  private final double dominantRate;
-  private final double separationRate;
+  private final double weightPerSlot;
+  private final double medianLoad;
 
-  LoadModel(ClusterMap map, ReportTable reports, ActionTable actions) {
+  LoadModel(
+      ClusterMap map,
+      ReportTable reports,
+      ActionTable actions,
+      PlacementSettings.Balance settings) {
     this.reports = reports;
     this.actions = actions;
+    this.settings = settings;
     double[] rates =
         map.shards().stream()
             .filter(shard -> reports.hasRate(shard.id()))
             .mapToDouble(this::getRate)
-            .sorted()
             .toArray();
-    double medianRate = rates.length == 0 ? 0 : rates[rates.length / 2];
-    hotRate = Math.max(MIN_HOT_RATE, medianRate);
-    dominantRate = Math.max(MIN_DOMINANT_RATE, DOMINANT_RATE_FACTOR * medianRate);
-    separationRate = Math.max(MIN_SEPARATION_RATE, SEPARATION_RATE_FACTOR * medianRate);
-    double totalRate = Arrays.stream(rates).map(this::computeRateWeight).sum();
+    hotRate =
+        Math.max(
+            settings.minRate(),
+            settings.hotRateFactor() * Statistics.computeMedian(Arrays.stream(rates)));
     weightPerSlot =
-        Math.max(totalRate * DATA_SHARE, MIN_DATA_WEIGHT_PER_SERVER * map.servers().size())
+        settings.dataWeightShare()
+            * Math.max(Arrays.stream(rates).sum(), settings.minRate() * map.servers().size())
             / Key.SLOT_COUNT;
     for (ShardInfo shard : map.shards()) {
       addShard(shard, 1);
@@ -99,6 +71,9 @@ final class LoadModel {
         getServer(serverId).shards.add(shard);
       }
     }
+    medianLoad =
+        Statistics.computeMedian(
+            servers.values().stream().mapToDouble(server -> computeMean(server.totalWeights)));
   }
 
   /**
@@ -118,18 +93,20 @@ final class LoadModel {
       int loopIndex = shard.id() % server.totalWeights.length;
       server.replicaWeights[loopIndex] += weight;
       server.totalWeights[loopIndex] +=
-          serverId == leaderId ? (1 + LEADER_FACTOR) * weight : weight;
+          serverId == leaderId ? (1 + settings.leaderWeight()) * weight : weight;
     }
   }
 
   double getReplicaWeight(ShardInfo shard) {
-    return computeRateWeight(reports.getCommitsPerSecond(shard.id()))
-        + weightPerSlot * shard.getSlotCount();
+    return getRate(shard) + weightPerSlot * shard.getSlotCount();
   }
 
-  private double computeRateWeight(double commitsPerSecond) {
-    return Math.min(commitsPerSecond, hotRate)
-        + HOT_COMMIT_FACTOR * Math.max(0, commitsPerSecond - hotRate);
+  private double getRate(ShardInfo shard) {
+    return reports.getCommitsPerSecond(shard.id());
+  }
+
+  private boolean isHot(ShardInfo shard) {
+    return getRate(shard) >= hotRate;
   }
 
   /** Returns the shards that had a replica planned on {@code serverId} when this plan started. */
@@ -137,60 +114,16 @@ final class LoadModel {
     return getServer(serverId).shards;
   }
 
-  /** Returns the shards that {@code serverId} is planned to lead, by descending rate. */
-  List<ShardInfo> listLedShards(int serverId) {
+  boolean hasHotNeighbour(int serverId, ShardInfo shard) {
+    return isHot(shard) && sumHotNeighbourRates(serverId, shard) > 0;
+  }
+
+  /** Returns the total rate of the hot shards on {@code serverId}, other than {@code shard}. */
+  private double sumHotNeighbourRates(int serverId, ShardInfo shard) {
     return getShards(serverId).stream()
-        .filter(shard -> actions.getPlannedLeader(shard) == serverId)
-        .sorted(Comparator.comparingDouble(this::getRate).reversed())
-        .toList();
-  }
-
-  double getRate(ShardInfo shard) {
-    return reports.getCommitsPerSecond(shard.id());
-  }
-
-  boolean needsSeparation(ShardInfo shard) {
-    return getRate(shard) >= separationRate;
-  }
-
-  /**
-   * Returns the total rate of the shards on {@code serverId}, other than {@code shard}, that need
-   * separation.
-   */
-  double sumHotNeighbourRates(int serverId, ShardInfo shard) {
-    return getShards(serverId).stream()
-        .filter(other -> other.id() != shard.id() && needsSeparation(other))
+        .filter(other -> other.id() != shard.id() && isHot(other))
         .mapToDouble(this::getRate)
         .sum();
-  }
-
-  boolean isDominant(ShardInfo shard) {
-    return getRate(shard) >= dominantRate;
-  }
-
-  boolean hasDominantReplica(int serverId) {
-    return getShards(serverId).stream().anyMatch(this::isDominant);
-  }
-
-  boolean leadsOtherDominantShard(int serverId, ShardInfo shard) {
-    return streamOtherDominantShards(serverId, shard).findAny().isPresent();
-  }
-
-  /**
-   * Returns whether the loop of {@code shard} on {@code serverId} leads another, dominant shard.
-   */
-  boolean isLoopReserved(int serverId, ShardInfo shard) {
-    return streamOtherDominantShards(serverId, shard)
-        .anyMatch(other -> (other.id() - shard.id()) % reports.getLoopCount(serverId) == 0);
-  }
-
-  private Stream<ShardInfo> streamOtherDominantShards(int leaderId, ShardInfo shard) {
-    return getShards(leaderId).stream()
-        .filter(
-            other ->
-                other.id() != shard.id()
-                    && isDominant(other)
-                    && actions.getPlannedLeader(other) == leaderId);
   }
 
   /** Returns the weight of the server's replicas per loop, without leaderships. */
@@ -198,28 +131,47 @@ final class LoadModel {
     return computeMean(getServer(serverId).replicaWeights);
   }
 
+  /** Returns the server's weight per loop, as a multiple of the median server's. */
+  double getLoadRatio(int serverId) {
+    return computeMean(getServer(serverId).totalWeights) / medianLoad;
+  }
+
+  /** Returns one loop's weight, as a multiple of the median server's weight per loop. */
+  double getLoadRatio(int serverId, int loopIndex) {
+    return getServer(serverId).totalWeights[loopIndex] / medianLoad;
+  }
+
   /**
    * Returns the fraction by which a transfer would lower the load that the shard's leader meets.
+   *
+   * <p>The shard itself may be what makes its loop costly, so it keeps that loop's cost factor.
    */
   double computeTransferGain(ShardInfo shard, int senderId, int receiverId) {
-    // A dominant shard makes any leader look slow.
-    double slowdownRatio =
-        isDominant(shard) ? 1 : reports.getSlowdown(receiverId) / reports.getSlowdown(senderId);
+    double senderFactor = reports.getCostFactor(senderId, shard);
+    double receiverFactor = reports.getCostFactor(receiverId, shard);
+    double addedWeight =
+        settings.leaderWeight()
+            * getReplicaWeight(shard)
+            * Math.max(1, senderFactor / receiverFactor);
     return 1
-        - slowdownRatio
-            * computeEffectiveLoad(
-                getServer(receiverId).totalWeights, shard, LEADER_FACTOR * getReplicaWeight(shard))
-            / computeEffectiveLoad(getServer(senderId).totalWeights, shard, 0);
+        - receiverFactor
+            * computeEffectiveLoad(getServer(receiverId).totalWeights, shard, addedWeight)
+            / (senderFactor * computeEffectiveLoad(getServer(senderId).totalWeights, shard, 0));
   }
 
   /**
    * Returns the fraction by which a move would lower the load that the replica meets. Leaderships
    * are left out: any replica may have to lead after a failure, and a failover should move no data.
+   * For a hot replica only other hot ones count, because cold ones can make room afterwards.
    */
   double computeMoveGain(ShardInfo shard, int senderId, int receiverId) {
-    return 1
-        - computeReceiverLoad(shard, receiverId)
-            / computeEffectiveLoad(getServer(senderId).replicaWeights, shard, 0);
+    double senderRate = isHot(shard) ? sumHotNeighbourRates(senderId, shard) : 0;
+    double receiverRate = isHot(shard) ? sumHotNeighbourRates(receiverId, shard) : 0;
+    return senderRate + receiverRate > 0
+        ? (senderRate - receiverRate) / (senderRate + getRate(shard))
+        : 1
+            - computeReceiverLoad(shard, receiverId)
+                / computeEffectiveLoad(getServer(senderId).replicaWeights, shard, 0);
   }
 
   /**
@@ -237,7 +189,7 @@ final class LoadModel {
   }
 
   private double computeReceiverLoad(ShardInfo shard, int receiverId) {
-    return reports.getSlowdown(receiverId)
+    return reports.getCostFactor(receiverId, shard)
         * computeEffectiveLoad(
             getServer(receiverId).replicaWeights, shard, getReplicaWeight(shard));
   }
@@ -256,11 +208,7 @@ final class LoadModel {
   }
 
   private static double computeMean(double[] loopWeights) {
-    double sum = 0;
-    for (double weight : loopWeights) {
-      sum += weight;
-    }
-    return sum / loopWeights.length;
+    return Arrays.stream(loopWeights).sum() / loopWeights.length;
   }
 
   private ServerLoad getServer(int serverId) {

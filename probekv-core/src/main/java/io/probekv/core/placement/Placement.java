@@ -15,6 +15,7 @@ import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ public final class Placement implements ReplicaListener {
   private final IntFunction<Placement> placementsByLoop;
   private final Consumer<ClusterMap> mapListener;
   private final MapRouter router;
+  private final LoopMeter meter;
   private @Nullable ServerPlacement server;
   private @Nullable ReplicaHost replicas;
   private @Nullable ReplicaAgent agent;
@@ -52,6 +54,7 @@ public final class Placement implements ReplicaListener {
     this.loop = loop;
     this.placementsByLoop = placementsByLoop;
     this.mapListener = mapListener;
+    meter = new LoopMeter(loop);
     router =
         new MapRouter(
             loop,
@@ -65,6 +68,14 @@ public final class Placement implements ReplicaListener {
 
   public ShardRouter getRouter() {
     return router;
+  }
+
+  /**
+   * Returns the slow servers according to the placement leader's last answer, or none unless this
+   * is loop 0.
+   */
+  public List<SlowServer> getSlowServers() {
+    return server == null ? List.of() : server.getClient().getSlowServers();
   }
 
   /** Opens the placement group's state machine, on loop 0. */
@@ -137,6 +148,11 @@ public final class Placement implements ReplicaListener {
     }
   }
 
+  @Override
+  public void onAppendAcknowledged(int peerId, long latencyMicros) {
+    meter.recordLatency(peerId, latencyMicros);
+  }
+
   private void scheduleScan() {
     if (!isScanScheduled) {
       isScanScheduled = true;
@@ -179,7 +195,8 @@ public final class Placement implements ReplicaListener {
       agent.removeIfOrphaned(status);
     }
     int loopIndex = loop.getLoopIndex();
-    runOnFirstLoop(first -> first.recordLocalGroups(loopIndex, observations, ledGroups));
+    PlacementMessage.LoopReport loopReport = meter.createReport(ledGroups);
+    runOnFirstLoop(first -> first.recordLocalGroups(loopIndex, observations, loopReport));
   }
 
   private void runOnFirstLoop(Consumer<ServerPlacement> task) {

@@ -6,8 +6,10 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
+import io.probekv.protocol.peer.PlacementMessage.LoopReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,13 +29,12 @@ final class PlacementClient {
   private final Loop loop;
   private final MapRouter router;
   private final ServerMap serverMap;
-  private final List<List<GroupReport>> groupsByLoop;
+  private final List<LoopReport> loopReports;
   private final long startMs;
-  private final UtilizationMeter utilization;
   private long nextReportMs;
   private int lastRecipientId;
   private int unansweredCount;
-  private int reportedBusyPercent;
+  private List<SlowServer> slowServers = List.of();
   private boolean isReportRequested = true;
   private boolean isStopping;
 
@@ -41,9 +42,10 @@ final class PlacementClient {
     this.loop = loop;
     this.router = router;
     this.serverMap = serverMap;
-    groupsByLoop = new ArrayList<>(Collections.nCopies(loop.getLoopCount(), List.of()));
+    loopReports =
+        new ArrayList<>(
+            Collections.nCopies(loop.getLoopCount(), new LoopReport(0, List.of(), List.of())));
     startMs = loop.getMonotonicMs();
-    utilization = new UtilizationMeter(startMs, loop.getBusyMs());
   }
 
   /**
@@ -54,10 +56,15 @@ final class PlacementClient {
         MIN_REPORT_INTERVAL_MS, map.servers().size() * 1000L / MAX_CLUSTER_REPORTS_PER_SECOND);
   }
 
-  void setLedGroups(int loopIndex, List<GroupReport> groups) {
+  List<SlowServer> getSlowServers() {
+    return slowServers;
+  }
+
+  void setLoopReport(int loopIndex, LoopReport report) {
     List<ShardInfo> previous =
-        groupsByLoop.set(loopIndex, groups).stream().map(GroupReport::group).toList();
-    isReportRequested |= groups.stream().anyMatch(report -> !previous.contains(report.group()));
+        loopReports.set(loopIndex, report).ledGroups().stream().map(GroupReport::group).toList();
+    isReportRequested |=
+        report.ledGroups().stream().anyMatch(led -> !previous.contains(led.group()));
   }
 
   void requestReport() {
@@ -70,8 +77,6 @@ final class PlacementClient {
   }
 
   void tick() {
-    utilization.recordSample(loop.getMonotonicMs(), loop.getBusyMs());
-    isReportRequested |= utilization.hasRisenSince(reportedBusyPercent);
     if (loop.getMonotonicMs() >= nextReportMs || (isReportRequested && unansweredCount == 0)) {
       if (unansweredCount > 0) {
         router.suspectPlacementLeader(lastRecipientId);
@@ -83,18 +88,11 @@ final class PlacementClient {
   private void sendReport() {
     ClusterMap map = serverMap.getMap();
     long nowMs = loop.getMonotonicMs();
-
-    reportedBusyPercent = utilization.getBusyPercent();
     lastRecipientId = router.getLeader(PLACEMENT_GROUP_ID);
     loop.send(
         lastRecipientId,
         new PlacementMessage.ServerReport(
-            map.version(),
-            loop.getLoopCount(),
-            nowMs - startMs,
-            reportedBusyPercent,
-            isStopping,
-            groupsByLoop.stream().flatMap(List::stream).toList()));
+            map.version(), nowMs - startMs, isStopping, List.copyOf(loopReports)));
     isReportRequested = false;
     unansweredCount++;
     nextReportMs =
@@ -110,6 +108,7 @@ final class PlacementClient {
   void handleAccepted(int from, PlacementMessage.ReportAccepted accepted) {
     serverMap.applyDeltas(accepted.deltas());
     router.recordLeader(PLACEMENT_GROUP_ID, from);
+    slowServers = accepted.slowServers();
     unansweredCount = 0;
     long intervalMs = getReportIntervalMs(serverMap.getMap());
     nextReportMs =

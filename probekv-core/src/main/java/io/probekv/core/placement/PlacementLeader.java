@@ -32,10 +32,11 @@ final class PlacementLeader {
   private final PlacementSettings settings;
   private final ReportTable reports;
   private final ActionTable actions;
+  private final LoadPlanner loadPlanner;
   private final SplitPlanner splitPlanner;
   private final Map<Integer, ShardInfo> unrecordedGroups = new TreeMap<>();
   private final Map<Integer, Long> deletionMsByServer = new TreeMap<>();
-  private long nextPlanMs;
+  private long lastPlanMs;
 
   PlacementLeader(Loop loop, PlacementGroup group, PlacementSettings settings) {
     this.loop = loop;
@@ -43,6 +44,8 @@ final class PlacementLeader {
     this.settings = settings;
     reports = new ReportTable(loop, settings);
     actions = new ActionTable(loop, reports, settings);
+    loadPlanner = new LoadPlanner(loop, reports, actions, settings);
+    lastPlanMs = loop.getMonotonicMs();
     splitPlanner = new SplitPlanner(loop, group, reports, actions);
   }
 
@@ -52,7 +55,7 @@ final class PlacementLeader {
       return;
     }
     reports.recordReport(from, report);
-    for (GroupReport groupReport : report.groups()) {
+    for (GroupReport groupReport : report.listGroups()) {
       ShardInfo observed = groupReport.group();
       if (map.isChangedBy(observed)) {
         unrecordedGroups.merge(observed.id(), observed, ShardInfo::mergeWith);
@@ -62,7 +65,9 @@ final class PlacementLeader {
     if (deltas == null) {
       loop.send(from, new FullMap(map));
     }
-    loop.send(from, new ReportAccepted(deltas == null ? List.of() : deltas));
+    loop.send(
+        from,
+        new ReportAccepted(deltas == null ? List.of() : deltas, loadPlanner.getSlowServers()));
   }
 
   void handleRequest(int from, ForwardedRequest forwarded) {
@@ -171,18 +176,23 @@ final class PlacementLeader {
     ClusterMap map = indexedMap.getMap();
     reports.updateLiveness(map);
     actions.retireActions(indexedMap);
-    if (loop.getMonotonicMs() >= nextPlanMs) {
-      // A plan takes time proportional to the cluster's size, so its share of the loop is constant.
-      nextPlanMs = loop.getMonotonicMs() + map.servers().size();
-      LoadModel load = new LoadModel(map, reports, actions);
-      new RepairPlanner(map, reports, actions, load).planRepairs();
-      if (settings.isBalancingEnabled()) {
-        new SheddingPlanner(map, reports, actions, load).planShedding();
-        splitPlanner.planGrowthSplits();
-        new BalancePlanner(map, reports, actions, load).planBalance();
-      }
+    long elapsedMs = loop.getMonotonicMs() - lastPlanMs;
+    // A plan takes time proportional to the cluster's size, so its share of the loop is constant.
+    if (elapsedMs >= map.servers().size()) {
+      lastPlanMs += elapsedMs;
+      // Reports say nothing about a time in which this leader did not run.
+      planActions(map, Math.min(elapsedMs, PlacementClient.getReportIntervalMs(map)));
     }
     actions.sendDirectives(indexedMap);
     splitPlanner.sendDirectives();
+  }
+
+  private void planActions(ClusterMap map, long elapsedMs) {
+    LoadModel load = new LoadModel(map, reports, actions, settings.balance());
+    new RepairPlanner(map, reports, actions, load).planRepairs();
+    if (settings.isBalancingEnabled()) {
+      splitPlanner.planGrowthSplits();
+    }
+    loadPlanner.planActions(map, load, elapsedMs);
   }
 }

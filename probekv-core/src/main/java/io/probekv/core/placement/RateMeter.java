@@ -6,7 +6,6 @@ import java.util.function.LongSupplier;
 final class RateMeter {
   static final long UNKNOWN_RATE = -1;
   private static final long WINDOW_MS = 2000;
-  private static final long FIRST_ESTIMATE_MS = 500;
 
   private long windowStartMs;
   private long windowStartCount;
@@ -17,18 +16,13 @@ final class RateMeter {
     windowStartCount = count;
   }
 
-  /**
-   * Returns the rate in the last complete window. Late in the first window it returns a lower
-   * bound, which identifies a very hot shard soon after an election.
-   */
+  /** Returns the rate in the last complete window, or {@link #UNKNOWN_RATE} during the first. */
   long measureRate(long nowMs, LongSupplier counter) {
     if (nowMs - windowStartMs >= WINDOW_MS) {
       long count = counter.getAsLong();
       ratePerSecond = Math.max(0, count - windowStartCount) * 1000 / (nowMs - windowStartMs);
       windowStartMs = nowMs;
       windowStartCount = count;
-    } else if (ratePerSecond == UNKNOWN_RATE && nowMs - windowStartMs >= FIRST_ESTIMATE_MS) {
-      return Math.max(0, counter.getAsLong() - windowStartCount) * 1000 / WINDOW_MS;
     }
     return ratePerSecond;
   }

@@ -93,8 +93,17 @@ final class RepairPlanner {
         Math.min(ClusterMap.REPLICATION_FACTOR, group.replicas().size()) - target.size();
     target.addAll(0, unreplaced.subList(0, Math.max(0, missingCount)));
     if (!ActionTable.hasOnlyVoters(group, target)) {
-      load.applyAction(group, () -> actions.startMove(group, target, "repair"));
+      load.applyAction(
+          group, () -> actions.startMove(group, target, "repair", describeDefect(group)));
     }
+  }
+
+  private String describeDefect(ShardInfo group) {
+    return group.replicas().stream()
+        .filter(id -> !reports.canKeepReplicas(id))
+        .findFirst()
+        .map(id -> "server " + id + (reports.isUp(id) ? " is leaving" : " is down"))
+        .orElse("its members are too few, too many or in too few zones");
   }
 
   private boolean canAddReplica(List<Integer> replicas, int serverId) {

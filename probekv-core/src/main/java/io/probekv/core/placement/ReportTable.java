@@ -6,47 +6,31 @@ import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
+import io.probekv.protocol.peer.PlacementMessage.LoopReport;
 import io.probekv.protocol.peer.PlacementMessage.ServerReport;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the placement leader knows from reports: which servers run, and each group's health and
- * rate.
+ * What the placement leader knows from reports: which servers run, what load costs on their loops,
+ * and each group's health and rate.
  */
 final class ReportTable {
   private static final int MISSED_REPORT_LIMIT = 3;
 
-  /** The weight of a new sample in a group's moving average of commits per second. */
-  private static final double RISING_RATE_WEIGHT = 0.25;
-
   /**
-   * The average falls slowly, so that a pause in traffic does not move replicas back next to hot
-   * shards.
+   * A group's average rate falls this many times more slowly than it rises, so that a pause in
+   * traffic does not move replicas back next to hot shards.
    */
-  private static final double FALLING_RATE_WEIGHT = 0.01;
+  private static final int RATE_DECAY_FACTOR = 25;
 
-  /** The assumed share of a loop that one leadership takes, until reports show its effect. */
-  private static final int LEADERSHIP_PERCENT = 8;
-
-  private static final long UTILIZATION_LAG_MS = 1000;
-
-  /** After a rise of the whole cluster's load, the other servers report theirs within this time. */
-  private static final long MIN_SATURATED_MS = 400;
-
-  /** A saturated leader limits a shard that commits less than this share of its average rate. */
-  private static final double LIMITED_RATE_SHARE = 0.75;
-
-  /** Longer than a failover lowers the measured rate. */
-  private static final long MIN_LIMITED_MS = 2500;
-
-  /** How long a server that was too slow for a dominant shard is not given one again. */
-  private static final long SLOW_LEADER_EXCLUSION_MS = 10 * 60_000;
+  /** Added to both sides of a ratio of utilizations, whose noise is large when loops are idle. */
+  private static final int BASE_BUSY_PERCENT = 10;
 
   private static final class ServerEntry {
     @Nullable ServerReport report;
@@ -55,29 +39,25 @@ final class ReportTable {
     /** The start of the silence that counts toward a rebuild. */
     long silentSinceMs;
 
+    /** The first report since the server was last down, as this placement leader saw it. */
+    long upSinceMs;
+
+    long settlingUntilMs;
     boolean isUp;
     boolean isActive;
 
-    /** The reported utilization, or the expected one until a report reflects recent shedding. */
-    int busyPercent;
-
-    long saturatedSinceMs = Long.MAX_VALUE;
-
-    long lastTransferMs;
-    long slowLeaderUntilMs;
-    final SlowdownEstimate slowdown = new SlowdownEstimate();
+    /** By loop, the average ratio of its utilization to the one that its load explains. */
+    double[] costRatios = {1};
   }
 
   private static final class GroupEntry {
     long term;
     int slotCount;
     List<Integer> currentVoters = List.of();
+    int leaderId;
     double commitsPerSecond = -1;
-
-    /** How long the reports of this term have shown a saturated leader and a low rate. */
-    long limitedMs;
-
-    long limitedSinceMs = Long.MAX_VALUE;
+    long rateUpdateMs;
+    long firstRateMs = Long.MAX_VALUE;
 
     /** Lowers the average after a split. It falls so slowly that the parent would look hot. */
     void recordSlotCount(int reportedCount) {
@@ -87,17 +67,19 @@ final class ReportTable {
       slotCount = reportedCount;
     }
 
-    void recordRate(long sample) {
-      double weight = sample > commitsPerSecond ? RISING_RATE_WEIGHT : FALLING_RATE_WEIGHT;
+    void recordRate(long sample, long nowMs, long riseTimeMs) {
+      firstRateMs = Math.min(firstRateMs, nowMs);
+      // A young average is a plain mean, so that it does not keep the noise of its first sample.
+      long timeConstantMs =
+          Math.min(
+              nowMs - firstRateMs,
+              sample > commitsPerSecond ? riseTimeMs : RATE_DECAY_FACTOR * riseTimeMs);
       commitsPerSecond =
           commitsPerSecond < 0
               ? (double) sample
-              : commitsPerSecond + weight * (sample - commitsPerSecond);
-    }
-
-    void recordLimitation(boolean isLimited, long nowMs) {
-      limitedSinceMs = isLimited ? Math.min(limitedSinceMs, nowMs) : Long.MAX_VALUE;
-      limitedMs = isLimited ? nowMs - limitedSinceMs : 0;
+              : Statistics.updateAverage(
+                  commitsPerSecond, (double) sample, nowMs - rateUpdateMs, timeConstantMs);
+      rateUpdateMs = nowMs;
     }
   }
 
@@ -105,7 +87,6 @@ final class ReportTable {
   private final PlacementSettings settings;
   private final Map<Integer, ServerEntry> servers = new HashMap<>();
   private final Map<Integer, GroupEntry> groups = new HashMap<>();
-  private int medianBusyPercent = 100;
 
   ReportTable(Loop loop, PlacementSettings settings) {
     this.loop = loop;
@@ -118,80 +99,37 @@ final class ReportTable {
 
   void recordReport(int serverId, ServerReport report) {
     ServerEntry server = getServer(serverId);
-    if (server.isUp) {
-      server.slowdown.recordUtilization(
-          report.busyPercent(), medianBusyPercent, loop.getMonotonicMs() - server.reportMs);
-    }
     server.report = report;
     server.reportMs = loop.getMonotonicMs();
     server.silentSinceMs = server.reportMs;
-    if (server.reportMs - server.lastTransferMs >= UTILIZATION_LAG_MS) {
-      server.busyPercent = report.busyPercent();
-      server.saturatedSinceMs =
-          report.busyPercent() >= UtilizationMeter.SATURATED_PERCENT
-              ? Math.min(server.saturatedSinceMs, server.reportMs)
-              : Long.MAX_VALUE;
+    if (!server.isUp) {
+      server.upSinceMs = server.reportMs;
     }
-    for (GroupReport groupReport : report.groups()) {
-      recordGroup(groupReport, report.busyPercent());
+    if (server.costRatios.length != report.loops().size()) {
+      server.costRatios = new double[report.loops().size()];
+      Arrays.fill(server.costRatios, 1);
     }
+    report.listGroups().forEach(this::recordGroup);
   }
 
-  private void recordGroup(GroupReport report, int leaderBusyPercent) {
-    GroupEntry group = getGroup(report.group().id());
-    if (report.group().term() < group.term) {
+  private void recordGroup(GroupReport report) {
+    ShardInfo info = report.group();
+    GroupEntry group = getGroup(info.id());
+    if (info.term() < group.term) {
       return;
     }
-    group.recordSlotCount(report.group().getSlotCount());
-    long sample = report.commitsPerSecond();
-    group.recordLimitation(
-        report.group().term() == group.term
-            && leaderBusyPercent >= UtilizationMeter.SATURATED_PERCENT
-            && sample < LIMITED_RATE_SHARE * group.commitsPerSecond,
-        loop.getMonotonicMs());
-    group.term = report.group().term();
-    group.currentVoters = report.currentVoters();
-    if (sample != RateMeter.UNKNOWN_RATE) {
-      group.recordRate(sample);
+    long nowMs = loop.getMonotonicMs();
+    if (group.leaderId != 0 && group.leaderId != info.leaderHint()) {
+      getServer(group.leaderId).settlingUntilMs = nowMs + settings.balance().settlingMs();
+      getServer(info.leaderHint()).settlingUntilMs = nowMs + settings.balance().settlingMs();
     }
-  }
-
-  /**
-   * Returns the utilization of the server's loop 0, with the expected effect of recent shedding.
-   */
-  int getBusyPercent(int serverId) {
-    return getServer(serverId).busyPercent;
-  }
-
-  boolean isSaturated(int serverId) {
-    ServerEntry server = getServer(serverId);
-    return server.busyPercent >= UtilizationMeter.SATURATED_PERCENT
-        && loop.getMonotonicMs() - server.saturatedSinceMs >= MIN_SATURATED_MS;
-  }
-
-  void anticipateTransfer(int senderId, int receiverId) {
-    ServerEntry sender = getServer(senderId);
-    ServerEntry receiver = getServer(receiverId);
-    sender.busyPercent -= LEADERSHIP_PERCENT;
-    receiver.busyPercent += LEADERSHIP_PERCENT;
-    sender.lastTransferMs = loop.getMonotonicMs();
-    receiver.lastTransferMs = sender.lastTransferMs;
-  }
-
-  /**
-   * Returns whether the group's leader stays saturated although it commits less than the group used
-   * to.
-   */
-  boolean isLimitedByLeader(int groupId) {
-    return getGroup(groupId).limitedMs >= MIN_LIMITED_MS;
-  }
-
-  void markSlowLeader(int serverId) {
-    getServer(serverId).slowLeaderUntilMs = loop.getMonotonicMs() + SLOW_LEADER_EXCLUSION_MS;
-  }
-
-  boolean canLeadDominantShard(int serverId) {
-    return loop.getMonotonicMs() >= getServer(serverId).slowLeaderUntilMs;
+    group.recordSlotCount(info.getSlotCount());
+    group.term = info.term();
+    group.leaderId = info.leaderHint();
+    group.currentVoters = report.currentVoters();
+    if (report.commitsPerSecond() != RateMeter.UNKNOWN_RATE) {
+      group.recordRate(report.commitsPerSecond(), nowMs, settings.balance().settlingMs() / 3);
+    }
   }
 
   /**
@@ -217,25 +155,57 @@ final class ReportTable {
         zone.forEach(server -> server.silentSinceMs = nowMs);
       }
     }
-    updateMedianUtilization();
   }
 
-  private void updateMedianUtilization() {
-    int[] busyPercents =
-        servers.values().stream()
-            .filter(server -> server.isUp)
-            .mapToInt(server -> Objects.requireNonNull(server.report).busyPercent())
-            .sorted()
-            .toArray();
-    medianBusyPercent = busyPercents.length == 0 ? 100 : busyPercents[busyPercents.length / 2];
+  /**
+   * Compares each loop's utilization with the median. Batching makes utilization grow more slowly
+   * than load, so a loop with less load is expected to cost more for each unit.
+   */
+  void updateCostFactors(LoadModel load, long elapsedMs) {
+    double medianPercent =
+        Statistics.computeMedian(
+            servers.keySet().stream()
+                .filter(this::isUp)
+                .mapToDouble(
+                    id ->
+                        getLoopReports(id).stream()
+                            .mapToInt(LoopReport::busyPercent)
+                            .average()
+                            .orElse(0)));
+    servers.forEach(
+        (serverId, server) -> {
+          List<LoopReport> loops = getLoopReports(serverId);
+          for (int index = 0; index < loops.size(); index++) {
+            double loadRatio = load.getLoadRatio(serverId, index);
+            double expectedPercent = medianPercent * Math.max(loadRatio, Math.sqrt(loadRatio));
+            double ratio =
+                (loops.get(index).busyPercent() + BASE_BUSY_PERCENT)
+                    / (expectedPercent + BASE_BUSY_PERCENT);
+            server.costRatios[index] =
+                Statistics.updateAverage(
+                    server.costRatios[index], ratio, elapsedMs, settings.balance().settlingMs());
+          }
+        });
   }
 
-  double getSlowdown(int serverId) {
-    return getServer(serverId).slowdown.getFactor();
+  /**
+   * Returns how many times more than usual a unit of load costs on the shard's loop, for example
+   * because of reads or a slower machine. An excess within the planner's margin does not count.
+   */
+  double getCostFactor(int serverId, ShardInfo shard) {
+    double[] ratios = getServer(serverId).costRatios;
+    return Math.max(1, ratios[shard.id() % ratios.length] * (1 - settings.balance().minGain()));
   }
 
-  void recordShedLeadership(int serverId) {
-    getServer(serverId).slowdown.recordShedLeadership();
+  /** Returns whether the server has recently gained or lost a leadership. */
+  boolean isSettling(int serverId) {
+    return loop.getMonotonicMs() < getServer(serverId).settlingUntilMs;
+  }
+
+  /** Returns the latest measurements by loop, or none if the server is down. */
+  List<LoopReport> getLoopReports(int serverId) {
+    ServerEntry server = getServer(serverId);
+    return server.isUp && server.report != null ? server.report.loops() : List.of();
   }
 
   boolean isUp(int serverId) {
@@ -257,20 +227,15 @@ final class ReportTable {
 
   /** Returns whether the server may receive leaders and replicas for load balancing. */
   boolean isWarmedUp(int serverId) {
-    ServerReport report = getServer(serverId).report;
+    ServerEntry server = getServer(serverId);
     return canReceiveReplicas(serverId)
-        && report != null
-        && report.uptimeMs() >= settings.warmUpMs();
+        && server.report != null
+        && Math.min(server.report.uptimeMs(), loop.getMonotonicMs() - server.upSinceMs)
+            >= settings.warmUpMs();
   }
 
   int getLoopCount(int serverId) {
-    ServerReport report = getServer(serverId).report;
-    return report == null ? 1 : report.loopCount();
-  }
-
-  /** Servers report the utilization of loop 0 only. */
-  boolean isOnMeasuredLoop(ShardInfo shard, int serverId) {
-    return shard.id() % getLoopCount(serverId) == 0;
+    return getServer(serverId).costRatios.length;
   }
 
   boolean hasRate(int groupId) {

@@ -7,7 +7,7 @@ import io.probekv.core.storage.Store;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage;
-import io.probekv.protocol.peer.PlacementMessage.GroupReport;
+import io.probekv.protocol.peer.PlacementMessage.LoopReport;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +45,9 @@ final class ServerPlacement {
     return forwarder;
   }
 
-  void recordLocalGroups(int loopIndex, List<ShardInfo> observations, List<GroupReport> ledGroups) {
+  void recordLocalGroups(int loopIndex, List<ShardInfo> observations, LoopReport report) {
     serverMap.mergeGroups(observations);
-    client.setLedGroups(loopIndex, ledGroups);
+    client.setLoopReport(loopIndex, report);
   }
 
   void tick() {

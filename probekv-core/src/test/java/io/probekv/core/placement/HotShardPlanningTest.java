@@ -2,10 +2,9 @@ package io.probekv.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.protocol.peer.PlacementMessage;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class HotShardPlanningTest {
@@ -26,10 +25,10 @@ class HotShardPlanningTest {
   }
 
   @Test
-  void dominantShardKeepsItsSaturatedLeaderAndLosesItsNeighbours() {
+  void hottestShardKeepsItsSaturatedLeaderAndLosesItsNeighbours() {
     int leaderId = fixture.getShard(1).leaderHint();
     fixture.ratesByShard.put(1, 12_000L);
-    fixture.busyPercentByServer = serverId -> serverId == leaderId ? 99 : 40;
+    fixture.busyPercentByLoop = (serverId, loopIndex) -> serverId == leaderId ? 99 : 40;
     for (int second = 0; second < 300; second++) {
       fixture.runForSeconds(1);
       assertThat(fixture.getShard(1).leaderHint()).isEqualTo(leaderId);
@@ -40,18 +39,15 @@ class HotShardPlanningTest {
   }
 
   @Test
-  void dominantLeadershipLeavesEachSlowServerOnceAndDoesNotReturn() {
+  void hotLeadershipLeavesASlowServer() {
     fixture.ratesByShard.put(1, 12_000L);
     fixture.runForSeconds(60);
+    int leaderId = fixture.getShard(1).leaderHint();
+    fixture.delayServers(Set.of(leaderId), 200);
+    fixture.runForSeconds(5);
+    assertThat(fixture.getShard(1).leaderHint()).isNotEqualTo(leaderId);
     fixture.directives.clear();
-    List<Integer> followerIds = new ArrayList<>(fixture.getShard(1).replicas());
-    followerIds.remove(Integer.valueOf(fixture.getShard(1).leaderHint()));
-    fixture.ratesByShard.put(1, 6_000L);
-    fixture.busyPercentByServer =
-        serverId -> serverId == fixture.getShard(1).leaderHint() ? 100 : 40;
     fixture.runForSeconds(1200);
-    assertThat(fixture.directives)
-        .map(directive -> ((PlacementMessage.TransferLeader) directive).targetServerId())
-        .containsExactlyInAnyOrderElementsOf(followerIds);
+    assertThat(fixture.directives).isEmpty();
   }
 }

@@ -6,13 +6,15 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.PlacementMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
+import java.util.Set;
+import java.util.function.IntBinaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -22,15 +24,24 @@ import java.util.stream.IntStream;
  */
 final class PlannerFixture implements Loop {
   private static final long COLD_RATE = 40;
-  private static final int NORMAL_BUSY_PERCENT = 40;
+  static final int NORMAL_BUSY_PERCENT = 40;
+  static final int NORMAL_LATENCY_MS = 5;
 
   final Map<Integer, Long> ratesByShard = new HashMap<>();
-  IntUnaryOperator busyPercentByServer = serverId -> NORMAL_BUSY_PERCENT;
   final List<PeerMessage> directives = new ArrayList<>();
+  int loopCount = 1;
+
+  /** Takes a server id and a loop index. */
+  IntBinaryOperator busyPercentByLoop = (serverId, loopIndex) -> NORMAL_BUSY_PERCENT;
+
+  /** Takes the ids of the leader and the follower. */
+  IntBinaryOperator latencyMsByLink = (leaderId, followerId) -> NORMAL_LATENCY_MS;
 
   private final MeterRegistry meters = new SimpleMeterRegistry();
-  private final ReportTable reports = new ReportTable(this, PlacementSettings.DEFAULT);
-  private final ActionTable actions = new ActionTable(this, reports, PlacementSettings.DEFAULT);
+  private final PlacementSettings settings = PlacementSettings.DEFAULT;
+  private final ReportTable reports = new ReportTable(this, settings);
+  private final ActionTable actions = new ActionTable(this, reports, settings);
+  private final LoadPlanner planner = new LoadPlanner(this, reports, actions, settings);
   private ClusterMap map;
   private long nowMs = 60_000;
 
@@ -53,6 +64,28 @@ final class PlannerFixture implements Loop {
         .toList();
   }
 
+  List<ShardInfo> listLedShards(int serverId) {
+    return map.shards().stream().filter(shard -> shard.leaderHint() == serverId).toList();
+  }
+
+  List<Integer> listSlowServerIds() {
+    return planner.getSlowServers().stream().map(SlowServer::serverId).toList();
+  }
+
+  /** Adds {@code delayMs} to every round trip from or to one of {@code serverIds}. */
+  void delayServers(Set<Integer> serverIds, int delayMs) {
+    latencyMsByLink =
+        (leaderId, followerId) ->
+            NORMAL_LATENCY_MS
+                + (serverIds.contains(leaderId) ? delayMs : 0)
+                + (serverIds.contains(followerId) ? delayMs : 0);
+  }
+
+  /** Makes {@code leaderId} the leader, as an election would. */
+  void electLeader(ShardInfo shard, int leaderId) {
+    updateShard(shard, shard.replicas(), leaderId);
+  }
+
   void runForSeconds(int seconds) {
     for (int second = 0; second < seconds; second++) {
       nowMs += 1000;
@@ -60,26 +93,46 @@ final class PlannerFixture implements Loop {
       reports.updateLiveness(map);
       actions.retireActions(new IndexedMap(map));
       ClusterMap plannedMap = map;
-      LoadModel load = new LoadModel(plannedMap, reports, actions);
-      new SheddingPlanner(plannedMap, reports, actions, load).planShedding();
-      new BalancePlanner(plannedMap, reports, actions, load).planBalance();
+      LoadModel load = new LoadModel(plannedMap, reports, actions, settings.balance());
+      planner.planActions(plannedMap, load, 1000);
       actions.sendDirectives(new IndexedMap(plannedMap));
     }
   }
 
   private void recordReport(int serverId) {
-    List<PlacementMessage.GroupReport> groups =
-        map.shards().stream()
-            .filter(shard -> shard.leaderHint() == serverId)
+    reports.recordReport(
+        serverId,
+        new PlacementMessage.ServerReport(
+            map.version(),
+            nowMs,
+            false,
+            IntStream.range(0, loopCount)
+                .mapToObj(index -> createLoopReport(serverId, index))
+                .toList()));
+  }
+
+  private PlacementMessage.LoopReport createLoopReport(int serverId, int loopIndex) {
+    List<ShardInfo> shards =
+        listLedShards(serverId).stream()
+            .filter(shard -> shard.id() % loopCount == loopIndex)
+            .toList();
+    return new PlacementMessage.LoopReport(
+        busyPercentByLoop.applyAsInt(serverId, loopIndex),
+        shards.stream()
+            .flatMap(shard -> shard.replicas().stream())
+            .filter(id -> id != serverId)
+            .distinct()
+            .map(
+                id ->
+                    new PlacementMessage.PeerLatency(
+                        id, 1000L * latencyMsByLink.applyAsInt(serverId, id)))
+            .toList(),
+        shards.stream()
             .map(
                 shard ->
                     new PlacementMessage.GroupReport(
                         shard, ratesByShard.getOrDefault(shard.id(), COLD_RATE), shard.replicas()))
-            .toList();
-    reports.recordReport(
-        serverId,
-        new PlacementMessage.ServerReport(
-            map.version(), 1, nowMs, busyPercentByServer.applyAsInt(serverId), false, groups));
+            .toList());
   }
 
   @Override
@@ -90,7 +143,10 @@ final class PlannerFixture implements Loop {
         message instanceof PlacementMessage.Reconfigure change
             ? change.targetReplicas()
             : shard.replicas();
-    int leaderId = actions.getPlannedLeader(shard);
+    updateShard(shard, replicas, actions.getPlannedLeader(shard));
+  }
+
+  private void updateShard(ShardInfo shard, List<Integer> replicas, int leaderId) {
     map =
         map.mergeGroups(
             List.of(
@@ -102,7 +158,7 @@ final class PlannerFixture implements Loop {
                     leaderId,
                     List.of(),
                     shard.configVersion() + 1,
-                    shard.term() + (leaderId == serverId ? 0 : 1))));
+                    shard.term() + (leaderId == shard.leaderHint() ? 0 : 1))));
   }
 
   @Override

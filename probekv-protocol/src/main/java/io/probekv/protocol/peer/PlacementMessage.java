@@ -5,6 +5,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
@@ -42,26 +43,33 @@ public sealed interface PlacementMessage extends PeerMessage {
   record GroupReport(ShardInfo group, long commitsPerSecond, List<Integer> currentVoters) {}
 
   /**
-   * A server's heartbeat to the placement leader, with the groups that it leads.
-   *
-   * @param busyPercent the recent share of time that its first loop spent in turns
+   * How long {@code serverId} took to confirm appends as durable. It is a root mean square, so that
+   * rare long delays count.
    */
+  record PeerLatency(int serverId, long latencyMicros) {}
+
+  /**
+   * One loop's recent share of time in turns, its followers' latencies and the groups that it
+   * leads.
+   */
+  record LoopReport(int busyPercent, List<PeerLatency> latencies, List<GroupReport> ledGroups) {}
+
+  /** A server's heartbeat to the placement leader. */
   @Tag(164)
-  record ServerReport(
-      long knownVersion,
-      int loopCount,
-      long uptimeMs,
-      int busyPercent,
-      boolean isStopping,
-      List<GroupReport> groups)
-      implements PlacementMessage {}
+  record ServerReport(long knownVersion, long uptimeMs, boolean isStopping, List<LoopReport> loops)
+      implements PlacementMessage {
+    public List<GroupReport> listGroups() {
+      return loops.stream().flatMap(loop -> loop.ledGroups().stream()).toList();
+    }
+  }
 
   /**
    * The placement leader's answer to a {@link ServerReport}, with the changes that the server
    * lacks.
    */
   @Tag(165)
-  record ReportAccepted(List<MapDelta> deltas) implements PlacementMessage {}
+  record ReportAccepted(List<MapDelta> deltas, List<SlowServer> slowServers)
+      implements PlacementMessage {}
 
   /** The sender does not lead the placement group, and knows this about it. */
   @Tag(166)

@@ -1,0 +1,90 @@
+package io.probekv.core.placement;
+
+import static io.probekv.core.placement.PlannerFixture.NORMAL_BUSY_PERCENT;
+import static io.probekv.core.placement.PlannerFixture.NORMAL_LATENCY_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class SlowServerPlanningTest {
+  private static PlannerFixture startFixture(int serverCount) {
+    PlannerFixture fixture = new PlannerFixture(serverCount);
+    fixture.runForSeconds(15);
+    fixture.directives.clear();
+    return fixture;
+  }
+
+  @Test
+  void fiveDelayedServersOf399AreEvacuatedAndTheirPeersAreNotBlamed() {
+    PlannerFixture fixture = startFixture(399);
+    Set<Integer> serverIds = Set.of(2, 40, 44, 210, 399);
+    fixture.delayServers(serverIds, 40);
+    fixture.runForSeconds(3);
+    assertThat(fixture.listSlowServerIds()).containsExactlyInAnyOrderElementsOf(serverIds);
+    assertThat(serverIds).flatMap(fixture::listLedShards).isEmpty();
+  }
+
+  @Test
+  void twoSlowDisksOfOneShardLeaveItsThirdServerAsLeader() {
+    PlannerFixture fixture = startFixture(18);
+    fixture.latencyMsByLink = (leaderId, followerId) -> followerId <= 2 ? 200 : NORMAL_LATENCY_MS;
+    fixture.runForSeconds(60);
+    assertThat(fixture.listSlowServerIds()).containsExactly(1, 2);
+    assertThat(fixture.listLedShards(1)).isEmpty();
+    assertThat(fixture.listLedShards(2)).isEmpty();
+  }
+
+  @Test
+  void uniformOverloadEvacuatesNoServer() {
+    PlannerFixture fixture = startFixture(18);
+    fixture.latencyMsByLink = (leaderId, followerId) -> 200 + 10 * followerId;
+    fixture.busyPercentByLoop = (serverId, loopIndex) -> 100;
+    fixture.runForSeconds(300);
+    assertThat(fixture.listSlowServerIds()).isEmpty();
+    assertThat(fixture.directives).isEmpty();
+  }
+
+  @Test
+  void distantZoneIsNotSlow() {
+    PlannerFixture fixture = startFixture(18);
+    fixture.delayServers(Set.of(3, 6, 9, 12, 15, 18), 50);
+    fixture.runForSeconds(300);
+    assertThat(fixture.listSlowServerIds()).isEmpty();
+    assertThat(fixture.directives).isEmpty();
+  }
+
+  @Test
+  void delayOfTwoSecondsMovesNothing() {
+    PlannerFixture fixture = startFixture(18);
+    fixture.delayServers(Set.of(2), 500);
+    fixture.runForSeconds(2);
+    fixture.delayServers(Set.of(), 0);
+    fixture.runForSeconds(30);
+    assertThat(fixture.directives).isEmpty();
+  }
+
+  @Test
+  void serverThatIsSlowOnlyAsLeaderIsTriedEverMoreRarely() {
+    PlannerFixture fixture = startFixture(6);
+    fixture.latencyMsByLink =
+        (leaderId, followerId) ->
+            (leaderId == 2 || followerId == 2) && !fixture.listLedShards(2).isEmpty()
+                ? 100
+                : NORMAL_LATENCY_MS;
+    fixture.runForSeconds(900);
+    fixture.directives.clear();
+    fixture.runForSeconds(600);
+    assertThat(fixture.directives).hasSizeBetween(2, 4);
+  }
+
+  @Test
+  void busySecondLoopLosesLeaderships() {
+    PlannerFixture fixture = new PlannerFixture(6);
+    fixture.loopCount = 2;
+    fixture.busyPercentByLoop =
+        (serverId, loopIndex) -> serverId == 2 && loopIndex == 1 ? 100 : NORMAL_BUSY_PERCENT;
+    fixture.runForSeconds(60);
+    assertThat(fixture.listLedShards(2)).isNotEmpty().allMatch(shard -> shard.id() % 2 == 0);
+  }
+}
