@@ -15,6 +15,7 @@ import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.server.net.LoopContext;
 import io.probekv.server.net.LoopContext.Member;
@@ -40,6 +41,7 @@ final class Inspector {
   private record LoopStatus(
       List<InspectReply.MessageCount> messageCounts,
       int openTransactionCount,
+      List<SlowServer> slowServers,
       List<InspectReply.Replica> replicas) {}
 
   private final List<LoopContext> loops;
@@ -66,6 +68,7 @@ final class Inspector {
                     new LoopStatus(
                         member.transport().getMessageCounts(),
                         member.coordinator().getOpenTransactionCount(),
+                        nodes.get(loop.getLoopIndex()).getSlowServers(),
                         nodes.get(loop.getLoopIndex()).getReplicaHost().getStatuses().stream()
                             .map(status -> addVersionMismatches(status, member.transport()))
                             .map(status -> describeReplica(nodes.get(loop.getLoopIndex()), status))
@@ -102,6 +105,7 @@ final class Inspector {
             .toList(),
         statuses.stream().mapToInt(LoopStatus::openTransactionCount).sum(),
         isDiskFull.getAsBoolean(),
+        statuses.stream().flatMap(status -> status.slowServers().stream()).toList(),
         statuses.stream().flatMap(status -> status.replicas().stream()).toList());
   }
 

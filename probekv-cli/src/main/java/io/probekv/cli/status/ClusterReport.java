@@ -26,7 +26,10 @@ public record ClusterReport(
     List<HotKeyRow> hotKeys) {
   private static final int HOT_KEY_COUNT = 10;
 
-  /** One server. {@code problem} is empty if it is healthy. */
+  /**
+   * One server. {@code problem} is empty if it is healthy. {@code warning} does not affect the
+   * cluster's health.
+   */
   public record ServerRow(
       int id,
       String zone,
@@ -37,7 +40,8 @@ public record ClusterReport(
       int replicaCount,
       long leaderCount,
       int openTransactionCount,
-      String problem) {}
+      String problem,
+      String warning) {}
 
   /** One of the keys with the most lock requests. */
   public record HotKeyRow(Key key, int shardId, long requestsPerS) {}
@@ -100,7 +104,8 @@ public record ClusterReport(
           0,
           0,
           0,
-          result.errors().getOrDefault(server.id(), "no reply"));
+          result.errors().getOrDefault(server.id(), "no reply"),
+          "");
     }
     return new ServerRow(
         server.id(),
@@ -114,7 +119,11 @@ public record ClusterReport(
             .filter(replica -> replica.status().role() == Role.LEADER)
             .count(),
         status.openTransactionCount(),
-        status.isDiskFull() ? "the disk is full" : "");
+        status.isDiskFull() ? "the disk is full" : "",
+        status.slowServers().stream()
+            .filter(slow -> slow.serverId() == server.id())
+            .map(slow -> "slow: " + slow.describeLatency())
+            .collect(Collectors.joining()));
   }
 
   private static List<HotKeyRow> findHotKeys(List<InspectReply.Replica> replicas) {

@@ -74,7 +74,7 @@ public final class StatusCommand implements Callable<Integer> {
           server.replicaCount(),
           server.leaderCount(),
           server.openTransactionCount(),
-          server.problem());
+          server.problem().isEmpty() ? server.warning() : server.problem());
     }
   }
 

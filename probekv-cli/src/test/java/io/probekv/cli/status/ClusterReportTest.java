@@ -10,6 +10,7 @@ import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.cluster.SlowServer;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,18 @@ final class ClusterReportTest {
         .asString()
         .doesNotContain("lags")
         .endsWith("900 ms ago");
+  }
+
+  @Test
+  void slowServerGetsAWarningAndNoProblem() {
+    Map<Integer, InspectReply.Status> replies =
+        Map.of(
+            1, createStatus(1, ReplicaStatus.Role.LEADER, List.of(), false),
+            2, createStatus(2, ReplicaStatus.Role.FOLLOWER, List.of(), false));
+    assertThat(ClusterReport.fromReplies(new ServerReplies<>(MAP, replies, Map.of())).servers())
+        .allMatch(server -> server.problem().isEmpty())
+        .map(ClusterReport.ServerRow::warning)
+        .containsExactly("", "slow: its appends take 45.0 ms, and a typical server's 6.0 ms");
   }
 
   private static List<String> diagnoseFollower(long lagEntries, boolean isDiskFull) {
@@ -71,6 +84,7 @@ final class ClusterReportTest {
         List.of(),
         0,
         isDiskFull,
+        List.of(new SlowServer(2, 45_000, 6_000)),
         List.of(new InspectReply.Replica(replica, null, 0)));
   }
 }

@@ -22,6 +22,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.PeerMessage;
@@ -132,6 +133,11 @@ public final class Node {
 
   public ShardRouter getRouter() {
     return placement.getRouter();
+  }
+
+  /** See {@link Placement#getSlowServers}. */
+  public List<SlowServer> getSlowServers() {
+    return placement.getSlowServers();
   }
 
   /** Handles a message whose routing key selects this loop. */

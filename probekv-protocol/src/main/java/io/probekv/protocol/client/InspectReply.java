@@ -4,6 +4,7 @@ import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.LockReport;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardStats;
+import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public sealed interface InspectReply extends Reply {
       List<MessageCount> messageCounts,
       int openTransactionCount,
       boolean isDiskFull,
+      List<SlowServer> slowServers,
       List<Replica> replicas)
       implements InspectReply {}
 
