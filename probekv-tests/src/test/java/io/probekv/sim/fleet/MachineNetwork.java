@@ -13,6 +13,9 @@ import java.util.function.BiPredicate;
 final class MachineNetwork {
   static final long MIN_DELAY_MICROS = 1000;
 
+  /** With fewer machines, a step is shorter than the time to start it on other threads. */
+  private static final int MIN_PARALLEL_MACHINE_COUNT = 32;
+
   private final List<Machine> machines = new ArrayList<>();
   private final List<List<Machine.Packet>> arrivalsByMachine = new ArrayList<>();
   private final SplittableRandom random;
@@ -40,7 +43,8 @@ final class MachineNetwork {
 
   void runForMs(long durationMs) {
     for (long step = 0; step < durationMs * 1000 / MIN_DELAY_MICROS; step++) {
-      machines.parallelStream().forEach(this::runStep);
+      (machines.size() < MIN_PARALLEL_MACHINE_COUNT ? machines.stream() : machines.parallelStream())
+          .forEach(this::runStep);
       machines.forEach(machine -> machine.drainSentPackets(this::routePacket));
     }
   }
