@@ -54,7 +54,7 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
       Key key, byte[] value, ValueKind kind, byte[] digest) {
     IdempotencyRecord record =
         switch (kind) {
-          case PLAIN -> null;
+          case PLAIN, STRIPED -> null;
           case RECORD -> tryDecode(value);
           case UNTYPED -> tryDecodeFormat1(value, digest);
         };

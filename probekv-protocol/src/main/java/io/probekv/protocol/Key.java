@@ -5,18 +5,86 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable key with its slot. Keys sort by slot and then by unsigned bytes, as on disk. */
+/**
+ * An immutable key with its slot. Keys sort by slot and then by unsigned bytes, as on disk.
+ *
+ * <p>A stripe of a {@link StripedCounter} has the bytes of its home key in another slot, so it
+ * collides with no client's key. Stripe {@code i} is offset by the 16 bits of {@code i} in reverse
+ * order, so the first {@code n} stripes are evenly spread for every {@code n}.
+ */
 public final class Key implements Comparable<Key> {
   public static final int SLOT_COUNT = 1 << 16;
 
+  private static final int SLOT_BITS = 16;
+
   private final byte[] bytes;
+
+  /** 0 for a home key. */
+  private final char stripeIndex;
 
   // Both are computed on first use; 0 means not computed. A race only repeats the computation.
   private int hash;
-  private int slotPlusOne;
+  private char slot;
 
   private Key(byte[] bytes) {
+    this(bytes, 0);
+  }
+
+  private Key(byte[] bytes, int stripeIndex) {
     this.bytes = bytes;
+    this.stripeIndex = (char) stripeIndex;
+  }
+
+  /** Returns the key that is stored with {@code bytes} in {@code slot}, which may be a stripe. */
+  public static Key wrapInSlot(byte[] bytes, int slot) {
+    Key home = wrap(bytes);
+    return home.getStripe(reverseSlotBits(slot - home.getSlot()));
+  }
+
+  /** Returns stripe {@code index} of this home key. Index 0 is the home key itself. */
+  public Key getStripe(int index) {
+    if (index == 0) {
+      return this;
+    }
+    Key stripe = new Key(bytes, index);
+    stripe.slot = (char) (getSlot() + reverseSlotBits(index));
+    stripe.hash = mixStripeIndex(hashCode(), index);
+    return stripe;
+  }
+
+  public boolean isStripe() {
+    return stripeIndex != 0;
+  }
+
+  public int getStripeIndex() {
+    return stripeIndex;
+  }
+
+  public Key getHomeKey() {
+    return isStripe() ? wrap(bytes) : this;
+  }
+
+  /**
+   * Returns the lowest index of a stripe of this home key from {@code firstSlot} up to {@code
+   * endSlot}.
+   */
+  public int findLowestStripeIndex(int firstSlot, int endSlot) {
+    if (firstSlot <= getSlot() && getSlot() < endSlot) {
+      return 0;
+    }
+    // The lowest index belongs to the offset with the most trailing zeros.
+    int beforeFirstOffset = (firstSlot - getSlot() - 1) & (SLOT_COUNT - 1);
+    int lastOffset = beforeFirstOffset + endSlot - firstSlot;
+    return reverseSlotBits(lastOffset & -Integer.highestOneBit(beforeFirstOffset ^ lastOffset));
+  }
+
+  private static int reverseSlotBits(int value) {
+    return Integer.reverse(value) >>> SLOT_BITS;
+  }
+
+  /** The factor is odd, so keys with equal bytes and equal hashes are equal. */
+  private static int mixStripeIndex(int homeHash, int index) {
+    return homeHash + index * 0x9E3779B9;
   }
 
   /** Returns a key backed by {@code bytes}, which the caller must not modify afterwards. */
@@ -35,12 +103,13 @@ public final class Key implements Comparable<Key> {
 
   /** Returns the slot of the hash tag, or of the whole key if it has no hash tag. */
   public int getSlot() {
-    if (slotPlusOne == 0) {
+    if (slot == 0) {
       int tagEnd = findTagEnd();
       int start = tagEnd < 0 ? 0 : findByte('{', 0) + 1;
-      slotPlusOne = (hashRange(start, tagEnd < 0 ? bytes.length : tagEnd) >>> 16) + 1;
+      int homeSlot = hashRange(start, tagEnd < 0 ? bytes.length : tagEnd) >>> SLOT_BITS;
+      slot = (char) (homeSlot + reverseSlotBits(stripeIndex));
     }
-    return slotPlusOne - 1;
+    return slot;
   }
 
   /**
@@ -86,13 +155,15 @@ public final class Key implements Comparable<Key> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Key key && Arrays.equals(bytes, key.bytes);
+    return other instanceof Key key
+        && stripeIndex == key.stripeIndex
+        && Arrays.equals(bytes, key.bytes);
   }
 
   @Override
   public int hashCode() {
     if (hash == 0) {
-      hash = hashRange(0, bytes.length);
+      hash = mixStripeIndex(hashRange(0, bytes.length), stripeIndex);
     }
     return hash;
   }

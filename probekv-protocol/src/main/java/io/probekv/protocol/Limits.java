@@ -22,6 +22,8 @@ public final class Limits {
   public static final int MAX_SCAN_PAGE_KEYS = 10_000;
   public static final long MAX_TTL_MS = 100L * 365 * 24 * 3600 * 1000;
 
+  private static final String STRIPE_ACCESS = "a client cannot access the stripes of a counter";
+
   private Limits() {}
 
   /** Returns a message that names the first limit that {@code keys} exceed, or null. */
@@ -30,6 +32,9 @@ public final class Limits {
     for (Key key : keys) {
       if (key.getBytes().length > MAX_KEY_BYTES) {
         return describeExcess("key length", key.getBytes().length, MAX_KEY_BYTES);
+      }
+      if (key.isStripe()) {
+        return STRIPE_ACCESS;
       }
       totalBytes += key.getBytes().length;
     }
@@ -40,6 +45,10 @@ public final class Limits {
   public static @Nullable String checkWrite(Write write) {
     if (write.key().getBytes().length > MAX_KEY_BYTES) {
       return describeExcess("key length", write.key().getBytes().length, MAX_KEY_BYTES);
+    }
+    if (write.key().isStripe()
+        || (write instanceof Write.Put put && put.kind() == ValueKind.STRIPED)) {
+      return STRIPE_ACCESS;
     }
     if (write instanceof Write.Put put) {
       if (put.value().length > MAX_VALUE_BYTES) {

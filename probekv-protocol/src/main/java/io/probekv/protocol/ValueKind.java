@@ -7,7 +7,9 @@ public enum ValueKind {
   /** An {@link IdempotencyRecord}. */
   RECORD,
   /** Written in disk format 1, which stored no kind: a plain value or a format 1 record. */
-  UNTYPED;
+  UNTYPED,
+  /** The home value of a {@link StripedCounter}. Clients only ever see the plain sum. */
+  STRIPED;
 
   /** The kinds of a reply whose values are all {@link #PLAIN}. */
   public static final byte[] ALL_PLAIN = new byte[0];

@@ -4,9 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class KeyTest {
+  @Test
+  void lowestStripeIndexEqualsThatOfLinearSearch() {
+    Random random = new Random(1);
+    for (int i = 0; i < 300; i++) {
+      Key home = Key.of("counter" + i);
+      int firstSlot = random.nextInt(Key.SLOT_COUNT);
+      int endSlot =
+          Math.min(Key.SLOT_COUNT, firstSlot + 1 + random.nextInt(1 << random.nextInt(17)));
+      int expected = 0;
+      while (home.getStripe(expected).getSlot() < firstSlot
+          || home.getStripe(expected).getSlot() >= endSlot) {
+        expected++;
+      }
+
+      assertThat(home.findLowestStripeIndex(firstSlot, endSlot)).isEqualTo(expected);
+      Key stripe = home.getStripe(expected);
+      assertThat(Key.wrapInSlot(home.getBytes(), stripe.getSlot())).isEqualTo(stripe);
+    }
+  }
+
   @Test
   void hashTagDeterminesSlot() {
     assertThat(Key.of("{customer:7}:balance").getSlot())

@@ -29,6 +29,7 @@ import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +65,8 @@ public final class Node {
             createHybridClock(),
             store,
             logStore::isDiskFull,
-            context.settings.cacheBytes());
+            context.settings.cacheBytes(),
+            context.settings.stripes());
     replicaHost =
         new ReplicaHost(
             loop, logStore, store, context.localReplicas, this::openStateMachine, placement);

@@ -1,6 +1,7 @@
 package io.probekv.core.node;
 
 import io.probekv.core.placement.PlacementSettings;
+import io.probekv.core.stripe.StripeSettings;
 import io.probekv.core.txn.TxnSettings;
 
 /**
@@ -10,26 +11,35 @@ import io.probekv.core.txn.TxnSettings;
  * @param synchronizesClocks whether hybrid clocks follow {@link ClusterClock}, or the wall clock
  */
 public record NodeSettings(
-    TxnSettings txn, PlacementSettings placement, long cacheBytes, boolean synchronizesClocks) {
+    TxnSettings txn,
+    PlacementSettings placement,
+    StripeSettings stripes,
+    long cacheBytes,
+    boolean synchronizesClocks) {
   public static final NodeSettings DEFAULT =
-      new NodeSettings(TxnSettings.DEFAULT, PlacementSettings.DEFAULT, 64L << 20, true);
+      new NodeSettings(
+          TxnSettings.DEFAULT, PlacementSettings.DEFAULT, StripeSettings.DEFAULT, 64L << 20, true);
 
   public NodeSettings withTxn(TxnSettings newTxn) {
-    return new NodeSettings(newTxn, placement, cacheBytes, synchronizesClocks);
+    return new NodeSettings(newTxn, placement, stripes, cacheBytes, synchronizesClocks);
   }
 
   public NodeSettings withPlacement(PlacementSettings newPlacement) {
-    return new NodeSettings(txn, newPlacement, cacheBytes, synchronizesClocks);
+    return new NodeSettings(txn, newPlacement, stripes, cacheBytes, synchronizesClocks);
+  }
+
+  public NodeSettings withStripes(StripeSettings newStripes) {
+    return new NodeSettings(txn, placement, newStripes, cacheBytes, synchronizesClocks);
   }
 
   public NodeSettings withCacheBytes(long newCacheBytes) {
-    return new NodeSettings(txn, placement, newCacheBytes, synchronizesClocks);
+    return new NodeSettings(txn, placement, stripes, newCacheBytes, synchronizesClocks);
   }
 
   /**
    * For simulations that check the commit protocol against any clock. No server option selects it.
    */
   public NodeSettings withUnsynchronizedClocks() {
-    return new NodeSettings(txn, placement, cacheBytes, false);
+    return new NodeSettings(txn, placement, stripes, cacheBytes, false);
   }
 }

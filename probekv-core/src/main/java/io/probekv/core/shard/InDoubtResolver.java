@@ -42,6 +42,12 @@ final class InDoubtResolver {
    */
   private static final int MAX_FAILOVER_CHECKS = 4;
 
+  /**
+   * In a transaction with more participants, only the first collects the votes, and the others ask
+   * it for the outcome. That takes one more query period, but a linear number of messages.
+   */
+  private static final int MAX_SYMMETRIC_PARTICIPANTS = 16;
+
   private static final Vote.Refused FENCED =
       new Vote.Refused(
           ErrorCode.UNAVAILABLE,
@@ -218,7 +224,12 @@ final class InDoubtResolver {
     if (transaction.phase != ShardTransaction.Phase.PREPARED) {
       return;
     }
-    for (int shardId : Objects.requireNonNull(transaction.prepare).participants()) {
+    int[] participants = Objects.requireNonNull(transaction.prepare).participants();
+    if (participants.length > MAX_SYMMETRIC_PARTICIPANTS && participants[0] != leadership.shardId) {
+      action.accept(participants[0]);
+      return;
+    }
+    for (int shardId : participants) {
       if (shardId != leadership.shardId
           && (transaction.recoveredVotes == null
               || !transaction.recoveredVotes.containsKey(shardId))) {

@@ -4,6 +4,7 @@ import io.probekv.core.deadlock.ShardDetector;
 import io.probekv.core.lock.AcquireResult;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.stripe.StripePlanner;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
@@ -51,6 +52,7 @@ final class LockService
   private final ShardDetector detector;
   private final EarlyRelease earlyRelease;
   private final ContentionAdmission admission;
+  private final StripeGuard stripes;
   private final HotKeySampler hotKeys = new HotKeySampler();
   private final Map<TxnId, ShardTransaction> transactions = new LinkedHashMap<>();
   private final TreeSet<ShardTransaction.Wait> waitsByDeadline =
@@ -65,6 +67,7 @@ final class LockService
     this.leadership = leadership;
     this.listener = listener;
     table = new LockTable<>(leadership.loop, this);
+    stripes = new StripeGuard(leadership);
     earlyRelease = new EarlyRelease(leadership, table);
     admission = new ContentionAdmission(leadership, table, this);
     detector = new ShardDetector(leadership.loop, leadership.shardId, table, this);
@@ -85,6 +88,10 @@ final class LockService
 
   LockTable<ShardTransaction> getTable() {
     return table;
+  }
+
+  StripeGuard getStripes() {
+    return stripes;
   }
 
   EarlyRelease getEarlyRelease() {
@@ -198,6 +205,9 @@ final class LockService
       transaction.readsUncommitted = acquire.readsUncommitted();
       for (Key key : acquire.keys()) {
         hotKeys.recordRequest(key);
+        if (call.options().age() != StripePlanner.RESTRIPE_AGE) {
+          stripes.getPlanner().recordRead(key);
+        }
         if (acquire.readsUncommitted()) {
           earlyRelease.releaseRequestedLock(key);
         }
@@ -213,6 +223,11 @@ final class LockService
           prepare.conditions().isEmpty() ? Set.of() : collectConditionKeys(prepare);
       for (Write write : prepare.writes()) {
         hotKeys.recordRequest(write.key());
+        if (write instanceof Write.Add add) {
+          stripes.getPlanner().recordAdd(call.txnId(), add);
+        } else if (prepare.lockToken() == 0) {
+          stripes.getPlanner().recordRead(write.key());
+        }
         boolean hasCondition = !conditionKeys.isEmpty() && conditionKeys.remove(write.key());
         AcquireResult result =
             write instanceof Write.Add add && !hasCondition
@@ -256,7 +271,10 @@ final class LockService
   private void declineAdd(ShardTransaction transaction, ShardMessage.Prepare prepare, Key key) {
     for (Write write : prepare.writes()) {
       if (write instanceof Write.Add add && add.key().equals(key)) {
-        Vote.Refused decline = createDecline(transaction, add.describeCrossedFloor());
+        Vote.Refused decline =
+            stripes.isPart(key)
+                ? stripes.refuseWrite(prepare.txnId(), key)
+                : createDecline(transaction, add.describeCrossedFloor());
         failCall(transaction, prepare, decline.code(), decline.message());
       }
     }
@@ -300,6 +318,9 @@ final class LockService
     if (earlyRelease.hasUncommittedWrite(key)) {
       return OptionalLong.empty();
     }
+    if (stripes.isPart(key)) {
+      return stripes.readPart(key);
+    }
     byte[] stored = leadership.state.getData().readLatest(key);
     if (StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY) {
       return Decimals.parseLong(StoredValues.decodeValue(stored));
@@ -313,6 +334,7 @@ final class LockService
   void tick() {
     long nowMs = leadership.loop.getMonotonicMs();
     hotKeys.tick(nowMs);
+    stripes.getPlanner().tick(leadership.endSlot);
     detector.tick();
     processEndedWaits();
     admission.tick();

@@ -7,6 +7,7 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -216,6 +217,11 @@ final class Participant implements LockService.Listener {
             acquire.keys(),
             key -> kinds.recordValue(locks.getEarlyRelease().readLatest(transaction, key)));
     if (values != null) {
+      for (int i = 0; i < kinds.toBytes().length; i++) {
+        if (ValueKind.decodeKind(kinds.toBytes(), i) == ValueKind.STRIPED) {
+          transaction.addReadStripedKey(acquire.keys().get(i));
+        }
+      }
       environment.sendResponse(
           new CoordinatorMessage.Granted(
               acquire.txnId(),

@@ -4,6 +4,7 @@ import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.stripe.StripeSettings;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
@@ -20,11 +21,18 @@ final class ShardEnvironment {
   final ShardRouter router;
   final BooleanSupplier isDiskFull;
   final HybridClock clock;
+  final StripeSettings stripeSettings;
   final ClockHistory clockHistory;
   final SnapshotPins pins;
   final ReadBudget readBudget = new ReadBudget();
 
-  ShardEnvironment(Loop loop, ShardRouter router, HybridClock clock, BooleanSupplier isDiskFull) {
+  ShardEnvironment(
+      Loop loop,
+      ShardRouter router,
+      HybridClock clock,
+      BooleanSupplier isDiskFull,
+      StripeSettings stripeSettings) {
+    this.stripeSettings = stripeSettings;
     this.loop = loop;
     this.router = router;
     this.isDiskFull = isDiskFull;

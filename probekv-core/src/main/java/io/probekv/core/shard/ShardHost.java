@@ -9,6 +9,7 @@ import io.probekv.core.shard.data.VersionCache;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.stripe.StripeSettings;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -33,8 +34,9 @@ public final class ShardHost {
       HybridClock clock,
       Store store,
       BooleanSupplier isDiskFull,
-      long cacheBytes) {
-    this.environment = new ShardEnvironment(loop, router, clock, isDiskFull);
+      long cacheBytes,
+      StripeSettings stripeSettings) {
+    this.environment = new ShardEnvironment(loop, router, clock, isDiskFull, stripeSettings);
     this.store = store;
     this.cache = new VersionCache(cacheBytes);
     loop.schedule(TICK_MS, this::tick);

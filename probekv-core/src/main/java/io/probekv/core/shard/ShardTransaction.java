@@ -2,12 +2,14 @@ package io.probekv.core.shard;
 
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -73,6 +75,9 @@ final class ShardTransaction extends LockOwner {
   /** The snapshot reads that wait for the outcome. */
   @Nullable Set<SnapshotReader.BlockedRead> blockedReads;
 
+  /** The striped counters that it has read, whose coordinator has therefore locked all stripes. */
+  Set<Key> readStripedKeys = Set.of();
+
   /** Whether its reads accept the writes of undecided transactions. */
   boolean readsUncommitted;
 
@@ -95,6 +100,11 @@ final class ShardTransaction extends LockOwner {
   /** Returns whether its prepare is in the log, but this leader cannot state the vote yet. */
   boolean isVotePending() {
     return prepare != null && phase != Phase.PREPARED;
+  }
+
+  void addReadStripedKey(Key key) {
+    readStripedKeys = readStripedKeys.isEmpty() ? new HashSet<>() : readStripedKeys;
+    readStripedKeys.add(key);
   }
 
   void addDependency(ShardTransaction writer) {

@@ -7,6 +7,7 @@ import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayDeque;
@@ -113,7 +114,7 @@ final class SnapshotReader {
                   if (read.mode() == ShardMessage.SnapshotMode.READ_LATEST) {
                     readKeysAt(read, timestamp);
                   } else {
-                    completeCall(read, timestamp, List.of());
+                    completeCall(read, timestamp);
                   }
                 }));
   }
@@ -136,7 +137,15 @@ final class SnapshotReader {
                           }
                           try {
                             if (environment.pins.addPin(pin, leadership.state.getData())) {
-                              completeCall(pin, pin.timestamp(), List.of());
+                              environment.sendResponse(
+                                  new CoordinatorMessage.Pinned(
+                                      pin.txnId(),
+                                      pin.waitId(),
+                                      leadership
+                                          .state
+                                          .getData()
+                                          .listStripedKeys(
+                                              pin.timestamp(), pin.firstSlot(), pin.endSlot())));
                             } else {
                               environment.rejectCall(
                                   pin,
@@ -169,7 +178,7 @@ final class SnapshotReader {
     locks.releaseTransaction(transaction, null);
     long timestamp = leadership.clock.nextTimestamp();
     leadership.replica.confirmLeadership(
-        () -> awaitCeiling(confirm, timestamp, () -> completeCall(confirm, timestamp, List.of())));
+        () -> awaitCeiling(confirm, timestamp, () -> completeCall(confirm, timestamp)));
   }
 
   /**
@@ -185,7 +194,7 @@ final class SnapshotReader {
     awaitOutcomes(
         call,
         new ArrayDeque<>(transaction.dependencies),
-        () -> completeCall(call, leadership.clock.nextTimestamp(), List.of()));
+        () -> completeCall(call, leadership.clock.nextTimestamp()));
   }
 
   void expireReads() {
@@ -219,13 +228,19 @@ final class SnapshotReader {
                     return;
                   }
                   try {
+                    ValueKinds kinds = new ValueKinds(read.keys().size());
                     List<byte @Nullable []> values =
                         environment.readValues(
                             read,
                             read.keys(),
-                            key -> leadership.state.getData().readAt(key, timestamp));
+                            key ->
+                                kinds.recordValue(
+                                    leadership.state.getData().readAt(key, timestamp)));
                     if (values != null) {
-                      completeCall(read, timestamp, values);
+                      read.keys().forEach(locks.getStripes().getPlanner()::recordRead);
+                      environment.sendResponse(
+                          new CoordinatorMessage.Completed(
+                              read.txnId(), read.waitId(), timestamp, values, kinds.toBytes()));
                     }
                   } catch (SnapshotTooOldException e) {
                     rejectOldSnapshot(read, e);
@@ -247,10 +262,10 @@ final class SnapshotReader {
     return slot < leadership.endSlot;
   }
 
-  private void completeCall(
-      ShardMessage.Call call, long timestamp, List<byte @Nullable []> values) {
+  private void completeCall(ShardMessage.Call call, long timestamp) {
     environment.sendResponse(
-        new CoordinatorMessage.Completed(call.txnId(), call.waitId(), timestamp, values));
+        new CoordinatorMessage.Completed(
+            call.txnId(), call.waitId(), timestamp, List.of(), ValueKind.ALL_PLAIN));
   }
 
   /**

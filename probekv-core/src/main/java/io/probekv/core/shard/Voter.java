@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -61,6 +62,11 @@ final class Voter {
 
   /** Logs {@code request}, whose locks are all granted. */
   void logPrepare(ShardTransaction transaction, ShardMessage.Prepare request) {
+    Key refusedKey = locks.getStripes().findRefusedKey(transaction, request, locks.getTable());
+    if (refusedKey != null) {
+      refusePrepare(request, locks.getStripes().refuseWrite(request.txnId(), refusedKey));
+      return;
+    }
     leadership.clock.observeTimestamp(request.startTimestamp());
     PrepareBuilder builder = new PrepareBuilder(request, leadership);
     String failure = builder.resolveWrites(transaction, locks.getTable());

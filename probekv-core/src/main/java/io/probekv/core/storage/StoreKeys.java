@@ -57,7 +57,8 @@ public final class StoreKeys {
   }
 
   public static Key decodeDataKey(byte[] storeKey) {
-    return Key.wrap(Arrays.copyOfRange(storeKey, DATA_HEADER_BYTES, storeKey.length));
+    return Key.wrapInSlot(
+        Arrays.copyOfRange(storeKey, DATA_HEADER_BYTES, storeKey.length), decodeSlot(storeKey, 0));
   }
 
   public static int decodeSlot(byte[] bytes, int keyOffset) {

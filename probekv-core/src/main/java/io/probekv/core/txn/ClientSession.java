@@ -1,6 +1,7 @@
 package io.probekv.core.txn;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.client.Reply;
@@ -19,9 +20,14 @@ public final class ClientSession implements ReplySink {
   private final ReplySink connection;
   private final Long2ObjectOpenHashMap<Transaction> transactionsByHandle =
       new Long2ObjectOpenHashMap<>();
+
+  /** Whether its requests read and write the parts of striped counters, instead of their sums. */
+  final boolean accessesStripes;
+
   private boolean closed;
 
-  ClientSession(Coordinator coordinator, ReplySink connection) {
+  ClientSession(Coordinator coordinator, ReplySink connection, boolean accessesStripes) {
+    this.accessesStripes = accessesStripes;
     this.coordinator = coordinator;
     this.connection = connection;
   }
@@ -53,7 +59,8 @@ public final class ClientSession implements ReplySink {
           beginTransaction(
               requestId, new TxnOptions(true, 0, 0, "", false, false, get.timeoutMs()), sink);
       if (transaction != null) {
-        new SnapshotRead(transaction, requestId, get.keys(), true)
+        new SnapshotRead(
+                transaction, requestId, get.keys(), (read, reply) -> transaction.end(reply))
             .start(Limits.checkKeys(get.keys()));
       }
     } else if (request instanceof TxnRequest.Scan scan) {
@@ -104,16 +111,16 @@ public final class ClientSession implements ReplySink {
     transactionsByHandle.remove(transaction.handle, transaction);
   }
 
-  private static void startRead(Transaction transaction, long requestId, TxnRequest.Read read) {
+  private void startRead(Transaction transaction, long requestId, TxnRequest.Read read) {
     Operation operation =
         transaction.options.readOnly()
-            ? new SnapshotRead(transaction, requestId, read.keys(), false)
+            ? new SnapshotRead(transaction, requestId, read.keys(), transaction::completeOperation)
             : new LockingRead(
                 transaction,
                 requestId,
                 read.keys(),
                 read.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED);
-    operation.start(RequestChecks.checkRead(transaction, read));
+    operation.start(accessesStripes ? null : RequestChecks.checkRead(transaction, read));
   }
 
   private void startExecution(long requestId, TxnRequest.Execute execute) {
@@ -129,15 +136,34 @@ public final class ClientSession implements ReplySink {
     }
   }
 
-  private static void startCommit(
-      Transaction transaction, long requestId, TxnRequest.Commit commit) {
-    String problem = RequestChecks.checkCommit(transaction, commit);
-    Operation operation =
-        commit.writes().isEmpty() && commit.conditions().isEmpty()
-            ? new ReadOnlyCommit(transaction, requestId)
-            : new WriteCommit(transaction, requestId, commit.writes(), commit.conditions());
+  private void startCommit(Transaction transaction, long requestId, TxnRequest.Commit commit) {
+    String problem = accessesStripes ? null : RequestChecks.checkCommit(transaction, commit);
+    List<Key> counters =
+        problem == null && !accessesStripes
+            ? CommitPlanner.listKeysToGather(transaction, commit)
+            : List.of();
+    if (counters.isEmpty()) {
+      performCommit(transaction, requestId, commit, problem);
+      return;
+    }
+    ReplySink sink = transaction.sink;
+    transaction.sink =
+        (unused, reply) -> {
+          transaction.sink = sink;
+          if (reply instanceof TxnReply.Values) {
+            performCommit(transaction, requestId, commit, null);
+          } else {
+            sink.sendReply(requestId, reply);
+          }
+        };
     transaction.markCommitting();
-    operation.start(problem);
+    new LockingRead(transaction, requestId, counters, LockMode.EXCLUSIVE).start(null);
+  }
+
+  private static void performCommit(
+      Transaction transaction, long requestId, TxnRequest.Commit commit, @Nullable String problem) {
+    transaction.markCommitting();
+    CommitPlanner.planCommit(transaction, requestId, commit).start(problem);
   }
 
   /** Returns the transaction of a request, or null after replying with the reason. */

@@ -4,6 +4,7 @@ import io.probekv.core.deadlock.CoordinatorDetector;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
+import io.probekv.core.stripe.StripeHints;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.OperationDigest;
@@ -40,11 +41,13 @@ public final class Coordinator {
   final LabelLimits labelLimits;
   final CounterWindows counterWindows;
   final TxnMetrics metrics;
+  final StripeHints stripeHints;
   final OperationDigest operationDigest = new OperationDigest();
   final CoordinatorDetector<Transaction> detector;
 
   private final Long2ObjectLinkedOpenHashMap<Transaction> transactionsBySequence =
       new Long2ObjectLinkedOpenHashMap<>(1024);
+  private final Restriper restriper;
   private final long incarnation;
   private long nextSequence = 1;
   private int uncheckedTickCount;
@@ -59,13 +62,15 @@ public final class Coordinator {
     labelLimits = new LabelLimits(loop);
     counterWindows = new CounterWindows(loop, router);
     metrics = new TxnMetrics(loop.getMeters());
+    stripeHints = new StripeHints(loop, router);
+    restriper = new Restriper(this);
     incarnation = loop.getRandom().nextLong();
     detector = new CoordinatorDetector<>(loop, router, new DetectorHost());
     loop.schedule(TICK_MS, this::tick);
   }
 
   public ClientSession openSession(ReplySink sink) {
-    return new ClientSession(this, sink);
+    return new ClientSession(this, sink, false);
   }
 
   public CoordinatorDetector<?> getDetector() {
@@ -94,6 +99,10 @@ public final class Coordinator {
       }
     } else if (message instanceof CoordinatorMessage.CheckOwners check) {
       reportOwners(senderId, check);
+    } else if (message instanceof CoordinatorMessage.StripeHint hint) {
+      stripeHints.handleHint(hint);
+    } else if (message instanceof CoordinatorMessage.Restripe restripe) {
+      restriper.handleRequest(restripe);
     } else {
       CoordinatorMessage.Response response = (CoordinatorMessage.Response) message;
       Transaction transaction = findOwnTransaction(response.txnId());
@@ -148,6 +157,7 @@ public final class Coordinator {
     loop.schedule(TICK_MS, this::tick);
     links.tick(TICK_MS);
     detector.tick();
+    restriper.startNext();
     labelLimits.tick(transactionsBySequence.values());
     checkOldTransactions();
   }

@@ -1,5 +1,7 @@
 package io.probekv.core.txn;
 
+import io.probekv.core.stripe.GatheredCounter;
+import io.probekv.core.stripe.StripeGather;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
@@ -13,6 +15,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A read of keys on any number of shards, which returns the values in the order of the keys. */
@@ -22,16 +25,60 @@ abstract class KeyRead extends Operation {
     ShardCall sendKeys(int shardId, List<Key> shardKeys);
   }
 
-  final List<Key> keys;
-  private final byte[][] values;
+  /** The keys of the current round: those of the request, or the stripes of its counters. */
+  List<Key> keys;
+
+  private final List<Key> requestedKeys;
+  private byte[][] values;
+  private @Nullable Reply homeReply;
+  private @Nullable StripeGather gather;
   private byte[] kinds = ValueKind.ALL_PLAIN;
   private int firstKeyServerId;
   private long valueBytes;
 
   KeyRead(Transaction transaction, long requestId, List<Key> keys) {
     super(transaction, requestId);
+    this.requestedKeys = keys;
     this.keys = keys;
     this.values = new byte[keys.size()][];
+  }
+
+  final ValueKind getKind(int index) {
+    return ValueKind.decodeKind(kinds, index);
+  }
+
+  final boolean isReadingStripes() {
+    return gather != null;
+  }
+
+  /** Makes the stripes of the counters that were just read the current keys, if there are any. */
+  final boolean trySelectStripes() {
+    gather = StripeGather.findGather(keys, values, kinds);
+    if (gather == null) {
+      return false;
+    }
+    homeReply = createReply();
+    selectKeys(gather.getStripeKeys());
+    return true;
+  }
+
+  /** Discards all values, so that the requested keys can be read again. */
+  final void selectRequestedKeys() {
+    gather = null;
+    homeReply = null;
+    valueBytes = 0;
+    selectKeys(requestedKeys);
+  }
+
+  /** Adds the stripes that were just read to their counters' values in the reply. */
+  final Map<Key, GatheredCounter> sumStripes() {
+    return Objects.requireNonNull(gather).sumStripes(values);
+  }
+
+  private void selectKeys(List<Key> newKeys) {
+    keys = newKeys;
+    values = new byte[newKeys.size()][];
+    kinds = ValueKind.ALL_PLAIN;
   }
 
   /** Returns whether one shard has all the keys, of which there is at least one. */
@@ -90,7 +137,9 @@ abstract class KeyRead extends Operation {
   }
 
   final Reply createReply() {
-    return new TxnReply.Values(
-        Arrays.asList(values), firstKeyServerId, transaction.hasDependencies, kinds);
+    return homeReply != null
+        ? homeReply
+        : new TxnReply.Values(
+            Arrays.asList(values), firstKeyServerId, transaction.hasDependencies, kinds);
   }
 }

@@ -20,6 +20,7 @@ final class LockedKeys {
   private final List<Key> exclusiveKeys = new ArrayList<>(4);
   private Collection<Key> keys = new ArrayList<>(4);
   private long totalBytes;
+  private boolean hasStripedKey;
 
   /**
    * Adds {@code newKeys}, and returns a message if the transaction now exceeds a limit, or null.
@@ -44,10 +45,17 @@ final class LockedKeys {
     }
   }
 
-  /** Returns whether every write is unconditional and its key is known to be locked exclusively. */
+  void recordStripedKey() {
+    hasStripedKey = true;
+  }
+
+  /**
+   * Returns whether every write is unconditional and its key is known to be locked exclusively. A
+   * shard checks the writes to a striped counter against its committed state, so they never count.
+   */
   boolean coversWrites(List<Write> writes) {
     for (Write write : writes) {
-      if (write instanceof Write.Add || !exclusiveKeys.contains(write.key())) {
+      if (hasStripedKey || write instanceof Write.Add || !exclusiveKeys.contains(write.key())) {
         return false;
       }
     }

@@ -3,6 +3,7 @@ package io.probekv.core.txn;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
@@ -59,6 +60,25 @@ final class LockingRead extends KeyRead {
 
   @Override
   void onRoundCompleted() {
+    if (isReadingStripes()) {
+      transaction.addGatheredCounters(sumStripes());
+    } else {
+      recordKinds();
+      if (!transaction.session.accessesStripes && trySelectStripes()) {
+        run();
+        return;
+      }
+    }
     transaction.completeOperation(this, createReply());
+  }
+
+  private void recordKinds() {
+    for (int i = 0; i < keys.size(); i++) {
+      if (getKind(i) == ValueKind.STRIPED) {
+        transaction.lockedKeys.recordStripedKey();
+      } else {
+        coordinator.stripeHints.recordPlainKey(keys.get(i));
+      }
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.probekv.core.txn;
 
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 
@@ -9,8 +10,12 @@ import io.probekv.protocol.peer.ShardMessage;
  * nothing. After an uncommitted read, an earlier round learns the commit timestamps of the writers.
  */
 final class ReadOnlyCommit extends Operation {
-  ReadOnlyCommit(Transaction transaction, long requestId) {
+  /** The reply if the reads were valid. */
+  private final Reply outcome;
+
+  ReadOnlyCommit(Transaction transaction, long requestId, Reply outcome) {
     super(transaction, requestId);
+    this.outcome = outcome;
   }
 
   @Override
@@ -42,7 +47,7 @@ final class ReadOnlyCommit extends Operation {
       transaction.hasDependencies = false;
       run();
     } else {
-      transaction.end(OK);
+      transaction.end(outcome);
     }
   }
 }

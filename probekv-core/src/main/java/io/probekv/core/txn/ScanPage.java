@@ -2,21 +2,28 @@ package io.probekv.core.txn;
 
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.StripedKey;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one page of a scan. The first page chooses the snapshot's timestamp and pins it on every
- * shard that the scan will reach, so later pages do not depend on retained versions.
+ * shard that the scan will reach, so later pages do not depend on retained versions. If it finds
+ * striped counters under its hash tag, it chooses again with their stripes' shards.
  */
 final class ScanPage extends Operation {
   private final TxnRequest.Scan scan;
@@ -29,7 +36,13 @@ final class ScanPage extends Operation {
   private final ClusterMap map;
 
   private final Map<Integer, ShardMessage.PinSnapshot> pinCallsByWaitId = new HashMap<>();
-  private long maxShardTimestamp;
+
+  /** The stripes of the pinned counters that match the prefix. */
+  private final List<Key> stripes = new ArrayList<>(0);
+
+  private boolean choosesTimestamp;
+  private boolean hasChosenWithStripes;
+  private long timestamp;
   private int pageEndSlot;
   private CoordinatorMessage.@Nullable PageRead page;
 
@@ -43,59 +56,118 @@ final class ScanPage extends Operation {
   @Override
   void run() {
     if (snapshot.hasTimestamp()) {
-      Snapshot.Pin pin = snapshot.findPin(getFirstSlot());
-      boolean mayLackPins = pin == null || scan.cursor().length == 0;
-      if (!mayLackPins || !sendMissingPins()) {
-        readPage(Objects.requireNonNull(pin));
-      }
+      timestamp = snapshot.getTimestamp();
+      continueScan();
     } else if (snapshot.claimChoice(this)) {
-      long timestamp = coordinator.clock.nextTimestamp();
-      for (ShardInfo shard : listShards()) {
-        sendCall(
-            new ShardMessage.ReadSnapshot(
-                shard.id(),
-                transaction.getTxnId(),
-                transaction.allocateWaitId(),
-                ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP,
-                timestamp,
-                List.of()));
-      }
+      choosesTimestamp = true;
+      timestamp = coordinator.clock.nextTimestamp();
+      listShards().forEach(shard -> requestTimestamp(shard.id(), List.of()));
     }
+  }
+
+  private void requestTimestamp(int shardId, List<Key> keys) {
+    sendCall(
+        new ShardMessage.ReadSnapshot(
+            shardId,
+            transaction.getTxnId(),
+            transaction.allocateWaitId(),
+            ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP,
+            timestamp,
+            keys));
   }
 
   @Override
   void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
-    ShardMessage.PinSnapshot pin = pinCallsByWaitId.remove(call.waitId);
     if (response instanceof CoordinatorMessage.PageRead pageRead) {
       page = pageRead;
-    } else if (pin != null) {
-      snapshot
-          .getPins()
-          .add(
-              new Snapshot.Pin(
-                  pin.shardId(), senderId, pin.waitId(), pin.firstSlot(), pin.endSlot()));
+    } else if (response instanceof CoordinatorMessage.Pinned pinned) {
+      ShardMessage.PinSnapshot pin = Objects.requireNonNull(pinCallsByWaitId.remove(call.waitId));
+      snapshot.addPin(
+          new Snapshot.Pin(pin.shardId(), senderId, pin.waitId(), pin.firstSlot(), pin.endSlot()));
+      for (StripedKey striped : pinned.stripedKeys()) {
+        snapshot.unreadCounters.add(striped.key());
+        if (choosesTimestamp
+            && scan.prefix().hasHashTag()
+            && striped.key().startsWith(scan.prefix())) {
+          stripes.addAll(striped.listStripes());
+        }
+      }
     } else {
-      maxShardTimestamp =
-          Math.max(maxShardTimestamp, ((CoordinatorMessage.Completed) response).timestamp());
+      timestamp = Math.max(timestamp, ((CoordinatorMessage.Completed) response).timestamp());
+      coordinator.links.observeShardClock(timestamp);
     }
   }
 
   @Override
   void onRoundCompleted() {
     if (page != null) {
-      byte[] nextCursor =
-          page.nextCursor() == null && pageEndSlot < getEndSlot()
-              ? StoreKeys.encodeDataKey(pageEndSlot, scan.prefix().getBytes())
-              : page.nextCursor();
-      transaction.completeOperation(
-          this, new TxnReply.Page(page.entries(), nextCursor, snapshot.getTimestamp()));
+      sendPage(page);
+    } else if (!stripes.isEmpty() && !hasChosenWithStripes) {
+      hasChosenWithStripes = true;
+      snapshot.discardPins();
+      stripes.stream()
+          .collect(
+              Collectors.groupingBy(
+                  stripe -> map.findShard(stripe.getSlot()).id(),
+                  TreeMap::new,
+                  Collectors.toList()))
+          .forEach(this::requestTimestamp);
+    } else {
+      continueScan();
+    }
+  }
+
+  /** Pins the shards, reads the striped counters, and then reads the page. */
+  private void continueScan() {
+    Snapshot.Pin pin = snapshot.findPin(getFirstSlot());
+    if ((pin == null || scan.cursor().length == 0) && sendMissingPins()) {
       return;
     }
     if (!snapshot.hasTimestamp()) {
-      coordinator.links.observeShardClock(maxShardTimestamp);
-      snapshot.setTimestamp(maxShardTimestamp);
+      snapshot.setTimestamp(timestamp);
     }
-    run();
+    List<Key> counters =
+        snapshot.unreadCounters.stream().filter(key -> key.startsWith(scan.prefix())).toList();
+    if (counters.isEmpty()) {
+      readPage(Objects.requireNonNull(pin));
+      return;
+    }
+    // The stripes' history may be gone by the time of the page that has their counter.
+    new SnapshotRead(
+            transaction,
+            requestId,
+            counters,
+            (read, reply) -> {
+              for (int i = 0; i < counters.size(); i++) {
+                snapshot.counterValues.put(
+                    counters.get(i), ((TxnReply.Values) reply).values().get(i));
+                snapshot.unreadCounters.remove(counters.get(i));
+              }
+              continueScan();
+            })
+        .run();
+  }
+
+  private void sendPage(CoordinatorMessage.PageRead read) {
+    byte[] nextCursor =
+        read.nextCursor() == null && pageEndSlot < getEndSlot()
+            ? StoreKeys.encodeDataKey(pageEndSlot, scan.prefix().getBytes())
+            : read.nextCursor();
+    List<ScanEntry> entries =
+        snapshot.counterValues.isEmpty()
+            ? read.entries()
+            : read.entries().stream().map(this::addStripes).toList();
+    transaction.completeOperation(this, new TxnReply.Page(entries, nextCursor, timestamp));
+  }
+
+  private ScanEntry addStripes(ScanEntry entry) {
+    return entry.kind() == ValueKind.STRIPED
+        ? new ScanEntry(
+            entry.key(),
+            Objects.requireNonNull(snapshot.counterValues.get(entry.key())),
+            0,
+            ValueKind.PLAIN)
+        : entry;
   }
 
   /** Returns whether any pin was missing. */
@@ -110,7 +182,7 @@ final class ScanPage extends Operation {
                 shard.id(),
                 transaction.getTxnId(),
                 transaction.allocateWaitId(),
-                snapshot.getTimestamp(),
+                timestamp,
                 firstSlot,
                 endSlot);
         pinCallsByWaitId.put(pin.waitId(), pin);

@@ -1,8 +1,14 @@
 package io.probekv.core.txn;
 
+import io.probekv.protocol.Key;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +24,14 @@ final class Snapshot {
 
   private final List<Operation> waitingOperations = new ArrayList<>(0);
   private final List<Pin> pins = new ArrayList<>(0);
+  private final List<Pin> discardedPins = new ArrayList<>(0);
+
+  /** The pinned striped counters whose stripes have not been read. */
+  final Set<Key> unreadCounters = new LinkedHashSet<>();
+
+  /** The values of the other pinned striped counters, or null for a missing key. */
+  final Map<Key, byte @Nullable []> counterValues = new HashMap<>();
+
   private long timestamp;
   private boolean choosing;
 
@@ -48,8 +62,20 @@ final class Snapshot {
     waitingOperations.clear();
   }
 
-  List<Pin> getPins() {
-    return pins;
+  void addPin(Pin pin) {
+    pins.add(pin);
+  }
+
+  /** Stops using the pins of a timestamp that turned out too early. */
+  void discardPins() {
+    discardedPins.addAll(pins);
+    pins.clear();
+  }
+
+  /** Visits the pins that must be released. */
+  void forEachPin(Consumer<Pin> action) {
+    pins.forEach(action);
+    discardedPins.forEach(action);
   }
 
   /** Returns the widest pin that has {@code slot}, or null. */

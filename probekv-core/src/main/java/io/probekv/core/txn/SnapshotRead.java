@@ -1,22 +1,31 @@
 package io.probekv.core.txn;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * Reads keys at the transaction's snapshot. A first read on several shards takes a round to choose
- * the timestamp.
+ * the timestamp. If it finds striped counters, it chooses again with their stripes' shards, which
+ * may have acknowledged later adds, and starts over.
  */
 final class SnapshotRead extends KeyRead {
-  private final boolean endsTransaction;
+  private final BiConsumer<Operation, Reply> onValues;
   private ShardMessage.SnapshotMode mode = ShardMessage.SnapshotMode.READ_AT;
-  private long maxShardTimestamp;
+  private boolean choosesTimestamp;
+  private boolean hasChosenWithStripes;
+  private long timestamp;
 
-  SnapshotRead(Transaction transaction, long requestId, List<Key> keys, boolean endsTransaction) {
+  SnapshotRead(
+      Transaction transaction,
+      long requestId,
+      List<Key> keys,
+      BiConsumer<Operation, Reply> onValues) {
     super(transaction, requestId, keys);
-    this.endsTransaction = endsTransaction;
+    this.onValues = onValues;
   }
 
   @Override
@@ -25,39 +34,56 @@ final class SnapshotRead extends KeyRead {
     if (keys.isEmpty()) {
       onRoundCompleted();
     } else if (snapshot.hasTimestamp()) {
-      sendReads(ShardMessage.SnapshotMode.READ_AT, snapshot.getTimestamp());
+      timestamp = snapshot.getTimestamp();
+      sendReads(ShardMessage.SnapshotMode.READ_AT);
     } else if (snapshot.claimChoice(this)) {
+      choosesTimestamp = true;
+      timestamp = coordinator.clock.nextTimestamp();
       sendReads(
           isOnOneShard()
               ? ShardMessage.SnapshotMode.READ_LATEST
-              : ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP,
-          coordinator.clock.nextTimestamp());
+              : ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP);
     }
   }
 
   @Override
   void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
     CoordinatorMessage.Completed completed = (CoordinatorMessage.Completed) response;
-    maxShardTimestamp = Math.max(maxShardTimestamp, completed.timestamp());
+    timestamp = Math.max(timestamp, completed.timestamp());
+    storeKinds(call, completed.kinds());
     storeValues(call, senderId, completed.values());
   }
 
   @Override
   void onRoundCompleted() {
     if (mode != ShardMessage.SnapshotMode.READ_AT) {
-      coordinator.links.observeShardClock(maxShardTimestamp);
-      transaction.getSnapshot().setTimestamp(maxShardTimestamp);
+      coordinator.links.observeShardClock(timestamp);
     }
     if (mode == ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP) {
-      run();
-    } else if (endsTransaction) {
-      transaction.end(createReply());
+      hasChosenWithStripes = isReadingStripes();
+      selectRequestedKeys();
+      sendReads(ShardMessage.SnapshotMode.READ_AT);
+    } else if (isReadingStripes()) {
+      sumStripes();
+      finishRead();
+    } else if (trySelectStripes()) {
+      sendReads(
+          choosesTimestamp && !hasChosenWithStripes
+              ? ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP
+              : ShardMessage.SnapshotMode.READ_AT);
     } else {
-      transaction.completeOperation(this, createReply());
+      finishRead();
     }
   }
 
-  private void sendReads(ShardMessage.SnapshotMode newMode, long timestamp) {
+  private void finishRead() {
+    if (choosesTimestamp) {
+      transaction.getSnapshot().setTimestamp(timestamp);
+    }
+    onValues.accept(this, createReply());
+  }
+
+  private void sendReads(ShardMessage.SnapshotMode newMode) {
     mode = newMode;
     sendToShards(
         (shardId, shardKeys) ->

@@ -1,7 +1,9 @@
 package io.probekv.core.txn;
 
 import io.probekv.core.deadlock.TrackedTransaction;
+import io.probekv.core.stripe.GatheredCounter;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
@@ -10,6 +12,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,9 @@ final class Transaction extends TrackedTransaction {
    * The shards that were asked for locks, each with its lock token, or 0 before the first grant.
    */
   final Int2LongOpenHashMap lockTokens = new Int2LongOpenHashMap(2);
+
+  /** The striped counters that it has locked and read. */
+  Map<Key, GatheredCounter> gatheredCounters = Map.of();
 
   /** Whether it has read a write whose outcome and commit timestamp it does not know. */
   boolean hasDependencies;
@@ -97,6 +103,14 @@ final class Transaction extends TrackedTransaction {
       snapshot = new Snapshot();
     }
     return snapshot;
+  }
+
+  void addGatheredCounters(Map<Key, GatheredCounter> counters) {
+    if (gatheredCounters.isEmpty()) {
+      gatheredCounters = counters;
+    } else {
+      gatheredCounters.putAll(counters);
+    }
   }
 
   int allocateWaitId() {
@@ -316,12 +330,10 @@ final class Transaction extends TrackedTransaction {
       coordinator.detector.onTransactionEnded(this);
     }
     if (snapshot != null) {
-      snapshot
-          .getPins()
-          .forEach(
-              pin ->
-                  coordinator.loop.send(
-                      pin.serverId(), new ShardMessage.Release(pin.shardId(), getTxnId(), null)));
+      snapshot.forEachPin(
+          pin ->
+              coordinator.loop.send(
+                  pin.serverId(), new ShardMessage.Release(pin.shardId(), getTxnId(), null)));
     }
     if (!(reply instanceof Reply.Failure failure)) {
       coordinator.metrics.recordCommit(coordinator.loop.getMonotonicMicros() - startMicros);

@@ -14,7 +14,7 @@ public sealed interface TxnReply extends Reply {
    * @param leaderId the server that served the first key, which corrects the client's routing
    * @param hasUncommitted whether the attempt has read a write that may still abort; see {@link
    *     TxnOptions#readsUncommitted()}
-   * @param kinds the values' kinds in a locking read, for {@link #getKind}
+   * @param kinds the values' kinds, for {@link #getKind}
    */
   @Tag(2)
   record Values(List<byte @Nullable []> values, int leaderId, boolean hasUncommitted, byte[] kinds)

@@ -1,7 +1,9 @@
 package io.probekv.protocol.peer;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
@@ -65,10 +67,15 @@ public sealed interface CoordinatorMessage extends PeerMessage {
   @Tag(83)
   record Rejected(TxnId txnId, int waitId, ErrorCode code, String message) implements Response {}
 
-  /** Answers a snapshot read at {@code timestamp}; a pin or a lock confirmation has no values. */
+  /** Answers a snapshot read at {@code timestamp}; a lock confirmation has no values. */
   @Tag(84)
-  record Completed(TxnId txnId, int waitId, @Fixed long timestamp, List<byte @Nullable []> values)
+  record Completed(
+      TxnId txnId, int waitId, @Fixed long timestamp, List<byte @Nullable []> values, byte[] kinds)
       implements Response {}
+
+  /** A snapshot is pinned. Its entries for {@code stripedKeys} may lack their stripes. */
+  @Tag(102)
+  record Pinned(TxnId txnId, int waitId, List<StripedKey> stripedKeys) implements Response {}
 
   /**
    * One page of a pinned snapshot; {@code nextCursor} is null at the end of the requested slots.
@@ -100,6 +107,34 @@ public sealed interface CoordinatorMessage extends PeerMessage {
     @Override
     public int getRoutingKey() {
       return routingKey;
+    }
+  }
+
+  /** Tells a coordinator how many stripes of the counter {@code key} it may add to. */
+  @Tag(100)
+  record StripeHint(int loopIndex, Key key, int stripeCount, Cause cause)
+      implements CoordinatorMessage {
+    /** Why the hint was sent. */
+    public enum Cause {
+      NOTICE,
+      /** The receiver passes it to all loops of its server. */
+      BROADCAST,
+      /** {@code key}, a home key or a stripe, refused a write of the coordinator. */
+      REFUSAL
+    }
+
+    @Override
+    public int getRoutingKey() {
+      return loopIndex;
+    }
+  }
+
+  /** Asks for a transaction that changes the stripe count of {@code key}. */
+  @Tag(101)
+  record Restripe(int loopIndex, Key key, int targetCount) implements CoordinatorMessage {
+    @Override
+    public int getRoutingKey() {
+      return loopIndex;
     }
   }
 

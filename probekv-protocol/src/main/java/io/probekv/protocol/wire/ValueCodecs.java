@@ -1,6 +1,7 @@
 package io.probekv.protocol.wire;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.StripedCounter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class ValueCodecs {
   /** A list starts no larger than this, so a false count cannot allocate more than its elements. */
   private static final int MAX_INITIAL_CAPACITY = 1024;
+
+  /** Plus a stripe's index, it precedes that stripe's bytes. No frame holds a key this long. */
+  private static final int STRIPE_MARKER = 1 << 27;
 
   private static final ClassValue<Integer> TAGS =
       new ClassValue<>() {
@@ -28,11 +32,18 @@ final class ValueCodecs {
   }
 
   static void writeKey(WireWriter output, Key key) {
+    if (key.isStripe()) {
+      output.writeVarInt(STRIPE_MARKER + key.getStripeIndex());
+    }
     output.writeBytes(key.getBytes());
   }
 
   static Key readKey(WireReader input) {
-    return Key.wrap(input.readBytes());
+    int length = input.readVarInt();
+    if (length <= STRIPE_MARKER || length > STRIPE_MARKER + StripedCounter.MAX_STRIPE_COUNT) {
+      return Key.wrap(input.readRaw(length));
+    }
+    return Key.wrap(input.readBytes()).getStripe(length - STRIPE_MARKER);
   }
 
   static void writeInts(WireWriter output, int[] values) {

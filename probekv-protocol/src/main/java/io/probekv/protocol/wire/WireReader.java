@@ -82,7 +82,10 @@ public final class WireReader {
   }
 
   public byte[] readBytes() {
-    int length = readVarInt();
+    return readRaw(readVarInt());
+  }
+
+  public byte[] readRaw(int length) {
     int offset = skipBytes(length);
     return Arrays.copyOfRange(buffer, offset, offset + length);
   }

@@ -38,7 +38,12 @@ final class FaultSimulation {
     SimLoad load = new SimLoad(cluster);
     FaultSchedule schedule = new FaultSchedule(cluster, load, coverage);
     ExpiryLoad expiryLoad = new ExpiryLoad(cluster, coverage);
+    StripeChurn churn =
+        StripeChurn.isSelectedBy(simulator.getSeed()) ? new StripeChurn(cluster) : null;
     schedule.runFaults();
+    if (churn != null) {
+      churn.stop();
+    }
     cluster.waitUntilHealthy();
     Attempt finalRead = load.checkHistory();
     expiryLoad.checkKeysExpire();
@@ -81,6 +86,9 @@ final class FaultSimulation {
         Math.floorMod(simulator.getSeed(), 8) < 4
             ? NodeSettings.DEFAULT
             : NodeSettings.DEFAULT.withUnsynchronizedClocks();
+    if (StripeChurn.isSelectedBy(simulator.getSeed()) && random.nextBoolean()) {
+      node = node.withStripes(StripeChurn.EAGER_SETTINGS);
+    }
     return new SimCluster.Settings(
         simulator.drawElement(List.of(3, 3, 3, 4, 5, 6)),
         random.nextInt(1, 6),

@@ -118,7 +118,7 @@ public final class PinnedSnapshot {
       }
       visitedBytes += storeKey.length + (stored == null ? 0 : stored.length);
       byte[] value = StoredValues.decodeValue(cutoff.filterExpired(key, stored));
-      if (value != null) {
+      if (value != null && !key.isStripe()) {
         entries.add(
             new ScanEntry(
                 key,

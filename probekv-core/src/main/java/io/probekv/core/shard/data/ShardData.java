@@ -4,7 +4,9 @@ import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.StripedKey;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +27,7 @@ public final class ShardData {
 
   private final VersionCache cache;
   private final Store store;
+  private final StripeIndex stripeIndex = new StripeIndex();
   private final ExpiryHistory expiryHistory;
 
   /** Versions before this position belong to an earlier replica of the same slots. */
@@ -98,6 +101,7 @@ public final class ShardData {
    */
   public void putValue(
       Key key, byte @Nullable [] stored, long commitTimestamp, boolean keepsHistory) {
+    stripeIndex.recordValue(key, stored, commitTimestamp);
     appendCommit(
         key, stored, keepsHistory ? retainNewest(key) : cache.findNewest(key), commitTimestamp);
   }
@@ -158,6 +162,33 @@ public final class ShardData {
       throws SnapshotTooOldException {
     requireHistory(timestamp);
     ExpiryCutoff cutoff = expiryHistory.getCutoffAt(timestamp);
+    NavigableMap<byte[], Optional<byte[]>> earlierValues = new TreeMap<>(Arrays::compareUnsigned);
+    for (Key key : listChangedKeys(timestamp, firstSlot, endSlot)) {
+      earlierValues.put(StoreKeys.encodeDataKey(key), Optional.ofNullable(readAt(key, timestamp)));
+    }
+    return new PinnedSnapshot(store.openView(), earlierValues, cutoff);
+  }
+
+  public StripeIndex getStripeIndex() {
+    return stripeIndex;
+  }
+
+  /** Lists at least the stripes that the keys in a range of slots had at {@code timestamp}. */
+  public List<StripedKey> listStripedKeys(long timestamp, int firstSlot, int endSlot)
+      throws SnapshotTooOldException {
+    List<StripedKey> keys = new ArrayList<>(stripeIndex.listKeys(firstSlot, endSlot));
+    if (stripeIndex.hasMergeAfter(timestamp)) {
+      for (Key key : listChangedKeys(timestamp, firstSlot, endSlot)) {
+        int stripeCount = StoredValues.getStripeCount(readAt(key, timestamp));
+        if (stripeCount > 0) {
+          keys.add(new StripedKey(key, stripeCount));
+        }
+      }
+    }
+    return keys;
+  }
+
+  private Set<Key> listChangedKeys(long timestamp, int firstSlot, int endSlot) {
     Set<Key> changedKeys = new LinkedHashSet<>();
     cache.forEachVersionAfter(
         timestamp,
@@ -166,11 +197,7 @@ public final class ShardData {
             changedKeys.add(version.copyKey());
           }
         });
-    NavigableMap<byte[], Optional<byte[]>> earlierValues = new TreeMap<>(Arrays::compareUnsigned);
-    for (Key key : changedKeys) {
-      earlierValues.put(StoreKeys.encodeDataKey(key), Optional.ofNullable(readAt(key, timestamp)));
-    }
-    return new PinnedSnapshot(store.openView(), earlierValues, cutoff);
+    return changedKeys;
   }
 
   public void close() {

@@ -2,9 +2,11 @@ package io.probekv.core.shard.data;
 
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.ValueKind;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,9 @@ public final class StoredValues {
   private static final int EXPIRY_FLAG = 1;
 
   /** Indexed by the stored code, so a new kind goes last. Format 1 always wrote code 0. */
-  private static final ValueKind[] KINDS = {ValueKind.UNTYPED, ValueKind.PLAIN, ValueKind.RECORD};
+  private static final ValueKind[] KINDS = {
+    ValueKind.UNTYPED, ValueKind.PLAIN, ValueKind.RECORD, ValueKind.STRIPED
+  };
 
   private StoredValues() {}
 
@@ -66,9 +70,22 @@ public final class StoredValues {
    * so such a value counts as 0 whether or not this replica has deleted it yet.
    */
   static byte[] addDelta(byte @Nullable [] stored, long delta) {
+    if (getKind(stored) == ValueKind.STRIPED) {
+      StripedCounter home = decodeStriped(stored);
+      StripedCounter sum = new StripedCounter(home.homeValue() + delta, home.stripeCount());
+      return encodeValue(sum.encodeValue(), NO_EXPIRY, ValueKind.STRIPED);
+    }
     long counter =
         getExpiry(stored) != NO_EXPIRY ? 0 : Decimals.parseLong(decodeValue(stored)).orElseThrow();
     return encodeValue(Decimals.formatLong(counter + delta), NO_EXPIRY, ValueKind.PLAIN);
+  }
+
+  static int getStripeCount(byte @Nullable [] stored) {
+    return getKind(stored) == ValueKind.STRIPED ? decodeStriped(stored).stripeCount() : 0;
+  }
+
+  private static StripedCounter decodeStriped(byte @Nullable [] stored) {
+    return StripedCounter.decodeValue(Objects.requireNonNull(decodeValue(stored)));
   }
 
   private static int getKindCode(ValueKind kind) {

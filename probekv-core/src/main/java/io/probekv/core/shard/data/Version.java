@@ -155,7 +155,8 @@ record Version(byte[] segment, long position) {
   }
 
   Key copyKey() {
-    return Key.wrap(Arrays.copyOfRange(segment, getOffset() + KEY, getValueOffset()));
+    return Key.wrapInSlot(
+        Arrays.copyOfRange(segment, getOffset() + KEY, getValueOffset()), getSlot());
   }
 
   /** Returns the stored value, or null if the key is missing. A stored value is never empty. */

@@ -198,6 +198,7 @@ final class Format1 {
         Math.max(timestamp, ShardClock.INITIAL_TIME),
         createCutoff(timestamp),
         metadata.earliestExpiry(),
+        List.of(),
         metadata.prepares().stream().map(Prepare::upgrade).toList(),
         metadata.unloggedOutcomes().stream().map(Outcome::upgrade).toList(),
         metadata.fences().stream().map(Fence::upgrade).toList());

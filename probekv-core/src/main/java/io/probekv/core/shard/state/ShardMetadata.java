@@ -4,6 +4,7 @@ import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreWriter;
+import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.wire.Codec;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,7 @@ record ShardMetadata(
     long shardTime,
     ExpiryCutoff cutoff,
     long earliestExpiry,
+    List<StripedKey> stripedKeys,
     List<ShardCommand.Prepare> prepares,
     List<ShardCommand.Outcome> unloggedOutcomes,
     List<ShardCommand.Fence> fences) {
@@ -47,7 +49,8 @@ record ShardMetadata(
       long maxTimestamp,
       long shardTime,
       ExpiryCutoff cutoff,
-      long earliestExpiry) {
+      long earliestExpiry,
+      List<StripedKey> stripedKeys) {
     return new ShardMetadata(
         FORMAT_VERSION,
         firstSlot,
@@ -59,6 +62,7 @@ record ShardMetadata(
         shardTime,
         cutoff,
         earliestExpiry,
+        stripedKeys,
         List.of(),
         List.of(),
         List.of());

@@ -76,6 +76,7 @@ public final class ShardState {
     ceiling = metadata.ceiling();
     shardClock = new ShardClock(readMonotonicMicros, metadata.shardTime());
     data = new ShardData(cache, store, metadata.maxTimestamp(), metadata.cutoff());
+    data.getStripeIndex().addKeys(metadata.stripedKeys());
     sweeper = new ExpirySweeper(store, data, metadata.earliestExpiry());
     ledger = new OutcomeLedger(store, shardId, metadata.forgottenTimestamp());
     observeTimestamp(metadata.maxTimestamp());
@@ -99,7 +100,8 @@ public final class ShardState {
                 0,
                 ShardClock.INITIAL_TIME,
                 ExpiryCutoff.INITIAL,
-                ExpirySweeper.NEVER)
+                ExpirySweeper.NEVER,
+                List.of())
             .writeTo(writer, shardId);
   }
 
@@ -306,8 +308,10 @@ public final class ShardState {
             maxTimestamp,
             readShardTime(),
             getCutoff(),
-            getEarliestExpiry());
+            getEarliestExpiry(),
+            data.getStripeIndex().listKeys(split.splitSlot(), endSlot));
     endSlot = split.splitSlot();
+    data.getStripeIndex().removeKeysFrom(endSlot);
     return writer -> child.writeTo(writer, split.childShardId());
   }
 
@@ -333,6 +337,7 @@ public final class ShardState {
             readShardTime(),
             getCutoff(),
             getEarliestExpiry(),
+            data.getStripeIndex().listKeys(firstSlot, endSlot),
             listPrepares(),
             listUnloggedOutcomes(),
             List.copyOf(fences.values()));

@@ -1,0 +1,137 @@
+package io.probekv.core.txn;
+
+import io.micrometer.core.instrument.Counter;
+import io.probekv.core.stripe.StripePlanner;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.StripedCounter;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates and merges the stripes of counters, one ordinary transaction at a time. A request that
+ * fails is dropped, because its sender repeats it.
+ */
+final class Restriper {
+  private static final int MAX_QUEUED_REQUESTS = 1024;
+
+  /** Its lock on a home key delays that counter's adds, so it must not wait long. */
+  private static final int LOCK_TIMEOUT_MS = 200;
+
+  private static final TxnOptions OPTIONS =
+      new TxnOptions(false, StripePlanner.RESTRIPE_AGE, LOCK_TIMEOUT_MS, "restripe");
+  private static final byte[] ZERO = Decimals.formatLong(0);
+
+  private final ClientSession session;
+  private final Counter stepCounter;
+  private final Map<Key, CoordinatorMessage.Restripe> requestsByKey = new LinkedHashMap<>();
+  private CoordinatorMessage.@Nullable Restripe current;
+  private long handle;
+
+  Restriper(Coordinator coordinator) {
+    session = new ClientSession(coordinator, (requestId, reply) -> {}, true);
+    stepCounter = coordinator.loop.getMeters().counter("probekv.counters.restripes");
+  }
+
+  void handleRequest(CoordinatorMessage.Restripe request) {
+    if (requestsByKey.size() < MAX_QUEUED_REQUESTS) {
+      requestsByKey.put(request.key(), request);
+    }
+    startNext();
+  }
+
+  /** Starts the next request. A tick calls it too, so that a run of refusals cannot recurse. */
+  void startNext() {
+    if (current != null || requestsByKey.isEmpty()) {
+      return;
+    }
+    CoordinatorMessage.Restripe request =
+        Objects.requireNonNull(requestsByKey.remove(requestsByKey.keySet().iterator().next()));
+    current = request;
+    handle++;
+    readKeys(OPTIONS, List.of(request.key()), home -> onHomeRead(request, home));
+  }
+
+  private void onHomeRead(CoordinatorMessage.Restripe request, TxnReply.Values home) {
+    StripedCounter counter = decodeCounter(home.values().get(0), home.getKind(0));
+    if (counter == null || counter.stripeCount() == request.targetCount()) {
+      commitWrites(List.of());
+      return;
+    }
+    List<Key> mergedStripes =
+        IntStream.rangeClosed(request.targetCount() + 1, counter.stripeCount())
+            .mapToObj(request.key()::getStripe)
+            .toList();
+    readKeys(
+        null,
+        mergedStripes,
+        stripes -> {
+          List<Write> writes = new ArrayList<>();
+          long homeValue = counter.homeValue();
+          for (int i = 0; i < mergedStripes.size(); i++) {
+            homeValue += Decimals.parseLong(stripes.values().get(i)).orElseThrow();
+            writes.add(new Write.Delete(mergedStripes.get(i)));
+          }
+          for (int index = counter.stripeCount() + 1; index <= request.targetCount(); index++) {
+            writes.add(new Write.Put(request.key().getStripe(index), ZERO, 0));
+          }
+          writes.add(new StripedCounter(homeValue, request.targetCount()).toWrite(request.key()));
+          commitWrites(writes);
+        });
+  }
+
+  /** Returns null for a value that cannot be striped. */
+  private static @Nullable StripedCounter decodeCounter(byte @Nullable [] value, ValueKind kind) {
+    if (value == null || kind == ValueKind.RECORD) {
+      return null;
+    }
+    if (kind == ValueKind.STRIPED) {
+      return StripedCounter.decodeValue(value);
+    }
+    OptionalLong number = Decimals.parseLong(value);
+    return number.isPresent() && StripedCounter.isValidHomeValue(number.getAsLong())
+        ? new StripedCounter(number.getAsLong(), 0)
+        : null;
+  }
+
+  private void readKeys(
+      @Nullable TxnOptions begin, List<Key> keys, Consumer<TxnReply.Values> onValues) {
+    session.handleRequest(
+        0,
+        new TxnRequest.Read(handle, begin, true, keys),
+        (requestId, reply) -> {
+          if (reply instanceof TxnReply.Values values) {
+            onValues.accept(values);
+          } else {
+            current = null;
+          }
+        });
+  }
+
+  private void commitWrites(List<Write> writes) {
+    session.handleRequest(
+        0,
+        new TxnRequest.Commit(handle, null, writes),
+        (requestId, reply) -> {
+          current = null;
+          if (reply instanceof Reply.Ok) {
+            stepCounter.increment(writes.isEmpty() ? 0 : 1);
+            startNext();
+          }
+        });
+  }
+}

@@ -1,0 +1,64 @@
+package io.probekv.protocol;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The value of kind {@link ValueKind#STRIPED} under a counter's home key. The counter is {@code
+ * homeValue} plus the stripes 1 to {@code stripeCount}; see {@link Key#getStripe}.
+ *
+ * <p>Two invariants make it behave like a plain key:
+ *
+ * <ol>
+ *   <li>A stripe exists exactly when its home value lists it. One transaction changes both.
+ *   <li>A stripe is between 0 and {@link #MAX_STRIPE_VALUE}. So {@code homeValue} is a lower bound
+ *       of the counter, and the sum cannot overflow.
+ * </ol>
+ */
+public record StripedCounter(long homeValue, int stripeCount) {
+  public static final int MAX_STRIPE_COUNT = (1 << 12) - 1;
+  public static final long MAX_STRIPE_VALUE = 1L << 50;
+
+  /**
+   * Bounds a home value to which adds still commute. Pending adds take it further, by at most 2^61
+   * if there are fewer than 2^25.
+   */
+  public static final long MAX_HOME_MAGNITUDE = 1L << 60;
+
+  /** A larger add must lock all stripes first. */
+  public static final long MAX_DELTA_MAGNITUDE = 1L << 36;
+
+  private static final int ENCODED_BYTES = Long.BYTES + Short.BYTES;
+
+  public static StripedCounter decodeValue(byte[] value) {
+    ByteBuffer buffer = ByteBuffer.wrap(value);
+    return new StripedCounter(buffer.getLong(), buffer.getShort());
+  }
+
+  public byte[] encodeValue() {
+    return ByteBuffer.allocate(ENCODED_BYTES)
+        .putLong(homeValue)
+        .putShort((short) stripeCount)
+        .array();
+  }
+
+  /** Returns the write that stores this counter, which is a plain one if it has no stripes. */
+  public Write.Put toWrite(Key key) {
+    return stripeCount == 0
+        ? new Write.Put(key, Decimals.formatLong(homeValue), 0)
+        : new Write.Put(key, encodeValue(), 0, ValueKind.STRIPED);
+  }
+
+  public static boolean isValidHomeValue(long value) {
+    return value >= -MAX_HOME_MAGNITUDE && value <= MAX_HOME_MAGNITUDE;
+  }
+
+  /** Returns whether {@code add} may apply to the home value without a lock on the stripes. */
+  public static boolean canAddToHome(Write.Add add) {
+    return add.delta() >= -MAX_DELTA_MAGNITUDE && add.delta() <= MAX_DELTA_MAGNITUDE;
+  }
+
+  /** Returns whether {@code add} may apply to any one stripe. */
+  public static boolean canAddToStripe(Write.Add add) {
+    return add.floor() == Write.NO_FLOOR && add.delta() >= 0 && canAddToHome(add);
+  }
+}

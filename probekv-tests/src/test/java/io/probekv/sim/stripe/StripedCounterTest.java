@@ -1,0 +1,276 @@
+package io.probekv.sim.stripe;
+
+import static io.probekv.sim.SimTransaction.createPut;
+import static io.probekv.sim.SimTransaction.decodeValues;
+import static io.probekv.sim.SimTransaction.getErrorCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.core.node.NodeSettings;
+import io.probekv.protocol.Condition;
+import io.probekv.protocol.DeadlockCycle;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.StripedCounter;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.Envelope;
+import io.probekv.sim.SimConnection;
+import io.probekv.sim.SimServer;
+import io.probekv.sim.SimTransaction;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A striped counter behaves like a plain key. It starts with 10 at home and 100 in stripe 1. */
+final class StripedCounterTest extends StripeFixture {
+  StripedCounterTest() {
+    super(12, 4, NodeSettings.DEFAULT.withStripes(MANUAL).withUnsynchronizedClocks());
+    assertThat(commit(createAdd(10))).isEqualTo(OK);
+    restripe(3);
+    sendHint(3);
+    assertThat(commit(createPayment(1, 100))).isEqualTo(OK);
+  }
+
+  @Test
+  void addJoinsTheShardOfItsPayment() {
+    List<Envelope> prepares =
+        cluster
+            .getNetwork()
+            .recordMessages(envelope -> envelope.message() instanceof ShardMessage.Prepare);
+
+    assertThat(commit(createPayment(2, 5))).isEqualTo(OK);
+
+    assertThat(prepares).hasSize(1);
+    assertThat(readPart(counter.getStripe(2))).asString().isEqualTo("5");
+    assertThat(readCounter()).isEqualTo("115");
+  }
+
+  @Test
+  void negativeAddStaysAtHomeSoNoDebitCrossesItsFloor() {
+    assertThat(commit(createPayment(2, -105))).isEqualTo(OK);
+
+    assertThat(commitWithRetry(new Write.Add(counter, -10, 0)))
+        .isEqualTo(ErrorCode.CONDITION_FAILED);
+    assertThat(readCounter()).isEqualTo("5");
+  }
+
+  @Test
+  void debitIsNotDeclinedFromTheHomeValue() {
+    assertThat(commitWithRetry(new Write.Add(counter, -110, 0))).isNull();
+
+    assertThat(readCounter()).isEqualTo("0");
+    assertThat(countStripes()).isEqualTo(3);
+  }
+
+  @Test
+  void addThatWaitsForMergeDoesNotRecreateItsStripe() {
+    SimTransaction deletion = beginTransaction();
+    assertThat(decodeValues(cluster.awaitReply(deletion.readForUpdate(counter))))
+        .containsExactly("110");
+    CompletableFuture<Reply> payment = beginTransaction().commit(createPayment(1, 7));
+    simulator.runForMs(20);
+
+    assertThat(cluster.awaitReply(deletion.commit(new Write.Delete(counter)))).isEqualTo(OK);
+
+    assertThat(getErrorCode(cluster.awaitReply(payment))).isEqualTo(ErrorCode.ABORTED);
+    assertThat(commit(createPayment(1, 7))).isEqualTo(OK);
+    assertThat(countStripes()).isZero();
+    assertThat(readCounter()).isEqualTo("7");
+  }
+
+  @Test
+  void putWithoutHintReplacesTheStripesToo() {
+    SimServer joined = cluster.getServer(3);
+    joined.kill();
+    joined.start();
+    cluster.waitUntilHealthy();
+    Write put = createPut(counter, "1");
+
+    assertThat(
+            getErrorCode(
+                cluster.awaitReply(joined.openConnection(0).beginTransaction().commit(put))))
+        .isEqualTo(ErrorCode.ABORTED);
+    assertThat(cluster.awaitReply(joined.openConnection(0).beginTransaction().commit(put)))
+        .isEqualTo(OK);
+
+    assertThat(readCounter()).isEqualTo("1");
+  }
+
+  @Test
+  void textOrExpiryRemovesTheStripesAndKeepsThemAway() {
+    assertThat(commit(new Write.Put(counter, Decimals.formatLong(5), 60_000))).isEqualTo(OK);
+    restripe(3);
+    assertThat(countStripes()).isZero();
+
+    assertThat(commit(createPut(counter, "closed"))).isEqualTo(OK);
+    restripe(3);
+    assertThat(countStripes()).isZero();
+    assertThat(commitWithRetry(createPayment(1, 1))).isEqualTo(ErrorCode.CONDITION_FAILED);
+  }
+
+  @Test
+  void conditionSeesTheSum() {
+    for (long expected : new long[] {10, 110}) {
+      TxnRequest commit =
+          new TxnRequest.Commit(
+              1,
+              TxnOptions.DEFAULT,
+              List.of(createAdd(1)),
+              List.of(new Condition.Equals(counter, Decimals.formatLong(expected))));
+
+      assertThat(getErrorCode(cluster.awaitReply(cluster.openConnection(1).sendRequest(commit))))
+          .isEqualTo(expected == 110 ? null : ErrorCode.CONDITION_FAILED);
+    }
+    assertThat(readCounter()).isEqualTo("111");
+  }
+
+  @Test
+  void settlementFailsAfterStripeLostItsLock() {
+    SimServer stripeLeader = getLeader(counter.getStripe(2));
+    SimTransaction settlement = getLeader(counter).openConnection(0).beginTransaction();
+    cluster.awaitReply(settlement.readForUpdate(counter));
+    stripeLeader.kill();
+    stripeLeader.start();
+    cluster.waitUntilHealthy();
+    sendHint(3);
+    assertThat(commitWithRetry(createPayment(2, 5))).isNull();
+
+    assertThat(getErrorCode(cluster.awaitReply(settlement.commit(createPut(counter, "55")))))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(readCounter()).isEqualTo("115");
+  }
+
+  @Test
+  void readAndScanIncludeAddAcknowledgedByShardWithFastClock() {
+    SimServer stripeLeader = getLeader(counter.getStripe(2));
+    stripeLeader.setClockSkewMs(60_000);
+    assertThat(
+            cluster.awaitReply(
+                stripeLeader.openConnection(0).beginTransaction().commit(createPayment(2, 5))))
+        .isEqualTo(OK);
+    assertThat(scanKeys(getLeader(counter).openConnection(0), "{merchant}")).containsExactly("115");
+
+    stripeLeader.setClockSkewMs(120_000);
+    assertThat(
+            cluster.awaitReply(
+                stripeLeader.openConnection(0).beginTransaction().commit(createPayment(2, 5))))
+        .isEqualTo(OK);
+    assertThat(
+            decodeValues(
+                cluster.awaitReply(
+                    getLeader(counter)
+                        .openConnection(0)
+                        .sendRequest(new TxnRequest.Get(List.of(counter))))))
+        .containsExactly("120");
+  }
+
+  @Test
+  void snapshotReadsTheStripesOfItsOwnTimestamp() {
+    SimConnection connection = cluster.openConnection(1);
+    SimTransaction snapshot = connection.beginTransaction(TxnOptions.READ_ONLY);
+    cluster.awaitReply(
+        snapshot.readKeys(cluster.findKey(getShardId(counter.getStripe(1)), "other")));
+    assertThat(commit(createPayment(2, 5))).isEqualTo(OK);
+
+    restripe(0);
+
+    assertThat(countStripes()).isZero();
+    assertThat(decodeValues(cluster.awaitReply(snapshot.readKeys(counter)))).containsExactly("110");
+    assertThat(scanKeys(connection, "{merchant}")).containsExactly("110");
+    assertThat(readCounter()).isEqualTo("115");
+  }
+
+  @Test
+  void scanOfAllKeysHasOneEntryPerCounterAfterRestartAndSplit() {
+    cluster.awaitReply(
+        cluster.openConnection(1).sendRequest(new ClusterRequest.Split(counter.getSlot())));
+    simulator.runForMs(5000);
+    assertThat(cluster.getMap().shards()).hasSize(5);
+    cluster.getServers().forEach(SimServer::cutPower);
+    cluster.getServers().forEach(SimServer::start);
+    cluster.waitUntilHealthy();
+
+    assertThat(scanKeys(cluster.openConnection(1), "")).containsExactlyInAnyOrder("110", "paid");
+  }
+
+  @Test
+  void sumCannotOverflow() {
+    assertThat(
+            commitWithRetry(createPut(counter, Long.toString(StripedCounter.MAX_HOME_MAGNITUDE))))
+        .isNull();
+    assertThat(commit(createPayment(1, 100))).isEqualTo(OK);
+    long remainder = Long.MAX_VALUE - StripedCounter.MAX_HOME_MAGNITUDE - 100;
+
+    assertThat(commitWithRetry(createPayment(1, remainder + 1)))
+        .isEqualTo(ErrorCode.CONDITION_FAILED);
+    assertThat(commitWithRetry(createPayment(1, remainder))).isNull();
+
+    assertThat(commitWithRetry(createPayment(1, 1))).isEqualTo(ErrorCode.CONDITION_FAILED);
+    assertThat(readCounter()).isEqualTo(Long.toString(Long.MAX_VALUE));
+  }
+
+  @Test
+  void fullStripeRefusesFurtherAdds() {
+    long addCount = StripedCounter.MAX_STRIPE_VALUE / StripedCounter.MAX_DELTA_MAGNITUDE;
+    Write[] payment = createPayment(2, StripedCounter.MAX_DELTA_MAGNITUDE);
+    SimConnection connection = cluster.openConnection(1);
+    for (int i = 0; i < addCount; i++) {
+      assertThat(cluster.awaitReply(connection.beginTransaction().commit(payment))).isEqualTo(OK);
+    }
+
+    assertThat(getErrorCode(commit(createPayment(2, 1)))).isEqualTo(ErrorCode.ABORTED);
+    assertThat(commit(createPayment(2, 1))).isEqualTo(OK);
+    assertThat(readCounter()).isEqualTo(Long.toString(StripedCounter.MAX_STRIPE_VALUE + 111));
+  }
+
+  @Test
+  void clientCannotNameStripes() {
+    assertThat(getErrorCode(commit(createPut(counter.getStripe(1), "0")))).isEqualTo(ErrorCode.ERR);
+    assertThat(getErrorCode(commit(new StripedCounter(0, 1).toWrite(counter))))
+        .isEqualTo(ErrorCode.ERR);
+    assertThat(getErrorCode(cluster.awaitReply(beginTransaction().readKeys(counter.getStripe(1)))))
+        .isEqualTo(ErrorCode.ERR);
+  }
+
+  @Test
+  void deadlockThroughStripeNamesTheCounter() {
+    Key payer = createPayment(1, 0)[0].key();
+    SimTransaction payment = beginTransaction();
+    cluster.awaitReply(payment.readForUpdate(payer));
+    SimTransaction settlement = beginTransaction();
+    cluster.awaitReply(settlement.readForUpdate(counter));
+
+    CompletableFuture<Reply> commit = payment.commit(createPayment(1, 1));
+    Reply.Failure failure = (Reply.Failure) cluster.awaitReply(settlement.readForUpdate(payer));
+
+    assertThat(failure.cycle().members())
+        .map(DeadlockCycle.Member::key)
+        .containsExactly(payer, counter);
+    assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
+  }
+
+  /** Scans in the transaction with handle 1, which it begins unless it is open. */
+  private List<String> scanKeys(SimConnection connection, String prefix) {
+    List<String> values = new ArrayList<>();
+    byte[] cursor = new byte[0];
+    while (cursor != null) {
+      TxnReply.Page page =
+          (TxnReply.Page)
+              cluster.awaitReply(
+                  connection.sendRequest(
+                      new TxnRequest.Scan(1, TxnOptions.READ_ONLY, Key.of(prefix), cursor, 100)));
+      page.entries()
+          .forEach(entry -> values.add(new String(entry.value(), StandardCharsets.UTF_8)));
+      cursor = page.nextCursor();
+    }
+    return values;
+  }
+}
