@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code probekv bench} against three server processes. */
 class BenchCommandTest {
@@ -80,9 +82,7 @@ class BenchCommandTest {
   }
 
   @Test
-  void chainedRespPaymentsPassTheAudit() {
-    // Arrivals queue for the four connections, so most commits share a pipeline with the next
-    // payment.
+  void respPaymentsOnSharedConnectionsPassTheAudit() {
     JsonNode report = runBench("--seed 5 --rate 500 --wallets 8 --target resp --connections 4");
     assertThat(report.get("committed").asLong()).isPositive();
   }
@@ -131,6 +131,18 @@ class BenchCommandTest {
       client.write(List.of(new Write.Delete(Key.of(name))));
     }
     assertThat(CommandResult.runCommand(command).assertExitCode(0).output()).contains("PASS");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"probekv", "resp"})
+  void oneShotPaymentsPassTheAudit(String target) {
+    JsonNode report =
+        runBench(
+            "--seed 7 --rate 300 --shares refund=80 --workload payments-one-shot --target "
+                + target);
+
+    assertThat(report.get("committed").asLong()).isPositive();
+    assertThat(report.get("declined").asLong()).isPositive();
   }
 
   private static List<String> listKeys() {

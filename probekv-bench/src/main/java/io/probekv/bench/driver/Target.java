@@ -11,9 +11,15 @@ public interface Target extends AutoCloseable {
    * The settings of one transaction.
    *
    * @param lockTimeoutMs the limit of one lock wait, or 0 for the target's default
+   * @param mayShareConnection it reads at most once and no contended key, so a reply that is
+   *     delayed behind another transaction's is unlikely to block anyone
    * @param abortListener called once for each failed attempt
    */
-  record Options(String label, int lockTimeoutMs, Consumer<ProbeKvException> abortListener) {}
+  record Options(
+      String label,
+      int lockTimeoutMs,
+      boolean mayShareConnection,
+      Consumer<ProbeKvException> abortListener) {}
 
   /**
    * Runs {@code body} and commits, with retries after retryable aborts and unknown outcomes. If the

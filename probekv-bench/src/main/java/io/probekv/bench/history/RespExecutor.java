@@ -2,13 +2,13 @@ package io.probekv.bench.history;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.probekv.bench.driver.TargetErrors;
+import io.probekv.bench.resp.RespCommand;
 import io.probekv.client.ClientOptions;
+import io.probekv.client.ProbeKvException;
 import io.probekv.client.transport.Addresses;
-import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
-import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
@@ -18,7 +18,6 @@ import io.probekv.protocol.cluster.ServerInfo;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -31,7 +30,10 @@ import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.util.IOUtils;
 
-/** Runs requests as pipelined RESP commands through Jedis. It reconnects to a random server. */
+/**
+ * Runs requests as RESP commands through Jedis, on two connections to random servers. As pooling
+ * clients do, it sometimes changes the connection within a transaction, and resends a commit.
+ */
 final class RespExecutor implements RequestExecutor {
   /**
    * Shorter than some injected pauses, so that clients also disconnect in the middle of a commit.
@@ -39,12 +41,16 @@ final class RespExecutor implements RequestExecutor {
   private static final int TIMEOUT_MS = 3000;
 
   private static final String NO_CURSOR = "0";
-  private static final int MEAN_TRANSACTIONS_PER_CONNECTION = 100;
+  private static final double SWITCH_PROBABILITY = 0.1;
+  private static final double RESEND_PROBABILITY = 0.05;
+  private static final double LOST_REPLY_PROBABILITY = 0.02;
+
   private final Supplier<ClusterMap> mapSupplier;
   private final JedisClientConfig config;
   private final Random random;
   private @Nullable Connection connection;
-  private int pendingCount;
+  private @Nullable Connection idleConnection;
+  private byte[] token = new byte[0];
 
   RespExecutor(Supplier<ClusterMap> mapSupplier, ClientOptions options, long seed) {
     this.mapSupplier = mapSupplier;
@@ -62,32 +68,159 @@ final class RespExecutor implements RequestExecutor {
   @Override
   public Reply executeRequest(TxnRequest request) {
     try {
-      Connection open = openConnection();
-      sendRequest(open, request);
-      List<Object> replies = receiveReplies(open);
-      Reply reply = convertReply(replies.get(replies.size() - 1), request);
-      if (reply instanceof Reply.Failure
-          && (request instanceof TxnRequest.Read || request instanceof TxnRequest.Scan)) {
-        sendCommand(open, "TXN.ROLLBACK");
-        receiveReplies(open);
-      } else if (request instanceof TxnRequest.Commit
-          && random.nextInt(MEAN_TRANSACTIONS_PER_CONNECTION) == 0) {
+      return sendRequest(request);
+    } catch (ProbeKvException e) {
+      // After a lost connection, the transaction may be open on the other one.
+      if (e.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
         close();
       }
-      return reply;
-    } catch (JedisConnectionException e) {
-      close();
-      return Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, e.toString());
+      return e.toFailure();
     }
   }
 
   @Override
   public void close() {
-    Connection closing = connection;
-    connection = null;
-    pendingCount = 0;
-    if (closing != null) {
-      IOUtils.closeQuietly(closing);
+    closeConnection();
+    switchConnection();
+    closeConnection();
+  }
+
+  private Reply sendRequest(TxnRequest request) {
+    if (request instanceof TxnRequest.Get get) {
+      return decodeValues(callServer(new RespCommand("MGET").addKeys(get.keys())));
+    }
+    if (request instanceof TxnRequest.Read read) {
+      String name = read.exclusive() ? "GETFORUPDATE" : "GET";
+      TxnOptions begin = read.begin();
+      return decodeValues(
+          begin != null && random.nextBoolean()
+              ? beginTransaction(createBegin(begin).addText(name).addKeys(read.keys()))
+              : callServer(createCommand("TXN." + name, begin).addKeys(read.keys())));
+    }
+    if (request instanceof TxnRequest.Scan scan) {
+      String cursor =
+          scan.cursor().length == 0 ? NO_CURSOR : new String(scan.cursor(), StandardCharsets.UTF_8);
+      return decodePage(
+          (List<?>)
+              callServer(
+                  createCommand("TXN.SCAN", scan.begin())
+                      .addKey(scan.prefix())
+                      .addText(cursor)
+                      .addText("COUNT")
+                      .addNumber(scan.limit())));
+    }
+    if (request instanceof TxnRequest.Execute execute) {
+      // The workload resends it, so that the history has each reply.
+      callServer(
+          new RespCommand("TXN.EXEC")
+              .addKey(execute.idempotencyKey())
+              .addOperations(execute.operations()));
+    } else if (request instanceof TxnRequest.Commit commit) {
+      return sendCommit(
+          createCommand("TXN.COMMIT", commit.begin())
+              .addOperations(commit.writes())
+              .addOperations(commit.conditions()));
+    } else {
+      callServer(createCommand("TXN.ROLLBACK", null));
+    }
+    return new Reply.Ok();
+  }
+
+  /** Returns {@code ERR}, which fails the check, if the replies to a resent commit contradict. */
+  private Reply sendCommit(RespCommand commit) {
+    Reply first = tryCommit(commit, random.nextDouble() < LOST_REPLY_PROBABILITY);
+    if (!isUnknown(first) && random.nextDouble() >= RESEND_PROBABILITY) {
+      return first;
+    }
+    Reply second = tryCommit(commit, false);
+    if (isUnknown(second)) {
+      close();
+      return first;
+    }
+    if (isUnknown(first)) {
+      return second;
+    }
+    return first instanceof Reply.Ok == second instanceof Reply.Ok
+        ? first
+        : Reply.Failure.of(
+            ErrorCode.ERR, "TXN.COMMIT got " + first + ", and its resend got " + second);
+  }
+
+  private Reply tryCommit(RespCommand commit, boolean losesReply) {
+    try {
+      callServer(commit, losesReply);
+      return new Reply.Ok();
+    } catch (ProbeKvException e) {
+      return e.toFailure();
+    }
+  }
+
+  private static boolean isUnknown(Reply reply) {
+    return reply instanceof Reply.Failure failure && failure.code() == ErrorCode.OUTCOME_UNKNOWN;
+  }
+
+  /** Returns a command with the token, after starting the transaction if {@code begin} is given. */
+  private RespCommand createCommand(String name, @Nullable TxnOptions begin) {
+    if (begin != null) {
+      beginTransaction(createBegin(begin));
+    }
+    return new RespCommand(name).addBytes(token);
+  }
+
+  private static RespCommand createBegin(TxnOptions options) {
+    RespCommand command = RespCommand.createBegin(options.label(), options.lockTimeoutMs());
+    if (options.readOnly()) {
+      command.addText("READONLY");
+    }
+    return options.timeoutMs() == 0
+        ? command
+        : command.addText("TIMEOUT").addNumber(options.timeoutMs());
+  }
+
+  /** Stores the token, and returns the values that follow it. */
+  private List<?> beginTransaction(RespCommand begin) {
+    List<?> reply = (List<?>) callServer(begin);
+    token = (byte[]) reply.get(0);
+    return reply.subList(1, reply.size());
+  }
+
+  private Object callServer(RespCommand command) {
+    return callServer(command, false);
+  }
+
+  /** Throws {@link ProbeKvException} for an error reply or a lost connection. */
+  private Object callServer(RespCommand command, boolean losesReply) {
+    if (random.nextDouble() < SWITCH_PROBABILITY) {
+      switchConnection();
+    }
+    List<byte[]> words = command.getWords();
+    try {
+      Connection open = openConnection();
+      open.sendCommand(() -> words.get(0), words.stream().skip(1).toArray(byte[][]::new));
+      if (losesReply) {
+        throw new JedisConnectionException("the client closed the connection after its request");
+      }
+      return open.getOne();
+    } catch (JedisDataException e) {
+      String message = String.valueOf(e.getMessage());
+      throw new ProbeKvException(TargetErrors.parseRespCode(message), message);
+    } catch (JedisConnectionException e) {
+      closeConnection();
+      throw new ProbeKvException(ErrorCode.OUTCOME_UNKNOWN, e.toString());
+    }
+  }
+
+  private void switchConnection() {
+    Connection previous = connection;
+    connection = idleConnection;
+    idleConnection = previous;
+  }
+
+  /** Jedis sends its buffered output first. */
+  private void closeConnection() {
+    if (connection != null) {
+      IOUtils.closeQuietly(connection);
+      connection = null;
     }
   }
 
@@ -102,84 +235,8 @@ final class RespExecutor implements RequestExecutor {
     return connection;
   }
 
-  private void sendRequest(Connection open, TxnRequest request) {
-    if (request instanceof TxnRequest.Get get) {
-      sendCommand(open, "MGET", encodeKeys(get.keys()));
-    } else if (request instanceof TxnRequest.Read read) {
-      sendBegin(open, read.begin());
-      sendCommand(
-          open, read.exclusive() ? "TXN.MGETFORUPDATE" : "TXN.MGET", encodeKeys(read.keys()));
-    } else if (request instanceof TxnRequest.Commit commit) {
-      sendBegin(open, commit.begin());
-      commit.writes().forEach(write -> sendWrite(open, write));
-      sendCommand(open, "TXN.COMMIT");
-    } else if (request instanceof TxnRequest.Scan scan) {
-      sendBegin(open, scan.begin());
-      String cursor =
-          scan.cursor().length == 0 ? NO_CURSOR : HexFormat.of().formatHex(scan.cursor());
-      sendCommand(
-          open, "TXN.SCAN", encodeArguments(List.of(scan.prefix(), cursor, "COUNT", scan.limit())));
-    } else {
-      sendCommand(open, "TXN.ROLLBACK");
-    }
-  }
-
-  private void sendBegin(Connection open, @Nullable TxnOptions begin) {
-    if (begin == null) {
-      return;
-    }
-    List<Object> arguments = new ArrayList<>(List.of("LABEL", begin.label()));
-    if (begin.readOnly()) {
-      arguments.add("READONLY");
-    }
-    if (begin.lockTimeoutMs() > 0) {
-      arguments.addAll(List.of("LOCKTIMEOUT", begin.lockTimeoutMs()));
-    }
-    sendCommand(open, "TXN.BEGIN", encodeArguments(arguments));
-  }
-
-  private void sendWrite(Connection open, Write write) {
-    byte[] key = write.key().getBytes();
-    if (write instanceof Write.Put put) {
-      sendCommand(open, "TXN.SET", key, put.value());
-    } else if (write instanceof Write.Add add && add.floor() != Write.NO_FLOOR) {
-      sendCommand(
-          open,
-          "TXN.ADD",
-          key,
-          Decimals.formatLong(add.delta()),
-          "MIN".getBytes(StandardCharsets.UTF_8),
-          Decimals.formatLong(add.floor()));
-    } else if (write instanceof Write.Add add) {
-      sendCommand(open, "TXN.ADD", key, Decimals.formatLong(add.delta()));
-    } else {
-      sendCommand(open, "TXN.DEL", key);
-    }
-  }
-
-  private void sendCommand(Connection open, String name, byte[]... arguments) {
-    open.sendCommand(() -> name.getBytes(StandardCharsets.UTF_8), arguments);
-    pendingCount++;
-  }
-
-  private List<Object> receiveReplies(Connection open) {
-    int count = pendingCount;
-    pendingCount = 0;
-    return open.getMany(count);
-  }
-
-  /** After an error every later command repeats it, so the last reply decides. */
-  private static Reply convertReply(@Nullable Object last, TxnRequest request) {
-    if (last instanceof JedisDataException error) {
-      String message = String.valueOf(error.getMessage());
-      return Reply.Failure.of(TargetErrors.parseRespCode(message), message);
-    }
-    if (!(last instanceof List<?> list)) {
-      return new Reply.Ok();
-    }
-    return request instanceof TxnRequest.Scan
-        ? decodePage(list)
-        : new TxnReply.Values(list.stream().map(byte[].class::cast).toList(), 0);
+  private static Reply decodeValues(Object reply) {
+    return new TxnReply.Values(((List<?>) reply).stream().map(byte[].class::cast).toList(), 0);
   }
 
   private static Reply decodePage(List<?> reply) {
@@ -193,17 +250,6 @@ final class RespExecutor implements RequestExecutor {
               (byte[]) keysAndValues.get(index + 1),
               0));
     }
-    return new TxnReply.Page(
-        entries, cursor.equals(NO_CURSOR) ? null : HexFormat.of().parseHex(cursor), 0);
-  }
-
-  private static byte[][] encodeArguments(List<Object> arguments) {
-    return arguments.stream()
-        .map(argument -> argument.toString().getBytes(StandardCharsets.UTF_8))
-        .toArray(byte[][]::new);
-  }
-
-  private static byte[][] encodeKeys(List<Key> keys) {
-    return keys.stream().map(Key::getBytes).toArray(byte[][]::new);
+    return new TxnReply.Page(entries, cursor.equals(NO_CURSOR) ? null : (byte[]) reply.get(0), 0);
   }
 }

@@ -70,6 +70,11 @@ public final class Payment {
     return entries[3 * entryIndex + 1] * actualAmount + entries[3 * entryIndex + 2];
   }
 
+  /** Returns whether it locks at most one account, which is not a merchant, and does not stall. */
+  boolean mayShareConnection() {
+    return lockedCount <= 1 && balanceDivisor == 0 && stallMs == 0;
+  }
+
   /** Writes the entries and the record. {@code balances} has the values of the locked entries. */
   void writeEntries(TargetWriter writer, long[] balances, long actualAmount) {
     for (int i = 0; i < entryCount; i++) {

@@ -102,6 +102,7 @@ public final class PaymentWorkload implements ArrivalHandler {
         new Target.Options(
             payment.label,
             payment.lockTimeoutMs,
+            payment.mayShareConnection(),
             failure -> {
               recorder.countEvent(abortPrefix + failure.getCode(), arrivalNanos);
               payment.hadUnknownOutcome |= failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;

@@ -13,38 +13,31 @@ import io.probekv.bench.driver.TargetErrors;
 import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Sends pipelines of commands. Only the channel's event loop may call it. */
+/** Sends commands, with one write for all those of a turn of the event loop. Thread-safe. */
 final class RespConnection extends SimpleChannelInboundHandler<RedisMessage> {
   private static final int CRLF = '\r' << 8 | '\n';
+
   private final Channel channel;
   private final ArrayDeque<Pipeline> pending = new ArrayDeque<>();
   private @Nullable ByteBuf output;
 
-  /** Commands that are sent in one write. */
-  static final class Pipeline {
-    private final List<byte[][]> commands = new ArrayList<>();
-    private final List<byte @Nullable []> values = new ArrayList<>(2);
-    private final CompletableFuture<List<byte @Nullable []>> result = new CompletableFuture<>();
-    private ErrorCode disconnectCode = ErrorCode.UNAVAILABLE;
-    private long remainingMessages;
-    private @Nullable String firstError;
+  /** The replies to commands that were sent together. */
+  private static final class Pipeline {
+    final List<byte @Nullable []> values = new ArrayList<>(3);
+    final CompletableFuture<List<byte @Nullable []>> result = new CompletableFuture<>();
+    final ErrorCode disconnectCode;
+    long remainingMessages;
+    @Nullable String firstError;
 
-    Pipeline addCommand(byte[]... arguments) {
-      commands.add(arguments);
-      remainingMessages++;
-      return this;
-    }
-
-    /** Returns the bulk replies in order, or the first error. */
-    CompletableFuture<List<byte @Nullable []>> getResult() {
-      return result;
+    Pipeline(int commandCount, ErrorCode disconnectCode) {
+      this.remainingMessages = commandCount;
+      this.disconnectCode = disconnectCode;
     }
   }
 
@@ -52,40 +45,60 @@ final class RespConnection extends SimpleChannelInboundHandler<RedisMessage> {
     this.channel = channel;
   }
 
-  static byte[] encodeWord(String word) {
-    return word.getBytes(StandardCharsets.US_ASCII);
+  CompletableFuture<List<byte @Nullable []>> sendCommand(
+      RespCommand command, ErrorCode disconnectCode) {
+    return sendPipeline(List.of(command), disconnectCode);
   }
 
-  /** Buffers {@code pipeline}, which fails with {@code disconnectCode} if the connection closes. */
-  void writePipeline(Pipeline pipeline, ErrorCode disconnectCode) {
-    pipeline.disconnectCode = disconnectCode;
+  /**
+   * Returns the bulk replies in order. Fails with the first error reply, or with {@code
+   * disconnectCode} if the connection closes.
+   */
+  CompletableFuture<List<byte @Nullable []>> sendPipeline(
+      List<RespCommand> commands, ErrorCode disconnectCode) {
+    Pipeline pipeline = new Pipeline(commands.size(), disconnectCode);
+    if (channel.eventLoop().inEventLoop()) {
+      writeCommands(commands, pipeline);
+    } else {
+      channel.eventLoop().execute(() -> writeCommands(commands, pipeline));
+    }
+    return pipeline.result;
+  }
+
+  private void writeCommands(List<RespCommand> commands, Pipeline pipeline) {
     pending.add(pipeline);
     if (!channel.isActive()) {
       failPending();
       return;
     }
     if (output == null) {
-      output = channel.alloc().ioBuffer(1024);
+      ByteBuf buffer = channel.alloc().ioBuffer(1024);
+      output = buffer;
+      channel
+          .eventLoop()
+          .execute(
+              () -> {
+                output = null;
+                var unused = channel.writeAndFlush(buffer, channel.voidPromise());
+              });
     }
-    for (byte[][] command : pipeline.commands) {
-      output.writeByte('*').writeBytes(Decimals.formatLong(command.length)).writeShort(CRLF);
-      for (byte[] argument : command) {
-        output
-            .writeByte('$')
-            .writeBytes(Decimals.formatLong(argument.length))
-            .writeShort(CRLF)
-            .writeBytes(argument)
-            .writeShort(CRLF);
+    for (RespCommand command : commands) {
+      writeHeader(output, '*', command.getWords().size());
+      for (byte[] word : command.getWords()) {
+        writeHeader(output, '$', word.length);
+        output.writeBytes(word).writeShort(CRLF);
       }
     }
   }
 
-  void flushOutput() {
-    ByteBuf buffer = output;
-    output = null;
-    if (buffer != null) {
-      var unused = channel.writeAndFlush(buffer, channel.voidPromise());
+  private static void writeHeader(ByteBuf buffer, char marker, int length) {
+    buffer.writeByte(marker);
+    if (length < 10) {
+      buffer.writeByte('0' + length);
+    } else {
+      buffer.writeBytes(Decimals.formatLong(length));
     }
+    buffer.writeShort(CRLF);
   }
 
   @Override

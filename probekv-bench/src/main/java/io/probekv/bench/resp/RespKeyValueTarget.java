@@ -1,13 +1,11 @@
 package io.probekv.bench.resp;
 
-import static io.probekv.bench.resp.RespConnection.encodeWord;
-
 import io.probekv.bench.driver.KeyValueTarget;
-import io.probekv.bench.resp.RespConnection.Pipeline;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +14,6 @@ import org.jspecify.annotations.Nullable;
  * Runs single operations over RESP, each on a connection of its own. The caller closes the pool.
  */
 public final class RespKeyValueTarget implements KeyValueTarget {
-  private static final byte[] GET = encodeWord("GET");
-  private static final byte[] SET = encodeWord("SET");
-  private static final byte[] INCRBY = encodeWord("INCRBY");
-  private static final byte[] INCREMENT = encodeWord("1");
   private final RespPool pool;
 
   public RespKeyValueTarget(RespPool pool) {
@@ -28,70 +22,59 @@ public final class RespKeyValueTarget implements KeyValueTarget {
 
   @Override
   public CompletableFuture<?> writeAtomically(List<Write.Put> puts) {
-    return puts.size() == 1
-        ? writePipelined(puts)
-        : sendPipeline(
-            new Pipeline()
-                .addCommand(
-                    createCommand(
-                        "MSET",
-                        puts.stream()
-                            .flatMap(put -> Stream.of(put.key().getBytes(), put.value())))));
+    RespCommand command = new RespCommand(puts.size() == 1 ? "SET" : "MSET");
+    puts.forEach(put -> command.addKey(put.key()).addBytes(put.value()));
+    return sendPipeline(Stream.of(command));
   }
 
   @Override
   public CompletableFuture<List<byte @Nullable []>> readAtomically(List<Key> keys) {
-    return keys.size() == 1
-        ? readPipelined(keys)
-        : sendPipeline(
-            new Pipeline().addCommand(createCommand("MGET", keys.stream().map(Key::getBytes))));
+    return sendPipeline(
+        Stream.of(new RespCommand(keys.size() == 1 ? "GET" : "MGET").addKeys(keys)));
   }
 
   @Override
   public CompletableFuture<List<byte @Nullable []>> lockAndRead(List<Key> keys) {
-    Pipeline read =
-        new Pipeline()
-            .addCommand(encodeWord("TXN.BEGIN"))
-            .addCommand(createCommand("TXN.MGET", keys.stream().map(Key::getBytes)));
-    // After a failed read, the commit ends the transaction and repeats the error.
+    RespCommand begin = new RespCommand("TXN.BEGIN").addText("GET").addKeys(keys);
     return pool.useConnection(
-        lease ->
-            lease
-                .sendPipeline(read, ErrorCode.UNAVAILABLE)
-                .exceptionally(error -> List.of())
-                .thenCompose(
-                    values ->
-                        lease
-                            .sendCommit(new Pipeline().addCommand(encodeWord("TXN.COMMIT")))
-                            .thenApply(unused -> values)));
+        connection ->
+            connection
+                .sendCommand(begin, ErrorCode.UNAVAILABLE)
+                .thenCompose(values -> commitReads(connection, values)));
   }
 
   @Override
   public CompletableFuture<?> writePipelined(List<Write.Put> puts) {
-    Pipeline pipeline = new Pipeline();
-    puts.forEach(put -> pipeline.addCommand(SET, put.key().getBytes(), put.value()));
-    return sendPipeline(pipeline);
+    return sendPipeline(
+        puts.stream().map(put -> new RespCommand("SET").addKey(put.key()).addBytes(put.value())));
   }
 
   @Override
   public CompletableFuture<List<byte @Nullable []>> readPipelined(List<Key> keys) {
-    Pipeline pipeline = new Pipeline();
-    keys.forEach(key -> pipeline.addCommand(GET, key.getBytes()));
-    return sendPipeline(pipeline);
+    return sendPipeline(keys.stream().map(key -> new RespCommand("GET").addKey(key)));
   }
 
   @Override
   public CompletableFuture<?> incrementPipelined(List<Key> keys) {
-    Pipeline pipeline = new Pipeline();
-    keys.forEach(key -> pipeline.addCommand(INCRBY, key.getBytes(), INCREMENT));
-    return sendPipeline(pipeline);
+    return sendPipeline(
+        keys.stream().map(key -> new RespCommand("INCRBY").addKey(key).addNumber(1)));
   }
 
-  private CompletableFuture<List<byte @Nullable []>> sendPipeline(Pipeline pipeline) {
-    return pool.useConnection(lease -> lease.sendPipeline(pipeline, ErrorCode.OUTCOME_UNKNOWN));
+  /**
+   * Commits the transaction whose token and values are {@code beginReply}, and returns the values.
+   */
+  private static CompletableFuture<List<byte @Nullable []>> commitReads(
+      RespConnection connection, List<byte @Nullable []> beginReply) {
+    RespCommand commit =
+        new RespCommand("TXN.COMMIT").addBytes(Objects.requireNonNull(beginReply.get(0)));
+    return connection
+        .sendCommand(commit, ErrorCode.OUTCOME_UNKNOWN)
+        .thenApply(unused -> beginReply.subList(1, beginReply.size()));
   }
 
-  private static byte[][] createCommand(String name, Stream<byte[]> arguments) {
-    return Stream.concat(Stream.of(encodeWord(name)), arguments).toArray(byte[][]::new);
+  private CompletableFuture<List<byte @Nullable []>> sendPipeline(Stream<RespCommand> commands) {
+    List<RespCommand> pipeline = commands.toList();
+    return pool.useConnection(
+        connection -> connection.sendPipeline(pipeline, ErrorCode.OUTCOME_UNKNOWN));
   }
 }

@@ -1,81 +1,69 @@
 package io.probekv.bench.resp;
 
-import static io.probekv.bench.resp.RespConnection.encodeWord;
-
 import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.driver.Dataset;
+import io.probekv.bench.driver.KeyAttempt;
+import io.probekv.bench.driver.KeyWriter;
 import io.probekv.bench.driver.RecordId;
 import io.probekv.bench.driver.Retries;
 import io.probekv.bench.driver.Target;
+import io.probekv.bench.driver.TargetErrors;
 import io.probekv.bench.driver.TargetTransaction;
-import io.probekv.bench.resp.RespConnection.Pipeline;
-import io.probekv.protocol.Decimals;
+import io.probekv.bench.driver.TargetWriter;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs transactions over RESP, pipelined so that each takes as many round trips as with the Java
- * client.
+ * Runs transactions over RESP, in as many round trips as with the Java client. Those that rarely
+ * wait for a lock share connections.
  */
 public final class RespTarget implements Target {
-  private static final byte[] BEGIN = encodeWord("TXN.BEGIN");
-  private static final byte[] GET_FOR_UPDATE = encodeWord("TXN.MGETFORUPDATE");
-  private static final byte[] LOCK_TIMEOUT = encodeWord("LOCKTIMEOUT");
-  private static final byte[] SET = encodeWord("TXN.SET");
-  private static final byte[] ADD = encodeWord("TXN.ADD");
-  private static final byte[] MIN = encodeWord("MIN");
-  private static final byte[] COMMIT = encodeWord("TXN.COMMIT");
-  private static final byte[] ROLLBACK = encodeWord("TXN.ROLLBACK");
-  private static final byte[] GET = encodeWord("GET");
-  private static final Options READ_OPTIONS = new Options("", 0, failure -> {});
+  private static final Options READ_OPTIONS = new Options("", 0, false, failure -> {});
+
   private final RespPool pool;
   private final Accounts accounts;
+  private final boolean sharesConnections;
 
-  public RespTarget(RespPool pool, Accounts accounts) {
+  public RespTarget(RespPool pool, Accounts accounts, boolean sharesConnections) {
     this.pool = pool;
     this.accounts = accounts;
+    this.sharesConnections = sharesConnections;
   }
 
   @Override
   public <T> CompletableFuture<T> runTransaction(
       Options options, Function<TargetTransaction, CompletableFuture<T>> body) {
-    return Retries.retryTransaction(
+    AtomicReference<byte @Nullable []> lastToken = new AtomicReference<>();
+    return runWithRetries(
         options,
-        () ->
-            pool.useConnection(
-                connection -> {
-                  Attempt attempt = new Attempt(connection, options.lockTimeoutMs());
-                  return body.apply(attempt)
-                      .whenComplete(
-                          (result, error) -> {
-                            if (error != null) {
-                              var unused =
-                                  connection.sendPipeline(
-                                      new Pipeline().addCommand(ROLLBACK), ErrorCode.UNAVAILABLE);
-                            }
-                          })
-                      .thenCompose(
-                          result ->
-                              connection
-                                  .sendCommit(attempt.unsent.addCommand(COMMIT))
-                                  .thenApply(values -> result));
-                }));
+        connection -> new Attempt(connection, options, lastToken, new ArrayList<>()).runBody(body));
+  }
+
+  @Override
+  public CompletableFuture<?> executeWrites(
+      Options options, RecordId recordId, Consumer<TargetWriter> body) {
+    RespCommand command =
+        new RespCommand("TXN.EXEC").addText(accounts.formatIdempotencyKey(recordId));
+    body.accept(new KeyWriter(accounts, command::addOperation));
+    return runWithRetries(
+        options, connection -> connection.sendCommand(command, ErrorCode.OUTCOME_UNKNOWN));
   }
 
   @Override
   public CompletableFuture<Long> readBalance(int accountId) {
-    return Retries.retryTransaction(
-            READ_OPTIONS,
-            () ->
-                pool.useConnection(
-                    connection ->
-                        connection.sendPipeline(
-                            new Pipeline().addCommand(GET, encodeKey(accountId)),
-                            ErrorCode.UNAVAILABLE)))
+    // It is not sent on a shared connection, where later transactions would wait for it.
+    RespCommand command = new RespCommand("GET").addKey(accounts.getBalanceKey(accountId));
+    return runWithRetries(
+            READ_OPTIONS, connection -> connection.sendCommand(command, ErrorCode.UNAVAILABLE))
         .thenApply(values -> Dataset.parseBalance(values.get(0)));
   }
 
@@ -84,66 +72,80 @@ public final class RespTarget implements Target {
     pool.close();
   }
 
-  private byte[] encodeKey(int accountId) {
-    return accounts.getBalanceKey(accountId).getBytes();
+  private <T> CompletableFuture<T> runWithRetries(
+      Options options, Function<RespConnection, CompletableFuture<T>> attempt) {
+    return Retries.retryTransaction(
+        options,
+        () ->
+            sharesConnections && options.mayShareConnection()
+                ? pool.useSharedConnection(attempt)
+                : pool.useConnection(attempt));
   }
 
-  private final class Attempt implements TargetTransaction {
-    private final RespPool.Lease connection;
-    private Pipeline unsent = new Pipeline();
+  /** Its first read begins the transaction. */
+  private final class Attempt extends KeyAttempt {
+    private final RespConnection connection;
+    private final Options options;
+    private final AtomicReference<byte @Nullable []> lastToken;
+    private final List<Write> writes;
+    private byte @Nullable [] token;
 
-    Attempt(RespPool.Lease connection, int lockTimeoutMs) {
+    /** {@code lastToken} passes the transaction's age from one attempt to the next. */
+    Attempt(
+        RespConnection connection,
+        Options options,
+        AtomicReference<byte @Nullable []> lastToken,
+        List<Write> writes) {
+      super(RespTarget.this.accounts, writes::add);
       this.connection = connection;
-      if (lockTimeoutMs == 0) {
-        unsent.addCommand(BEGIN);
-      } else {
-        unsent.addCommand(BEGIN, LOCK_TIMEOUT, Decimals.formatLong(lockTimeoutMs));
+      this.options = options;
+      this.lastToken = lastToken;
+      this.writes = writes;
+    }
+
+    <T> CompletableFuture<T> runBody(Function<TargetTransaction, CompletableFuture<T>> body) {
+      return body.apply(this)
+          .whenComplete(
+              (result, error) -> {
+                // An error of the server has already ended the transaction.
+                if (error != null && token != null && TargetErrors.findCode(error) == null) {
+                  var unused =
+                      connection.sendCommand(createCommand("TXN.ROLLBACK"), ErrorCode.UNAVAILABLE);
+                }
+              })
+          .thenCompose(
+              result ->
+                  connection
+                      .sendCommand(
+                          createCommand("TXN.COMMIT").addOperations(writes),
+                          ErrorCode.OUTCOME_UNKNOWN)
+                      .thenApply(values -> result));
+    }
+
+    @Override
+    protected CompletableFuture<List<byte @Nullable []>> lockKeys(List<Key> keys) {
+      if (token != null) {
+        return connection.sendCommand(
+            createCommand("TXN.GETFORUPDATE").addKeys(keys), ErrorCode.UNAVAILABLE);
       }
-    }
-
-    @Override
-    public CompletableFuture<FirstRead> lockBalanceAndRecord(int accountId, RecordId recordId) {
-      return sendCommand(
-              GET_FOR_UPDATE, encodeKey(accountId), accounts.getRecordKey(recordId).getBytes())
-          .thenApply(values -> new FirstRead(Dataset.parseBalance(values.get(0)), values.get(1)));
-    }
-
-    @Override
-    public CompletableFuture<FirstRead> lockRecord(RecordId recordId) {
-      return sendCommand(GET_FOR_UPDATE, accounts.getRecordKey(recordId).getBytes())
-          .thenApply(values -> new FirstRead(0, values.get(0)));
-    }
-
-    @Override
-    public CompletableFuture<Long> lockBalance(int accountId) {
-      return sendCommand(GET_FOR_UPDATE, encodeKey(accountId))
-          .thenApply(values -> Dataset.parseBalance(values.get(0)));
-    }
-
-    @Override
-    public void putBalance(int accountId, long balance) {
-      unsent.addCommand(SET, encodeKey(accountId), Decimals.formatLong(balance));
-    }
-
-    @Override
-    public void addToBalance(int accountId, long delta, long floor) {
-      if (floor == Write.NO_FLOOR) {
-        unsent.addCommand(ADD, encodeKey(accountId), Decimals.formatLong(delta));
-      } else {
-        unsent.addCommand(
-            ADD, encodeKey(accountId), Decimals.formatLong(delta), MIN, Decimals.formatLong(floor));
+      RespCommand begin = RespCommand.createBegin(options.label(), options.lockTimeoutMs());
+      byte[] previousToken = lastToken.get();
+      if (previousToken != null) {
+        begin.addText("RETRY").addBytes(previousToken);
       }
+      return connection
+          .sendCommand(begin.addText("GETFORUPDATE").addKeys(keys), ErrorCode.UNAVAILABLE)
+          .thenApply(
+              values -> {
+                token = values.get(0);
+                lastToken.set(token);
+                return values.subList(1, values.size());
+              });
     }
 
-    @Override
-    public void insertRecord(RecordId recordId, byte[] value) {
-      unsent.addCommand(SET, accounts.getRecordKey(recordId).getBytes(), value);
-    }
-
-    private CompletableFuture<List<byte @Nullable []>> sendCommand(byte[]... arguments) {
-      Pipeline pipeline = unsent.addCommand(arguments);
-      unsent = new Pipeline();
-      return connection.sendPipeline(pipeline, ErrorCode.UNAVAILABLE);
+    private RespCommand createCommand(String name) {
+      return new RespCommand(name)
+          .addBytes(Objects.requireNonNull(token, "the attempt has not read"));
     }
   }
 }

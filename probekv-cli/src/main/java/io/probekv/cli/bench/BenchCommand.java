@@ -102,7 +102,9 @@ public final class BenchCommand implements Callable<Integer> {
           new Benchmark(
               settings,
               resources.createEnvironment(
-                  settings.mix(), fleetOptions.createFleet(resources), this::printProgress));
+                  settings.mix().accounts(),
+                  fleetOptions.createFleet(resources),
+                  this::printProgress));
       scenarioInstaller.accept(benchmark, resources);
       for (Fault fault : faults) {
         fault.scheduleOn(benchmark, Objects.requireNonNull(cluster), this::printProgress);

@@ -76,7 +76,8 @@ public final class DemoCommand implements Callable<Integer> {
     Benchmark benchmark =
         new Benchmark(
             settings,
-            resources.createEnvironment(settings.mix(), Fleet.SINGLE_MACHINE, System.out::println));
+            resources.createEnvironment(
+                settings.mix().accounts(), Fleet.SINGLE_MACHINE, System.out::println));
     int leaderId = resources.getClient().getClusterMap().shards().get(0).leaderHint();
     new Fault(seconds / 3, Fault.Action.KILL, leaderId)
         .scheduleOn(benchmark, cluster, System.out::println);

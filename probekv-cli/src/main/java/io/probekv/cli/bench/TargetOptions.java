@@ -32,12 +32,12 @@ final class TargetOptions {
       description = "Size of the connection pool (resp: 1024; postgres: 32).")
   @Nullable Integer connectionCount;
 
-  // Models an application with an ordinary connection pool. It saves a commit's latency per
-  // payment, but is off because it doubles the system calls. See journal/resp-throughput.md.
+  // Models an application with an ordinary connection pool. No reply waits for another payment's,
+  // but it is off because it takes more system calls. See journal/bench-resp-driver.md.
   @Option(
-      names = "--resp-no-chaining",
-      description = "Do not send a commit and the next transaction's first read in one pipeline.")
-  boolean disablesChaining;
+      names = {"--resp-no-chaining", "--resp-no-sharing"},
+      description = "Give every transaction a pooled connection of its own.")
+  boolean disablesSharing;
 
   @Option(
       names = "--postgres-url",

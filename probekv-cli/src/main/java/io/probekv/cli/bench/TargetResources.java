@@ -10,7 +10,6 @@ import io.probekv.bench.driver.ProbeKvTarget;
 import io.probekv.bench.driver.ProcessUsageSampler;
 import io.probekv.bench.driver.Target;
 import io.probekv.bench.fleet.Fleet;
-import io.probekv.bench.payments.PaymentMix;
 import io.probekv.bench.postgres.PostgresDataset;
 import io.probekv.bench.postgres.PostgresTarget;
 import io.probekv.bench.resp.RespKeyValueTarget;
@@ -58,14 +57,11 @@ final class TargetResources implements AutoCloseable {
         servers.get(ThreadLocalRandom.current().nextInt(servers.size())).address(), clientOptions);
   }
 
-  Environment createEnvironment(PaymentMix mix, Fleet fleet, Consumer<String> progress) {
-    Accounts accounts = mix.accounts();
-    // One-shot payments send no commit that a waiting arrival could follow.
-    boolean chainsTransactions = !options.disablesChaining && !mix.usesOneShot();
+  Environment createEnvironment(Accounts accounts, Fleet fleet, Consumer<String> progress) {
     Target target =
         switch (options.kind) {
           case PROBEKV -> new ProbeKvTarget(getClient(), accounts);
-          case RESP -> new RespTarget(createRespPool(chainsTransactions), accounts);
+          case RESP -> new RespTarget(createRespPool(), accounts, !options.disablesSharing);
           case POSTGRES ->
               new PostgresTarget(
                   new PostgresTarget.Settings(
@@ -92,17 +88,14 @@ final class TargetResources implements AutoCloseable {
     if (options.kind != TargetOptions.Kind.RESP) {
       return new ProbeKvKeyValueTarget(getClient());
     }
-    RespPool pool = createRespPool(false);
+    RespPool pool = createRespPool();
     closeActions.push(pool::close);
     return new RespKeyValueTarget(pool);
   }
 
-  private RespPool createRespPool(boolean chainsTransactions) {
+  private RespPool createRespPool() {
     return new RespPool(
-        getClient().getClusterMap(),
-        options.threadCount,
-        options.resolveConnectionCount(),
-        chainsTransactions);
+        getClient().getClusterMap(), options.threadCount, options.resolveConnectionCount());
   }
 
   @Override
