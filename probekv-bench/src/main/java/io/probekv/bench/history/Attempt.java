@@ -1,9 +1,11 @@
 package io.probekv.bench.history;
 
 import io.probekv.bench.history.TransactionPlan.Kind;
+import io.probekv.protocol.Condition;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Operation;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
@@ -11,11 +13,13 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,8 @@ public final class Attempt {
    */
   public enum Outcome {
     COMMITTED,
+    /** {@code CONDITION_FAILED}: its reads are valid, and its writes did not apply. */
+    DECLINED,
     ABORTED,
     UNKNOWN
   }
@@ -39,6 +45,13 @@ public final class Attempt {
   private final long startMicros;
   private final Map<Key, byte @Nullable []> reads = new LinkedHashMap<>();
   private final Map<Key, Write> writes = new LinkedHashMap<>();
+  private final List<Condition> conditions = new ArrayList<>();
+  private final Key idempotencyKey;
+  private final Attempt original;
+
+  /** This attempt and its resends. */
+  private final List<Attempt> sends = new ArrayList<>(1);
+
   private @Nullable TxnRequest request;
   private int stepIndex;
   private @Nullable Key lastScannedKey;
@@ -47,10 +60,19 @@ public final class Attempt {
   private Reply.@Nullable Failure failure;
   private @Nullable String readAnomaly;
 
-  Attempt(int id, TransactionPlan plan, long startMicros) {
+  /** {@code keyOwner} is the attempt whose idempotency key this one uses, or null. */
+  Attempt(
+      int id,
+      TransactionPlan plan,
+      KeySpace keySpace,
+      @Nullable Attempt keyOwner,
+      long startMicros) {
     this.id = id;
     this.plan = plan;
     this.startMicros = startMicros;
+    idempotencyKey = keySpace.getIdempotencyKey(keyOwner == null ? id : keyOwner.id);
+    original = plan.kind() == Kind.RESEND ? Objects.requireNonNull(keyOwner) : this;
+    original.sends.add(this);
     request =
         createRequest(
             new TxnOptions(
@@ -59,7 +81,8 @@ public final class Attempt {
                 plan.lockTimeoutMs(),
                 "T" + id,
                 /* idempotent= */ id % 2 == 0,
-                /* readsUncommitted= */ id % 4 != 0));
+                /* readsUncommitted= */ id % 4 != 0,
+                plan.timeoutMs()));
   }
 
   public int getId() {
@@ -106,7 +129,9 @@ public final class Attempt {
     request = null;
     if (reply instanceof Reply.Failure received) {
       failure = received;
-      if (received.code() != ErrorCode.OUTCOME_UNKNOWN) {
+      if (received.code() == ErrorCode.CONDITION_FAILED) {
+        outcome = Outcome.DECLINED;
+      } else if (received.code() != ErrorCode.OUTCOME_UNKNOWN) {
         outcome = Outcome.ABORTED;
       }
     } else if (answered instanceof TxnRequest.Read read) {
@@ -117,7 +142,7 @@ public final class Attempt {
     } else if (answered instanceof TxnRequest.Get get) {
       recordValues(get.keys(), (TxnReply.Values) reply);
       outcome = Outcome.COMMITTED;
-    } else if (answered instanceof TxnRequest.Commit) {
+    } else if (answered instanceof TxnRequest.Commit || answered instanceof TxnRequest.Execute) {
       outcome = Outcome.COMMITTED;
     }
     if (request == null) {
@@ -130,8 +155,50 @@ public final class Attempt {
     return reads;
   }
 
+  /** Returns the writes that it sent. Those of a resend belong to its original. */
   Map<Key, Write> getWrites() {
     return writes;
+  }
+
+  List<Condition> getConditions() {
+    return conditions;
+  }
+
+  List<Operation> listOperations() {
+    return Stream.<Operation>concat(writes.values().stream(), conditions.stream()).toList();
+  }
+
+  /** Returns the attempt that this one resends, or else this one. */
+  Attempt getOriginal() {
+    return original;
+  }
+
+  boolean isDecided() {
+    return outcome == Outcome.COMMITTED || outcome == Outcome.DECLINED;
+  }
+
+  /**
+   * Returns the first among this attempt and its resends to learn a commit or a decline, or null.
+   */
+  @Nullable Attempt findFirstDecidedSend() {
+    Attempt first = null;
+    for (Attempt send : sends) {
+      if (send.isDecided() && (first == null || send.endMicros < first.endMicros)) {
+        first = send;
+      }
+    }
+    return first;
+  }
+
+  /** Returns the outcome that this attempt and its resends show together. */
+  Outcome resolveOutcome() {
+    Attempt decided = findFirstDecidedSend();
+    if (decided != null) {
+      return decided.outcome;
+    }
+    return sends.stream().anyMatch(send -> send.outcome == Outcome.UNKNOWN)
+        ? Outcome.UNKNOWN
+        : Outcome.ABORTED;
   }
 
   /** Returns how the attempt's own reads contradicted each other, or null. */
@@ -140,12 +207,19 @@ public final class Attempt {
   }
 
   boolean isLocking() {
-    return plan.kind() == Kind.LOCKING;
+    return plan.kind() == Kind.LOCKING || isOneRequest();
   }
 
-  /** Returns when the commit was acknowledged, or {@code Long.MAX_VALUE} if it was not. */
+  private boolean isOneRequest() {
+    return plan.kind() == Kind.EXECUTE
+        || plan.kind() == Kind.RESEND
+        || plan.kind() == Kind.KEY_REUSE;
+  }
+
+  /** Returns when a commit or a decline was first reported, or {@code Long.MAX_VALUE}. */
   long getAcknowledgedMicros() {
-    return outcome == Outcome.COMMITTED ? endMicros : Long.MAX_VALUE;
+    Attempt decided = findFirstDecidedSend();
+    return decided == null ? Long.MAX_VALUE : decided.endMicros;
   }
 
   private void advanceStep() {
@@ -168,26 +242,40 @@ public final class Attempt {
   }
 
   private TxnRequest createFinalRequest(@Nullable TxnOptions begin) {
-    boolean rollsBack = plan.kind() == Kind.ROLLBACK;
-    for (TransactionPlan.Mutation mutation : plan.mutations()) {
-      Write write;
-      if (mutation instanceof TransactionPlan.Append append) {
-        write = new Write.Put(append.key(), IdLists.appendId(reads.get(append.key()), id), 0);
-      } else if (mutation instanceof TransactionPlan.Adjust adjust) {
-        long balance = Decimals.parseLong(reads.get(adjust.key())).orElse(0) + adjust.delta();
-        rollsBack |= balance < 0 && KeyKind.of(adjust.key()) == KeyKind.ACCOUNT;
-        write = new Write.Put(adjust.key(), Decimals.formatLong(balance), 0);
-      } else {
-        write = ((TransactionPlan.BlindWrite) mutation).write();
-      }
-      writes.put(write.key(), write);
-    }
-    if (rollsBack) {
-      writes.clear();
+    if (plan.kind() == Kind.ROLLBACK) {
       return new TxnRequest.Rollback(id);
     }
+    if (!bufferMutations()) {
+      writes.clear();
+      conditions.clear();
+    }
     outcome = Outcome.UNKNOWN;
-    return new TxnRequest.Commit(id, begin, List.copyOf(writes.values()));
+    return isOneRequest()
+        ? new TxnRequest.Execute(
+            id, Objects.requireNonNull(begin), idempotencyKey, 0, original.listOperations())
+        : new TxnRequest.Commit(id, begin, List.copyOf(writes.values()), List.copyOf(conditions));
+  }
+
+  /** Returns false if the attempt declines, because it would overdraw an account that it read. */
+  private boolean bufferMutations() {
+    for (TransactionPlan.Mutation mutation : plan.mutations()) {
+      if (mutation instanceof TransactionPlan.Append append) {
+        writes.put(
+            append.key(),
+            new Write.Put(append.key(), IdLists.appendId(reads.get(append.key()), id), 0));
+      } else if (mutation instanceof TransactionPlan.Adjust adjust) {
+        long balance = Decimals.parseLong(reads.get(adjust.key())).orElse(0) + adjust.delta();
+        if (balance < 0 && KeyKind.of(adjust.key()) == KeyKind.ACCOUNT) {
+          return false;
+        }
+        writes.put(adjust.key(), new Write.Put(adjust.key(), Decimals.formatLong(balance), 0));
+      } else if (mutation instanceof TransactionPlan.BlindWrite blind) {
+        writes.put(blind.write().key(), blind.write());
+      } else {
+        conditions.add(((TransactionPlan.Require) mutation).condition());
+      }
+    }
+    return true;
   }
 
   private void recordValues(List<Key> keys, TxnReply.Values reply) {
@@ -243,6 +331,16 @@ public final class Attempt {
               write instanceof Write.Put put
                   ? "put " + put.key() + "=" + IdLists.formatValue(put.value())
                   : write);
+    }
+    conditions.forEach(
+        condition ->
+            text.append(' ')
+                .append(
+                    condition instanceof Condition.Equals equals
+                        ? "if " + equals.key() + "=" + IdLists.formatValue(equals.value())
+                        : condition));
+    if (isOneRequest()) {
+      text.append(" under ").append(idempotencyKey);
     }
     return failure == null
         ? text.toString()

@@ -12,18 +12,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks floors, conservation, and each balance against the payment records in the same view. */
 final class BalanceAudit {
-  private record Leg(Key recordKey, long delta) {}
+  private record Leg(Attempt payment, Key recordKey, long delta) {}
 
   private final Map<Key, List<Leg>> legsByBalance = new LinkedHashMap<>();
 
-  BalanceAudit(KeySpace keySpace, Collection<Attempt> committed) {
-    for (Attempt payment : committed) {
+  BalanceAudit(KeySpace keySpace, Collection<Attempt> writers) {
+    for (Attempt payment : writers) {
       for (Write write : payment.getWrites().values()) {
         if (KeyKind.of(write.key()).isBalance()) {
           legsByBalance
               .computeIfAbsent(write.key(), unused -> new ArrayList<>())
               .add(
                   new Leg(
+                      payment,
                       keySpace.getKey(KeyKind.RECORD, payment.getId()),
                       computeDelta(payment, write)));
         }
@@ -36,6 +37,18 @@ final class BalanceAudit {
         ? Decimals.parseLong(put.value()).orElseThrow()
             - new Observation(payment, put.key(), payment.getReads().get(put.key())).parseNumber()
         : ((Write.Add) write).delta();
+  }
+
+  /** Returns the lowest value of {@code key} that {@code reader} has in any real-time order. */
+  long computeLowestBalance(Key key, Attempt reader) {
+    return legsByBalance.getOrDefault(key, List.of()).stream()
+        .filter(
+            leg ->
+                leg.delta() < 0
+                    ? leg.payment().getStartMicros() <= reader.getAcknowledgedMicros()
+                    : leg.payment().getAcknowledgedMicros() < reader.getStartMicros())
+        .mapToLong(Leg::delta)
+        .sum();
   }
 
   /** Checks {@code view}, the keys and values that {@code reader} saw. */
@@ -55,6 +68,17 @@ final class BalanceAudit {
     }
   }
 
+  /** Covers a balance that was read without its records, as a client does before it declines. */
+  private void checkLowerBound(Observation read) {
+    if (read.reader().isLocking()) {
+      long lowest = computeLowestBalance(read.key(), read.reader());
+      if (read.parseNumber() < lowest) {
+        throw new HistoryViolation(
+            "stale read", read + ", but acknowledged payments left at least " + lowest);
+      }
+    }
+  }
+
   private void checkBalance(Observation read, Map<Key, byte @Nullable []> view) {
     if (read.parseNumber() < 0 && KeyKind.of(read.key()) == KeyKind.ACCOUNT) {
       throw new HistoryViolation("floor crossed", read.toString());
@@ -62,6 +86,7 @@ final class BalanceAudit {
     long expected = 0;
     for (Leg leg : legsByBalance.getOrDefault(read.key(), List.of())) {
       if (!view.containsKey(leg.recordKey())) {
+        checkLowerBound(read);
         return;
       }
       expected += view.get(leg.recordKey()) == null ? 0 : leg.delta();

@@ -5,6 +5,7 @@ import io.probekv.bench.history.TransactionPlan.Kind;
 import io.probekv.bench.history.TransactionPlan.Mutation;
 import io.probekv.bench.history.TransactionPlan.ReadKeys;
 import io.probekv.bench.history.TransactionPlan.ReadStep;
+import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import java.util.ArrayList;
@@ -15,11 +16,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates the transactions of one history: list appends, blind writes and deletes, commuting
- * adds, payments with floors, snapshot reads and scans. Each instance draws its own key count and
- * shares, so some histories are nearly all of one type.
+ * adds, payments with floors, conditions, one-request transactions with resends, snapshot reads and
+ * scans. Each instance draws its own key count and shares, so some histories are nearly all of one
+ * type.
  */
 public final class CheckWorkload {
   /** A positive int64 has this many base-4 digits. */
@@ -35,8 +38,11 @@ public final class CheckWorkload {
   private final double counterShare;
   private final double paymentShare;
   private final double exclusiveShare;
+  private final double conditionShare;
+  private final double executeShare;
   private final int maxPaddingBytes;
   private final boolean favorsEarlyRelease;
+  private final List<Attempt> executeAttempts = new ArrayList<>();
   private int addCount;
 
   public CheckWorkload(String name, long seed) {
@@ -60,6 +66,8 @@ public final class CheckWorkload {
     paymentShare = otherWeight * random.nextDouble(0.05, 1);
     exclusiveShare = random.nextDouble(favorsEarlyRelease ? 0.9 : 0.5, 1);
     maxPaddingBytes = random.nextInt(8) == 0 ? 8192 : 128;
+    conditionShare = otherWeight * random.nextDouble(0.3);
+    executeShare = otherWeight * random.nextDouble(0.4);
   }
 
   public History getHistory() {
@@ -67,8 +75,56 @@ public final class CheckWorkload {
   }
 
   public Attempt startAttempt(long nowMicros) {
-    return history.startAttempt(
-        drawBoolean(snapshotShare) ? createSnapshotPlan() : createLockingPlan(), nowMicros);
+    if (drawBoolean(snapshotShare)) {
+      return history.startAttempt(createSnapshotPlan(), nowMicros);
+    }
+    if (!drawBoolean(executeShare)) {
+      return history.startAttempt(createLockingPlan(), nowMicros);
+    }
+    if (!executeAttempts.isEmpty() && drawBoolean(0.4)) {
+      return startResend(nowMicros);
+    }
+    Attempt attempt = history.startAttempt(createExecutePlan(), nowMicros);
+    executeAttempts.add(attempt);
+    return attempt;
+  }
+
+  /** Mostly resends a recent request, which may still run. Sometimes it changes the operations. */
+  private Attempt startResend(long nowMicros) {
+    int count = executeAttempts.size();
+    Attempt original =
+        executeAttempts.get(
+            count - 1 - random.nextInt(drawBoolean(0.7) ? Math.min(2, count) : count));
+    TransactionPlan plan =
+        original.findFirstDecidedSend() != null && drawBoolean(0.15)
+            ? createPlan(Kind.KEY_REUSE, List.of(), List.of(createRecordWrite()))
+            : createPlan(Kind.RESEND, List.of(), List.of());
+    return history.startAttempt(plan, original, nowMicros);
+  }
+
+  private TransactionPlan createExecutePlan() {
+    List<Mutation> mutations = new ArrayList<>();
+    while (mutations.isEmpty()) {
+      if (drawBoolean(listShare / 2)) {
+        planCondition(mutations, drawBoolean(0.7));
+      }
+      if (drawBoolean(counterShare / 2)) {
+        planAdds(mutations);
+      }
+      if (drawBoolean(paymentShare / 2)) {
+        planPayment(null, mutations);
+      }
+    }
+    return createPlan(Kind.EXECUTE, List.of(), mutations);
+  }
+
+  private TransactionPlan createPlan(Kind kind, List<ReadStep> reads, List<Mutation> mutations) {
+    return new TransactionPlan(
+        kind,
+        reads,
+        mutations,
+        drawBoolean(0.1) ? 1 << random.nextInt(10) : 0,
+        drawBoolean(0.05) ? 1 << random.nextInt(12) : 0);
   }
 
   private TransactionPlan createSnapshotPlan() {
@@ -78,8 +134,7 @@ public final class CheckWorkload {
       return new TransactionPlan(
           Kind.READ_ONLY,
           List.of(new TransactionPlan.ScanPrefix(prefix, 8 << random.nextInt(7))),
-          List.of(),
-          0);
+          List.of());
     }
     Kind kind = random.nextBoolean() ? Kind.GET : Kind.READ_ONLY;
     List<ReadStep> reads = new ArrayList<>();
@@ -90,7 +145,7 @@ public final class CheckWorkload {
       } while (drawBoolean(0.6));
       reads.add(new ReadKeys(false, List.copyOf(keys)));
     }
-    return new TransactionPlan(kind, reads, List.of(), 0);
+    return new TransactionPlan(kind, reads, List.of());
   }
 
   private TransactionPlan createLockingPlan() {
@@ -98,8 +153,12 @@ public final class CheckWorkload {
     List<Mutation> mutations = new ArrayList<>();
     boolean writes = drawBoolean(0.85);
     while (writes && mutations.isEmpty()) {
-      if (drawBoolean(listShare / 2)) {
+      boolean hasAppends = drawBoolean(listShare / 2);
+      if (hasAppends) {
         planAppends(reads, mutations);
+      }
+      if (drawBoolean(conditionShare / 2)) {
+        planCondition(mutations, !hasAppends && drawBoolean(0.7));
       }
       if (drawBoolean(counterShare / 2)) {
         planAdds(mutations);
@@ -116,8 +175,7 @@ public final class CheckWorkload {
       reads.sort(Comparator.comparing(read -> ((ReadKeys) read).keys().get(0)));
     }
     Kind kind = !reads.isEmpty() && drawBoolean(0.04) ? Kind.ROLLBACK : Kind.LOCKING;
-    return new TransactionPlan(
-        kind, reads, mutations, drawBoolean(0.1) ? 1 << random.nextInt(10) : 0);
+    return createPlan(kind, reads, mutations);
   }
 
   private void planAppends(List<ReadStep> reads, List<Mutation> mutations) {
@@ -131,11 +189,7 @@ public final class CheckWorkload {
         if (favorsEarlyRelease && drawBoolean(0.8)) {
           lists.add(mirror);
         }
-        mutations.add(
-            new BlindWrite(
-                drawBoolean(0.3)
-                    ? new Write.Delete(mirror)
-                    : new Write.Put(mirror, IdLists.createPaddedValue(history.getNextId(), 0), 0)));
+        mutations.add(createMirrorWrite(mirror));
       }
     }
     if (random.nextBoolean()) {
@@ -143,6 +197,35 @@ public final class CheckWorkload {
     } else {
       lists.forEach(list -> reads.add(new ReadKeys(drawBoolean(exclusiveShare), List.of(list))));
     }
+  }
+
+  /** Adds a condition on one list. With {@code appends}, it is a compare-and-set without a read. */
+  private void planCondition(List<Mutation> mutations, boolean appends) {
+    int index = random.nextInt(keyCount);
+    Key list = keySpace.getKey(KeyKind.LIST, index);
+    if (!appends && random.nextBoolean()) {
+      mutations.add(new TransactionPlan.Require(new Condition.Exists(list)));
+      return;
+    }
+    byte[] expected = drawBoolean(0.1) ? null : history.findAcknowledgedValue(list);
+    mutations.add(
+        new TransactionPlan.Require(
+            expected == null ? new Condition.Absent(list) : new Condition.Equals(list, expected)));
+    if (appends) {
+      mutations.add(
+          new BlindWrite(new Write.Put(list, IdLists.appendId(expected, history.getNextId()), 0)));
+      Key mirror = keySpace.findMirrorKey(index);
+      if (mirror != null) {
+        mutations.add(createMirrorWrite(mirror));
+      }
+    }
+  }
+
+  private Mutation createMirrorWrite(Key mirror) {
+    return new BlindWrite(
+        drawBoolean(0.3)
+            ? new Write.Delete(mirror)
+            : new Write.Put(mirror, IdLists.createPaddedValue(history.getNextId(), 0), 0));
   }
 
   private void planAdds(List<Mutation> mutations) {
@@ -153,7 +236,8 @@ public final class CheckWorkload {
     }
   }
 
-  private void planPayment(List<ReadStep> reads, List<Mutation> mutations) {
+  /** If {@code reads} is null, every leg is an add. */
+  private void planPayment(@Nullable List<ReadStep> reads, List<Mutation> mutations) {
     List<Integer> parties = drawDistinctIndexes(random.nextInt(2, 4), keyCount + 1);
     if (!parties.contains(keyCount)
         && drawBoolean(history.getNextId() < 4 * keyCount ? 0.7 : 0.05)) {
@@ -163,7 +247,7 @@ public final class CheckWorkload {
     for (int position = 0; position < parties.size(); position++) {
       Key key = getBalanceKey(parties.get(position));
       long delta = position == 0 ? -amount * (parties.size() - 1) : amount;
-      if (drawBoolean(favorsEarlyRelease ? 0.8 : 0.3)) {
+      if (reads != null && drawBoolean(favorsEarlyRelease ? 0.8 : 0.3)) {
         reads.add(new ReadKeys(drawBoolean(exclusiveShare), List.of(key)));
         mutations.add(new TransactionPlan.Adjust(key, delta));
       } else {
@@ -175,16 +259,19 @@ public final class CheckWorkload {
                     delta < 0 && KeyKind.of(key) == KeyKind.ACCOUNT ? 0 : Write.NO_FLOOR)));
       }
     }
-    int id = history.getNextId();
-    if (favorsEarlyRelease) {
-      reads.add(new ReadKeys(true, List.of(keySpace.getKey(KeyKind.RECORD, id))));
+    if (reads != null && favorsEarlyRelease) {
+      reads.add(new ReadKeys(true, List.of(keySpace.getKey(KeyKind.RECORD, history.getNextId()))));
     }
-    mutations.add(
-        new BlindWrite(
-            new Write.Put(
-                keySpace.getKey(KeyKind.RECORD, id),
-                IdLists.createPaddedValue(id, random.nextInt(maxPaddingBytes)),
-                0)));
+    mutations.add(createRecordWrite());
+  }
+
+  private Mutation createRecordWrite() {
+    int id = history.getNextId();
+    return new BlindWrite(
+        new Write.Put(
+            keySpace.getKey(KeyKind.RECORD, id),
+            IdLists.createPaddedValue(id, random.nextInt(maxPaddingBytes)),
+            0));
   }
 
   private List<Key> drawReadKeys() {

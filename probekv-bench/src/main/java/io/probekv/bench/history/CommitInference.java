@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds the attempts that committed: the acknowledged ones, and those whose writes a committed
- * attempt read.
+ * Finds the attempts of the serial order: the acknowledged and the declined ones, and those whose
+ * writes another of them read. An original stands for its resends.
  */
 final class CommitInference {
   private final List<Attempt> attempts;
@@ -40,7 +40,7 @@ final class CommitInference {
           adders.computeIfAbsent(key, unused -> new ArrayList<>()).add(attempt);
         }
       }
-      if (attempt.getOutcome() == Attempt.Outcome.COMMITTED) {
+      if (attempt.findFirstDecidedSend() != null) {
         committed.add(attempt);
         unvisited.add(attempt);
       }
@@ -88,9 +88,11 @@ final class CommitInference {
   }
 
   private void markCommitted(Attempt writer, Observation read) {
-    if (writer.getOutcome() == Attempt.Outcome.ABORTED) {
+    Attempt.Outcome outcome = writer.resolveOutcome();
+    if (outcome == Attempt.Outcome.ABORTED || outcome == Attempt.Outcome.DECLINED) {
       throw new HistoryViolation("aborted write applied", read + ", written by " + writer);
     }
+    ReplyAudit.checkKeyIsOwn(writer);
     if (committed.add(writer)) {
       unvisited.add(writer);
     }

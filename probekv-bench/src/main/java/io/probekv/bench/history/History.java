@@ -1,11 +1,13 @@
 package io.probekv.bench.history;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The attempts on one key space. Strict serializability composes over disjoint key spaces, so a
@@ -33,7 +35,12 @@ public final class History {
   }
 
   public Attempt startAttempt(TransactionPlan plan, long nowMicros) {
-    Attempt attempt = new Attempt(getNextId(), plan, nowMicros);
+    return startAttempt(plan, null, nowMicros);
+  }
+
+  /** Starts an attempt that uses the idempotency key of {@code keyOwner}. */
+  Attempt startAttempt(TransactionPlan plan, @Nullable Attempt keyOwner, long nowMicros) {
+    Attempt attempt = new Attempt(getNextId(), plan, keySpace, keyOwner, nowMicros);
     attempts.add(attempt);
     return attempt;
   }
@@ -44,9 +51,20 @@ public final class History {
         new TransactionPlan(
             TransactionPlan.Kind.LOCKING,
             List.of(new TransactionPlan.ReadKeys(true, collectKeys())),
-            List.of(),
-            0),
+            List.of()),
         nowMicros);
+  }
+
+  /** Returns the value that the newest acknowledged appender wrote to {@code list}, or null. */
+  byte @Nullable [] findAcknowledgedValue(Key list) {
+    for (int index = attempts.size() - 1; index >= 0; index--) {
+      Attempt attempt = attempts.get(index);
+      if (attempt.getWrites().get(list) instanceof Write.Put put
+          && attempt.resolveOutcome() == Attempt.Outcome.COMMITTED) {
+        return put.value();
+      }
+    }
+    return null;
   }
 
   /** Returns every key that an attempt read or tried to write, and at least one. */

@@ -2,7 +2,6 @@ package io.probekv.bench.history;
 
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.client.Reply;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks a history against the guarantees, using only what clients sent and received.
  *
- * <p>All committed attempts, snapshot reads included, must have a serial order. The locking ones
- * must also have one that respects real time. The two are separate graphs, because snapshot reads
- * take only the real-time edges of {@link Observation#mustBeCurrent}.
+ * <p>All committed attempts, declines and snapshot reads included, must have a serial order. The
+ * locking ones must also have one that respects real time. The two are separate graphs, because
+ * snapshot reads take only the real-time edges of {@link Observation#mustBeCurrent}.
  */
 public final class HistoryChecker {
   private final History history;
@@ -46,31 +45,16 @@ public final class HistoryChecker {
     if (finalRead.getOutcome() != Attempt.Outcome.COMMITTED) {
       throw new IllegalArgumentException("finalRead did not commit: " + finalRead);
     }
-    history.getAttempts().forEach(HistoryChecker::checkErrorCode);
+    history.getAttempts().forEach(ReplyAudit::checkReply);
     new HistoryChecker(history, finalRead).checkCommitted();
   }
 
-  private static void checkErrorCode(Attempt attempt) {
-    Reply.Failure failure = attempt.getFailure();
-    boolean possible =
-        failure == null
-            || switch (failure.code()) {
-              case ERR, DUPLICATE -> false;
-              case CONDITION_FAILED ->
-                  attempt.getWrites().values().stream()
-                      .anyMatch(
-                          write -> write instanceof Write.Add add && add.floor() != Write.NO_FLOOR);
-              case DEADLOCK ->
-                  attempt.isLocking() || attempt.getPlan().kind() == TransactionPlan.Kind.ROLLBACK;
-              default -> true;
-            };
-    if (!possible) {
-      throw new HistoryViolation("wrong error code", attempt.describeOperations());
-    }
-  }
-
   private void checkCommitted() {
-    for (Attempt attempt : committed) {
+    List<Attempt> applied =
+        committed.stream()
+            .filter(attempt -> attempt.resolveOutcome() != Attempt.Outcome.DECLINED)
+            .toList();
+    for (Attempt attempt : applied) {
       attempt
           .getWrites()
           .keySet()
@@ -90,25 +74,32 @@ public final class HistoryChecker {
                   .add(new Observation(attempt, key, value)));
       views.put(attempt, view);
     }
+    Map<Key, List<Attempt>> versionsByList = new HashMap<>();
     writersByKey.forEach(
         (key, writers) -> {
           KeyKind kind = KeyKind.of(key);
           if (kind == KeyKind.LIST || kind == KeyKind.RECORD) {
-            checkList(key, orderVersions(key, writers));
+            List<Attempt> versions = orderVersions(key, writers);
+            versionsByList.put(key, versions);
+            checkList(key, versions);
           } else if (kind == KeyKind.COUNTER) {
             checkCounter(key, writers);
           }
         });
+    BalanceAudit balances = new BalanceAudit(history.getKeySpace(), applied);
+    committed.forEach(
+        new ConditionAudit(versionsByList, balances, List.of(completeGraph, lockingGraph))
+            ::checkAttempt);
     completeGraph.checkAcyclic("not serializable");
     lockingGraph.addRealTimeEdges();
     lockingGraph.checkAcyclic("not strictly serializable");
     views.forEach(this::checkMirrors);
-    views.forEach(new BalanceAudit(history.getKeySpace(), committed)::checkView);
+    views.forEach(balances::checkView);
   }
 
   /** Returns the attempt's reads, plus the keys that its scans covered and did not return. */
   private Map<Key, byte @Nullable []> createView(Attempt attempt) {
-    Map<Key, byte @Nullable []> view = new LinkedHashMap<>(attempt.getReads());
+    Map<Key, byte @Nullable []> view = ConditionAudit.inferReads(attempt);
     for (TransactionPlan.ReadStep step : attempt.getPlan().reads()) {
       if (step instanceof TransactionPlan.ScanPrefix scan) {
         for (Key key : writersByKey.keySet()) {
@@ -125,7 +116,8 @@ public final class HistoryChecker {
   private static List<Attempt> orderVersions(Key key, List<Attempt> writers) {
     Map<Integer, Attempt> successors = new HashMap<>();
     for (Attempt writer : writers) {
-      Attempt other = successors.put(IdLists.parseWriterId(writer.getReads().get(key)), writer);
+      byte[] replaced = ConditionAudit.inferReads(writer).get(key);
+      Attempt other = successors.put(IdLists.parseWriterId(replaced), writer);
       if (other != null) {
         throw new HistoryViolation(
             "lost update",
@@ -135,7 +127,7 @@ public final class HistoryChecker {
                 + " both replaced "
                 + key
                 + "="
-                + IdLists.formatValue(writer.getReads().get(key)));
+                + IdLists.formatValue(replaced));
       }
     }
     List<Attempt> ordered = new ArrayList<>();
@@ -191,7 +183,7 @@ public final class HistoryChecker {
       String anomaly =
           !isFinal
               ? "stale read"
-              : writer.getOutcome() == Attempt.Outcome.COMMITTED
+              : writer.resolveOutcome() == Attempt.Outcome.COMMITTED
                   ? "acknowledged write lost"
                   : "observed commit lost or partly applied";
       throw new HistoryViolation(anomaly, read + ", which lacks the write of " + writer);

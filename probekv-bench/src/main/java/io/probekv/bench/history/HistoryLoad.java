@@ -165,7 +165,11 @@ public final class HistoryLoad implements AutoCloseable {
   private void runAttempt(Attempt attempt, RequestExecutor executor) {
     while (!attempt.isFinished()) {
       Reply reply = executor.executeRequest(attempt.getRequest());
-      attempt.handleReply(reply, getNowMicros());
+      long receivedMicros = getNowMicros();
+      // The workload reads the outcomes of other clients' attempts.
+      synchronized (this) {
+        attempt.handleReply(reply, receivedMicros);
+      }
     }
   }
 

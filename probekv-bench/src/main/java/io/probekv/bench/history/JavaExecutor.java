@@ -1,9 +1,13 @@
 package io.probekv.bench.history;
 
+import io.probekv.bench.driver.JavaOperations;
+import io.probekv.client.Operations;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
 import io.probekv.client.Transaction;
 import io.probekv.client.TransactionOptions;
+import io.probekv.protocol.Condition;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
@@ -58,24 +62,54 @@ final class JavaExecutor implements RequestExecutor {
       return resolveTransaction(scan.begin()).scanPage(scan.prefix(), scan.cursor(), scan.limit());
     }
     if (request instanceof TxnRequest.Commit commit) {
-      Transaction open = resolveTransaction(commit.begin());
-      commit.writes().forEach(open::write);
-      open.commit();
+      return commitTransaction(resolveTransaction(commit.begin()), commit);
+    }
+    if (request instanceof TxnRequest.Execute execute) {
+      Operations operations = new Operations();
+      execute
+          .operations()
+          .forEach(operation -> JavaOperations.appendOperation(operations, operation));
+      client.execute(
+          execute.idempotencyKey().toString(),
+          convertOptions(execute.begin()).withMaxAttempts(1),
+          operations);
     } else {
       resolveTransaction(null).rollback();
     }
     return new Reply.Ok();
   }
 
+  /**
+   * A Java transaction has no conditions: it reads their keys, and declines by committing nothing.
+   */
+  private static Reply commitTransaction(Transaction open, TxnRequest.Commit commit) {
+    for (Condition condition : commit.conditions()) {
+      String violation = condition.findViolation(open.get(condition.key()));
+      if (violation != null) {
+        open.commit();
+        return Reply.Failure.of(ErrorCode.CONDITION_FAILED, violation);
+      }
+    }
+    commit.writes().forEach(open::write);
+    open.commit();
+    return new Reply.Ok();
+  }
+
   private Transaction resolveTransaction(@Nullable TxnOptions begin) {
     if (begin != null) {
-      transaction =
-          client.beginTransaction(
-              (begin.readOnly() ? TransactionOptions.READ_ONLY : TransactionOptions.DEFAULT)
-                  .withLabel(begin.label())
-                  .withIdempotent(begin.idempotent())
-                  .withLockTimeout(Duration.ofMillis(begin.lockTimeoutMs())));
+      transaction = client.beginTransaction(convertOptions(begin));
     }
     return Objects.requireNonNull(transaction);
+  }
+
+  private static TransactionOptions convertOptions(TxnOptions begin) {
+    TransactionOptions options =
+        (begin.readOnly() ? TransactionOptions.READ_ONLY : TransactionOptions.DEFAULT)
+            .withLabel(begin.label())
+            .withIdempotent(begin.idempotent())
+            .withLockTimeout(Duration.ofMillis(begin.lockTimeoutMs()));
+    return begin.timeoutMs() == 0
+        ? options
+        : options.withRetryTimeout(Duration.ofMillis(begin.timeoutMs()));
   }
 }

@@ -27,6 +27,12 @@ public record KeySpace(String name, int tagCount) {
     return listIndex % 2 == 0 ? null : getKey(KeyKind.MIRROR, listIndex + 1);
   }
 
+  /** It is outside {@link #getPrefix}, so that no scan returns it. */
+  Key getIdempotencyKey(int attemptId) {
+    return Namespace.CHECK.createKey(
+        name + ".once:{" + name + "." + attemptId % tagCount + "}" + attemptId);
+  }
+
   static int parseIndex(Key key) {
     String text = key.toString();
     return Integer.parseInt(text.substring(text.lastIndexOf('}') + 1, text.length() - 1));

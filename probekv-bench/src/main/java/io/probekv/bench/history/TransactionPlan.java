@@ -1,5 +1,6 @@
 package io.probekv.bench.history;
 
+import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import java.util.List;
@@ -9,7 +10,12 @@ import java.util.List;
  * commit.
  */
 public record TransactionPlan(
-    Kind kind, List<ReadStep> reads, List<Mutation> mutations, int lockTimeoutMs) {
+    Kind kind, List<ReadStep> reads, List<Mutation> mutations, int lockTimeoutMs, int timeoutMs) {
+  /** Creates a plan with the server's default timeouts. */
+  public TransactionPlan(Kind kind, List<ReadStep> reads, List<Mutation> mutations) {
+    this(kind, reads, mutations, 0, 0);
+  }
+
   /** How an attempt reads and how it ends. */
   public enum Kind {
     /** Takes locks and commits. */
@@ -19,7 +25,13 @@ public record TransactionPlan(
     /** Reads a snapshot in a read-only transaction. */
     READ_ONLY,
     /** Reads a snapshot in a single autocommit request. */
-    GET
+    GET,
+    /** Sends its mutations in one request, under an idempotency key of its own. */
+    EXECUTE,
+    /** Sends the request of an earlier {@link #EXECUTE} again, whether or not that has ended. */
+    RESEND,
+    /** Sends other mutations under the idempotency key of a decided {@link #EXECUTE}. */
+    KEY_REUSE
   }
 
   /** One read request, or one scan with all of its pages. */
@@ -31,18 +43,21 @@ public record TransactionPlan(
   /** Reads every key that starts with {@code prefix}. */
   public record ScanPrefix(Key prefix, int pageKeys) implements ReadStep {}
 
-  /** A write, which may depend on what the attempt read. */
+  /** An operation of the commit, which may depend on what the attempt read. */
   public sealed interface Mutation {}
 
   /** Appends the attempt's id to a list that it has read. */
   public record Append(Key key) implements Mutation {}
 
   /**
-   * Overwrites a balance that it has read. The attempt rolls back instead of overdrawing an
-   * account.
+   * Overwrites a balance that it has read. The attempt commits without writes instead of
+   * overdrawing an account.
    */
   public record Adjust(Key key, long delta) implements Mutation {}
 
   /** Sends {@code write} as it is. */
   public record BlindWrite(Write write) implements Mutation {}
+
+  /** Sends {@code condition}, whose key is a list. An expected value must be acknowledged. */
+  public record Require(Condition condition) implements Mutation {}
 }

@@ -1,37 +1,20 @@
 package io.probekv.bench.history;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.probekv.bench.history.TransactionPlan.Append;
-import io.probekv.bench.history.TransactionPlan.BlindWrite;
 import io.probekv.bench.history.TransactionPlan.Kind;
-import io.probekv.bench.history.TransactionPlan.Mutation;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
-import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Feeds the checker one history per anomaly, and the legal histories that are closest to them. */
-final class HistoryCheckerTest {
-  private static final KeySpace KEYS = new KeySpace("test", 2);
-  private static final Key X = KEYS.getKey(KeyKind.LIST, 0);
-  private static final Key Y = KEYS.getKey(KeyKind.LIST, 2);
-  private static final Key COUNTER = KEYS.getKey(KeyKind.COUNTER, 0);
-  private static final Key ACCOUNT = KEYS.getKey(KeyKind.ACCOUNT, 0);
-  private static final Key ISSUER = KEYS.getKey(KeyKind.ISSUER, 0);
-  private static final Key RECORD = KEYS.getKey(KeyKind.RECORD, 1);
-  private static final Reply OK = new Reply.Ok();
-  private static final Reply UNKNOWN = Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "");
-  private final History history = new History(KEYS);
-
+final class HistoryCheckerTest extends HistoryFixture {
   @Test
   void acceptsUnknownOutcomesThatAppliedWhollyOrNotAtAll() {
     runAppend(0, 1, Map.of(), UNKNOWN, X, Y);
@@ -121,8 +104,7 @@ final class HistoryCheckerTest {
             new TransactionPlan(
                 Kind.READ_ONLY,
                 List.of(new TransactionPlan.ScanPrefix(KEYS.getPrefix(), 8)),
-                List.of(),
-                0),
+                List.of()),
             0);
     scan.handleReply(
         new TxnReply.Page(List.of(new ScanEntry(X, IdLists.appendId(null, 1), 0)), null, 0), 1);
@@ -171,89 +153,5 @@ final class HistoryCheckerTest {
     runAppend(1, 2, Map.of(), OK, X);
     runAppend(3, 4, Map.of(), OK, Y);
     runPlan(createPlan(kind, List.of(X, Y)), 0, 5, Map.of(Y, "2"), OK);
-  }
-
-  private void runAppend(
-      long startMicros, long endMicros, Map<Key, String> state, Reply result, Key... keys) {
-    runPlan(
-        createPlan(
-            Kind.LOCKING,
-            List.of(keys),
-            Arrays.stream(keys).map(Append::new).toArray(Mutation[]::new)),
-        startMicros,
-        endMicros,
-        state,
-        result);
-  }
-
-  private void runAdd(long delta) {
-    runPlan(createPlan(Kind.LOCKING, List.of(), createAdd(COUNTER, delta)), 0, 9, Map.of(), OK);
-  }
-
-  private void runPayment(long amount) {
-    runPlan(
-        createPlan(
-            Kind.LOCKING,
-            List.of(),
-            createAdd(ISSUER, -amount),
-            createAdd(ACCOUNT, amount),
-            createPut(RECORD)),
-        0,
-        9,
-        Map.of(),
-        OK);
-  }
-
-  private static Mutation createAdd(Key key, long delta) {
-    return new BlindWrite(new Write.Add(key, delta, Write.NO_FLOOR));
-  }
-
-  private static Mutation createPut(Key key) {
-    return new BlindWrite(new Write.Put(key, IdLists.createPaddedValue(1, 0), 0));
-  }
-
-  private static TransactionPlan createPlan(Kind kind, List<Key> keys, Mutation... mutations) {
-    return new TransactionPlan(
-        kind, List.of(new TransactionPlan.ReadKeys(false, keys)), List.of(mutations), 0);
-  }
-
-  private void runPlan(
-      TransactionPlan plan,
-      long startMicros,
-      long endMicros,
-      Map<Key, String> state,
-      Reply result) {
-    answerRequests(history.startAttempt(plan, startMicros), endMicros, state, result);
-  }
-
-  private static void answerRequests(
-      Attempt attempt, long endMicros, Map<Key, String> state, Reply result) {
-    List<Key> keys = ((TransactionPlan.ReadKeys) attempt.getPlan().reads().get(0)).keys();
-    attempt.handleReply(
-        new TxnReply.Values(
-            keys.stream()
-                .map(
-                    key ->
-                        state.containsKey(key)
-                            ? state.get(key).getBytes(StandardCharsets.UTF_8)
-                            : null)
-                .toList(),
-            1),
-        endMicros);
-    if (!attempt.isFinished()) {
-      attempt.handleReply(result, endMicros);
-    }
-  }
-
-  private void checkFinalState(Map<Key, String> state) {
-    Attempt finalRead = history.startFinalRead(100);
-    answerRequests(finalRead, 101, state, OK);
-    HistoryChecker.checkHistory(history, finalRead);
-  }
-
-  private void assertViolation(String anomaly, Map<Key, String> finalState) {
-    assertThatThrownBy(() -> checkFinalState(finalState))
-        .isInstanceOf(HistoryViolation.class)
-        .hasMessageStartingWith(anomaly + ":");
   }
 }
