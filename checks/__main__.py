@@ -22,6 +22,14 @@ def parse_servers(text: str) -> list[str]:
     return servers
 
 
+def parse_shared_key(text: str) -> str:
+    if not text.startswith("_bench:"):
+        raise argparse.ArgumentTypeError(
+            f"expected a key that starts with _bench: but got {text!r}"
+        )
+    return text
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m checks", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
@@ -39,9 +47,10 @@ def parse_arguments() -> argparse.Namespace:
     )
     record.add_argument(
         "--shared-key",
+        type=parse_shared_key,
         action="append",
         default=[],
-        help="a counter that other clients update; gets aborting writes and reads",
+        help="a balance that the benchmark updates; gets aborting writes and reads",
     )
     verify = commands.add_parser("verify", help="check a history")
     mutate = commands.add_parser("mutate", help="show that each rule rejects a corrupted history")

@@ -22,14 +22,13 @@ async def run_aborting_writes(recorder: Recorder, key: str) -> None:
             recorder.open_session("aborting_write", is_shared_key=is_shared_key) as writer,
         ):
             await asyncio.gather(blocker.begin_transaction(), writer.begin_transaction())
-            await blocker.send_commands(["TXN.GETFORUPDATE", empty_account])
+            await blocker.send_with_token("TXN.GETFORUPDATE", empty_account)
             if random.random() < 0.7:
-                await writer.send_commands(["TXN.GETFORUPDATE", key])
-            write = ["TXN.SET", key, str(ABORTED_VALUE)]
-            debit = ["TXN.ADD", empty_account, "-1", "MIN", "0"]
-            commit = asyncio.create_task(writer.send_commands(write, debit, ["TXN.COMMIT"]))
+                await writer.send_with_token("TXN.GETFORUPDATE", key)
+            operations = ["SET", key, str(ABORTED_VALUE), "ADDMIN", empty_account, "-1", "0"]
+            commit = asyncio.create_task(writer.send_with_token("TXN.COMMIT", *operations))
             await asyncio.sleep(random.uniform(0, 0.02))
-            await blocker.send_commands(["TXN.ROLLBACK"])
+            await blocker.send_with_token("TXN.ROLLBACK")
             await commit
         await asyncio.sleep(0.25)
 
@@ -45,12 +44,12 @@ async def run_locked_writes(recorder: Recorder, key: str) -> None:
             label = writer.attempt.label
             private_keys = [f"{recorder.prefix}{label}:{i}" for i in range(PRIVATE_KEY_COUNT)]
             await writer.begin_transaction()
-            await writer.send_commands(["TXN.MGETFORUPDATE", *private_keys])
+            await writer.send_with_token("TXN.GETFORUPDATE", *private_keys)
             await asyncio.sleep(random.uniform(0, 2))
-            await writer.send_commands(["TXN.GETFORUPDATE", key])
+            await writer.send_with_token("TXN.GETFORUPDATE", key)
             # Readers queue for the lock meanwhile.
             await asyncio.sleep(0.03)
-            await writer.send_commands(["TXN.SET", key, label], ["TXN.COMMIT"])
+            await writer.send_with_token("TXN.COMMIT", "SET", key, label)
 
 
 async def run_concurrent_reads(recorder: Recorder, key: str) -> None:
@@ -63,7 +62,8 @@ async def run_concurrent_reads(recorder: Recorder, key: str) -> None:
             else:
                 is_readonly = read == "TXN.GET" and random.random() < 0.5
                 await session.begin_transaction(*(["READONLY"] if is_readonly else []))
-                await session.send_commands([read, key], ["TXN.ROLLBACK"])
+                await session.send_with_token(read, key)
+                await session.send_with_token("TXN.ROLLBACK")
         await asyncio.sleep(0.02)
 
 
@@ -80,7 +80,7 @@ def check_dirty_reads(history: list[Attempt], report: Report) -> None:
             report.add_case(Rule.ABORTED, not attempt.is_acknowledged, attempt.label)
         elif attempt.kind == "concurrent_read":
             for step in attempt.steps:
-                if "GET" in step.name and not step.error:
-                    is_committed = not is_aborted_value(step.reply or "", aborted_labels)
+                for _, value in step.list_reads():
+                    is_committed = not is_aborted_value(value or "", aborted_labels)
                     description = f"{attempt.label}: {step.command} returned {step.reply}"
                     report.add_case(Rule.NO_DIRTY_READ, is_committed, description)

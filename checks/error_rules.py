@@ -9,6 +9,7 @@ from .report import Report, Rule
 ACYCLIC_KINDS = ("ordered", "chain", "outsider")
 GENERAL_CODES = (
     "DEADLOCK",
+    "ABORTED",
     "LOCK_TIMEOUT",
     "TXN_TIMEOUT",
     "UNAVAILABLE",
@@ -17,11 +18,11 @@ GENERAL_CODES = (
 )
 COMMAND_CODES: dict[str, tuple[str, ...]] = {
     "TXN.BEGIN": ("DUPLICATE",),
-    "TXN.ADD": ("CONDITION_FAILED",),
     "TXN.COMMIT": ("CONDITION_FAILED", "OUTCOME_UNKNOWN"),
     **dict.fromkeys(["SET", "MSET", "INCRBY", "ADD"], ("OUTCOME_UNKNOWN",)),
 }
 DEFAULT_LOCK_TIMEOUT_MS = 10_000
+PLAIN_COMMAND_TIMEOUT_MS = 1_800
 TIMER_RESOLUTION_MS = 25
 MEMBER_PATTERN = re.compile(
     r'\((?P<label>[^()]*)\) waits for (?P<mode>\w+) on "?(?P<key>[^\s"]+)"? '
@@ -47,7 +48,7 @@ def check_errors(history: list[Attempt], report: Report) -> None:
         step = attempt.failed_step
         if not step:
             continue
-        check_error(attempt, step, attempt.steps[attempt.steps.index(step) :], report)
+        check_error(attempt, step, attempt.steps[attempt.steps.index(step) + 1 :], report)
         # A cycle through a key of another application has members that are not in the history.
         if step.code == "DEADLOCK" and not attempt.parameters.get("is_shared_key"):
             is_true = is_true_cycle(attempt, step, attempts_by_label)
@@ -59,19 +60,21 @@ def describe_error(attempt: Attempt, step: Step) -> str:
 
 
 def check_error(attempt: Attempt, step: Step, later_steps: list[Step], report: Report) -> None:
-    """Checks the code of `step`, which `later_steps` must repeat."""
+    """Checks the code of `step`, after which `later_steps` must fail too."""
     description = describe_error(attempt, step)
     documented_codes = GENERAL_CODES + COMMAND_CODES.get(step.name, ())
     if "MIN" in step.command:
         documented_codes += ("CONDITION_FAILED",)
-    is_repeated = all(
-        later.code in (step.code, DISCONNECTED)
+    has_ended = all(
+        later.code in (*GENERAL_CODES, *UNKNOWN_CODES)
         for later in later_steps
         if later.name != "TXN.ROLLBACK"
     )
-    report.add_case(Rule.ERROR_CODE, step.code in documented_codes and is_repeated, description)
+    report.add_case(Rule.ERROR_CODE, step.code in documented_codes and has_ended, description)
     if step.code == "LOCK_TIMEOUT":
-        limit_ms = attempt.parameters.get("lock_timeout_ms", DEFAULT_LOCK_TIMEOUT_MS)
+        is_plain = not step.name.startswith("TXN.")
+        default_ms = PLAIN_COMMAND_TIMEOUT_MS if is_plain else DEFAULT_LOCK_TIMEOUT_MS
+        limit_ms = attempt.parameters.get("lock_timeout_ms", default_ms)
         waited_ms = (step.received_s - step.sent_s) * 1000
         is_due = waited_ms >= limit_ms - TIMER_RESOLUTION_MS
         report.add_case(Rule.LOCK_TIMEOUT, is_due, f"{description} after {waited_ms:.0f} ms")
@@ -83,12 +86,13 @@ def list_lock_steps(attempt: Attempt, key: str, mode: str) -> list[Step]:
     for step in attempt.steps:
         if key not in step.command[1:]:
             continue
-        if step.name in ("TXN.GET", "TXN.MGET"):
+        if step.name == "TXN.GET":
             modes = ["SHARED"]
         else:
-            modes = ["ADD", "EXCLUSIVE"] if step.name == "TXN.ADD" else ["EXCLUSIVE"]
+            is_add = step.command[step.command.index(key) - 1] in ("ADD", "ADDMIN")
+            modes = ["ADD", "EXCLUSIVE"] if is_add else ["EXCLUSIVE"]
         if mode in modes:
-            steps.append(attempt.steps[-1] if step.name in ("TXN.SET", "TXN.ADD") else step)
+            steps.append(step)
     return steps
 
 

@@ -23,7 +23,9 @@ async def run_expiry(recorder: Recorder) -> None:
                 if random.random() < 0.5:
                     await session.send_commands(["GET", key])
                 else:
-                    await session.send_commands(["TXN.BEGIN"], ["TXN.GET", key], ["TXN.COMMIT"])
+                    await session.begin_transaction()
+                    await session.send_with_token("TXN.GET", key)
+                    await session.send_with_token("TXN.COMMIT")
             await asyncio.sleep(0.1)
         await asyncio.sleep(0.05)
 
@@ -36,7 +38,7 @@ def check_expiry(history: list[Attempt], report: Report, clock_skew_from_s: floa
         for read in reads:
             if read.code:
                 continue
-            is_present = any(step.reply == "value" for step in read.steps)
+            is_present = any((key, "value") in step.list_reads() for step in read.steps)
             description = f"{read.label} at {read.started_s} s: {key}"
             if read.started_s > absent_since_s:
                 report.add_case(Rule.STAYS_EXPIRED, not is_present, description)

@@ -30,6 +30,19 @@ class Step:
     def code(self) -> str:
         return self.error.partition(" ")[0]
 
+    def list_reads(self) -> list[tuple[str, str | None]]:
+        """Returns the keys and values that the command read, if it succeeded."""
+        if self.error:
+            return []
+        if self.name == "TXN.SCAN":
+            return list(zip(self.reply[1][::2], self.reply[1][1::2], strict=True))
+        if self.name == "GET":
+            return [(self.command[1], self.reply)]
+        if self.name in ("MGET", "TXN.GET", "TXN.GETFORUPDATE"):
+            keys = self.command[1:] if self.name == "MGET" else self.command[2:]
+            return list(zip(keys, self.reply, strict=True))
+        return []
+
 
 @dataclass(slots=True)
 class Attempt:

@@ -36,12 +36,7 @@ def check_ledgers(history: list[Attempt], report: Report) -> None:
 
 
 def list_entries(attempt: Attempt) -> list[tuple[str, str]]:
-    entries: list[tuple[str, str | None]] = []
-    for step in attempt.steps:
-        if step.name == "TXN.SCAN":
-            entries += zip(step.reply[1][::2], step.reply[1][1::2], strict=True)
-        elif "MGET" in step.name:
-            entries += zip(step.command[1:], step.reply, strict=True)
+    entries = [entry for step in attempt.steps for entry in step.list_reads()]
     return [(key, value) for key, value in entries if value is not None]
 
 

@@ -21,11 +21,17 @@ async def scan_prefix(session: Session, prefix: str, page_size: int) -> None:
     await session.begin_transaction("READONLY")
     cursor = "0"
     while True:
-        page = await session.send_commands(["TXN.SCAN", prefix, cursor, "COUNT", str(page_size)])
+        page = await session.send_with_token("TXN.SCAN", prefix, cursor, "COUNT", str(page_size))
         if page.error or page.reply[0] == "0":
             break
         cursor = page.reply[0]
-    await session.send_commands(["TXN.COMMIT"])
+    await session.send_with_token("TXN.COMMIT")
+
+
+async def read_balance(session: Session, command_name: str, key: str) -> int:
+    """Returns 0 after an error, which must make the server refuse the transaction's commit."""
+    step = await session.send_with_token(command_name, key)
+    return 0 if step.error else int(step.reply[0] or 0)
 
 
 class LedgerWorkload:
@@ -60,10 +66,11 @@ class LedgerWorkload:
                     await session.send_commands(["MGET", *keys])
                 else:
                     await session.begin_transaction("READONLY")
-                    await session.send_commands(["TXN.MGET", *keys[ACCOUNT_COUNT:]])
+                    await session.send_with_token("TXN.GET", *keys[ACCOUNT_COUNT:])
                     # The long delay keeps some snapshots open across a failover.
                     await asyncio.sleep(1.5 if random.random() < 0.2 else 0.01)
-                    await session.send_commands(["TXN.MGET", *keys[:ACCOUNT_COUNT]], ["TXN.COMMIT"])
+                    await session.send_with_token("TXN.GET", *keys[:ACCOUNT_COUNT])
+                    await session.send_with_token("TXN.COMMIT")
             await asyncio.sleep(0.05)
 
     async def run_scans(self) -> None:
@@ -79,8 +86,8 @@ class LedgerWorkload:
             while self._recorder.get_time_s() < deadline_s:
                 async with self._recorder.open_session("final", ledger=ledger) as session:
                     await session.begin_transaction()
-                    read = ["TXN.MGETFORUPDATE", *self._list_keys(ledger)]
-                    await session.send_commands(read, ["TXN.COMMIT"])
+                    await session.send_with_token("TXN.GETFORUPDATE", *self._list_keys(ledger))
+                    await session.send_with_token("TXN.COMMIT")
                 if session.attempt.is_acknowledged:
                     break
                 await asyncio.sleep(0.1)
@@ -109,19 +116,19 @@ class LedgerWorkload:
         )
         idempotency_key = f"{self._recorder.prefix}once:{ledger}:{payment['record']}"
         await session.begin_transaction("IDEMPOTENCY", idempotency_key)
-        debit = ["TXN.ADD", source, str(-amount), "MIN", str(FLOOR)]
-        credit = ["TXN.ADD", target, str(amount)]
+        debit = ["ADDMIN", source, str(-amount), str(FLOOR)]
+        credit = ["ADD", target, str(amount)]
         if random.random() < 0.4:
             # Unordered locks and upgrades of shared locks cause real deadlocks.
             read = random.choice(["TXN.GETFORUPDATE", "TXN.GET"])
-            source_balance = int((await session.send_commands([read, source])).reply or 0)
-            target_balance = int((await session.send_commands([read, target])).reply or 0)
-            credit = ["TXN.SET", target, str(target_balance + amount)]
+            source_balance = await read_balance(session, read, source)
+            target_balance = await read_balance(session, read, target)
+            credit = ["SET", target, str(target_balance + amount)]
             if source_balance - amount >= FLOOR:
-                debit = ["TXN.SET", source, str(source_balance - amount)]
+                debit = ["SET", source, str(source_balance - amount)]
         # Disconnecting during one commit in ten gives unknown outcomes without any fault.
         timeout_s = random.uniform(0, 0.004) if random.random() < 0.1 else REPLY_TIMEOUT_S
-        write_record = ["TXN.SET", record, session.attempt.label]
-        await session.send_commands(
-            debit, credit, write_record, ["TXN.COMMIT"], timeout_s=timeout_s
+        write_record = ["SET", record, session.attempt.label]
+        await session.send_with_token(
+            "TXN.COMMIT", *debit, *credit, *write_record, timeout_s=timeout_s
         )

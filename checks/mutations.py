@@ -47,7 +47,7 @@ def repeat_increment_reply(attempt: Attempt) -> None:
 
 
 def delay_ring_break(attempt: Attempt) -> None:
-    if attempt.kind == "ring":
+    if attempt.kind == "ring" and len(attempt.steps) > WAIT_STEP_INDEX:
         attempt.steps[WAIT_STEP_INDEX].received_s += BREAK_LIMIT_S
 
 
@@ -66,7 +66,7 @@ MUTATIONS: dict[Rule, Mutation] = {
     Rule.EXACTLY_ONCE: create_code_mutation("payment", "DUPLICATE", ""),
     Rule.DUPLICATE: create_code_mutation("payment", "CONDITION_FAILED", "DUPLICATE"),
     Rule.DECLINE: create_code_mutation("payment", "DUPLICATE", "CONDITION_FAILED"),
-    Rule.NO_DIRTY_READ: create_read_mutation("concurrent_read", "TXN.GET", str(ABORTED_VALUE)),
+    Rule.NO_DIRTY_READ: create_read_mutation("concurrent_read", "TXN.GET", [str(ABORTED_VALUE)]),
     Rule.COUNTER: repeat_increment_reply,
     Rule.REGISTER: create_read_mutation("plain", "MGET", [None, None]),
     Rule.BREAK_TIME: delay_ring_break,

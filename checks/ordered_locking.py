@@ -15,9 +15,9 @@ async def run_ordered_locking(recorder: Recorder) -> None:
             await session.begin_transaction("LOCKTIMEOUT", str(timeout_ms))
             for index in sorted(random.sample(range(KEY_COUNT), random.randint(2, 4))):
                 read = random.choice(["TXN.GET", "TXN.GETFORUPDATE", "TXN.GETFORUPDATE"])
-                await session.send_commands([read, f"{recorder.prefix}ordered:{index}"])
+                await session.send_with_token(read, f"{recorder.prefix}ordered:{index}")
             if random.random() < 0.02:
                 # Long enough for the detector to treat the locks as stalled.
                 await asyncio.sleep(0.4)
-            await session.send_commands([random.choice(["TXN.COMMIT", "TXN.ROLLBACK"])])
+            await session.send_with_token(random.choice(["TXN.COMMIT", "TXN.ROLLBACK"]))
         await asyncio.sleep(0.02)

@@ -48,7 +48,8 @@ class Recorder:
 
     def __init__(self, servers: list[str], duration_s: float, output: TextIO) -> None:
         self.servers = servers
-        self.prefix = f"promise:{secrets.token_hex(3)}:"
+        # Random, so that no existing key has it.
+        self.prefix = f"_promise:{secrets.token_hex(8)}:"
         self.idle_connections: defaultdict[str, list[Connection]] = defaultdict(list)
         self.duration_s = duration_s
         self._output = output
@@ -88,6 +89,15 @@ class Session:
 
     async def begin_transaction(self, *options: str) -> Step:
         return await self.send_commands(["TXN.BEGIN", "LABEL", self.attempt.label, *options])
+
+    async def send_with_token(
+        self, name: str, *arguments: str, timeout_s: float = REPLY_TIMEOUT_S
+    ) -> Step:
+        """Sends a command of the transaction. If TXN.BEGIN failed, returns that step instead."""
+        begin = self.attempt.steps[0]
+        if begin.error:
+            return begin
+        return await self.send_commands([name, begin.reply[0], *arguments], timeout_s=timeout_s)
 
     async def send_commands(self, *commands: list[str], timeout_s: float = REPLY_TIMEOUT_S) -> Step:
         """Pipelines `commands` and returns the last step. Disconnects after `timeout_s`."""

@@ -23,7 +23,7 @@ class Rule(Enum):
     TRUE_CYCLE = "the cycle in a DEADLOCK error matches concurrent recorded waits"
     NO_FALSE_DEADLOCK = "no DEADLOCK for ordered locking, chains or waiters outside a ring"
     LOCK_TIMEOUT = "LOCK_TIMEOUT comes only after the limit"
-    ERROR_CODE = "an error has a documented code and repeats; a rollback gets +OK"
+    ERROR_CODE = "an error has a documented code and ends the transaction; a rollback gets +OK"
     NOT_EXPIRED = "a key exists until its expiry"
     EXPIRED = "a key is absent after its expiry"
     STAYS_EXPIRED = "an expired key does not reappear"

@@ -34,7 +34,7 @@ async def run_ring(recorder: Recorder, kind: str) -> None:
         ]
         await asyncio.gather(*map(lock_own_key, members, keys))
         if any(member.attempt.code for member in members):
-            await asyncio.gather(*(member.send_commands(["TXN.ROLLBACK"]) for member in members))
+            await asyncio.gather(*(member.send_with_token("TXN.ROLLBACK") for member in members))
             return
         first_waiter = 1 if kind == "chain" else 0
         async with asyncio.TaskGroup() as tasks:
@@ -43,7 +43,7 @@ async def run_ring(recorder: Recorder, kind: str) -> None:
             tasks.create_task(run_outsider(recorder, random.choice(keys)))
             await asyncio.sleep(random.choice([0, 0.02, 0.02, 0.3]))
             if kind == "chain":
-                await members[0].send_commands(["TXN.ROLLBACK"])
+                await members[0].send_with_token("TXN.ROLLBACK")
             tasks.create_task(lock_and_commit(members[-1], keys[0]))
             for server in {member.attempt.server for member in members}:
                 tasks.create_task(record_reachability(recorder, server, members, keys))
@@ -51,12 +51,12 @@ async def run_ring(recorder: Recorder, kind: str) -> None:
 
 async def lock_own_key(member: Session, key: str) -> None:
     await member.begin_transaction()
-    await member.send_commands([random.choice(["TXN.GET", "TXN.GETFORUPDATE"]), key])
+    await member.send_with_token(random.choice(["TXN.GET", "TXN.GETFORUPDATE"]), key)
 
 
 async def lock_and_commit(session: Session, key: str) -> None:
-    await session.send_commands(["TXN.GETFORUPDATE", key])
-    await session.send_commands(["TXN.COMMIT"])
+    await session.send_with_token("TXN.GETFORUPDATE", key)
+    await session.send_with_token("TXN.COMMIT")
 
 
 async def run_outsider(recorder: Recorder, key: str) -> None:
@@ -81,9 +81,9 @@ def check_rings(history: list[Attempt], report: Report) -> None:
     break_times_s = []
     for ring_id, attempts in group_attempts(history, "ring").items():
         members = [attempt for attempt in attempts if attempt.kind == "ring"]
-        waits = [member.steps[WAIT_STEP_INDEX] for member in members]
-        if not waits or waits[0].name == "TXN.ROLLBACK":
+        if not members or any(s.error for m in members for s in m.steps[:WAIT_STEP_INDEX]):
             continue
+        waits = [member.steps[WAIT_STEP_INDEX] for member in members]
         codes = [member.code for member in members if member.code]
         closed_s = max(wait.sent_s for wait in waits)
         description = f"ring {ring_id}, closed at {closed_s} s, errors {codes}"

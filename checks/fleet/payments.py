@@ -53,10 +53,8 @@ async def retry_payment(recorder: Recorder, address: str) -> None:
             "private_payment", address, private_payment=payment_id, keys=keys
         ) as session:
             await session.begin_transaction()
-            await session.send_commands(["TXN.GETFORUPDATE", keys[0]])
-            await session.send_commands(
-                ["TXN.SET", keys[0], "-1"], ["TXN.ADD", keys[1], "1"], ["TXN.COMMIT"]
-            )
+            await session.send_with_token("TXN.GETFORUPDATE", keys[0])
+            await session.send_with_token("TXN.COMMIT", "SET", keys[0], "-1", "ADD", keys[1], "1")
         if session.attempt.is_acknowledged:
             return
         await asyncio.sleep(RETRY_DELAY_S)

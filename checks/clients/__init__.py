@@ -1,0 +1,1 @@
+"""Checks stock Redis clients, with default settings, through a proxy that drops connections."""
