@@ -40,10 +40,10 @@ class Bridge:
 
     async def send_line(self, line: str) -> Result:
         request_id = str(next(self._ids))
-        result = self._results[request_id] = asyncio.get_running_loop().create_future()
+        self._results[request_id] = asyncio.get_running_loop().create_future()
         assert self._process.stdin
         self._process.stdin.write(f"{request_id} {line}\n".encode())
-        return await result
+        return await self._results[request_id]
 
     async def read_results(self) -> None:
         assert self._process.stdout

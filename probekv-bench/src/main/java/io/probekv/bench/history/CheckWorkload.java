@@ -39,6 +39,7 @@ public final class CheckWorkload {
   private final double paymentShare;
   private final double exclusiveShare;
   private final double conditionShare;
+  private final double declineShare;
   private final double executeShare;
   private final int maxPaddingBytes;
   private final boolean favorsEarlyRelease;
@@ -67,6 +68,7 @@ public final class CheckWorkload {
     exclusiveShare = random.nextDouble(favorsEarlyRelease ? 0.9 : 0.5, 1);
     maxPaddingBytes = random.nextInt(8) == 0 ? 8192 : 128;
     conditionShare = otherWeight * random.nextDouble(0.3);
+    declineShare = random.nextDouble(0.25);
     executeShare = otherWeight * random.nextDouble(0.4);
   }
 
@@ -169,6 +171,11 @@ public final class CheckWorkload {
     }
     while ((!writes && reads.isEmpty()) || drawBoolean(0.3)) {
       reads.add(new ReadKeys(drawBoolean(0.1), drawReadKeys()));
+    }
+    if (!reads.isEmpty() && drawBoolean(declineShare)) {
+      // No payment funds this account.
+      mutations.add(
+          new BlindWrite(new Write.Add(keySpace.getKey(KeyKind.ACCOUNT, keyCount + 1), -1, 0)));
     }
     Collections.shuffle(reads, random);
     if (favorsEarlyRelease && drawBoolean(0.8)) {

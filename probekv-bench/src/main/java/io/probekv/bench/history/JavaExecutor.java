@@ -110,6 +110,6 @@ final class JavaExecutor implements RequestExecutor {
             .withLockTimeout(Duration.ofMillis(begin.lockTimeoutMs()));
     return begin.timeoutMs() == 0
         ? options
-        : options.withRetryTimeout(Duration.ofMillis(begin.timeoutMs()));
+        : options.withTimeout(Duration.ofMillis(begin.timeoutMs()));
   }
 }
