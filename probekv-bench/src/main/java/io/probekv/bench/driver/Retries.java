@@ -32,7 +32,6 @@ public final class Retries {
         operation,
         failure ->
             isTransient(failure)
-                || failure.getCode() == ErrorCode.TXN_TIMEOUT
                 || failure.getCode() == ErrorCode.TXN_TIMEOUT);
   }
 
