@@ -145,6 +145,28 @@ class BenchCommandTest {
     assertThat(report.get("declined").asLong()).isPositive();
   }
 
+  @Test
+  void everyInterferenceRunsBesidePaymentsAndPassesTheAudit() {
+    JsonNode report =
+        runBench(
+            "--seed 8 --rate 50 --interference large_locks=0.001,large_puts=0.001,bulk_puts=0.001,large_gets,random_gets=0.01,scans_after_deletes=0.001,ttl_after_deletes=0.001,ttl_writes=0.02,floor_account=0.02,unread_replies=0.05");
+
+    assertThat(report.get("latency").fieldNames())
+        .toIterable()
+        .contains(
+            "large_locks",
+            "large_puts",
+            "bulk_puts",
+            "large_gets",
+            "random_gets",
+            "scans_after_deletes",
+            "ttl_after_deletes",
+            "ttl_writes",
+            "floor_account_debit",
+            "floor_account_credit");
+    assertThat(report.at("/counters/unread_replies.opened").asLong()).isPositive();
+  }
+
   private static List<String> listKeys() {
     return client.runTransaction(
         TransactionOptions.READ_ONLY,

@@ -1,6 +1,5 @@
 package io.probekv.bench.driver;
 
-import io.probekv.client.AsyncTransaction;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Key;
@@ -10,7 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * The key prefix of one tool. The tool locks and writes no other key, and starts only if the prefix
@@ -56,7 +54,7 @@ public enum Namespace {
                 () ->
                     client.runTransactionAsync(
                         TransactionOptions.READ_ONLY,
-                        transaction -> scanFirstPage(transaction, new byte[0])))
+                        transaction -> Scans.findFirstEntries(transaction, createKey(""), 1)))
             .join();
     // The marker is read again, because the scan may have seen the keys of a concurrent run.
     Optional<Key> foreignKey =
@@ -87,19 +85,5 @@ public enum Namespace {
               + foreignKey.get()
               + "; no key was changed");
     }
-  }
-
-  /** Returns the first page that is not empty, or an empty list if the prefix has no key. */
-  private CompletableFuture<List<ScanEntry>> scanFirstPage(
-      AsyncTransaction transaction, byte[] cursor) {
-    return transaction
-        .scanPage(createKey(""), cursor, 1)
-        .thenCompose(
-            page -> {
-              byte[] nextCursor = page.nextCursor();
-              return nextCursor == null || !page.entries().isEmpty()
-                  ? CompletableFuture.completedFuture(page.entries())
-                  : scanFirstPage(transaction, nextCursor);
-            });
   }
 }

@@ -114,20 +114,21 @@ public final class ProbeKvDataset implements Dataset {
   }
 
   private CompletableFuture<?> writeBatch(List<Write> writes, LongConsumer progress) {
-    // The lock on the first key fences an attempt with an unknown outcome, which could otherwise
-    // commit after its retry and overwrite the first payments.
+    return writeFenced(client, writes).thenRun(() -> progress.accept(writes.size()));
+  }
+
+  /**
+   * Commits {@code writes} with retries. The lock on the first key fences an attempt with an
+   * unknown outcome, which could otherwise commit after its retry and overwrite later writes.
+   */
+  public static CompletableFuture<?> writeFenced(ProbeKvClient client, List<Write> writes) {
     return Retries.retryIdempotent(
-            () ->
-                client.runTransactionAsync(
-                    transaction ->
-                        transaction
-                            .getAllForUpdate(List.of(writes.get(0).key()))
-                            .thenApply(
-                                unused -> {
-                                  writes.forEach(transaction::write);
-                                  return writes.size();
-                                })))
-        .thenAccept(progress::accept);
+        () ->
+            client.runTransactionAsync(
+                transaction ->
+                    transaction
+                        .getAllForUpdate(List.of(writes.get(0).key()))
+                        .thenRun(() -> writes.forEach(transaction::write))));
   }
 
   private void forEachBatch(

@@ -30,9 +30,7 @@ public final class Retries {
         System.nanoTime() + IDEMPOTENT_TIMEOUT.toNanos(),
         FIRST_BACKOFF_MICROS,
         operation,
-        failure ->
-            isTransient(failure)
-                || failure.getCode() == ErrorCode.TXN_TIMEOUT);
+        failure -> isTransient(failure) || failure.getCode() == ErrorCode.TXN_TIMEOUT);
   }
 
   /**

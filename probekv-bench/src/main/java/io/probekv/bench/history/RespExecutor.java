@@ -3,9 +3,9 @@ package io.probekv.bench.history;
 import io.netty.handler.ssl.JdkSslContext;
 import io.probekv.bench.driver.TargetErrors;
 import io.probekv.bench.resp.RespCommand;
+import io.probekv.bench.resp.RespPool;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvException;
-import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
@@ -14,7 +14,6 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.ServerInfo;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -226,11 +225,10 @@ final class RespExecutor implements RequestExecutor {
 
   private Connection openConnection() {
     if (connection == null) {
-      List<ServerInfo> servers = mapSupplier.get().servers();
-      InetSocketAddress address =
-          Addresses.parseAddress(servers.get(random.nextInt(servers.size())).address());
+      List<InetSocketAddress> addresses = RespPool.listAddresses(mapSupplier.get());
+      InetSocketAddress address = addresses.get(random.nextInt(addresses.size()));
       connection =
-          new Connection(new HostAndPort(address.getHostString(), address.getPort() + 1), config);
+          new Connection(new HostAndPort(address.getHostString(), address.getPort()), config);
     }
     return connection;
   }

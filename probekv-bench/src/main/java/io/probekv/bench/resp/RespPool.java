@@ -18,11 +18,11 @@ import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
 import io.probekv.bench.driver.Retries;
 import io.probekv.client.ProbeKvException;
+import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.cluster.ClusterMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,19 +55,23 @@ public final class RespPool implements AutoCloseable {
   private final AtomicInteger nextAddressIndex = new AtomicInteger();
 
   /**
-   * Connects on demand to the RESP port, which follows the advertised one, of each server in {@code
-   * map}. {@code connectionCount} limits the exclusive connections.
+   * Connects on demand to each server in {@code map}. {@code connectionCount} limits the exclusive
+   * connections.
    */
   public RespPool(ClusterMap map, int threadCount, int connectionCount) {
-    addresses =
-        map.servers().stream()
-            .map(server -> URI.create("redis://" + server.address()))
-            .map(uri -> new InetSocketAddress(uri.getHost(), uri.getPort() + 1))
-            .toList();
+    addresses = listAddresses(map);
     loops = new MultiThreadIoEventLoopGroup(threadCount, NioIoHandler.newFactory());
     for (int i = 0; i < threadCount; i++) {
       pools.add(new LoopPool(loops.next(), Math.max(1, connectionCount / threadCount)));
     }
+  }
+
+  /** Returns each server's RESP address, whose port follows the advertised one. */
+  public static List<InetSocketAddress> listAddresses(ClusterMap map) {
+    return map.servers().stream()
+        .map(server -> Addresses.parseAddress(server.address()))
+        .map(address -> new InetSocketAddress(address.getHostString(), address.getPort() + 1))
+        .toList();
   }
 
   /** Gives {@code action} a connection of its own until its future completes. */

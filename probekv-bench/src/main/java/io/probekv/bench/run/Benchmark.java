@@ -104,6 +104,7 @@ public final class Benchmark {
   public BenchReport runBenchmark() {
     requireSameSettings();
     BenchReport.Load load = settings.skipLoad() ? new BenchReport.Load(0, 0) : loadDataset();
+    scenarios.forEach(Scenario::prepareData);
     Audit audit = new Audit(environment, settings.mix().accounts(), !settings.skipLoad());
     boolean needsPeak =
         settings.steps().isEmpty() || settings.steps().stream().anyMatch(RateStep::percentOfPeak);

@@ -17,6 +17,43 @@ import java.util.stream.Stream;
 public interface Scenario {
   TrafficSource startTraffic(RunRecorder recorder, SplittableRandom random);
 
+  /** Called once, before the first run. It may block. */
+  default void prepareData() {}
+
+  /** Returns this scenario with {@code setup} as its {@link #prepareData}. */
+  default Scenario withSetup(Runnable setup) {
+    return new Scenario() {
+      @Override
+      public void prepareData() {
+        setup.run();
+      }
+
+      @Override
+      public TrafficSource startTraffic(RunRecorder recorder, SplittableRandom random) {
+        return Scenario.this.startTraffic(recorder, random);
+      }
+    };
+  }
+
+  /** Returns a scenario that calls {@code teardown} after each run's operations have ended. */
+  default Scenario withTeardown(Runnable teardown) {
+    return (recorder, random) -> {
+      TrafficSource source = startTraffic(recorder, random);
+      return new TrafficSource() {
+        @Override
+        public void stopArrivals() {
+          source.stopArrivals();
+        }
+
+        @Override
+        public void awaitCompletion() throws InterruptedException {
+          source.awaitCompletion();
+          teardown.run();
+        }
+      };
+    };
+  }
+
   /**
    * Returns a scenario with {@code clientCount} clients that each run one arrival after another.
    */

@@ -1,5 +1,7 @@
 package io.probekv.cli.bench;
 
+import io.probekv.bench.interference.Interference;
+import io.probekv.bench.interference.InterferenceScenarios;
 import io.probekv.bench.payments.PaymentWorkload;
 import io.probekv.bench.run.BenchSettings;
 import io.probekv.bench.run.Benchmark;
@@ -12,7 +14,9 @@ import io.probekv.bench.scenario.UpgradeStormScenario;
 import io.probekv.cli.OptionChecks;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +110,16 @@ final class ScenarioOptions {
           "After a third of the run, one transfer holds five wallets this long (thrash: 1000; otherwise 0).")
   @Nullable Integer stallMs;
 
+  @Option(
+      names = "--interference",
+      paramLabel = "NAME[=SCALE]",
+      split = ",",
+      hideParamSyntax = true,
+      mapFallbackValue = "1",
+      description =
+          "Loads of another client: large_puts, bulk_puts, large_locks, large_gets, random_gets, scans_after_deletes, ttl_after_deletes, ttl_writes, floor_account or unread_replies. SCALE multiplies its size (default: 1).")
+  Map<Interference, Double> interferenceScales = new EnumMap<>(Interference.class);
+
   /** Validates the options and returns what adds the scenarios to a benchmark. */
   BiConsumer<Benchmark, TargetResources> createInstaller(
       Workload workload, BenchSettings settings, boolean targetsProbeKv) {
@@ -117,6 +131,10 @@ final class ScenarioOptions {
     OptionChecks.requireRange("--dense-cycle-rate", denseCycleRate, 0, 10_000);
     OptionChecks.requireRange("--dense-cycle-members", denseCycleMemberCount, 2, 1_000);
     OptionChecks.requireRange("--closed-loop-clients", closedLoopClientCount, 0, 50_000);
+    interferenceScales.forEach(
+        (kind, scale) ->
+            OptionChecks.requireRange("--interference " + kind.getLabel(), scale, 0, 100));
+    interferenceScales.values().removeIf(scale -> scale == 0);
     CycleScenario.Settings cycleSettings = createCycleSettings();
     HotKeyScenario.Settings hotKey = createHotKeySettings(workload);
     int upgraderCount =
@@ -136,11 +154,12 @@ final class ScenarioOptions {
     if (!targetsProbeKv
         && (cycles + nearCycles + denseCycleRate > 0
             || hotKey.waiterCount() + upgraderCount > 0
+            || !interferenceScales.isEmpty()
             || workload == Workload.PAYMENTS_ONE_SHOT
             || workload == Workload.HOT_COUNTER
             || workload == Workload.INTERFACES)) {
       throw new IllegalArgumentException(
-          "--target postgres does not run payments-one-shot, cycles, hot-key, upgrade-storm, hot-counter or interfaces");
+          "--target postgres does not run payments-one-shot, cycles, hot-key, upgrade-storm, hot-counter, interfaces or --interference");
     }
     return (benchmark, resources) -> {
       PaymentWorkload payments = benchmark.getWorkload();
@@ -181,6 +200,13 @@ final class ScenarioOptions {
                 payments, settings.mix().accounts(), resources::openServerConnection)
             .createScenarios()
             .forEach(benchmark::addScenario);
+      }
+      if (!interferenceScales.isEmpty()) {
+        InterferenceScenarios scenarios =
+            new InterferenceScenarios(
+                resources.connectClient(), settings.mix().accounts(), benchmark.getLedger());
+        interferenceScales.forEach(
+            (kind, scale) -> benchmark.addScenario(scenarios.createScenario(kind, scale)));
       }
       if (holdMs > 0) {
         benchmark.scheduleStall(stallSecond, holdMs);

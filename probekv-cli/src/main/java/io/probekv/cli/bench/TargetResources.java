@@ -43,11 +43,18 @@ final class TargetResources implements AutoCloseable {
   /** Returns the Java client. The first call connects and claims the benchmark's namespace. */
   ProbeKvClient getClient() {
     if (client == null) {
-      client = ProbeKvClient.connect(addresses, clientOptions.withThreadCount(options.threadCount));
-      closeActions.push(client::close);
+      client = connectClient();
       Namespace.BENCH.claimKeys(client);
     }
     return client;
+  }
+
+  /** Returns a new Java client, which is closed with these resources. */
+  ProbeKvClient connectClient() {
+    ProbeKvClient connected =
+        ProbeKvClient.connect(addresses, clientOptions.withThreadCount(options.threadCount));
+    closeActions.push(connected::close);
+    return connected;
   }
 
   /** Opens a connection to a random server, which the caller closes. */
