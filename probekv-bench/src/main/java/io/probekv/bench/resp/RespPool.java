@@ -40,9 +40,6 @@ import java.util.function.Supplier;
 public final class RespPool implements AutoCloseable {
   private static final int READ_TIMEOUT_SECONDS = 15;
 
-  /** The server spreads connections over its event loops, so one would load only one loop. */
-  private static final int SHARED_CONNECTIONS_PER_SERVER = 8;
-
   /** The arrivals of one interval use the same shared connection, so that they form a batch. */
   private static final long SHARING_INTERVAL_NANOS = 1_000_000;
 
@@ -50,16 +47,19 @@ public final class RespPool implements AutoCloseable {
       AttributeKey.valueOf(RespPool.class, "connection");
 
   private final EventLoopGroup loops;
+  private final int sharedCount;
   private final List<InetSocketAddress> addresses;
   private final List<LoopPool> pools = new ArrayList<>();
   private final AtomicInteger nextAddressIndex = new AtomicInteger();
 
   /**
    * Connects on demand to each server in {@code map}. {@code connectionCount} limits the exclusive
-   * connections.
+   * connections. Each thread also has {@code sharedCountPerServer} shared ones per server, which
+   * spreads them over its event loops.
    */
-  public RespPool(ClusterMap map, int threadCount, int connectionCount) {
+  public RespPool(ClusterMap map, int threadCount, int connectionCount, int sharedCountPerServer) {
     addresses = listAddresses(map);
+    sharedCount = sharedCountPerServer * addresses.size();
     loops = new MultiThreadIoEventLoopGroup(threadCount, NioIoHandler.newFactory());
     for (int i = 0; i < threadCount; i++) {
       pools.add(new LoopPool(loops.next(), Math.max(1, connectionCount / threadCount)));
@@ -99,6 +99,9 @@ public final class RespPool implements AutoCloseable {
    */
   <T> CompletableFuture<T> useSharedConnection(
       Function<RespConnection, CompletableFuture<T>> action) {
+    if (sharedCount == 0) {
+      return useConnection(action);
+    }
     LoopPool pool = selectPool();
     return pool.acquireChannel(pool::selectSharedChannel)
         .thenCompose(channel -> action.apply(channel.attr(CONNECTION).get()));
@@ -164,10 +167,7 @@ public final class RespPool implements AutoCloseable {
     }
 
     Future<Channel> selectSharedChannel() {
-      int index =
-          Math.floorMod(
-              System.nanoTime() / SHARING_INTERVAL_NANOS,
-              SHARED_CONNECTIONS_PER_SERVER * addresses.size());
+      int index = Math.floorMod(System.nanoTime() / SHARING_INTERVAL_NANOS, sharedCount);
       Future<Channel> shared = sharedChannels.get(index);
       if (shared == null
           || (shared.isDone() && !(shared.isSuccess() && shared.getNow().isActive()))) {

@@ -13,6 +13,7 @@ import io.probekv.bench.driver.TargetWriter;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,16 +30,15 @@ import org.jspecify.annotations.Nullable;
  * wait for a lock share connections.
  */
 public final class RespTarget implements Target {
+  private static final Pattern RETRY_SUFFIX = Pattern.compile("RETRY (\\w+)$");
   private static final Options READ_OPTIONS = new Options("", 0, false, failure -> {});
 
   private final RespPool pool;
   private final Accounts accounts;
-  private final boolean sharesConnections;
 
-  public RespTarget(RespPool pool, Accounts accounts, boolean sharesConnections) {
+  public RespTarget(RespPool pool, Accounts accounts) {
     this.pool = pool;
     this.accounts = accounts;
-    this.sharesConnections = sharesConnections;
   }
 
   @Override
@@ -77,7 +79,7 @@ public final class RespTarget implements Target {
     return Retries.retryTransaction(
         options,
         () ->
-            sharesConnections && options.mayShareConnection()
+            options.mayShareConnection()
                 ? pool.useSharedConnection(attempt)
                 : pool.useConnection(attempt));
   }
@@ -135,8 +137,15 @@ public final class RespTarget implements Target {
       }
       return connection
           .sendCommand(begin.addText("GETFORUPDATE").addKeys(keys), ErrorCode.UNAVAILABLE)
-          .thenApply(
-              values -> {
+          .handle(
+              (values, error) -> {
+                if (error != null) {
+                  Matcher retry = RETRY_SUFFIX.matcher(String.valueOf(error.getMessage()));
+                  if (retry.find()) {
+                    lastToken.set(retry.group(1).getBytes(StandardCharsets.US_ASCII));
+                  }
+                  throw TargetErrors.wrapError(error);
+                }
                 token = values.get(0);
                 lastToken.set(token);
                 return values.subList(1, values.size());

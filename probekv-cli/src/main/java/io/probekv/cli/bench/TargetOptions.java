@@ -32,10 +32,17 @@ final class TargetOptions {
       description = "Size of the connection pool (resp: 1024; postgres: 32).")
   @Nullable Integer connectionCount;
 
+  @Option(
+      names = "--resp-shared-connections",
+      paramLabel = "N",
+      description =
+          "Connections per server and client thread that carry many payments at once (default: 8).")
+  int sharedConnectionCount = 8;
+
   // Models an application with an ordinary connection pool. No reply waits for another payment's,
   // but it is off because it takes more system calls. See journal/bench-resp-driver.md.
   @Option(
-      names = {"--resp-no-chaining", "--resp-no-sharing"},
+      names = "--resp-no-chaining",
       description = "Give every transaction a pooled connection of its own.")
   boolean disablesSharing;
 
@@ -70,6 +77,7 @@ final class TargetOptions {
 
   void validateOptions() {
     resolveConnectionCount();
+    OptionChecks.requireRange("--resp-shared-connections", sharedConnectionCount, 0, 1_000);
     OptionChecks.requireRange("--client-threads", threadCount, 1, 256);
     OptionChecks.requireRange("--postgres-deadlock-timeout-ms", deadlockTimeoutMs, 0, 60_000);
     if (kind == Kind.POSTGRES

@@ -68,7 +68,7 @@ final class TargetResources implements AutoCloseable {
     Target target =
         switch (options.kind) {
           case PROBEKV -> new ProbeKvTarget(getClient(), accounts);
-          case RESP -> new RespTarget(createRespPool(), accounts, !options.disablesSharing);
+          case RESP -> new RespTarget(createRespPool(), accounts);
           case POSTGRES ->
               new PostgresTarget(
                   new PostgresTarget.Settings(
@@ -102,7 +102,10 @@ final class TargetResources implements AutoCloseable {
 
   private RespPool createRespPool() {
     return new RespPool(
-        getClient().getClusterMap(), options.threadCount, options.resolveConnectionCount());
+        getClient().getClusterMap(),
+        options.threadCount,
+        options.resolveConnectionCount(),
+        options.disablesSharing ? 0 : options.sharedConnectionCount);
   }
 
   @Override
