@@ -1,6 +1,7 @@
 package io.probekv.core.flow;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.peer.CoordinatorMessage;
@@ -23,7 +24,15 @@ public final class Costs {
   /** The objects of one key: its own, its write, and its lock or cache entry. */
   private static final long KEY_OVERHEAD_BYTES = 320;
 
+  /** The most that one transaction can have locked. */
+  public static final long MAX_LOCK_BYTES =
+      estimateKeys(Limits.MAX_TRANSACTION_KEYS, Limits.MAX_TRANSACTION_BYTES);
+
   private Costs() {}
+
+  public static long estimateKeys(int keyCount, long keyBytes) {
+    return keyCount * KEY_OVERHEAD_BYTES + keyBytes;
+  }
 
   public static long estimateKeys(List<Key> keys) {
     long byteCount = keys.size() * KEY_OVERHEAD_BYTES;
@@ -47,7 +56,7 @@ public final class Costs {
 
   private static long estimatePayload(PeerMessage message) {
     if (message instanceof ShardMessage.Prepare prepare) {
-      return estimateOperations(prepare.writes());
+      return estimateOperations(prepare.writes()) + estimateOperations(prepare.conditions());
     } else if (message instanceof ShardMessage.Acquire acquire) {
       return estimateKeys(acquire.keys());
     } else if (message instanceof ShardMessage.ReadSnapshot read) {

@@ -2,6 +2,7 @@ package io.probekv.core.flow;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's view of the bytes that its server holds for requests, locks, log entries and replies.
@@ -13,7 +14,7 @@ public final class MemoryBudget {
   /** For an environment that does not model memory. */
   public static final MemoryBudget UNLIMITED = new MemoryBudget(new Total(), Long.MAX_VALUE);
 
-  /** A holder of up to this many bytes may use the whole budget. */
+  /** A holder of fewer bytes may use the whole budget. */
   private static final long SMALL_HOLDER_BYTES = 8 << 10;
 
   /** Each doubling of a holder's size denies it one more of these parts, up to half of them. */
@@ -75,14 +76,21 @@ public final class MemoryBudget {
     return getUsedBytes() < limitBytes / PART_COUNT * partCount;
   }
 
-  /** Returns the reason of an {@code OVERLOADED}, to follow the name of a server or shard. */
-  public String describeRefusal(long holderBytes) {
-    return "has no memory for a transaction of "
-        + holderBytes
-        + " bytes: "
-        + getUsedBytes()
-        + " of its budget of "
-        + limitBytes
-        + " are in use";
+  /**
+   * Returns why a transaction that holds {@code heldBytes} may not take {@code addedBytes} more, to
+   * follow the name of a server or shard, or null if it may. A new one leaves room for those that
+   * have started.
+   */
+  public @Nullable String findRefusal(long heldBytes, long addedBytes) {
+    long holderBytes = heldBytes + addedBytes;
+    return hasRoomFor(heldBytes == 0 ? Math.max(holderBytes, SMALL_HOLDER_BYTES) : holderBytes)
+        ? null
+        : "has no memory for a transaction of "
+            + holderBytes
+            + " bytes: "
+            + getUsedBytes()
+            + " of its budget of "
+            + limitBytes
+            + " are in use";
   }
 }

@@ -1,5 +1,7 @@
 package io.probekv.core.replication;
 
+import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.storage.LogStore;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.LogEntry;
@@ -17,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class RaftLog {
   /** Applied entries stay cached up to this size while a follower still needs them. */
   private static final long RETAINED_BYTES = 1 << 20;
-
-  /** Above this size even unapplied entries leave the cache, once they are durable. */
-  private static final long MAX_CACHED_BYTES = 32 << 20;
 
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
@@ -48,7 +47,7 @@ final class RaftLog {
   private final CatchUpPacer pacer = new CatchUpPacer();
   private long lastSyncEndMs;
   private long firstCachedIndex;
-  private long cachedBytes;
+  private final MemoryCharge cacheCharge;
   private long unsyncedBytes;
   private long durableIndex;
   private long commitIndex;
@@ -60,6 +59,7 @@ final class RaftLog {
     this.context = context;
     this.groupId = record.groupId();
     this.onDurable = onDurable;
+    cacheCharge = new MemoryCharge(context.loop.getMemory());
     terms = new TermIndex(record.applied());
     durableIndex = record.applied().index();
     commitIndex = durableIndex;
@@ -192,7 +192,7 @@ final class RaftLog {
       context.logStore.appendEntry(groupId, getLastIndex(), entry);
     }
     pacer.recordAppend(sync.bytes);
-    cachedBytes += sync.bytes;
+    cacheCharge.addBytes(sync.bytes);
     unsyncedBytes += sync.bytes;
     sync.lastIndex = getLastIndex();
     sync.requestedAtMs = context.nowMs;
@@ -218,7 +218,7 @@ final class RaftLog {
 
   private void truncateFrom(long index) {
     for (long removed = Math.max(index, firstCachedIndex); removed <= getLastIndex(); removed++) {
-      cachedBytes -= getSizeBytes(cache.remove(removed));
+      cacheCharge.addBytes(-getSizeBytes(cache.remove(removed)));
     }
     firstCachedIndex = Math.min(firstCachedIndex, index);
     terms.truncateFrom(index);
@@ -239,7 +239,7 @@ final class RaftLog {
       revokeDurabilityAfter(position.index());
       terms.resetTo(position);
       cache.clear();
-      cachedBytes = 0;
+      cacheCharge.setBytes(0);
       durableIndex = position.index();
       firstCachedIndex = position.index() + 1;
       membership = snapshotMembership;
@@ -286,14 +286,19 @@ final class RaftLog {
    */
   void evictEntries(long appliedIndex, long replicatedIndex) {
     while (firstCachedIndex <= durableIndex) {
+      boolean isLarge = cacheCharge.getBytes() > RETAINED_BYTES;
       boolean isUnneeded =
-          firstCachedIndex <= appliedIndex
-              && (firstCachedIndex <= replicatedIndex || cachedBytes > RETAINED_BYTES);
-      if (!isUnneeded && cachedBytes <= MAX_CACHED_BYTES) {
+          firstCachedIndex <= appliedIndex && (firstCachedIndex <= replicatedIndex || isLarge);
+      // If memory is short, even unapplied entries leave the cache once they are durable.
+      if (!isUnneeded && (!isLarge || context.loop.getMemory().hasRoomFor(Costs.BULK_BYTES))) {
         return;
       }
-      cachedBytes -= getSizeBytes(cache.remove(firstCachedIndex++));
+      cacheCharge.addBytes(-getSizeBytes(cache.remove(firstCachedIndex++)));
     }
+  }
+
+  void close() {
+    cacheCharge.setBytes(0);
   }
 
   /** Allows the deletion of entries up to {@code index}, whose effects are durable in the store. */

@@ -435,6 +435,7 @@ final class Replica {
     responder.closeStreams();
     receiver.close();
     state.closeStateMachine();
+    log.close();
   }
 
   ReplicaStatus getStatus() {

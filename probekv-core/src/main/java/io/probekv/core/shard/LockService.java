@@ -1,6 +1,8 @@
 package io.probekv.core.shard;
 
 import io.probekv.core.deadlock.ShardDetector;
+import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.lock.AcquireResult;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.shard.data.StoredValues;
@@ -135,7 +137,13 @@ final class LockService
 
   ShardTransaction addTransaction(TxnId txnId, long age, String label) {
     ShardTransaction transaction =
-        new ShardTransaction(txnId, age, label, nextLockToken++, leadership.loop.getMonotonicMs());
+        new ShardTransaction(
+            txnId,
+            age,
+            label,
+            nextLockToken++,
+            leadership.loop.getMonotonicMs(),
+            new MemoryCharge(leadership.loop.getMemory()));
     transactions.put(txnId, transaction);
     return transaction;
   }
@@ -163,6 +171,10 @@ final class LockService
 
   /** Requests all locks of {@code call} at once, unless admission defers it. */
   void acquireLocks(ShardTransaction transaction, ShardMessage.LockingCall call) {
+    // Repeated reads of one key would otherwise add up without limit.
+    transaction.charge.setBytes(
+        Math.min(transaction.charge.getBytes(), Costs.MAX_LOCK_BYTES)
+            + Costs.estimateMessage(call));
     transaction.setFirstRequest(call.options().first());
     if (call instanceof ShardMessage.Acquire acquire && admission.deferCall(transaction, acquire)) {
       addWait(transaction, call);
@@ -292,6 +304,7 @@ final class LockService
   /** Forgets {@code transaction} and frees its locks, for {@code successor} first. */
   void releaseTransaction(ShardTransaction transaction, @Nullable TxnId successor) {
     transaction.released = true;
+    transaction.charge.setBytes(0);
     transactions.remove(transaction.getTxnId());
     if (!transaction.waits.isEmpty()) {
       transaction.waits.forEach(waitsByDeadline::remove);
@@ -353,6 +366,7 @@ final class LockService
     endedWaits.clear();
     detector.close();
     for (ShardTransaction transaction : transactions.values()) {
+      transaction.charge.setBytes(0);
       admission.releasePermit(transaction.getTxnId());
       transaction.waits.forEach(wait -> redirectCall(wait.call));
       if (transaction.isVotePending() && transaction.request != null) {

@@ -1,5 +1,6 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.flow.Costs;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
@@ -26,8 +27,8 @@ final class Participant implements LockService.Listener {
   static final String LOCKS_LOST =
       "lost the transaction's locks in a leader change, after its coordinator was silent, or because a write that it read did not commit";
 
-  /** New transactions are refused while this much of the log awaits a quorum. */
-  private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
+  /** Bulk writes are refused while this much of the log is unapplied: others wait behind it. */
+  private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
   private final Leadership leadership;
   private final ShardEnvironment environment;
@@ -173,18 +174,33 @@ final class Participant implements LockService.Listener {
         return new Vote.Refused(ErrorCode.UNAVAILABLE, reason);
       }
     }
+    String excess = findExcessCost(transaction, call);
+    if (excess != null) {
+      return new Vote.Refused(ErrorCode.OVERLOADED, excess);
+    }
     if (transaction != null || !call.options().first()) {
       return null;
-    }
-    if (leadership.replica.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
-      return new Vote.Refused(
-          ErrorCode.OVERLOADED,
-          "has more than " + MAX_UNAPPLIED_BYTES + " bytes waiting for replication");
     }
     Key overloadedKey = locks.findOverloadedKey(call);
     return overloadedKey == null
         ? null
         : new Vote.Refused(ErrorCode.OVERLOADED, LockService.describeOverloadedKey(overloadedKey));
+  }
+
+  private @Nullable String findExcessCost(
+      @Nullable ShardTransaction transaction, ShardMessage.LockingCall call) {
+    long costBytes = Costs.estimateMessage(call);
+    boolean isBulkWrite = costBytes >= Costs.BULK_BYTES && call instanceof ShardMessage.Prepare;
+    if (isBulkWrite && leadership.replica.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
+      return "has more than " + MAX_UNAPPLIED_BYTES + " bytes waiting for replication";
+    }
+    if (isBulkWrite && state.getData().isStoreBehind(Shard.MAX_DIRTY_BYTES / 2)) {
+      return "has too many writes waiting for its store";
+    }
+    // A transaction with locks on another shard is not new.
+    long heldBytes =
+        transaction != null ? transaction.charge.getBytes() : call.options().first() ? 0 : 1;
+    return leadership.loop.getMemory().findRefusal(heldBytes, costBytes);
   }
 
   private @Nullable String findPrepareRefusalReason(
@@ -239,6 +255,8 @@ final class Participant implements LockService.Listener {
   private ShardTransaction restoreLocks(ShardCommand.Prepare prepare) {
     ShardTransaction transaction = locks.addTransaction(prepare.txnId(), prepare.age(), "");
     transaction.prepare = prepare;
+    transaction.charge.setBytes(
+        Costs.estimateOperations(prepare.writes()) + Costs.estimateKeys(prepare.readKeys()));
     transaction.maxSlot = leadership.endSlot - 1;
     LockTable<ShardTransaction> table = locks.getTable();
     for (Write write : prepare.writes()) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Shard implements StateMachine {
   /** Bounds one checkpoint, and with it the memory of a replica whose store falls behind. */
-  private static final long MAX_DIRTY_BYTES = 64 << 20;
+  static final long MAX_DIRTY_BYTES = 32 << 20;
 
   private static final long MIN_BACKLOG_BYTES = 1 << 20;
 

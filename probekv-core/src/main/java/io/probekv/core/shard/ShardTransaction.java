@@ -1,5 +1,6 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.Key;
@@ -55,6 +56,7 @@ final class ShardTransaction extends LockOwner {
   }
 
   final long lockToken;
+  final MemoryCharge charge;
   final List<Wait> waits = new ArrayList<>(0);
   Phase phase = Phase.READING;
   boolean released;
@@ -91,10 +93,12 @@ final class ShardTransaction extends LockOwner {
   boolean hasAbortedDependency;
   private @Nullable ArrayDeque<Consumer<Vote>> voteListeners;
 
-  ShardTransaction(TxnId txnId, long age, String label, long lockToken, long createdMs) {
+  ShardTransaction(
+      TxnId txnId, long age, String label, long lockToken, long createdMs, MemoryCharge charge) {
     super(txnId, age, label);
     this.lockToken = lockToken;
     this.createdMs = createdMs;
+    this.charge = charge;
   }
 
   /** Returns whether its prepare is in the log, but this leader cannot state the vote yet. */

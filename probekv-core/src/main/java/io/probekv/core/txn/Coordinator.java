@@ -38,6 +38,7 @@ public final class Coordinator {
   final HybridClock clock;
   final ShardLinks links;
   final Admission admission;
+  final BulkQueue bulkQueue;
   final LabelLimits labelLimits;
   final CounterWindows counterWindows;
   final TxnMetrics metrics;
@@ -59,6 +60,7 @@ public final class Coordinator {
     this.clock = clock;
     links = new ShardLinks(loop, router, clock);
     admission = new Admission(loop, settings);
+    bulkQueue = new BulkQueue(loop);
     labelLimits = new LabelLimits(loop);
     counterWindows = new CounterWindows(loop, router);
     metrics = new TxnMetrics(loop.getMeters());
@@ -158,6 +160,7 @@ public final class Coordinator {
     links.tick(TICK_MS);
     detector.tick();
     restriper.startNext();
+    bulkQueue.tick();
     labelLimits.tick(transactionsBySequence.values());
     checkOldTransactions();
   }

@@ -1,5 +1,6 @@
 package io.probekv.core.txn;
 
+import io.probekv.core.flow.Costs;
 import io.probekv.core.stripe.GatheredCounter;
 import io.probekv.core.stripe.StripeGather;
 import io.probekv.protocol.ErrorCode;
@@ -37,7 +38,7 @@ abstract class KeyRead extends Operation {
   private long valueBytes;
 
   KeyRead(Transaction transaction, long requestId, List<Key> keys) {
-    super(transaction, requestId);
+    super(transaction, requestId, Costs.estimateKeys(keys));
     this.requestedKeys = keys;
     this.keys = keys;
     this.values = new byte[keys.size()][];
@@ -120,6 +121,7 @@ abstract class KeyRead extends Operation {
   }
 
   final void storeValues(ShardCall call, int senderId, List<byte @Nullable []> shardValues) {
+    long earlierBytes = valueBytes;
     for (int i = 0; i < shardValues.size(); i++) {
       int index = call.getKeyIndex(i);
       byte[] value = shardValues.get(i);
@@ -133,6 +135,8 @@ abstract class KeyRead extends Operation {
       transaction.abort(
           ErrorCode.ERR,
           Limits.describeExcess("reply size in bytes", valueBytes, Limits.MAX_REPLY_BYTES));
+    } else {
+      transaction.tryChargeMemory(this, valueBytes - earlierBytes);
     }
   }
 

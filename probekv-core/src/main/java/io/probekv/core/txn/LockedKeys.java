@@ -1,5 +1,6 @@
 package io.probekv.core.txn;
 
+import io.probekv.core.flow.Costs;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.Write;
@@ -37,6 +38,10 @@ final class LockedKeys {
     keys = new HashSet<>();
     totalBytes = 0;
     return addKeys(keysWithRepeats);
+  }
+
+  long estimateCost() {
+    return Costs.estimateKeys(keys.size(), totalBytes);
   }
 
   void addExclusiveKeys(List<Key> newKeys) {

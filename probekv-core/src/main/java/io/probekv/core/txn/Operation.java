@@ -1,5 +1,6 @@
 package io.probekv.core.txn;
 
+import io.probekv.core.flow.Costs;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.CoordinatorMessage;
@@ -13,9 +14,21 @@ abstract class Operation {
   final Transaction transaction;
   final Coordinator coordinator;
   final long requestId;
+
+  /** The {@link Costs cost} of the request. */
+  final long costBytes;
+
+  /** The cost of the request and of the responses so far. */
+  long heldBytes;
+
   private int pendingCallCount;
 
   Operation(Transaction transaction, long requestId) {
+    this(transaction, requestId, 0);
+  }
+
+  Operation(Transaction transaction, long requestId, long payloadBytes) {
+    costBytes = Costs.BASE_BYTES + payloadBytes;
     this.transaction = transaction;
     this.coordinator = transaction.coordinator;
     this.requestId = requestId;
@@ -24,10 +37,10 @@ abstract class Operation {
   /** Runs the operation, or aborts its transaction if the request has a {@code problem}. */
   final void start(@Nullable String problem) {
     transaction.addOperation(this);
-    if (problem == null) {
-      transaction.runWhenAdmitted(this);
-    } else {
+    if (problem != null) {
       transaction.abort(ErrorCode.ERR, problem);
+    } else if (transaction.tryChargeMemory(this, costBytes)) {
+      transaction.runWhenAdmitted(this);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.probekv.core.txn;
 
 import io.probekv.core.deadlock.TrackedTransaction;
+import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.stripe.GatheredCounter;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
@@ -51,6 +53,8 @@ final class Transaction extends TrackedTransaction {
   ReplySink sink;
 
   private final long startMicros;
+  private final MemoryCharge charge;
+  private long operationBytes;
   private final List<Operation> operations = new ArrayList<>(1);
   private final List<ShardCall> calls = new ArrayList<>(4);
   private @Nullable Snapshot snapshot;
@@ -69,6 +73,7 @@ final class Transaction extends TrackedTransaction {
     this.session = session;
     this.sink = session;
     this.options = options;
+    charge = new MemoryCharge(coordinator.loop.getMemory());
     this.startMicros = coordinator.loop.getMonotonicMicros();
   }
 
@@ -138,13 +143,30 @@ final class Transaction extends TrackedTransaction {
     operations.add(operation);
   }
 
+  /** Charges {@code byteCount} for {@code operation}, or aborts with {@code OVERLOADED}. */
+  boolean tryChargeMemory(Operation operation, long byteCount) {
+    String refusal = coordinator.loop.getMemory().findRefusal(charge.getBytes(), byteCount);
+    if (refusal != null) {
+      abort(ErrorCode.OVERLOADED, "server " + coordinator.loop.getServerId() + " " + refusal);
+      return false;
+    }
+    operation.heldBytes += byteCount;
+    addOperationBytes(byteCount);
+    return true;
+  }
+
+  private void addOperationBytes(long delta) {
+    operationBytes += delta;
+    charge.setBytes(ended ? 0 : Costs.BASE_BYTES + lockedKeys.estimateCost() + operationBytes);
+  }
+
   /**
    * Runs {@code operation}, or leaves it to {@link #admit}. The first operation applies for
    * admission.
    */
   void runWhenAdmitted(Operation operation) {
     if (admitted) {
-      operation.run();
+      coordinator.bulkQueue.submitOperation(operation);
     } else if (operations.size() == 1) {
       coordinator.admission.submitTransaction(this);
     }
@@ -159,7 +181,7 @@ final class Transaction extends TrackedTransaction {
     coordinator.addTransaction(this);
     for (Operation operation : operations.toArray(new Operation[0])) {
       if (!ended) {
-        operation.run();
+        coordinator.bulkQueue.submitOperation(operation);
       }
     }
   }
@@ -179,6 +201,8 @@ final class Transaction extends TrackedTransaction {
   /** Replies to {@code operation}, and leaves the transaction open. */
   void completeOperation(Operation operation, Reply reply) {
     operations.remove(operation);
+    addOperationBytes(-operation.heldBytes);
+    coordinator.bulkQueue.removeOperation(operation);
     recordActivity();
     sink.sendReply(operation.requestId, reply);
   }
@@ -253,7 +277,9 @@ final class Transaction extends TrackedTransaction {
     } else if (failedCall != null) {
       abortAsUnreachable(failedCall.shardId);
     } else if (committing) {
-      operations.get(0).checkProgress();
+      if (!coordinator.bulkQueue.isWaiting(operations.get(0))) {
+        operations.get(0).checkProgress();
+      }
     } else if (operations.isEmpty() && nowMs - idleSinceMs >= settings.idleTimeoutMs()) {
       abort(
           ErrorCode.TXN_TIMEOUT,
@@ -324,6 +350,7 @@ final class Transaction extends TrackedTransaction {
   void end(Reply reply) {
     ended = true;
     calls.clear();
+    charge.setBytes(0);
     coordinator.removeTransaction(this);
     session.removeTransaction(this);
     if (!aborting) {
@@ -342,6 +369,7 @@ final class Transaction extends TrackedTransaction {
       coordinator.metrics.recordFailure(failure.code());
     }
     for (Operation operation : operations) {
+      coordinator.bulkQueue.removeOperation(operation);
       operation.onTransactionEnded();
       sink.sendReply(operation.requestId, reply);
     }

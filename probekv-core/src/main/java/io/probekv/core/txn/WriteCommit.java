@@ -1,5 +1,6 @@
 package io.probekv.core.txn;
 
+import io.probekv.core.flow.Costs;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.TxnId;
@@ -59,7 +60,10 @@ final class WriteCommit extends Operation {
 
   WriteCommit(
       Transaction transaction, long requestId, List<Write> writes, List<Condition> conditions) {
-    super(transaction, requestId);
+    super(
+        transaction,
+        requestId,
+        Costs.estimateOperations(writes) + Costs.estimateOperations(conditions));
     this.writes = writes;
     this.conditions = conditions;
   }

@@ -3,6 +3,7 @@ package io.probekv.server.net;
 import io.netty.channel.Channel;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.MemoryBudget;
+import io.probekv.core.flow.MemoryCharge;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,10 +19,11 @@ public final class BufferBudget {
   private final long guaranteedBytes;
 
   private final Object2LongOpenHashMap<Channel> bytesByChannel = new Object2LongOpenHashMap<>();
-  private long totalBytes;
+  private final MemoryCharge charge;
 
   BufferBudget(MemoryBudget memory, int loopCount) {
     this.memory = memory;
+    charge = new MemoryCharge(memory);
     guaranteedBytes = memory.getLimitBytes() / 8 / loopCount;
   }
 
@@ -30,27 +32,22 @@ public final class BufferBudget {
    * 0.
    */
   public void recordUsage(Channel channel, long byteCount) {
-    addBytes(
+    charge.addBytes(
         byteCount
             - (byteCount == 0
                 ? bytesByChannel.removeLong(channel)
                 : bytesByChannel.put(channel, byteCount)));
-    if (totalBytes > guaranteedBytes && !memory.hasRoomFor(Costs.BULK_BYTES / 4)) {
+    if (charge.getBytes() > guaranteedBytes && !memory.hasRoomFor(Costs.BULK_BYTES / 4)) {
       Channel largest =
           Collections.max(
               bytesByChannel.keySet(), Comparator.comparingLong(bytesByChannel::getLong));
       long largestBytes = bytesByChannel.removeLong(largest);
-      addBytes(-largestBytes);
+      charge.addBytes(-largestBytes);
       ChannelErrors.closeWithWarning(
           largest,
           "it buffers "
               + largestBytes
               + " bytes, and the server's memory budget is nearly used up");
     }
-  }
-
-  private void addBytes(long delta) {
-    totalBytes += delta;
-    memory.chargeBytes(delta);
   }
 }

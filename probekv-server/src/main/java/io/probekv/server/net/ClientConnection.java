@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.probekv.client.transport.FrameWriter;
+import io.probekv.core.flow.Costs;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
@@ -28,13 +29,17 @@ import org.jspecify.annotations.Nullable;
 final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_REQUESTS_PER_TURN = 2048;
 
-  /** Exceeds what the coordinator's admission control lets a correct client have pending. */
-  private static final int MAX_PENDING_REQUESTS = 1 << 17;
+  /**
+   * After a bulk request is refused on arrival, reading pauses for a millisecond for each this many
+   * of its bytes. Otherwise the client's retries would cost the loop more than the work itself.
+   */
+  private static final int REFUSED_BYTES_PER_PAUSE_MS = 32 << 10;
 
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(1 << 20, 4 << 20);
 
   private static final long WRITE_STALL_TIMEOUT_MS = 10_000;
+  private static final long STALL_CHECK_MS = 500;
 
   private final LoopContext context;
   private final Channel channel;
@@ -47,8 +52,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean isFlushScheduled;
   private boolean isStallCheckScheduled;
   private int turnRequestCount;
-  private int pendingRequestCount;
-  private long replyCount;
+  private boolean isOverloaded;
+  private boolean isPaused;
   private long incompleteFrameBytes;
 
   ClientConnection(LoopContext context, Channel channel, Role role, long expectedClusterId) {
@@ -112,6 +117,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     context.beginTurn();
     scheduleFlush();
     while (!frames.isEmpty()
+        && !isPaused
         && channel.isActive()
         && channel.isWritable()
         && turnRequestCount < MAX_REQUESTS_PER_TURN) {
@@ -121,10 +127,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         frames.removeFirst();
       }
     }
-    channel.config().setAutoRead(frames.isEmpty());
+    channel.config().setAutoRead(frames.isEmpty() && !isPaused);
   }
 
   private void processRequest(WireReader input) {
+    int startPosition = input.getPosition();
     long requestId;
     Request request;
     try {
@@ -135,16 +142,28 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     turnRequestCount++;
-    if (++pendingRequestCount > MAX_PENDING_REQUESTS) {
-      ChannelErrors.closeWithWarning(
-          channel, "it has more than " + MAX_PENDING_REQUESTS + " pending requests");
-      return;
-    }
+    isOverloaded = false;
     try {
       dispatchRequest(requestId, request);
     } catch (RuntimeException | Error e) {
       FatalErrors.haltProcess(e);
     }
+    int requestBytes = input.getPosition() - startPosition;
+    if (isOverloaded && requestBytes >= Costs.BULK_BYTES) {
+      pauseReading(requestBytes / REFUSED_BYTES_PER_PAUSE_MS);
+    }
+  }
+
+  private void pauseReading(long pauseMs) {
+    isPaused = true;
+    context
+        .getLoop()
+        .schedule(
+            pauseMs,
+            () -> {
+              isPaused = false;
+              processFrames();
+            });
   }
 
   private void dispatchRequest(long requestId, Request request) {
@@ -182,8 +201,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void sendReply(long requestId, Reply reply) {
-    pendingRequestCount--;
-    replyCount++;
+    isOverloaded = reply instanceof Reply.Failure failure && failure.code() == ErrorCode.OVERLOADED;
     if (channel.isActive()) {
       writeReply(writer, requestId, reply);
       scheduleFlush();
@@ -206,7 +224,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     writer.flush();
     recordBufferUsage();
     scheduleStallCheck();
-    if (!frames.isEmpty() && channel.isWritable()) {
+    if (!frames.isEmpty() && !isPaused && channel.isWritable()) {
       context.getLoop().runAtTurnEnd(this::processFrames);
     }
   }
@@ -215,25 +233,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
    * A client that reads nothing would otherwise keep its share of the buffer budget indefinitely.
    */
   private void scheduleStallCheck() {
-    if (isStallCheckScheduled || channel.isWritable() || !channel.isActive()) {
-      return;
+    if (!isStallCheckScheduled && !channel.isWritable()) {
+      isStallCheckScheduled = true;
+      checkStall(0, 0);
     }
-    isStallCheckScheduled = true;
+  }
+
+  private void checkStall(long earlierUnsentBytes, long earlierStalledMs) {
     long unsentBytes = channel.bytesBeforeWritable();
-    long earlierReplyCount = replyCount;
-    context
-        .getLoop()
-        .schedule(
-            WRITE_STALL_TIMEOUT_MS,
-            () -> {
-              isStallCheckScheduled = false;
-              if (replyCount == earlierReplyCount && channel.bytesBeforeWritable() == unsentBytes) {
-                ChannelErrors.closeWithWarning(
-                    channel, "it read no reply for " + WRITE_STALL_TIMEOUT_MS + " ms");
-              } else {
-                scheduleStallCheck();
-              }
-            });
+    long stalledMs = unsentBytes == earlierUnsentBytes ? earlierStalledMs + STALL_CHECK_MS : 0;
+    if (channel.isWritable() || !channel.isActive()) {
+      isStallCheckScheduled = false;
+    } else if (stalledMs >= WRITE_STALL_TIMEOUT_MS) {
+      ChannelErrors.closeWithWarning(channel, "it read no reply for " + stalledMs + " ms");
+    } else {
+      context.getLoop().schedule(STALL_CHECK_MS, () -> checkStall(unsentBytes, stalledMs));
+    }
   }
 
   private void recordBufferUsage() {

@@ -8,6 +8,7 @@ import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.TokenMessage;
 import java.util.List;
 
 /** Counts the messages that one loop sends to other servers, by family. */
@@ -39,7 +40,7 @@ final class MessageCounters {
     if (message instanceof ShardMessage) {
       return 1;
     }
-    if (message instanceof CoordinatorMessage) {
+    if (message instanceof CoordinatorMessage || message instanceof TokenMessage) {
       return 2;
     }
     if (message instanceof RaftMessage) {

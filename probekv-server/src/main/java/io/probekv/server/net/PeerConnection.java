@@ -9,6 +9,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.probekv.client.transport.FrameWriter;
 import io.probekv.core.flow.DropPolicy;
+import io.probekv.core.flow.MemoryCharge;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.LinkPing;
 import io.probekv.protocol.peer.PeerMessage;
@@ -49,7 +50,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final Runnable flushTask = this::flushTurn;
   private List<PeerMessage> turnMessages = new ArrayList<>();
   private final BulkBacklog backlog = new BulkBacklog();
-  private long chargedBytes;
+  private final MemoryCharge charge;
   private boolean hasReadFrame;
   private @Nullable String versionMismatch;
 
@@ -65,6 +66,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     this.peerId = peerId;
     this.delayNanos = delayNanos;
     writer = new FrameWriter(channel);
+    charge = new MemoryCharge(loop.getMemory());
     droppedMessages = loop.getMeters().counter("probekv.messages.dropped");
     channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
     // Nothing can pass the bytes in the kernel's buffer.
@@ -137,9 +139,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void chargeUnsentBytes() {
-    long unsentBytes = isOpen() ? backlog.getSizeBytes() + channel.bytesBeforeWritable() : 0;
-    loop.getMemory().chargeBytes(unsentBytes - chargedBytes);
-    chargedBytes = unsentBytes;
+    charge.setBytes(isOpen() ? backlog.getSizeBytes() + channel.bytesBeforeWritable() : 0);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.probekv.client.transport.FrameWriter;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.DropPolicy;
+import io.probekv.core.flow.MemoryCharge;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.LinkPing;
@@ -31,7 +32,7 @@ final class PeerLink {
   private final List<PeerMessage> waitingMessages = new ArrayList<>();
   private @Nullable PeerConnection connection;
   private final LinkMonitor monitor = new LinkMonitor();
-  private long waitingBytes;
+  private final MemoryCharge waitingCharge;
   private int connectionDialerId;
   private long connectedAtMs;
   private boolean isDialing;
@@ -55,6 +56,7 @@ final class PeerLink {
     this.settings = settings;
     this.peerId = peerId;
     this.clusterMap = clusterMap;
+    waitingCharge = new MemoryCharge(loop.getMemory());
   }
 
   void sendMessage(PeerMessage message) {
@@ -62,11 +64,9 @@ final class PeerLink {
       connection.sendMessage(message);
       return;
     }
-    if (!DropPolicy.shouldDrop(message, waitingBytes, loop.getMemory())) {
-      long messageBytes = Costs.estimateMessage(message);
+    if (!DropPolicy.shouldDrop(message, waitingCharge.getBytes(), loop.getMemory())) {
       waitingMessages.add(message);
-      waitingBytes += messageBytes;
-      loop.getMemory().chargeBytes(messageBytes);
+      waitingCharge.addBytes(Costs.estimateMessage(message));
     }
     startDialing();
   }
@@ -169,8 +169,7 @@ final class PeerLink {
 
   private void clearWaitingMessages() {
     waitingMessages.clear();
-    loop.getMemory().releaseBytes(waitingBytes);
-    waitingBytes = 0;
+    waitingCharge.setBytes(0);
   }
 
   private void dialPeer() {

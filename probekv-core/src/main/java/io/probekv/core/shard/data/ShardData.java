@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardData {
   private static final long NO_LIMIT = Long.MAX_VALUE;
+  private static final double NEAR_EVICTION_AGE = 0.75;
 
   private final VersionCache cache;
   private final Store store;
@@ -125,7 +126,16 @@ public final class ShardData {
    * Returns whether versions that the store lacks are about to keep the cache above its capacity.
    */
   public boolean isBlockingEviction() {
-    return cache.isNearEviction(Math.min(getFirstUnwrittenPosition(), cache.getEndPosition()));
+    return computeUnwrittenAge() > NEAR_EVICTION_AGE;
+  }
+
+  /** Returns whether bulk writes must stop, so that the replica never stops applying others. */
+  public boolean isStoreBehind(long maxDirtyBytes) {
+    return dirtyBytes > maxDirtyBytes || computeUnwrittenAge() > 0.5;
+  }
+
+  private double computeUnwrittenAge() {
+    return cache.computeAge(Math.min(getFirstUnwrittenPosition(), cache.getEndPosition()));
   }
 
   /**
@@ -231,7 +241,7 @@ public final class ShardData {
    */
   private long retainNewest(Key key) {
     long position = loadNewest(key);
-    if (!cache.isNearEviction(position) || position >= firstDirtyPosition) {
+    if (cache.computeAge(position) <= NEAR_EVICTION_AGE || position >= firstDirtyPosition) {
       return position;
     }
     long maxTimestamp = cache.getVersion(position).getMaxTimestamp();

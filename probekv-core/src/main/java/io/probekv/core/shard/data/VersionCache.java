@@ -87,10 +87,10 @@ public final class VersionCache {
     return firstRenewablePosition;
   }
 
-  /** Returns whether three quarters of the capacity were appended after {@code position}. */
-  boolean isNearEviction(long position) {
-    return ((getEndPosition() - position) >> Version.OFFSET_BITS) * segmentBytes
-        > capacityBytes / 4 * 3;
+  /** Returns the fraction of the capacity that was appended after {@code position}. */
+  double computeAge(long position) {
+    long segmentCount = (getEndPosition() - position) >> Version.OFFSET_BITS;
+    return (double) segmentCount * segmentBytes / capacityBytes;
   }
 
   boolean isRetained(long position) {
