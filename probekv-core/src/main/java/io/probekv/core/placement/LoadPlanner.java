@@ -87,13 +87,16 @@ final class LoadPlanner {
         .ifPresent(candidate -> startTransfer(candidate, load, "its leader is slow"));
   }
 
-  /** Spends the cluster's budget on the largest gains. */
+  /**
+   * Spends the cluster's budget on the largest gains. A light shard gains most, so a returning
+   * server starts with one.
+   */
   private void balanceLeaderships(ClusterMap map, LoadModel load) {
     List<Candidate> candidates =
         map.shards().stream()
             .flatMap(shard -> streamTransfers(shard, load))
             .filter(candidate -> candidate.gain() >= getMinTransferGain(candidate))
-            .sorted(compareByBenefit(load).reversed())
+            .sorted(Comparator.comparingDouble(Candidate::gain).reversed())
             .toList();
     for (Candidate candidate : candidates) {
       if (actions.canStartTransfer()
@@ -164,7 +167,10 @@ final class LoadPlanner {
                           load.hasHotNeighbour(senderId, shard) ? receiverIds : coldReceiverIds,
                           load)
                           .stream())
-              .max(compareByBenefit(load));
+              // The move that shifts the most load comes first, so that few snapshots are needed.
+              .max(
+                  Comparator.comparingDouble(
+                      move -> move.gain() * load.getReplicaWeight(move.shard())));
       if (best.isPresent() && isAvailable(senderId)) {
         startMove(best.get(), load);
         receiverIds.removeAll(List.of(senderId, best.get().receiverId()));
@@ -195,12 +201,6 @@ final class LoadPlanner {
         candidate,
         load,
         () -> actions.startMove(candidate.shard(), target, "balance", candidate.describeGain()));
-  }
-
-  /** Prefers the action that shifts the most load, so that few actions are needed. */
-  private static Comparator<Candidate> compareByBenefit(LoadModel load) {
-    return Comparator.comparingDouble(
-        candidate -> candidate.gain() * load.getReplicaWeight(candidate.shard()));
   }
 
   private void startAction(Candidate candidate, LoadModel load, Runnable start) {
