@@ -6,7 +6,7 @@ import io.probekv.bench.driver.Target;
 import io.probekv.bench.driver.TargetTransaction;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.sim.SimServer;
 import io.probekv.sim.placement.DeltaAttempt;
 import io.probekv.sim.placement.SimPayments;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -15,7 +15,7 @@ import java.util.function.Function;
 
 /**
  * Compares the replicas of an idle {@link SimFleet} with what its clients were told. As a {@link
- * Target}, it reads the leaders' memory.
+ * Target}, it reads the replicas' memory.
  */
 final class FleetAudit implements Target {
   private final SimFleet fleet;
@@ -41,11 +41,7 @@ final class FleetAudit implements Target {
             fleet.clients.stream().mapToInt(client -> client.writtenAccountIds.size()).sum());
     fleet.clients.forEach(client -> accountIds.addAll(client.writtenAccountIds));
     SimPayments.checkBalances(
-        audit.map,
-        serverId -> fleet.getServer(serverId).server,
-        fleet.accounts,
-        fleet.ledger,
-        accountIds);
+        audit.map, audit::getServer, fleet.accounts, fleet.ledger, accountIds);
     return unknownCount;
   }
 
@@ -66,14 +62,20 @@ final class FleetAudit implements Target {
   public CompletableFuture<Long> readBalance(int accountId) {
     return CompletableFuture.completedFuture(
         DeltaAttempt.parseBalance(
-            fleet.accounts, accountId, readValue(fleet.accounts.getBalanceKey(accountId))));
+            fleet.accounts,
+            accountId,
+            SimPayments.readBalance(
+                map, this::getServer, fleet.accounts.getBalanceKey(accountId))));
   }
 
   @Override
   public void close() {}
 
   private byte[] readValue(Key key) {
-    ShardInfo shard = map.findShard(key.getSlot());
-    return fleet.getServer(shard.leaderHint()).server.findShard(shard.id()).readAppliedValue(key);
+    return SimPayments.readValue(map, this::getServer, key);
+  }
+
+  private SimServer getServer(int serverId) {
+    return fleet.getServer(serverId).server;
   }
 }

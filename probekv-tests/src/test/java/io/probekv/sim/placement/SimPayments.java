@@ -11,6 +11,8 @@ import io.probekv.bench.payments.PaymentMix;
 import io.probekv.bench.payments.PaymentWorkload;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.StripedCounter;
+import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.sim.PoissonArrivals;
@@ -102,15 +104,37 @@ public final class SimPayments {
       IntOpenHashSet accountIds) {
     for (int accountId : accountIds) {
       Key key = accounts.getBalanceKey(accountId);
-      ShardInfo shard = map.findShard(key.getSlot());
-      for (int serverId : shard.replicas()) {
-        SimServer server = serverLookup.apply(serverId);
-        if (server.isRunning()) {
-          assertThat(Decimals.parseLong(server.findShard(shard.id()).readAppliedValue(key)))
-              .as("%s on server %d", key, serverId)
-              .hasValue(ledger.getDeltas(accountId, accountId + 1)[0]);
-        }
-      }
+      assertThat(Decimals.parseLong(readBalance(map, serverLookup, key)))
+          .as("%s", key)
+          .hasValue(ledger.getDeltas(accountId, accountId + 1)[0]);
     }
+  }
+
+  /** Returns a balance in decimal, including its stripes, or null if {@code key} does not exist. */
+  public static byte[] readBalance(ClusterMap map, IntFunction<SimServer> serverLookup, Key key) {
+    byte[] value = readValue(map, serverLookup, key);
+    if (value == null || Decimals.parseLong(value).isPresent()) {
+      return value;
+    }
+    StripedCounter counter = StripedCounter.decodeValue(value);
+    long sum = counter.homeValue();
+    for (Key stripe : new StripedKey(key, counter.stripeCount()).listStripes()) {
+      sum += Decimals.parseLong(readValue(map, serverLookup, stripe)).orElseThrow();
+    }
+    return Decimals.formatLong(sum);
+  }
+
+  /** Returns the applied value of {@code key}, and requires that all running voters agree on it. */
+  public static byte[] readValue(ClusterMap map, IntFunction<SimServer> serverLookup, Key key) {
+    ShardInfo shard = map.findShard(key.getSlot());
+    List<SimServer> servers =
+        shard.replicas().stream().map(serverLookup::apply).filter(SimServer::isRunning).toList();
+    byte[] value = servers.get(0).findShard(shard.id()).readAppliedValue(key);
+    for (SimServer server : servers) {
+      assertThat(server.findShard(shard.id()).readAppliedValue(key))
+          .as("%s on server %d", key, server.getId())
+          .isEqualTo(value);
+    }
+    return value;
   }
 }
