@@ -63,7 +63,9 @@ final class LoadModel {
             settings.hotRateFactor() * Statistics.computeMedian(Arrays.stream(rates)));
     weightPerSlot =
         settings.dataWeightShare()
-            * Math.max(Arrays.stream(rates).sum(), settings.minRate() * map.servers().size())
+            * Math.max(
+                Arrays.stream(rates).map(this::computeRateWeight).sum(),
+                settings.minRate() * map.servers().size())
             / Key.SLOT_COUNT;
     for (ShardInfo shard : map.shards()) {
       addShard(shard, 1);
@@ -98,7 +100,12 @@ final class LoadModel {
   }
 
   double getReplicaWeight(ShardInfo shard) {
-    return getRate(shard) + weightPerSlot * shard.getSlotCount();
+    return computeRateWeight(getRate(shard)) + weightPerSlot * shard.getSlotCount();
+  }
+
+  /** A hot shard's commits are batched, and coordinated elsewhere, so each of them costs less. */
+  private double computeRateWeight(double rate) {
+    return Math.min(rate, Math.sqrt(rate * hotRate));
   }
 
   private double getRate(ShardInfo shard) {

@@ -57,14 +57,19 @@ public record PlacementSettings(
    * @param latencyFactor how many times the typical latency makes a server a suspect
    * @param recoveryLatencyFactor a slow server must stay below this many times the typical latency.
    *     It must not exceed {@code latencyFactor}.
+   * @param overloadAllowance multiplies both factors for a server that its load saturates
    * @param detectionMs how long a suspect has before it counts as slow. A single pause affects the
    *     reports for up to two measurement windows, so it must be longer than those.
    * @param maxProbationMs bounds the time for which a slow server must be normal again, which
    *     starts at twice {@code detectionMs} and doubles with each relapse
    */
   public record Detection(
-      double latencyFactor, double recoveryLatencyFactor, long detectionMs, long maxProbationMs) {
-    public static final Detection DEFAULT = new Detection(2.5, 1.75, 3_000, 600_000);
+      double latencyFactor,
+      double recoveryLatencyFactor,
+      double overloadAllowance,
+      long detectionMs,
+      long maxProbationMs) {
+    public static final Detection DEFAULT = new Detection(2.5, 1.75, 8, 3_000, 600_000);
   }
 
   public PlacementSettings {

@@ -32,6 +32,9 @@ final class ReportTable {
   /** Added to both sides of a ratio of utilizations, whose noise is large when loops are idle. */
   private static final int BASE_BUSY_PERCENT = 10;
 
+  /** From this utilization on, a loop's queue makes up most of its latency. */
+  private static final int SATURATED_PERCENT = 90;
+
   private static final class ServerEntry {
     @Nullable ServerReport report;
     long reportMs;
@@ -48,6 +51,8 @@ final class ReportTable {
 
     /** By loop, the average ratio of its utilization to the one that its load explains. */
     double[] costRatios = {1};
+
+    boolean isOverloaded;
   }
 
   private static final class GroupEntry {
@@ -175,9 +180,15 @@ final class ReportTable {
     servers.forEach(
         (serverId, server) -> {
           List<LoopReport> loops = getLoopReports(serverId);
+          server.isOverloaded = false;
           for (int index = 0; index < loops.size(); index++) {
             double loadRatio = load.getLoadRatio(serverId, index);
             double expectedPercent = medianPercent * Math.max(loadRatio, Math.sqrt(loadRatio));
+            server.isOverloaded |=
+                Math.min(
+                        loops.get(index).busyPercent(),
+                        expectedPercent / (1 - settings.balance().minGain()))
+                    >= SATURATED_PERCENT;
             double ratio =
                 (loops.get(index).busyPercent() + BASE_BUSY_PERCENT)
                     / (expectedPercent + BASE_BUSY_PERCENT);
@@ -195,6 +206,11 @@ final class ReportTable {
   double getCostFactor(int serverId, ShardInfo shard) {
     double[] ratios = getServer(serverId).costRatios;
     return Math.max(1, ratios[shard.id() % ratios.length] * (1 - settings.balance().minGain()));
+  }
+
+  /** Returns whether a loop is saturated by a load that would saturate a typical one too. */
+  boolean isOverloaded(int serverId) {
+    return getServer(serverId).isOverloaded;
   }
 
   /** Returns whether the server has recently gained or lost a leadership. */

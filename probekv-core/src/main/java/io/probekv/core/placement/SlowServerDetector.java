@@ -118,14 +118,17 @@ final class SlowServerDetector {
     judgingOrder.sort(Comparator.comparingDouble(server -> -server.blame));
     // A report stays current for one interval, which is long in a large cluster.
     long detectionMs =
-        Math.max(settings.detectionMs(), PlacementClient.getReportIntervalMs(map) * 3 / 2);
+        Math.max(settings.detectionMs(), PlacementClient.getReportIntervalMs(map) * 2);
     for (Server server : judgingOrder) {
       List<Link> links = selectEvidence(server);
       server.latencyMicros = computeGeometricMean(links, link -> link.latencyMicros);
       server.referenceMicros = computeGeometricMean(links, link -> link.referenceMicros);
       double factor = server.isSlow ? settings.recoveryLatencyFactor() : settings.latencyFactor();
       // Latency that a high load explains would follow that load to any other server.
-      double loadAllowance = Math.sqrt(Math.max(1, load.getLoadRatio(server.info.id())));
+      double loadAllowance =
+          reports.isOverloaded(server.info.id())
+              ? settings.overloadAllowance()
+              : Math.sqrt(Math.max(1, load.getLoadRatio(server.info.id())));
       server.isOutlier = server.latencyMicros > factor * loadAllowance * server.referenceMicros;
       updateVerdict(server, elapsedMs, detectionMs);
     }

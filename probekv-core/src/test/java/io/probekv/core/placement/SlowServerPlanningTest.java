@@ -20,7 +20,7 @@ class SlowServerPlanningTest {
     PlannerFixture fixture = startFixture(399);
     Set<Integer> serverIds = Set.of(2, 40, 44, 210, 399);
     fixture.delayServers(serverIds, 40);
-    fixture.runForSeconds(3);
+    fixture.runForSeconds(4);
     assertThat(fixture.listSlowServerIds()).containsExactlyInAnyOrderElementsOf(serverIds);
     assertThat(serverIds).flatMap(fixture::listLedShards).isEmpty();
   }
@@ -38,7 +38,8 @@ class SlowServerPlanningTest {
   @Test
   void uniformOverloadEvacuatesNoServer() {
     PlannerFixture fixture = startFixture(18);
-    fixture.latencyMsByLink = (leaderId, followerId) -> 200 + 10 * followerId;
+    // The queues of saturated servers differ widely.
+    fixture.latencyMsByLink = (leaderId, followerId) -> followerId % 5 == 0 ? 150 : 15;
     fixture.busyPercentByLoop = (serverId, loopIndex) -> 100;
     fixture.runForSeconds(300);
     assertThat(fixture.listSlowServerIds()).isEmpty();
