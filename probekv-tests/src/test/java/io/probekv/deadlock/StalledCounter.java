@@ -10,7 +10,6 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ProbeAttachment;
 import io.probekv.sim.SimLoop;
@@ -28,7 +27,6 @@ import java.util.OptionalLong;
  */
 final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetector.Host {
   private static final Key KEY = Key.of("counter");
-  private static final int TICKS_PER_OWNER_CHECK = 10;
   private static final int WAITER_COUNT = 10_000;
   private static final int TICK_MS = 25;
   private static final int STALL_TICK_COUNT = 80;
@@ -43,7 +41,6 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
   private final ShardDetector detector = new ShardDetector(loop, 1, table, this);
   private final int holderCount;
   private final int writerCount;
-  private int tickCount;
   private long ownerCount;
   private long messageCount;
 
@@ -65,11 +62,13 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
     loop.setMessageHandler(
         (from, message) -> {
           messageCount++;
-          if (message instanceof DetectorMessage.HolderQuery query) {
-            detector.handleMessage(
-                1,
-                new DetectorMessage.HolderReply(
-                    1, KEY, query.txnId(), isWaiting(query.txnId(), waitingShare)));
+          if (message instanceof DetectorMessage.BlockingHolds blocking) {
+            // The coordinator forwards the waiting holders to their shards in one more message.
+            messageCount +=
+                blocking.holds().stream()
+                        .anyMatch(hold -> isWaiting(hold.hold().txnId(), waitingShare))
+                    ? 1
+                    : 0;
           }
         });
     long startNanos = System.nanoTime();
@@ -81,7 +80,7 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
     for (int i = 0; i < holderCount; i++) {
       owners.add(requestLock(LockMode.ADD, false));
     }
-    table.releaseAll(firstHolder, null);
+    table.releaseAll(firstHolder);
     owners.add(settlement);
     for (int i = 0; i < writerCount; i++) {
       owners.add(requestLock(LockMode.EXCLUSIVE, true));
@@ -90,13 +89,10 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
       owners.add(requestLock(LockMode.ADD, simulator.drawBoolean(waitingShare)));
       if (i % (WAITER_COUNT / STALL_TICK_COUNT) == 0) {
         runTick();
-        if (++tickCount % TICKS_PER_OWNER_CHECK == 0) {
-          answerWaitQueries(waitingShare);
-        }
       }
     }
     assertThat(table.findLock(KEY).getWaiterCount()).isEqualTo(WAITER_COUNT + 1 + writerCount);
-    owners.forEach(owner -> table.releaseAll(owner, null));
+    owners.forEach(owner -> table.releaseAll(owner));
     assertThat(table.getLocks()).isEmpty();
     return new Result(
         messageCount * 1000 / (STALL_TICK_COUNT * TICK_MS),
@@ -137,7 +133,7 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
           owner,
           2,
           blocksOthers
-              ? new ProbeAttachment(ownerCount, ownerCount, loop.getWallClockMicros() / 1000)
+              ? new ProbeAttachment(ownerCount, 8, loop.getWallClockMicros() / 1000)
               : null);
     }
     return owner;
@@ -145,20 +141,6 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
 
   private static boolean isWaiting(TxnId holder, double waitingShare) {
     return holder.sequence() % 100 < 100 * waitingShare;
-  }
-
-  /** Stands in for the shard's owner check. The answers count as messages. */
-  private void answerWaitQueries(double waitingShare) {
-    ownersByTxnId.forEach(
-        (txnId, owner) -> {
-          if (owner.needsWaitQuery() && isWaiting(txnId, waitingShare)) {
-            messageCount++;
-            detector.handleMessage(
-                1,
-                new DetectorMessage.WaiterStatus(
-                    1, txnId, CoordinatorMessage.OwnerStatus.WAIT_QUERY_ID, true, true));
-          }
-        });
   }
 
   private void runTick() {

@@ -34,7 +34,7 @@ class LockTableInvariantTest {
         runRandomStep(fixture, owners, step);
         fixture.table.getLocks().forEach(LockTableInvariantTest::checkLock);
       }
-      owners.forEach(owner -> fixture.table.releaseAll(owner, null));
+      owners.forEach(owner -> fixture.table.releaseAll(owner));
       assertThat(fixture.table.getLocks()).isEmpty();
       assertThat(fixture.table.getContendedLocks()).isEmpty();
       assertThat(fixture.table.getWaitingOwnerCount()).isZero();
@@ -56,7 +56,7 @@ class LockTableInvariantTest {
           == AcquireResult.GRANTED) {
         granted.add(add);
       } else {
-        fixture.table.releaseAll(add.owner(), null);
+        fixture.table.releaseAll(add.owner());
       }
       if (granted.size() > random.nextInt(6)) {
         PendingAdd ended = granted.remove(random.nextInt(granted.size()));
@@ -65,7 +65,7 @@ class LockTableInvariantTest {
           assertThat(fixture.counterValue.getAsLong()).isGreaterThanOrEqualTo(ended.floor());
           commitCount++;
         }
-        fixture.table.releaseAll(ended.owner(), null);
+        fixture.table.releaseAll(ended.owner());
       }
     }
     assertThat(commitCount).isGreaterThan(5000);
@@ -77,20 +77,17 @@ class LockTableInvariantTest {
     LockTable<LockOwner> table = fixture.table;
     LockOwner owner = simulator.drawElement(owners);
     Key key = Key.of("key" + random.nextInt(3));
-    switch (random.nextInt(owner.hasWaiters() ? 9 : 7)) {
+    switch (random.nextInt(owner.hasWaiters() ? 8 : 7)) {
       case 0, 1 -> table.acquire(owner, waitId, key, LockMode.SHARED);
       case 2 -> table.acquire(owner, waitId, key, LockMode.EXCLUSIVE);
       case 3 -> table.acquireAdd(owner, waitId, key, random.nextLong(-4, 5), -3);
-      case 4, 5 -> table.releaseAll(owner, simulator.drawElement(owners).getTxnId());
+      case 4 -> owner.setFlag(LockOwner.Flag.BLOCKS_OTHERS);
+      case 5 -> table.releaseAll(owner);
       case 6 -> {
         simulator.runForMs(20);
         table.tick();
       }
-      case 7 -> table.grantOutOfOrder(simulator.drawElement(owner.listWaiters()));
-      default ->
-          table.moveBefore(
-              simulator.drawElement(owner.listWaiters()),
-              table.getLastSerial() - random.nextInt(8));
+      default -> table.reorderForCycle(simulator.drawElement(owner.listWaiters()));
     }
   }
 

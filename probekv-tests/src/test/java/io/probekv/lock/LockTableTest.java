@@ -24,13 +24,13 @@ class LockTableTest {
   private final LockTable<LockOwner> table = fixture.table;
 
   @Test
-  void releaseGrantsCompatibleWaitersInArrivalOrder() {
+  void releaseGrantsCompatibleWaitersInAgeOrder() {
     LockOwner holder = requestLock("holder", EXCLUSIVE, GRANTED);
     requestLock("reader1", SHARED, QUEUED);
     requestLock("reader2", SHARED, QUEUED);
     requestLock("writer", EXCLUSIVE, QUEUED);
     requestLock("reader3", SHARED, QUEUED);
-    table.releaseAll(holder, null);
+    table.releaseAll(holder);
     assertThat(fixture.endedWaits).containsExactly("reader1 GRANTED", "reader2 GRANTED");
   }
 
@@ -40,22 +40,23 @@ class LockTableTest {
     LockOwner head = requestLock("head", EXCLUSIVE, QUEUED);
     LockOwner middle = requestLock("middle", EXCLUSIVE, QUEUED);
     requestLock("reader", SHARED, QUEUED);
-    table.releaseAll(middle, null);
+    table.releaseAll(middle);
     assertThat(table.findLock(KEY).getWaiterCount()).isEqualTo(2);
-    table.releaseAll(head, null);
+    table.releaseAll(head);
     assertThat(fixture.endedWaits).containsExactly("reader GRANTED");
   }
 
   @Test
-  void victimsSuccessorIsGrantedAfterUpgradesAndBeforeEarlierWaiters() {
-    LockOwner victim = requestLock("victim", SHARED, GRANTED);
+  void upgradeIsGrantedFirstAndThenTheOldestWaiter() {
+    LockOwner oldest = fixture.createOwner("oldest");
+    LockOwner reader = requestLock("reader", SHARED, GRANTED);
     LockOwner upgrader = requestLock("upgrader", SHARED, GRANTED);
     requestLock("earlier", EXCLUSIVE, QUEUED);
-    LockOwner successor = requestLock("successor", EXCLUSIVE, QUEUED);
+    table.acquire(oldest, 1, KEY, EXCLUSIVE);
     assertThat(table.acquire(upgrader, 2, KEY, EXCLUSIVE)).isEqualTo(QUEUED);
-    table.releaseAll(victim, successor.getTxnId());
-    table.releaseAll(upgrader, null);
-    assertThat(fixture.endedWaits).containsExactly("upgrader GRANTED", "successor GRANTED");
+    table.releaseAll(reader);
+    table.releaseAll(upgrader);
+    assertThat(fixture.endedWaits).containsExactly("upgrader GRANTED", "oldest GRANTED");
   }
 
   @Test
@@ -64,22 +65,42 @@ class LockTableTest {
     LockOwner owner = requestLock("owner", SHARED, QUEUED);
     requestLock("writer", EXCLUSIVE, QUEUED);
     table.acquire(owner, 2, KEY, EXCLUSIVE);
-    table.releaseAll(holder, null);
+    table.releaseAll(holder);
     assertThat(fixture.endedWaits).containsExactly("owner GRANTED", "owner GRANTED");
     assertThat(table.getHeldMode(owner, KEY)).isEqualTo(EXCLUSIVE);
   }
 
   @Test
-  void debitIsGrantedFailedOrMadeExclusiveAccordingToPendingOutcomes() {
+  void debitIsGrantedFailedOrQueuedAccordingToPendingOutcomes() {
     fixture.counterValue = OptionalLong.of(100);
     LockOwner debit = requestAdd("debit", -60, 0, GRANTED);
     LockOwner credit = requestAdd("credit", 10, NO_FLOOR, GRANTED);
     requestAdd("failed", -111, 0, CONDITION_FAILED);
     LockOwner undecided = requestAdd("undecided", -41, 0, QUEUED);
-    table.releaseAll(debit, null);
+    table.releaseAll(debit);
     assertThat(fixture.endedWaits).isEmpty();
-    table.releaseAll(credit, null);
-    assertThat(table.getHeldMode(undecided, KEY)).isEqualTo(EXCLUSIVE);
+    table.releaseAll(credit);
+    assertThat(table.getHeldMode(undecided, KEY)).isEqualTo(ADD);
+  }
+
+  @Test
+  void debitsBeyondTheBalanceFailTogetherAndDelayCreditsByOneBatch() {
+    LockOwner pendingCredit = requestAdd("pending", 2, NO_FLOOR, GRANTED);
+    LockOwner first = requestAdd("first", -1, 0, QUEUED);
+    requestAdd("credit", 1, NO_FLOOR, QUEUED);
+    LockOwner second = requestAdd("second", -1, 0, QUEUED);
+    requestAdd("third", -1, 0, QUEUED);
+    requestAdd("fourth", -1, 0, QUEUED);
+
+    fixture.counterValue = OptionalLong.of(2);
+    table.releaseAll(pendingCredit);
+    assertThat(fixture.endedWaits).containsExactly("first GRANTED", "second GRANTED");
+
+    fixture.endedWaits.clear();
+    fixture.counterValue = OptionalLong.of(0);
+    List.of(first, second).forEach(table::releaseAll);
+    assertThat(fixture.endedWaits)
+        .containsExactly("third CONDITION_FAILED", "fourth CONDITION_FAILED", "credit GRANTED");
   }
 
   @Test
@@ -103,7 +124,7 @@ class LockTableTest {
     LockOwner writer = requestLock("writer", EXCLUSIVE, GRANTED);
     requestAdd("debit", -50, 0, QUEUED);
     fixture.counterValue = OptionalLong.of(49);
-    table.releaseAll(writer, null);
+    table.releaseAll(writer);
     assertThat(fixture.endedWaits).containsExactly("debit CONDITION_FAILED");
     assertThat(table.getLocks()).isEmpty();
   }
@@ -115,11 +136,11 @@ class LockTableTest {
     LockOwner early = requestAdd("early", 1, NO_FLOOR, QUEUED);
     advancePastConvoyDelay();
     LockOwner late = requestAdd("late", 1, NO_FLOOR, GRANTED);
-    table.releaseAll(stalled, null);
+    table.releaseAll(stalled);
     requestAdd("last", 1, NO_FLOOR, QUEUED);
     advancePastConvoyDelay();
-    table.releaseAll(early, null);
-    table.releaseAll(late, null);
+    table.releaseAll(early);
+    table.releaseAll(late);
     assertThat(fixture.endedWaits).containsExactly("early GRANTED", "writer GRANTED");
   }
 
@@ -131,7 +152,7 @@ class LockTableTest {
       advancePastConvoyDelay();
       LockOwner nextReader = fixture.createOwner("reader");
       table.acquire(nextReader, 1, KEY, SHARED);
-      table.releaseAll(reader, null);
+      table.releaseAll(reader);
       reader = nextReader;
     }
     assertThat(table.getHeldMode(writer, KEY)).isEqualTo(EXCLUSIVE);
@@ -144,7 +165,7 @@ class LockTableTest {
       requestLock("waiter", EXCLUSIVE, QUEUED);
     }
     requestLock("blocker", EXCLUSIVE, QUEUED).setFlag(LockOwner.Flag.BLOCKS_OTHERS);
-    table.releaseAll(holder, null);
+    table.releaseAll(holder);
     assertThat(fixture.endedWaits).containsExactly("blocker GRANTED");
   }
 
@@ -155,7 +176,7 @@ class LockTableTest {
     for (int i = 0; i < 9; i++) {
       LockOwner blocker = requestLock("blocker", EXCLUSIVE, QUEUED);
       blocker.setFlag(LockOwner.Flag.BLOCKS_OTHERS);
-      table.releaseAll(holder, null);
+      table.releaseAll(holder);
       holder = blocker;
     }
     assertThat(fixture.endedWaits.indexOf("head GRANTED")).isEqualTo(8);
@@ -173,7 +194,7 @@ class LockTableTest {
       for (int i = 0; i < 20; i++) {
         LockOwner next = fixture.createOwner("next");
         table.acquire(next, 4, key, mode);
-        table.releaseAll(holder, null);
+        table.releaseAll(holder);
         holder = next;
       }
       assertThat(table.getHeldMode(first, key)).isEqualTo(EXCLUSIVE);

@@ -4,12 +4,12 @@ import static io.probekv.protocol.LockMode.EXCLUSIVE;
 import static io.probekv.protocol.LockMode.SHARED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.lock.AcquireResult;
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
-import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -26,98 +26,60 @@ class StarvationTest {
             countBypasses(
                 SHARED,
                 (holder, next) -> {
-                  table.grantOutOfOrder(getWaiter(next));
-                  table.releaseAll(holder, null);
+                  table.reorderForCycle(getWaiter(next));
+                  table.releaseAll(holder);
                 }))
         .isEqualTo(2);
   }
 
   @Test
-  void retriedVictimDoesNotJoinTheReadersThatBlockAnOlderWriter() {
-    assertThat(
-            countBypasses(
-                SHARED,
-                (holder, next) -> {
-                  table.grantOutOfOrder(getWaiter(next));
-                  table.releaseAll(holder, oldest.getTxnId());
-                }))
-        .isEqualTo(1);
-  }
-
-  @Test
-  void queueOrderReordersDoNotStarveAWriter() {
+  void waitersThatBlockOthersDoNotStarveAWriter() {
     assertThat(
             countBypasses(
                 EXCLUSIVE,
                 (holder, next) -> {
-                  table.moveBefore(getWaiter(next), getWaiter(oldest).getSerial());
-                  table.releaseAll(holder, null);
+                  next.setFlag(LockOwner.Flag.BLOCKS_OTHERS);
+                  table.releaseAll(holder);
                 }))
-        .isEqualTo(16);
-  }
-
-  @Test
-  void successorsOfVictimsDoNotStarveAWriter() {
-    assertThat(
-            countBypasses(EXCLUSIVE, (holder, next) -> table.releaseAll(holder, next.getTxnId())))
-        .isEqualTo(16);
+        .isEqualTo(8);
   }
 
   @Test
   void readerWhoseReorderIsRefusedLeavesItsCycleWithoutBecomingExclusive() {
-    LockOwner victim = requestLock(SHARED);
-    requestLock(SHARED);
-    table.acquire(oldest, 1, KEY, EXCLUSIVE);
-    table.releaseAll(victim, oldest.getTxnId());
-    Waiter retry = getWaiter(requestLock(SHARED));
-    assertThat(table.grantOutOfOrder(retry)).isTrue();
+    exhaustGenerations(oldest);
+    Waiter reader = getWaiter(requestLock(SHARED));
+    assertThat(table.reorderForCycle(reader)).isTrue();
     assertThat(fixture.endedWaits).containsExactly("younger BYPASS_REFUSED");
-    assertThat(retry.getMode()).isEqualTo(SHARED);
+    assertThat(reader.getMode()).isEqualTo(SHARED);
   }
 
   @Test
-  void queueOrderReorderThatWouldStartAThirdGenerationIsRefused() {
-    LockOwner holder = exhaustGenerations(oldest);
-    LockOwner reader = requestLock(SHARED);
+  void oldestReaderJoinsTheHoldersWhateverYoungerWritersWait() {
+    exhaustGenerations(fixture.createOwner("writer"));
 
-    assertThat(table.moveBefore(getWaiter(reader), getWaiter(oldest).getSerial())).isTrue();
-
-    assertThat(fixture.endedWaits).containsExactly("younger BYPASS_REFUSED");
-    assertThat(reader.hasWaiters()).isFalse();
-    assertThat(table.getHeldMode(reader, KEY)).isNull();
-    table.releaseAll(holder, null);
-    assertThat(table.getHeldMode(oldest, KEY)).isEqualTo(EXCLUSIVE);
-  }
-
-  @org.junit.jupiter.params.ParameterizedTest
-  @org.junit.jupiter.params.provider.ValueSource(booleans = {true, false})
-  void oldestReaderIsNeverRefusedForSuccessiveYoungerWriters(boolean isSoftEdge) {
-    for (int attempt = 0; attempt < 10; attempt++) {
-      LockOwner writer = fixture.createOwner("writer");
-      LockOwner holder = exhaustGenerations(writer);
-      table.acquire(oldest, 1, KEY, SHARED);
-
-      assertThat(
-              isSoftEdge
-                  ? table.grantOutOfOrder(getWaiter(oldest))
-                  : table.moveBefore(getWaiter(oldest), getWaiter(writer).getSerial()))
-          .isTrue();
-
-      List.of(holder, oldest, writer).forEach(owner -> table.releaseAll(owner, null));
-      assertThat(fixture.endedWaits).containsExactly("oldest GRANTED", "writer GRANTED");
-    }
+    assertThat(table.acquire(oldest, 1, KEY, SHARED)).isEqualTo(AcquireResult.GRANTED);
   }
 
   @Test
-  void readerOlderThanTheEarliestWaiterDoesNotPassAnOlderWriterBehindIt() {
+  void readersThatCyclesReorderDoNotStarveAnUpgrade() {
+    table.acquire(oldest, 1, KEY, SHARED);
+    assertThat(
+            countBypasses(
+                SHARED,
+                (holder, next) -> {
+                  table.reorderForCycle(getWaiter(next));
+                  table.releaseAll(holder);
+                }))
+        .isEqualTo(2);
+  }
+
+  @Test
+  void readerOlderThanTheEarliestWaiterDoesNotJoinPastAnOlderWriter() {
     LockOwner reader = fixture.createOwner("reader");
     exhaustGenerations(fixture.createOwner("writer"));
     table.acquire(oldest, 1, KEY, EXCLUSIVE);
-    table.acquire(reader, 1, KEY, SHARED);
 
-    table.grantOutOfOrder(getWaiter(reader));
-
-    assertThat(fixture.endedWaits).containsExactly("reader BYPASS_REFUSED");
+    assertThat(table.acquire(reader, 1, KEY, SHARED)).isEqualTo(AcquireResult.QUEUED);
   }
 
   /**
@@ -129,8 +91,8 @@ class StarvationTest {
     table.acquire(writer, 1, KEY, EXCLUSIVE);
     for (int generation = 1; generation <= 2; generation++) {
       LockOwner next = requestLock(SHARED);
-      table.grantOutOfOrder(getWaiter(next));
-      table.releaseAll(holder, null);
+      table.reorderForCycle(getWaiter(next));
+      table.releaseAll(holder);
       holder = next;
     }
     fixture.endedWaits.clear();

@@ -57,6 +57,10 @@ final class ClientPool {
     isStopping = true;
   }
 
+  int getRunningClientCount() {
+    return runningClientCount;
+  }
+
   boolean hasFinished() {
     return runningClientCount == 0;
   }

@@ -7,7 +7,7 @@ import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
 import io.probekv.core.node.Node;
 import io.probekv.core.shard.Shard;
-import io.probekv.protocol.LockMode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.PeerMessage;
@@ -20,9 +20,11 @@ import io.probekv.sim.SimServer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,15 +37,29 @@ final class ClusterObserver {
     void interceptDelivery(SimServer receiver, PeerMessage message, Runnable delivery);
   }
 
+  /** A lock table. It is deposed if its shard has a leader with a higher term. */
+  record Table(int serverId, int shardId, boolean isDeposed, LockTable<?> locks) {}
+
+  /** A request whose answer its coordinator awaits, and an active holder that conflicts with it. */
+  record Conflict(TxnId waiter, TxnId holder, Key key, int shardId) {}
+
   private record ActiveTransaction(SimProcess coordinator, BitSet answeredWaitIds) {}
 
   private final SimCluster cluster;
+  private final int taskMicros;
   private final Map<String, TxnId> txnIdsByLabel = new HashMap<>();
+  private final Set<TxnId> startedTransactions = new HashSet<>();
   private final Map<TxnId, ActiveTransaction> activeTransactions = new HashMap<>();
   private DeliveryInterceptor interceptor = (receiver, message, delivery) -> delivery.run();
 
-  /** Every attempt on {@code cluster} must have a label of its own. */
+  /** Every attempt of a client of {@code cluster} must have a label of its own. */
   ClusterObserver(SimCluster cluster) {
+    this(cluster, 0);
+  }
+
+  /** Also gives every loop a {@link SlowCpu} on which a task takes {@code taskMicros}. */
+  ClusterObserver(SimCluster cluster, int taskMicros) {
+    this.taskMicros = taskMicros;
     this.cluster = cluster;
     cluster.getServers().forEach(this::observeServer);
     cluster
@@ -63,8 +79,11 @@ final class ClusterObserver {
   void observeServer(SimServer server) {
     for (SimLoop loop : server.getProcess().getLoops()) {
       Node node = server.getNodes().get(loop.getLoopIndex());
+      SlowCpu cpu = new SlowCpu(cluster.getSimulator(), taskMicros);
+      loop.setCpuModel(cpu);
       loop.setMessageHandler(
           (from, message) -> {
+            cpu.recordMessage(message);
             recordDeliveredMessage(message);
             interceptor.interceptDelivery(server, message, () -> node.handleMessage(from, message));
           });
@@ -81,40 +100,63 @@ final class ClusterObserver {
     return txnId;
   }
 
-  /**
-   * Returns the edges that can justify an abort: from a request whose answer its coordinator
-   * awaits, to a conflicting holder. A transaction that has started to end has none, even where its
-   * release has not arrived.
-   */
-  WaitForGraph captureHolderEdges() {
-    return captureGraph(false)
-        .filterEdges(edge -> isAwaited(edge.waiter(), edge.waitId()) && isActive(edge.blocker()));
-  }
-
-  /**
-   * Returns the edges that can delay a request: to every conflicting holder and earlier request,
-   * until the lock table has released them.
-   */
-  WaitForGraph captureAllEdges() {
-    return captureGraph(true);
-  }
-
-  private WaitForGraph captureGraph(boolean includesQueueOrder) {
-    List<WaitForGraph.Edge> edges = new ArrayList<>();
+  /** Returns the lock tables that have waiters. */
+  List<Table> listTables() {
+    List<Table> tables = new ArrayList<>();
     for (SimServer server : cluster.getServers()) {
       for (Node node : server.getNodes()) {
         for (Shard shard : node.getShardHost().getShards()) {
           LockTable<?> locks = shard.getLockTable();
-          if (locks != null && !locks.getLocks().isEmpty()) {
-            WaitForGraph.Table table =
-                new WaitForGraph.Table(
-                    server.getId(), shard.getId(), isDeposed(server, shard.getId()));
-            locks.getLocks().forEach(lock -> addEdges(lock, table, includesQueueOrder, edges));
+          if (locks != null && !locks.getContendedLocks().isEmpty()) {
+            tables.add(
+                new Table(server.getId(), shard.getId(), isDeposed(server, shard.getId()), locks));
           }
         }
       }
     }
-    return new WaitForGraph(edges);
+    return tables;
+  }
+
+  /**
+   * Returns the graph of all conflicts, which can justify an abort. A transaction that has started
+   * to end has none, even where its release has not arrived.
+   */
+  WaitForGraph captureConflicts() {
+    WaitForGraph graph = new WaitForGraph();
+    for (Table table : listTables()) {
+      for (Lock lock : table.locks().getContendedLocks()) {
+        List<Hold> holds = lock.listHolds();
+        graph.addLock(
+            lock,
+            waiter -> isAwaited(waiter) && WaitForGraph.conflictsWithHolds(waiter, holds),
+            hold -> isActive(hold.getOwner().getTxnId()));
+      }
+    }
+    return graph;
+  }
+
+  /** Returns the conflicts among {@code members} in the tables that {@code filter} accepts. */
+  Set<Conflict> listConflicts(Set<TxnId> members, Predicate<Table> filter) {
+    Set<Conflict> conflicts = new HashSet<>();
+    for (Table table : listTables().stream().filter(filter).toList()) {
+      for (TxnId member : members) {
+        LockOwner owner = table.locks().findWaitingOwner(member);
+        for (Waiter waiter : owner == null ? List.<Waiter>of() : owner.listWaiters()) {
+          for (Hold hold : waiter.getLock().listHolds()) {
+            TxnId holder = hold.getOwner().getTxnId();
+            if (members.contains(holder)
+                && isActive(holder)
+                && isAwaited(waiter)
+                && WaitForGraph.areConflicting(waiter.getMode(), hold.getMode())) {
+              conflicts.add(
+                  new Conflict(
+                      member, holder, waiter.getLock().getKey().getHomeKey(), table.shardId()));
+            }
+          }
+        }
+      }
+    }
+    return conflicts;
   }
 
   private boolean isDeposed(SimServer server, int shardId) {
@@ -127,57 +169,22 @@ final class ClusterObserver {
     return false;
   }
 
-  private void addEdges(
-      Lock lock,
-      WaitForGraph.Table table,
-      boolean includesQueueOrder,
-      List<WaitForGraph.Edge> edges) {
-    List<Waiter> queue = lock.listWaiters(unused -> true, Integer.MAX_VALUE);
-    List<Hold> holds = lock.listHolds();
-    long oldestHoldSerial = holds.isEmpty() ? 0 : holds.get(0).getSerial();
-    for (int index = 0; index < queue.size(); index++) {
-      Waiter waiter = queue.get(index);
-      BiConsumer<LockOwner, Boolean> addEdge =
-          (blocker, isQueueOrder) ->
-              edges.add(
-                  new WaitForGraph.Edge(
-                      waiter.getOwner().getTxnId(),
-                      waiter.getWaitId(),
-                      blocker.getTxnId(),
-                      lock.getKey(),
-                      table,
-                      isQueueOrder,
-                      oldestHoldSerial));
-      for (Hold hold : holds) {
-        if (isBlockedBy(waiter, hold.getOwner(), hold.getMode())) {
-          addEdge.accept(hold.getOwner(), false);
-        }
-      }
-      for (Waiter earlier : queue.subList(0, includesQueueOrder ? index : 0)) {
-        if (isBlockedBy(waiter, earlier.getOwner(), earlier.getMode())) {
-          addEdge.accept(earlier.getOwner(), true);
-        }
-      }
-    }
-  }
-
-  private static boolean isBlockedBy(Waiter waiter, LockOwner other, LockMode otherMode) {
-    return other != waiter.getOwner() && WaitForGraph.areConflicting(waiter.getMode(), otherMode);
-  }
-
   private boolean isActive(TxnId txnId) {
     ActiveTransaction transaction = activeTransactions.get(txnId);
     return transaction != null && transaction.coordinator().isRunning();
   }
 
-  private boolean isAwaited(TxnId txnId, int waitId) {
-    return isActive(txnId) && !activeTransactions.get(txnId).answeredWaitIds().get(waitId);
+  private boolean isAwaited(Waiter waiter) {
+    TxnId txnId = waiter.getOwner().getTxnId();
+    return isActive(txnId)
+        && !activeTransactions.get(txnId).answeredWaitIds().get(waiter.getWaitId());
   }
 
   private void recordSentMessage(Envelope envelope) {
     PeerMessage message = envelope.message();
     if (message instanceof ShardMessage.LockingCall call) {
-      if (txnIdsByLabel.putIfAbsent(call.options().label(), call.txnId()) == null) {
+      txnIdsByLabel.putIfAbsent(call.options().label(), call.txnId());
+      if (startedTransactions.add(call.txnId())) {
         activeTransactions.put(
             call.txnId(),
             new ActiveTransaction(cluster.getServer(envelope.from()).getProcess(), new BitSet()));

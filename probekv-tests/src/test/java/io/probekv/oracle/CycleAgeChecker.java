@@ -1,12 +1,11 @@
 package io.probekv.oracle;
 
-import io.probekv.oracle.WaitForGraph.Edge;
-import io.probekv.protocol.Key;
-import io.probekv.protocol.TxnId;
+import io.probekv.core.lock.Hold;
+import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.Waiter;
 import io.probekv.sim.Simulator;
-import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.LinkedHashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -16,46 +15,16 @@ import java.util.function.IntPredicate;
  * its newest edge.
  */
 final class CycleAgeChecker {
-  /** Which edges form a cycle. Each kind includes the cycles of the kinds after it. */
+  /** Which waiters have edges to the holders of their lock. */
   enum CycleKind {
-    /** Every edge. A queue-order edge keeps its age when the earlier request is granted. */
+    /** All, including those that are compatible with the holders and wait behind another. */
     ANY,
-    /** Holder edges, and queue-order edges for as long as their queue has not advanced. */
-    STALLED,
-    /** Holder edges only. */
+    /** Those that conflict with the holders. */
     HARD
   }
 
   private static final long MAX_CYCLE_AGE_MS = 2000;
   private static final long SAMPLE_INTERVAL_MS = 20;
-
-  private record EdgeKey(
-      TxnId waiter, int waitId, TxnId blocker, Key key, WaitForGraph.Table table) {
-    EdgeKey(Edge edge) {
-      this(edge.waiter(), edge.waitId(), edge.blocker(), edge.key(), edge.table());
-    }
-  }
-
-  /** The first sample in which {@code edge} counted for each kind of cycle. */
-  private record EdgeHistory(Edge edge, long anySinceMs, long stalledSinceMs, long hardSinceMs) {
-    EdgeHistory extendHistory(Edge current, long nowMs) {
-      boolean hasAdvanced =
-          edge.isQueueOrder() && edge.oldestHoldSerial() != current.oldestHoldSerial();
-      return new EdgeHistory(
-          current,
-          anySinceMs,
-          hasAdvanced ? nowMs : stalledSinceMs,
-          edge.isQueueOrder() || current.isQueueOrder() ? nowMs : hardSinceMs);
-    }
-
-    long getSinceMs(CycleKind kind) {
-      return switch (kind) {
-        case ANY -> anySinceMs;
-        case STALLED -> stalledSinceMs;
-        case HARD -> hardSinceMs;
-      };
-    }
-  }
 
   private final Simulator simulator;
   private final ClusterObserver observer;
@@ -63,7 +32,10 @@ final class CycleAgeChecker {
   private final Findings findings;
   private final int linkDelayMs;
   private final Map<CycleKind, Long> longestCycleMs = new EnumMap<>(CycleKind.class);
-  private Map<EdgeKey, EdgeHistory> histories = Map.of();
+
+  // The first sample of each hold and waiter, and of each waiter's conflict.
+  private Map<Object, Long> sinceMs = Map.of();
+  private Map<Object, Long> conflictSinceMs = Map.of();
 
   CycleAgeChecker(
       Simulator simulator,
@@ -82,48 +54,54 @@ final class CycleAgeChecker {
   void sampleGraph() {
     simulator.scheduleMs(SAMPLE_INTERVAL_MS, this::sampleGraph);
     long nowMs = simulator.getNowMs();
-    Map<EdgeKey, EdgeHistory> previous = histories;
-    histories = new LinkedHashMap<>(2 * previous.size());
-    for (Edge edge : observer.captureAllEdges().edges()) {
-      if (isReachable.test(edge.table().serverId())
-          && isReachable.test(edge.waiter().serverId())
-          && isReachable.test(edge.blocker().serverId())) {
-        EdgeKey key = new EdgeKey(edge);
-        EdgeHistory history = previous.get(key);
-        histories.put(
-            key,
-            history == null
-                ? new EdgeHistory(edge, nowMs, nowMs, nowMs)
-                : history.extendHistory(edge, nowMs));
+    Map<Object, Long> nextSinceMs = new IdentityHashMap<>(sinceMs.size());
+    Map<Object, Long> nextConflictSinceMs = new IdentityHashMap<>(conflictSinceMs.size());
+    List<Lock> locks =
+        observer.listTables().stream()
+            .filter(table -> isReachable.test(table.serverId()))
+            .flatMap(table -> table.locks().getContendedLocks().stream())
+            .toList();
+    for (Lock lock : locks) {
+      List<Hold> holds = lock.listHolds();
+      for (Hold hold : holds) {
+        if (isReachable.test(hold.getOwner().getTxnId().serverId())) {
+          nextSinceMs.put(hold, sinceMs.getOrDefault(hold, nowMs));
+        }
+      }
+      for (Waiter waiter : lock.getWaiters()) {
+        if (isReachable.test(waiter.getOwner().getTxnId().serverId())) {
+          nextSinceMs.put(waiter, sinceMs.getOrDefault(waiter, nowMs));
+          if (WaitForGraph.conflictsWithHolds(waiter, holds)) {
+            nextConflictSinceMs.put(waiter, conflictSinceMs.getOrDefault(waiter, nowMs));
+          }
+        }
       }
     }
-    for (CycleKind kind : CycleKind.values()) {
-      checkForOlderCycle(kind, nowMs);
-    }
+    sinceMs = nextSinceMs;
+    conflictSinceMs = nextConflictSinceMs;
+    checkForOlderCycle(CycleKind.ANY, locks, sinceMs);
+    checkForOlderCycle(CycleKind.HARD, locks, conflictSinceMs);
   }
 
-  private void checkForOlderCycle(CycleKind kind, long nowMs) {
+  private void checkForOlderCycle(
+      CycleKind kind, List<Lock> locks, Map<Object, Long> waiterSinceMs) {
+    long nowMs = simulator.getNowMs();
     long ageMs = longestCycleMs.getOrDefault(kind, 0L) + SAMPLE_INTERVAL_MS;
-    WaitForGraph graph =
-        new WaitForGraph(
-            histories.values().stream()
-                .filter(history -> nowMs - history.getSinceMs(kind) >= ageMs)
-                .map(EdgeHistory::edge)
-                .toList());
-    List<Edge> cyclicEdges = graph.findCyclicEdges();
-    if (cyclicEdges.isEmpty()) {
+    WaitForGraph graph = new WaitForGraph();
+    for (Lock lock : locks) {
+      graph.addLock(
+          lock,
+          waiter -> nowMs - waiterSinceMs.getOrDefault(waiter, nowMs) >= ageMs,
+          hold -> nowMs - sinceMs.getOrDefault(hold, nowMs) >= ageMs);
+    }
+    List<Object> cycle = graph.findCycle();
+    if (cycle.isEmpty()) {
       return;
     }
     longestCycleMs.put(kind, ageMs);
     findings.recordCycleAge(kind + " on " + linkDelayMs + " ms links", ageMs);
     // The cycle may begin and end up to one interval outside its samples.
     if (ageMs + SAMPLE_INTERVAL_MS == MAX_CYCLE_AGE_MS) {
-      List<Edge> cycle =
-          cyclicEdges.stream()
-              .map(edge -> graph.findShortestCycle(edge.waiter()))
-              .filter(edges -> !edges.isEmpty())
-              .min(Comparator.comparingInt(List::size))
-              .orElseThrow();
       findings.recordViolation(
           kind + " cycle is " + ageMs + " ms old at " + nowMs + " ms: " + cycle);
     }

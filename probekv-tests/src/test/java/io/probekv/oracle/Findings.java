@@ -24,6 +24,7 @@ final class Findings {
     /** Victims whose cycle was whole only with an edge in the table of a deposed leader. */
     DEPOSED_LEADER_VICTIMS,
     TERM_CHANGES,
+    SPLITS,
     QUEUE_REORDERS,
     FAILED_VALIDATIONS,
     VIOLATIONS

@@ -1,5 +1,7 @@
 package io.probekv.oracle;
 
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimServer;
@@ -40,6 +42,18 @@ final class LeaderFaults {
                 scheduleFaults(endMs);
               });
         });
+  }
+
+  /** Requests a split at a random slot. A refusal changes nothing. */
+  void splitShard() {
+    SimServer server = simulator.drawElement(cluster.getServers());
+    if (server.isRunning()) {
+      server
+          .openConnection(0)
+          .sendRequest(
+              new ClusterRequest.Split(simulator.getRandom().nextInt(1, Key.SLOT_COUNT)),
+              reply -> {});
+    }
   }
 
   private Runnable injectFault(SimServer server) {

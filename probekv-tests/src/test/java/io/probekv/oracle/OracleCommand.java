@@ -31,6 +31,8 @@ public final class OracleCommand {
       @Option(names = "--seed", defaultValue = "0", description = "The first seed.") long firstSeed,
       @Option(names = "--count", defaultValue = "1", description = "The number of seeds.")
           int seedCount,
+      @Option(names = "--large", description = "Use 100 to 500 clients, splits and slow CPUs.")
+          boolean isLarge,
       @Option(names = "--trace", description = "Print every message.") boolean isTraced,
       @Option(names = "--bypass-validation", description = "Plant a bug that must cause phantoms.")
           boolean bypassesValidation) {
@@ -39,7 +41,7 @@ public final class OracleCommand {
       long end = Math.min(start + PROGRESS_INTERVAL_SEEDS, firstSeed + seedCount);
       LongStream.range(start, end)
           .parallel()
-          .mapToObj(seed -> runSeed(seed, isTraced, bypassesValidation))
+          .mapToObj(seed -> runSeed(seed, isLarge, isTraced, bypassesValidation))
           .forEachOrdered(total::addAll);
       System.out.println("seeds " + firstSeed + " to " + (end - 1) + ": " + total);
     }
@@ -99,8 +101,9 @@ public final class OracleCommand {
     ComparisonTable.printTable(policies == null ? List.of(Policy.values()) : policies, seedCount);
   }
 
-  private static Findings runSeed(long seed, boolean isTraced, boolean bypassesValidation) {
-    OracleSimulation simulation = new OracleSimulation(seed);
+  private static Findings runSeed(
+      long seed, boolean isLarge, boolean isTraced, boolean bypassesValidation) {
+    OracleSimulation simulation = new OracleSimulation(seed, isLarge);
     SimCluster cluster = simulation.getCluster();
     if (isTraced) {
       cluster.getSimulator().enableTrace(System.out::println);

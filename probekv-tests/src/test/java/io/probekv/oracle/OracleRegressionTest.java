@@ -58,24 +58,27 @@ final class OracleRegressionTest {
   }
 
   @Test
-  void longQueuesWithOppositeOrdersAreReorderedWithoutAVictim() {
+  void longQueuesWithOppositeArrivalOrdersDrainWithoutAVictim() {
     SimTransaction holder = beginTransaction(1, 1);
     cluster.awaitReply(holder.readForUpdate(firstKey, secondKey));
-    ClusterObserver observer = new ClusterObserver(cluster);
-    List<CompletableFuture<Reply>> reads = new ArrayList<>();
-    for (int age = 2; age < 102; age++) {
+    List<CompletableFuture<Reply>> commits = new ArrayList<>();
+    for (int age = 2; age < 1002; age++) {
       // Each request reaches its coordinator's own shard first.
-      reads.add(
-          beginTransaction(cluster.getLeaderId(1 + age % 2), age)
-              .readForUpdate(firstKey, secondKey));
+      SimTransaction waiter = beginTransaction(cluster.getLeaderId(1 + age % 2), age);
+      commits.add(
+          waiter
+              .readForUpdate(firstKey, secondKey)
+              .thenCompose(
+                  reply ->
+                      reply instanceof Reply.Failure
+                          ? CompletableFuture.completedFuture(reply)
+                          : waiter.commit()));
     }
     simulator.runForMs(100);
-    assertThat(observer.captureAllEdges().findCyclicEdges()).isNotEmpty();
 
-    simulator.runForMs(MAX_CYCLE_AGE_MS - 100);
+    cluster.awaitReply(holder.rollback());
 
-    assertThat(observer.captureAllEdges().findCyclicEdges().size()).isZero();
-    assertThat(reads).noneMatch(CompletableFuture::isDone);
+    assertThat(commits).map(cluster::awaitReply).noneMatch(Reply.Failure.class::isInstance);
   }
 
   private SimTransaction beginTransaction(int serverId, long age) {

@@ -5,6 +5,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.sim.NetworkConditions;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.fault.StripeChurn;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +21,23 @@ final class OracleSimulation {
    */
   private static final long DRAIN_TIMEOUT_MS = 100_000;
 
+  private static final int CLIENTS_PER_DRAIN_TIMEOUT = 48;
+
   private final Simulator simulator;
   private final SimCluster cluster;
   private final RandomWorkload workload;
+  private final boolean isLarge;
+  private final int taskMicros;
 
   OracleSimulation(long seed) {
+    this(seed, false);
+  }
+
+  /**
+   * A large seed has hundreds of clients, shard splits, striped counters, and CPUs of finite speed.
+   */
+  OracleSimulation(long seed, boolean isLarge) {
+    this.isLarge = isLarge;
     simulator = new Simulator(seed);
     cluster =
         new SimCluster(
@@ -34,7 +47,8 @@ final class OracleSimulation {
                 simulator.getRandom().nextInt(2, 7),
                 simulator.drawElement(List.of(1, 1, 2)),
                 NodeSettings.DEFAULT));
-    workload = RandomWorkload.drawWorkload(simulator);
+    workload = RandomWorkload.drawWorkload(simulator, isLarge);
+    taskMicros = isLarge ? simulator.drawElement(List.of(5, 20, 50)) : 0;
     long delayMicros = workload.linkDelayMs() * 1000L;
     NetworkConditions conditions =
         new NetworkConditions(
@@ -54,7 +68,7 @@ final class OracleSimulation {
 
   Findings runChecks() {
     Findings findings = new Findings();
-    ClusterObserver observer = new ClusterObserver(cluster);
+    ClusterObserver observer = new ClusterObserver(cluster, taskMicros);
     VictimChecker victims = new VictimChecker(observer, findings);
     LeaderFaults faults = new LeaderFaults(cluster, observer);
     new CycleAgeChecker(simulator, observer, faults::isReachable, findings, workload.linkDelayMs())
@@ -65,23 +79,38 @@ final class OracleSimulation {
     if (simulator.drawBoolean(0.7)) {
       faults.scheduleFaults(simulator.getNowMs() + LOAD_DURATION_MS);
     }
+    int initialShardCount = cluster.getMap().shards().size();
+    for (int i = isLarge ? simulator.getRandom().nextInt(4) : 0; i > 0; i--) {
+      simulator.scheduleMs(simulator.getRandom().nextLong(LOAD_DURATION_MS), faults::splitShard);
+    }
+    if (isLarge && simulator.drawBoolean(0.5)) {
+      simulator.scheduleMs(LOAD_DURATION_MS, new StripeChurn(cluster)::stop);
+    }
     clients.startClients(workload.clientCount());
     simulator.runForMs(LOAD_DURATION_MS);
     clients.stopClients();
-    if (!simulator.tryRunUntil(DRAIN_TIMEOUT_MS, clients::hasFinished)) {
+    if (!tryDrainClients(clients)) {
       findings.recordViolation(
-          "unfinished attempts "
-              + DRAIN_TIMEOUT_MS
-              + " ms after the load: "
-              + clients.getOpenLabels()
-              + ", edges "
-              + observer.captureHolderEdges().edges());
+          "unfinished attempts at " + simulator.getNowMs() + " ms: " + clients.getOpenLabels());
     }
+    findings.addCount(Findings.Count.SPLITS, cluster.getMap().shards().size() - initialShardCount);
     findings.addCount(Findings.Count.TERM_CHANGES, sumTerms() - initialTermSum);
     findings.addCount(Findings.Count.QUEUE_REORDERS, sumCounter("probekv.deadlock.reorders"));
     findings.addCount(
         Findings.Count.FAILED_VALIDATIONS, sumCounter("probekv.deadlock.validations.failed"));
     return findings;
+  }
+
+  /** Each {@link #DRAIN_TIMEOUT_MS} must finish another {@link #CLIENTS_PER_DRAIN_TIMEOUT}. */
+  private boolean tryDrainClients(ClientPool clients) {
+    while (clients.getRunningClientCount() > 0) {
+      int targetCount = Math.max(0, clients.getRunningClientCount() - CLIENTS_PER_DRAIN_TIMEOUT);
+      if (!simulator.tryRunUntil(
+          DRAIN_TIMEOUT_MS, () -> clients.getRunningClientCount() <= targetCount)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private long sumTerms() {
@@ -111,6 +140,8 @@ final class OracleSimulation {
         + simulator.getSeed()
         + " "
         + workload
+        + " taskMicros="
+        + taskMicros
         + " "
         + cluster.getNetwork().getConditions();
   }

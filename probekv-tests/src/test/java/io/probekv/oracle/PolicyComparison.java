@@ -108,7 +108,7 @@ final class PolicyComparison {
       findings.addCount(Findings.Count.VICTIMS, 1);
       findings.addCount(
           Findings.Count.LATE_VICTIMS,
-          observer.captureHolderEdges().isOnCycle(owner.getTxnId()) ? 0 : 1);
+          observer.captureConflicts().isOnCycle(owner.getTxnId()) ? 0 : 1);
       observer.markEnded(owner.getLabel());
     }
   }

@@ -26,14 +26,18 @@ record RandomWorkload(
     double shortTimeoutProbability,
     double stallProbability) {
 
-  static RandomWorkload drawWorkload(Simulator simulator) {
-    int clientCount = simulator.drawElement(List.of(4, 8, 16, 16, 32, 48));
+  /** A large workload may read every key in shared mode, which gives storms of upgrades. */
+  static RandomWorkload drawWorkload(Simulator simulator, boolean isLarge) {
+    int clientCount =
+        simulator.drawElement(isLarge ? List.of(100, 200, 500) : List.of(4, 8, 16, 16, 32, 48));
     return new RandomWorkload(
         simulator.drawElement(List.of(1, 1, 1, 5, 50)),
         clientCount,
-        simulator.getRandom().nextInt(3, 4 + clientCount),
+        simulator
+            .getRandom()
+            .nextInt(3, 4 + (isLarge && simulator.drawBoolean(0.3) ? 30 : clientCount)),
         simulator.drawElement(List.of(2, 2, 3, 5)),
-        simulator.drawElement(List.of(0.0, 0.3, 0.7)),
+        simulator.drawElement(isLarge ? List.of(0.0, 0.3, 0.7, 1.0) : List.of(0.0, 0.3, 0.7)),
         simulator.drawElement(List.of(0.0, 0.2, 0.6)),
         simulator.drawElement(List.of(0.0, 0.5)),
         simulator.drawElement(List.of(0.0, 0.2, 0.4)),

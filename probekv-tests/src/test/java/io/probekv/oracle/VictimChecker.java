@@ -1,26 +1,34 @@
 package io.probekv.oracle;
 
 import io.micrometer.core.instrument.Counter;
+import io.probekv.oracle.ClusterObserver.Conflict;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.WaitEdge;
 import io.probekv.sim.SimServer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Checks every {@code DEADLOCK} against the true graph. The detector's messages only select the
- * instants at which the graph is captured; their paths are never read.
+ * instants at which the lock tables are read, and the transactions to look for.
  */
 final class VictimChecker {
+  /** The conflicts among a nomination's members at its arrival. */
+  private record Witness(Set<Conflict> conflicts, Set<Conflict> conflictsAtCurrentLeaders) {}
+
   private final ClusterObserver observer;
   private final Findings findings;
-  private final Map<TxnId, List<WaitForGraph>> graphsAtNomination = new HashMap<>();
+  private final Map<TxnId, List<Witness>> witnessesByVictim = new HashMap<>();
   private final Map<TxnId, Boolean> wasOnCycleAtAbort = new HashMap<>();
 
   VictimChecker(ClusterObserver observer, Findings findings) {
@@ -37,7 +45,7 @@ final class VictimChecker {
     if (reply instanceof Reply.Failure failure && failure.code() == ErrorCode.DEADLOCK) {
       checkVictim(txnId, failure.cycle());
     }
-    graphsAtNomination.remove(txnId);
+    witnessesByVictim.remove(txnId);
     wasOnCycleAtAbort.remove(txnId);
   }
 
@@ -62,16 +70,23 @@ final class VictimChecker {
             .allMatch(member -> WaitForGraph.areConflicting(member.mode(), member.heldMode()))) {
       findings.recordViolation("malformed cycle for victim " + victim + ": " + cycle);
     }
-    List<WaitForGraph> witnesses =
-        graphsAtNomination.getOrDefault(victim, List.of()).stream()
-            .filter(graph -> graph.containsCycle(cycle))
+    List<Conflict> reported =
+        IntStream.range(0, members.size())
+            .mapToObj(
+                i ->
+                    new Conflict(
+                        members.get(i).txnId(),
+                        members.get((i + 1) % members.size()).txnId(),
+                        members.get(i).key(),
+                        members.get(i).shardId()))
             .toList();
-    if (witnesses.isEmpty()) {
+    List<Witness> witnesses = witnessesByVictim.getOrDefault(victim, List.of());
+    if (members.size() < 2
+        || witnesses.stream().noneMatch(witness -> witness.conflicts().containsAll(reported))) {
       findings.addCount(Findings.Count.PHANTOMS, 1);
       findings.recordViolation("phantom cycle: " + cycle);
     } else if (witnesses.stream()
-        .noneMatch(
-            graph -> graph.filterEdges(edge -> !edge.table().isDeposed()).containsCycle(cycle))) {
+        .noneMatch(witness -> witness.conflictsAtCurrentLeaders().containsAll(reported))) {
       findings.addCount(Findings.Count.DEPOSED_LEADER_VICTIMS, 1);
       findings.recordViolation("cycle through a deposed leader: " + cycle);
     }
@@ -85,9 +100,14 @@ final class VictimChecker {
 
   private void interceptDelivery(SimServer receiver, PeerMessage message, Runnable delivery) {
     if (message instanceof DetectorMessage.Nomination nomination) {
-      graphsAtNomination
+      Set<TxnId> members =
+          nomination.cycle().stream().map(WaitEdge::waiter).collect(Collectors.toSet());
+      witnessesByVictim
           .computeIfAbsent(nomination.txnId(), unused -> new ArrayList<>())
-          .add(observer.captureHolderEdges());
+          .add(
+              new Witness(
+                  observer.listConflicts(members, table -> true),
+                  observer.listConflicts(members, table -> !table.isDeposed())));
     }
     if (!(message instanceof DetectorMessage.CheckResult result)) {
       delivery.run();
@@ -98,8 +118,7 @@ final class VictimChecker {
     delivery.run();
     if (victimCounter.count() > previousCount) {
       // The victim's releases are sent at the end of the turn, so its edges are still in the graph.
-      wasOnCycleAtAbort.put(
-          result.txnId(), observer.captureHolderEdges().isOnCycle(result.txnId()));
+      wasOnCycleAtAbort.put(result.txnId(), observer.captureConflicts().isOnCycle(result.txnId()));
     }
   }
 }

@@ -1,48 +1,35 @@
 package io.probekv.oracle;
 
-import io.probekv.protocol.DeadlockCycle;
-import io.probekv.protocol.Key;
+import io.probekv.core.lock.Hold;
+import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.Waiter;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 
-/** The global wait-for graph at one instant. It shares no code with the detector. */
-record WaitForGraph(List<Edge> edges) {
-  /**
-   * One request's dependency on a holder of {@code key}, or on an earlier request in its queue.
-   *
-   * @param oldestHoldSerial identifies the lock's oldest hold, so it changes when the queue
-   *     advances; 0 if the lock is free
-   */
-  record Edge(
-      TxnId waiter,
-      int waitId,
-      TxnId blocker,
-      Key key,
-      Table table,
-      boolean isQueueOrder,
-      long oldestHoldSerial) {
-    @Override
-    public String toString() {
-      return waiter
-          + (isQueueOrder ? " is queued behind " : " waits for ")
-          + blocker
-          + " on "
-          + key
-          + " at server "
-          + table.serverId();
+/**
+ * The global wait-for graph at one instant. It shares no code with the detector. An edge leads from
+ * a transaction to a lock and on to its holders, so the graph is linear in the lock tables.
+ */
+final class WaitForGraph {
+  private static final class Vertex {
+    final Object name;
+    final List<Vertex> successors = new ArrayList<>(2);
+    final List<Vertex> predecessors = new ArrayList<>(2);
+    int remainingSuccessorCount;
+
+    Vertex(Object name) {
+      this.name = name;
     }
   }
 
-  /** A lock table. It is deposed if its shard has a leader with a higher term. */
-  record Table(int serverId, int shardId, boolean isDeposed) {}
+  private final Map<Object, Vertex> vertices = new LinkedHashMap<>();
 
   static boolean areConflicting(LockMode first, LockMode second) {
     boolean areBothShared = first == LockMode.SHARED && second == LockMode.SHARED;
@@ -50,74 +37,79 @@ record WaitForGraph(List<Edge> edges) {
     return !areBothShared && !areBothAdds;
   }
 
-  WaitForGraph filterEdges(Predicate<Edge> filter) {
-    return new WaitForGraph(edges.stream().filter(filter).toList());
+  /** All holds of one lock have the same mode. */
+  static boolean conflictsWithHolds(Waiter waiter, List<Hold> holds) {
+    return areConflicting(waiter.getMode(), holds.get(0).getMode());
   }
 
-  /**
-   * Returns whether each member waits for the next, on the key and shard that {@code cycle} names.
-   */
-  boolean containsCycle(DeadlockCycle cycle) {
-    List<DeadlockCycle.Member> members = cycle.members();
-    for (int i = 0; i < members.size(); i++) {
-      DeadlockCycle.Member member = members.get(i);
-      TxnId next = members.get((i + 1) % members.size()).txnId();
-      if (edges.stream()
-          .noneMatch(
-              edge ->
-                  edge.waiter().equals(member.txnId())
-                      && edge.blocker().equals(next)
-                      && edge.key().equals(member.key())
-                      && edge.table().shardId() == member.shardId())) {
-        return false;
+  /** Adds an edge from each included waiter of {@code lock} to each included hold of another. */
+  void addLock(Lock lock, Predicate<Waiter> includesWaiter, Predicate<Hold> includesHold) {
+    List<Hold> holds = lock.listHolds().stream().filter(includesHold).toList();
+    holds.forEach(hold -> addEdge(lock, hold.getOwner().getTxnId()));
+    int upgradeCount = 0;
+    for (Waiter waiter : lock.listWaiters(includesWaiter, Integer.MAX_VALUE)) {
+      TxnId txnId = waiter.getOwner().getTxnId();
+      // Through the lock, an upgrade would wait for itself. A second one is on a cycle anyway.
+      if (lock.findHold(waiter.getOwner()) == null || upgradeCount++ > 0) {
+        addEdge(txnId, lock);
+      } else {
+        holds.stream()
+            .filter(hold -> hold.getOwner() != waiter.getOwner())
+            .forEach(hold -> addEdge(txnId, hold.getOwner().getTxnId()));
       }
     }
-    return members.size() >= 2;
+  }
+
+  private void addEdge(Object source, Object target) {
+    Vertex from = vertices.computeIfAbsent(source, Vertex::new);
+    Vertex to = vertices.computeIfAbsent(target, Vertex::new);
+    from.successors.add(to);
+    to.predecessors.add(from);
   }
 
   boolean isOnCycle(TxnId txnId) {
-    return !findShortestCycle(txnId).isEmpty();
+    return vertices.containsKey(txnId) && !findShortestCycle(vertices.get(txnId)).isEmpty();
   }
 
-  /** Returns a shortest cycle through {@code txnId}, or an empty list. */
-  List<Edge> findShortestCycle(TxnId txnId) {
-    Map<TxnId, Edge> incomingEdges = new HashMap<>();
-    ArrayDeque<TxnId> frontier = new ArrayDeque<>(List.of(txnId));
-    while (!frontier.isEmpty() && !incomingEdges.containsKey(txnId)) {
-      TxnId waiter = frontier.remove();
-      for (Edge edge : edges) {
-        if (edge.waiter().equals(waiter)
-            && incomingEdges.putIfAbsent(edge.blocker(), edge) == null) {
-          frontier.add(edge.blocker());
+  /** Returns the transactions and keys of a cycle, or an empty list. */
+  List<Object> findCycle() {
+    ArrayDeque<Vertex> sinks = new ArrayDeque<>();
+    for (Vertex vertex : vertices.values()) {
+      vertex.remainingSuccessorCount = vertex.successors.size();
+      if (vertex.successors.isEmpty()) {
+        sinks.add(vertex);
+      }
+    }
+    while (!sinks.isEmpty()) {
+      for (Vertex predecessor : sinks.remove().predecessors) {
+        if (--predecessor.remainingSuccessorCount == 0) {
+          sinks.add(predecessor);
         }
       }
     }
-    List<Edge> cycle = new ArrayList<>();
-    for (Edge edge = incomingEdges.remove(txnId);
-        edge != null;
-        edge = incomingEdges.remove(edge.waiter())) {
-      cycle.add(0, edge);
-    }
-    return cycle;
+    return vertices.values().stream()
+        .filter(vertex -> vertex.remainingSuccessorCount > 0)
+        .map(WaitForGraph::findShortestCycle)
+        .filter(cycle -> !cycle.isEmpty())
+        .findFirst()
+        .orElse(List.of());
   }
 
-  /**
-   * Returns the edges on or between cycles, by removing sources and sinks. Empty if there is no
-   * cycle.
-   */
-  List<Edge> findCyclicEdges() {
-    List<Edge> remaining = new ArrayList<>(edges);
-    while (true) {
-      Set<TxnId> waiters = new HashSet<>();
-      Set<TxnId> blockers = new HashSet<>();
-      for (Edge edge : remaining) {
-        waiters.add(edge.waiter());
-        blockers.add(edge.blocker());
-      }
-      if (!remaining.removeIf(
-          edge -> !waiters.contains(edge.blocker()) || !blockers.contains(edge.waiter()))) {
-        return remaining;
+  private static List<Object> findShortestCycle(Vertex start) {
+    Map<Vertex, Vertex> parents = new HashMap<>();
+    ArrayDeque<Vertex> frontier = new ArrayDeque<>(List.of(start));
+    while (!frontier.isEmpty() && !parents.containsKey(start)) {
+      Vertex vertex = frontier.remove();
+      for (Vertex successor : vertex.successors) {
+        if (parents.putIfAbsent(successor, vertex) == null) {
+          frontier.add(successor);
+        }
       }
     }
+    ArrayDeque<Object> cycle = new ArrayDeque<>();
+    for (Vertex vertex = parents.remove(start); vertex != null; vertex = parents.remove(vertex)) {
+      cycle.addFirst(vertex.name instanceof Lock lock ? lock.getKey() : vertex.name);
+    }
+    return List.copyOf(cycle);
   }
 }

@@ -6,13 +6,15 @@ import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.DetectorMessage.BlockingHold;
+import io.probekv.protocol.peer.DetectorMessage.BlockingWait;
 import io.probekv.protocol.peer.ProbeAttachment;
 import io.probekv.protocol.peer.WaitEdge;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,41 +30,21 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   public interface Host<T> {
     @Nullable T findTransaction(TxnId txnId);
 
-    /**
-     * Aborts {@code victim}, which is still in the wait {@code waitId}.
-     *
-     * @param successor the member of {@code cycle} that waits for the victim
-     */
-    void abortVictim(T victim, int waitId, DeadlockCycle cycle, TxnId successor);
+    /** Aborts {@code victim}, which is the first member of {@code cycle}. */
+    void abortVictim(T victim, DeadlockCycle cycle);
   }
-
-  private static final int MAX_REMEMBERED_VISITS = 8192;
-
-  /**
-   * Shortcuts repeat at every refresh and cost less on a long chain, so probes repeat at every
-   * fourth.
-   */
-  private static final long MIN_PROBE_REPEAT_INTERVAL_MS =
-      DetectorLimits.REFRESH_INTERVAL_MS * 7 / 2;
-
-  private record ProbeVisit(long probeId, long txnSequence) {}
 
   private final Loop loop;
   private final ShardRouter router;
   private final Host<T> host;
   private final MessageBudget probeBudget;
   private final CycleValidator validator;
-  private final ShortcutJoiner joiner;
-  private final Set<ProbeVisit> recentVisits = new LinkedHashSet<>();
-  // Waiting transactions that block another or have several waits, ordered by nextWaiterStatusMs.
-  private final Set<TrackedTransaction> statusQueue = new LinkedHashSet<>();
 
   public CoordinatorDetector(Loop loop, ShardRouter router, Host<T> host) {
     this.loop = loop;
     this.router = router;
     this.host = host;
     this.probeBudget = MessageBudget.createForProbes(loop);
-    this.joiner = new ShortcutJoiner(loop);
     this.validator = new CycleValidator(loop, this::abortIfWaiting);
   }
 
@@ -75,9 +57,6 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
       return null;
     }
     txn.addPendingWait(waitId, shardId);
-    if (!txn.hasSentPrepares && (txn.isBlocker || txn.hasSeveralPendingWaits())) {
-      scheduleStatus(txn);
-    }
     return txn.isBlocker ? createProbe(txn.probePriority) : null;
   }
 
@@ -89,26 +68,8 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   /** Records a shard's report that the call {@code waitId} is in a lock queue. */
   public void onWaitQueued(TrackedTransaction txn, int waitId) {
     PendingWait wait = txn.findPendingWait(waitId);
-    if (wait != null && !wait.mayBeQueued) {
+    if (wait != null) {
       wait.mayBeQueued = true;
-      sendWaiterStatus(txn);
-      scheduleStatus(txn);
-    }
-  }
-
-  /**
-   * Answers the owner check of a shard on which {@code txn} blocks a hot counter, unless it waits
-   * for no lock.
-   */
-  public void answerWaitQuery(TrackedTransaction txn, int serverId, int shardId) {
-    if (txn.mayBeQueued()) {
-      if (markBlocker(txn)) {
-        sendWaiterStatus(txn);
-      }
-      loop.send(
-          serverId,
-          new DetectorMessage.WaiterStatus(
-              shardId, txn.getTxnId(), CoordinatorMessage.OwnerStatus.WAIT_QUERY_ID, true, true));
     }
   }
 
@@ -119,7 +80,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   public void onWaitEnded(TrackedTransaction txn, int waitId, boolean blocksOthers) {
     txn.removePendingWait(waitId);
     if (txn.firstPendingWait == null) {
-      clearWaitState(txn);
+      validator.cancelValidations(txn.getTxnId());
     }
     if (blocksOthers) {
       handleNotice(txn, true);
@@ -132,7 +93,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   public void onTransactionEnded(TrackedTransaction txn) {
     txn.isDetectionEnded = true;
     txn.firstPendingWait = null;
-    clearWaitState(txn);
+    validator.cancelValidations(txn.getTxnId());
   }
 
   public void handleMessage(int from, DetectorMessage.ToCoordinator message) {
@@ -143,8 +104,8 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
       loop.send(from, new DetectorMessage.CheckResult(check.checkId(), isValid));
     } else if (message instanceof DetectorMessage.CheckResult result) {
       validator.handleResult(result);
-    } else if (message instanceof DetectorMessage.HolderQuery query) {
-      handleQuery(from, txn, query);
+    } else if (message instanceof DetectorMessage.BlockingHolds blocking) {
+      forwardHolds(blocking);
     } else if (txn != null) {
       handleTransactionMessage(txn, message);
     }
@@ -153,16 +114,6 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   /** Resends unanswered messages. The coordinator calls it every 25 ms. */
   public void tick() {
     validator.tick();
-    long nowMs = loop.getMonotonicMs();
-    while (!statusQueue.isEmpty()) {
-      TrackedTransaction txn = statusQueue.iterator().next();
-      if (txn.nextWaiterStatusMs > nowMs) {
-        return;
-      }
-      sendWaiterStatus(txn);
-      cancelStatus(txn);
-      scheduleStatus(txn);
-    }
   }
 
   /** Returns the last deadlocks whose victims this coordinator aborted, newest first. */
@@ -172,7 +123,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
 
   /** Returns the number of per-transaction entries, which is 0 when no transaction waits. */
   public int getRetainedEntryCount() {
-    return statusQueue.size() + validator.getVictimCount() + joiner.getTransactionCount();
+    return validator.getVictimCount();
   }
 
   private void handleTransactionMessage(
@@ -182,12 +133,8 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
       handleNotice(txn, notice.isHandover());
     } else if (message instanceof DetectorMessage.HolderProbe probe) {
       handleProbe(txn, probe);
-    } else if (message instanceof DetectorMessage.WaiterStatusAck ack) {
-      handleStatusAck(txn, ack);
     } else if (message instanceof DetectorMessage.RestartProbe) {
       startProbe(txn, txn.probePriority);
-    } else if (isWaiting && message instanceof DetectorMessage.Shortcut shortcut) {
-      joiner.addSegment(txn.getTxnId(), shortcut.path());
     } else if (isWaiting && message instanceof DetectorMessage.Nomination nomination) {
       validator.startValidation(nomination.cycle());
     }
@@ -204,52 +151,52 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   }
 
   private void handleProbe(TrackedTransaction txn, DetectorMessage.HolderProbe probe) {
-    // A counter repeats its own probes.
-    if (!DetectorLimits.isCounterProbe(probe.header())) {
-      txn.probePriority = Math.max(txn.probePriority, probe.header().priority());
-    }
+    txn.probePriority = Math.max(txn.probePriority, probe.header().priority());
     if (markBlocker(txn)) {
       startProbe(txn, txn.getAge());
     }
-    if (txn.firstPendingWait != null
-        && recentVisits.add(new ProbeVisit(probe.header().probeId(), txn.getTxnId().sequence()))) {
-      if (recentVisits.size() > MAX_REMEMBERED_VISITS) {
-        recentVisits.remove(recentVisits.iterator().next());
-      }
-      forwardProbe(txn, probe.header(), probe.path());
-    }
+    forwardProbe(txn, probe.header(), probe.path());
   }
 
-  private void handleQuery(
-      int from, @Nullable TrackedTransaction txn, DetectorMessage.HolderQuery query) {
-    boolean isWaiting = txn != null && txn.mayBeQueued();
-    loop.send(
-        from,
-        new DetectorMessage.HolderReply(query.shardId(), query.key(), query.txnId(), isWaiting));
-    if (txn == null) {
-      return;
+  /** Passes each stalled hold to the shards on which its transaction may be in a lock queue. */
+  private void forwardHolds(DetectorMessage.BlockingHolds blocking) {
+    Map<TrackedTransaction, List<BlockingHold>> holdsByTxn = new LinkedHashMap<>();
+    for (BlockingHold hold : blocking.holds()) {
+      TrackedTransaction txn = host.findTransaction(hold.hold().txnId());
+      if (txn != null) {
+        txn.isBlocker = true;
+        List<BlockingHold> holds = holdsByTxn.computeIfAbsent(txn, unused -> new ArrayList<>(1));
+        if (hold.lock() != null) {
+          holds.add(hold);
+        }
+      }
     }
-    long nowMs = loop.getMonotonicMs();
-    if (markBlocker(txn) || (query.startsProbe() && nowMs >= txn.nextRepeatedProbeMs)) {
-      txn.nextRepeatedProbeMs = nowMs + MIN_PROBE_REPEAT_INTERVAL_MS;
-      // Every member of a cycle is queried, the youngest too, so no inherited priority is needed.
-      startProbe(txn, txn.getAge());
-    }
+    Map<Integer, List<BlockingWait>> waitsByShard = new LinkedHashMap<>();
+    holdsByTxn.forEach(
+        (txn, holds) -> {
+          for (PendingWait wait = txn.firstPendingWait; wait != null; wait = wait.next) {
+            if (wait.mayBeQueued) {
+              waitsByShard
+                  .computeIfAbsent(wait.shardId, unused -> new ArrayList<>())
+                  .add(new BlockingWait(txn.getTxnId(), wait.waitId, holds));
+            }
+          }
+        });
+    waitsByShard.forEach(
+        (shardId, waits) ->
+            sendToShard(new DetectorMessage.BlockingWaits(shardId, blocking.round(), waits)));
   }
 
   /** Records that {@code txn} blocks another transaction, and returns whether that is new. */
-  private boolean markBlocker(TrackedTransaction txn) {
+  private static boolean markBlocker(TrackedTransaction txn) {
     boolean isNew = !txn.isBlocker;
     txn.isBlocker = true;
-    if (txn.mayBeQueued()) {
-      scheduleStatus(txn);
-    }
     return isNew;
   }
 
   private ProbeAttachment createProbe(long priority) {
     return new ProbeAttachment(
-        loop.getRandom().nextLong(), priority, loop.getWallClockMicros() / 1000);
+        priority, DetectorLimits.PROBE_WIDTH, loop.getWallClockMicros() / 1000);
   }
 
   private void startProbe(TrackedTransaction txn, long priority) {
@@ -259,56 +206,24 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   }
 
   private void forwardProbe(TrackedTransaction txn, ProbeAttachment header, List<WaitEdge> path) {
-    for (PendingWait wait = txn.firstPendingWait; wait != null; wait = wait.next) {
-      probeBudget.sendOrDrop(
-          router.getLeader(wait.shardId),
-          new DetectorMessage.WaiterProbe(wait.shardId, txn.getTxnId(), wait.waitId, header, path),
-          path.size());
+    List<PendingWait> waits = txn.listPendingWaits();
+    int pathCount = Math.min(waits.size(), header.width());
+    if (pathCount == 0 || !probeBudget.tryAcquire(pathCount, path.size())) {
+      return;
+    }
+    probeBudget.recordSent(pathCount);
+    for (PendingWait wait : waits.subList(0, pathCount)) {
+      sendToShard(
+          new DetectorMessage.WaiterProbe(
+              wait.shardId, txn.getTxnId(), wait.waitId, header.divideWidth(pathCount), path));
     }
   }
 
-  private void sendWaiterStatus(TrackedTransaction txn) {
-    boolean waitsElsewhere = txn.hasSeveralPendingWaits();
-    for (PendingWait wait = txn.firstPendingWait; wait != null; wait = wait.next) {
-      if ((txn.isBlocker && !wait.knowsBlocksOthers)
-          || (waitsElsewhere && !wait.knowsWaitsElsewhere)) {
-        int leaderId = router.getLeader(wait.shardId);
-        if (leaderId != 0 && wait.mayBeQueued) {
-          loop.send(
-              leaderId,
-              new DetectorMessage.WaiterStatus(
-                  wait.shardId, txn.getTxnId(), wait.waitId, txn.isBlocker, waitsElsewhere));
-        }
-      }
+  private void sendToShard(DetectorMessage.ToShard message) {
+    int leaderId = router.getLeader(message.shardId());
+    if (leaderId != 0) {
+      loop.send(leaderId, message);
     }
-  }
-
-  private static void handleStatusAck(TrackedTransaction txn, DetectorMessage.WaiterStatusAck ack) {
-    PendingWait wait = txn.findPendingWait(ack.waitId());
-    if (wait != null) {
-      wait.knowsBlocksOthers |= ack.blocksOthers();
-      wait.knowsWaitsElsewhere |= ack.waitsElsewhere();
-    }
-  }
-
-  private void scheduleStatus(TrackedTransaction txn) {
-    if (txn.nextWaiterStatusMs == 0) {
-      txn.nextWaiterStatusMs = loop.getMonotonicMs() + DetectorLimits.REFRESH_INTERVAL_MS;
-      statusQueue.add(txn);
-    }
-  }
-
-  private void cancelStatus(TrackedTransaction txn) {
-    if (txn.nextWaiterStatusMs != 0) {
-      txn.nextWaiterStatusMs = 0;
-      statusQueue.remove(txn);
-    }
-  }
-
-  private void clearWaitState(TrackedTransaction txn) {
-    cancelStatus(txn);
-    validator.cancelValidations(txn.getTxnId());
-    joiner.removeSegments(txn.getTxnId());
   }
 
   private @Nullable T findWaiting(TxnId txnId, int waitId) {
@@ -316,13 +231,13 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
     return txn == null || txn.findPendingWait(waitId) == null ? null : txn;
   }
 
-  private boolean abortIfWaiting(WaitEdge victimEdge, DeadlockCycle cycle, TxnId successor) {
+  private boolean abortIfWaiting(WaitEdge victimEdge, DeadlockCycle cycle) {
     T victim = findWaiting(victimEdge.waiter(), victimEdge.waitId());
     if (victim == null) {
       return false;
     }
     onTransactionEnded(victim);
-    host.abortVictim(victim, victimEdge.waitId(), cycle, successor);
+    host.abortVictim(victim, cycle);
     return true;
   }
 }

@@ -36,7 +36,7 @@ final class CycleValidator {
      * Aborts the waiter of {@code victimEdge} if it is still in that wait, and returns whether it
      * was.
      */
-    boolean abortIfWaiting(WaitEdge victimEdge, DeadlockCycle cycle, TxnId successor);
+    boolean abortIfWaiting(WaitEdge victimEdge, DeadlockCycle cycle);
   }
 
   private static final long RESEND_INTERVAL_MS = 125;
@@ -244,10 +244,7 @@ final class CycleValidator {
             edges.stream()
                 .map(edge -> Objects.requireNonNull(validation.membersByTxn.get(edge.waiter())))
                 .toList());
-    if (!listener.abortIfWaiting(
-        edges.get(0),
-        cycle.truncateToBytes(MAX_REPLY_CYCLE_BYTES),
-        edges.get(edges.size() - 1).waiter())) {
+    if (!listener.abortIfWaiting(edges.get(0), cycle.truncateToBytes(MAX_REPLY_CYCLE_BYTES))) {
       return false;
     }
     victimCounter.increment();

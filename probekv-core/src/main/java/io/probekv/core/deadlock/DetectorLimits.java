@@ -1,13 +1,8 @@
 package io.probekv.core.deadlock;
 
-import io.probekv.protocol.peer.ProbeAttachment;
-
 /** The intervals and bounds that both sides of the detector share. */
 final class DetectorLimits {
-  /**
-   * The period of repeated notices, probes and shortcuts. A hold that blocks for a whole period is
-   * stalled.
-   */
+  /** The period in which stalled locks send their holds. */
   static final long REFRESH_INTERVAL_MS = 200;
 
   /**
@@ -16,21 +11,20 @@ final class DetectorLimits {
    */
   static final int MAX_PROBE_EDGES = 64;
 
+  /**
+   * The most paths that one probe follows. Wider probes flood a dense graph, in which shortcuts
+   * cost less.
+   */
+  static final int PROBE_WIDTH = 8;
+
   /** The limit for a probe older than one refresh interval, by which time shortcuts are faster. */
   static final int MAX_SLOW_PROBE_EDGES = 12;
 
-  /** The longest path of a shortcut, and so the longest cycle that is detected. */
-  static final int MAX_CYCLE_EDGES = 2048;
-
   /**
-   * The probes that hot counters start have priorities from here to below {@code Long.MAX_VALUE},
-   * above every age.
+   * Pairing every incoming path with every outgoing one is linear if either side has at most this
+   * many. Only larger products draw on a {@link MessageBudget}.
    */
-  static final long MIN_COUNTER_PRIORITY = Long.MAX_VALUE - Long.SIZE;
+  static final int MAX_LINEAR_FACTOR = 4;
 
   private DetectorLimits() {}
-
-  static boolean isCounterProbe(ProbeAttachment header) {
-    return header.priority() >= MIN_COUNTER_PRIORITY && header.priority() != Long.MAX_VALUE;
-  }
 }

@@ -7,9 +7,11 @@ import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.Shortcut;
 import io.probekv.protocol.peer.WaitEdge;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,21 +34,50 @@ final class LocalWaitGraph {
   }
 
   WaitEdge createHolderEdge(Waiter waiter, Hold hold) {
-    WaitEdge.Kind kind =
-        waiter.getMode().conflictsWith(hold.getMode()) ? WaitEdge.Kind.HARD : WaitEdge.Kind.SOFT;
-    return createEdge(kind, waiter, hold.getOwner(), hold.getSerial());
+    LockOwner owner = waiter.getOwner();
+    return new WaitEdge(
+        WaitEdge.Kind.compareModes(waiter.getMode(), hold.getMode()),
+        owner.getTxnId(),
+        owner.getAge(),
+        waiter.getWaitId(),
+        hold.getOwner().getTxnId(),
+        shardId,
+        serverId,
+        table.getEpoch(),
+        waiter.getSerial(),
+        hold.getSerial());
   }
 
-  WaitEdge createQueueOrderEdge(Waiter waiter, Waiter earlier) {
-    return createEdge(WaitEdge.Kind.QUEUE_ORDER, waiter, earlier.getOwner(), earlier.getSerial());
+  Shortcut.LockId getLockId(Lock lock) {
+    return new Shortcut.LockId(
+        serverId, shardId, table.getEpoch(), lock.getQueueSerial(), lock.hasManyHolders());
   }
 
-  @Nullable LockOwner findOwner(TxnId txnId) {
-    return findOwner.apply(txnId);
+  /** Returns the cycle that each other upgrade of {@code lock} forms with the oldest. */
+  List<List<WaitEdge>> listUpgradeCycles(Lock lock) {
+    return lock.getWaiters().stream()
+        .takeWhile(Waiter::isUpgrade)
+        .skip(1)
+        .map(this::findUpgradeCycle)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
-  @Nullable Hold findHold(Lock lock, TxnId txnId) {
-    LockOwner owner = findOwner(txnId);
+  /** Returns the cycle of {@code upgrade} and the oldest other upgrade of its lock, or null. */
+  @Nullable List<WaitEdge> findUpgradeCycle(Waiter upgrade) {
+    Lock lock = upgrade.getLock();
+    for (Waiter other : lock.listWaiters(next -> next.getOwner() != upgrade.getOwner(), 1)) {
+      if (other.isUpgrade()) {
+        return List.of(
+            createHolderEdge(upgrade, Objects.requireNonNull(lock.findHold(other.getOwner()))),
+            createHolderEdge(other, Objects.requireNonNull(lock.findHold(upgrade.getOwner()))));
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Hold findHold(Lock lock, TxnId txnId) {
+    LockOwner owner = findOwner.apply(txnId);
     return owner == null ? null : lock.findHold(owner);
   }
 
@@ -105,21 +136,5 @@ final class LocalWaitGraph {
         waiter.getMode(),
         hold.getMode(),
         shardId);
-  }
-
-  private WaitEdge createEdge(
-      WaitEdge.Kind kind, Waiter waiter, LockOwner blocker, long blockerSerial) {
-    LockOwner owner = waiter.getOwner();
-    return new WaitEdge(
-        kind,
-        owner.getTxnId(),
-        owner.getAge(),
-        waiter.getWaitId(),
-        blocker.getTxnId(),
-        shardId,
-        serverId,
-        table.getEpoch(),
-        waiter.getSerial(),
-        blockerSerial);
   }
 }

@@ -2,7 +2,6 @@ package io.probekv.core.deadlock;
 
 import io.micrometer.core.instrument.Counter;
 import io.probekv.core.runtime.Loop;
-import io.probekv.protocol.peer.DetectorMessage;
 
 /**
  * A token bucket for messages that may be dropped. Below half of its capacity it drops at random,
@@ -30,18 +29,24 @@ final class MessageBudget {
     return new MessageBudget(loop, "probekv.deadlock.probes");
   }
 
-  /** Sends {@code message}, which carries {@code edgeCount} edges, or counts it as dropped. */
-  void sendOrDrop(int serverId, DetectorMessage message, int edgeCount) {
+  /**
+   * Returns whether {@code count} messages of {@code edgeCount} edges each may be sent, and counts
+   * them as dropped otherwise.
+   */
+  boolean tryAcquire(int count, int edgeCount) {
     long nowMs = loop.getMonotonicMs();
     tokenCount = Math.min(CAPACITY, tokenCount + (nowMs - refilledAtMs) * TOKENS_PER_MS);
     refilledAtMs = nowMs;
-    if (serverId == 0
-        || (tokenCount < CAPACITY / 2 && loop.getRandom().nextInt(CAPACITY / 2) >= tokenCount)) {
-      droppedCounter.increment();
-      return;
+    long remaining = tokenCount - (long) count * (1 + edgeCount / EDGES_PER_TOKEN);
+    if (remaining < CAPACITY / 2 && loop.getRandom().nextInt(CAPACITY / 2) >= remaining) {
+      droppedCounter.increment(count);
+      return false;
     }
-    tokenCount -= 1 + edgeCount / EDGES_PER_TOKEN;
-    sentCounter.increment();
-    loop.send(serverId, message);
+    tokenCount = remaining;
+    return true;
+  }
+
+  void recordSent(int count) {
+    sentCounter.increment(count);
   }
 }

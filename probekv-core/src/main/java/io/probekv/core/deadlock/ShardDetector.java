@@ -10,7 +10,6 @@ import io.probekv.core.lock.Waiter;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ProbeAttachment;
 import io.probekv.protocol.peer.WaitEdge;
@@ -44,34 +43,22 @@ public final class ShardDetector {
     default void admitDeferredCall(TxnId txnId) {}
   }
 
-  /**
-   * In one period, notices and ordinary probes visit this many holds of hot counters. Counter
-   * probes cover the rest.
-   */
-  private static final int MAX_COUNTER_HOLD_VISITS = 2048;
-
   private final Loop loop;
   private final Host host;
   private final LockTable<?> table;
   private final LocalWaitGraph graph;
-  private final PathRouter pathRouter;
   private final StalledLockMonitor monitor;
-  private final HotCounterMonitor hotCounters;
   private final MessageBudget probeBudget;
   private final Counter reorderCounter;
   private final List<LockOwner> newHolders = new ArrayList<>();
-  private int counterHoldVisitCount;
-  private long counterHoldVisitsExpireAtMs;
 
   public ShardDetector(Loop loop, int shardId, LockTable<?> table, Host host) {
     this.loop = loop;
     this.host = host;
     this.table = table;
     this.graph = new LocalWaitGraph(loop.getServerId(), shardId, table, host::findOwner);
-    this.pathRouter = new PathRouter(loop);
     this.probeBudget = MessageBudget.createForProbes(loop);
-    this.hotCounters = new HotCounterMonitor(loop, graph, pathRouter, probeBudget);
-    this.monitor = new StalledLockMonitor(loop, shardId, table, graph, pathRouter, hotCounters);
+    this.monitor = new StalledLockMonitor(loop, table, graph);
     this.reorderCounter = loop.getMeters().counter("probekv.deadlock.reorders");
     table.setHandoverListener(this::recordHandover);
   }
@@ -86,10 +73,12 @@ public final class ShardDetector {
     }
     for (Waiter waiter : waiters) {
       Lock lock = waiter.getLock();
-      monitor.monitorLock(lock);
-      // Holders that are granted after the first waiter arrived get a handover notice instead.
-      // The second waiter notifies the first if that is an upgrade.
-      if (lock.getWaiterCount() <= 2 && tryVisitHolders(waiter)) {
+      List<WaitEdge> upgradeCycle = waiter.isUpgrade() ? graph.findUpgradeCycle(waiter) : null;
+      if (upgradeCycle != null) {
+        CycleResolver.resolveCycle(loop, upgradeCycle);
+      } else if (lock.getWaiterCount() <= 2 && mayNotifyHolders(waiter)) {
+        // Holders that are granted after the first waiter arrived get a handover notice instead.
+        // The second waiter notifies the first if that is an upgrade.
         notifyHolders(lock, owner);
       }
     }
@@ -112,11 +101,13 @@ public final class ShardDetector {
       extendProbe(graph.listWaiters(probe.waiter(), probe.waitId()), probe.header(), probe.path());
     } else if (message instanceof DetectorMessage.CheckEdges check) {
       answerCheck(from, check);
-    } else if (message instanceof DetectorMessage.HolderReply reply) {
-      monitor.handleReply(reply);
-    } else if (message instanceof DetectorMessage.WaiterStatus status) {
-      host.admitDeferredCall(status.waiter());
-      handleStatus(from, status);
+    } else if (message instanceof DetectorMessage.BlockingWaits blocking) {
+      for (DetectorMessage.BlockingWait wait : blocking.waits()) {
+        host.admitDeferredCall(wait.txnId());
+        monitor.addBlockingWait(blocking.round(), wait);
+      }
+    } else if (message instanceof DetectorMessage.Shortcuts shortcuts) {
+      monitor.addShortcuts(shortcuts.shortcuts());
     } else if (message instanceof DetectorMessage.Reorder reorder) {
       reorderQueue(reorder.edge());
     }
@@ -133,58 +124,13 @@ public final class ShardDetector {
     newHolders.clear();
   }
 
-  /**
-   * Returns whether the edges from {@code waiter} to all holders are followed now, and counts those
-   * of a hot counter.
-   */
-  private boolean tryVisitHolders(Waiter waiter) {
+  /** Many holders are notified only if {@code waiter} may be on a cycle, and within the budget. */
+  private boolean mayNotifyHolders(Waiter waiter) {
     Lock lock = waiter.getLock();
-    if (!lock.hasManyAddHolders()) {
-      return true;
-    }
-    long nowMs = loop.getMonotonicMs();
-    if (nowMs >= counterHoldVisitsExpireAtMs) {
-      counterHoldVisitCount = 0;
-      counterHoldVisitsExpireAtMs = nowMs + DetectorLimits.REFRESH_INTERVAL_MS;
-    }
-    if (!HotCounterMonitor.mayBeOnHardCycle(waiter)
-        || counterHoldVisitCount + lock.getHoldCount() > MAX_COUNTER_HOLD_VISITS) {
-      return false;
-    }
-    counterHoldVisitCount += lock.getHoldCount();
-    return true;
-  }
-
-  /**
-   * Returns whether {@code waiter} is queued on a hot counter that has closed or forwarded the
-   * probe.
-   */
-  private boolean tryHandleAtCounter(Waiter waiter, ProbeAttachment header, List<WaitEdge> path) {
-    if (!waiter.getLock().hasManyAddHolders()) {
-      return false;
-    }
-    WaitEdge edge = graph.findClosingEdge(waiter, path);
-    if (edge == null) {
-      boolean isCounterProbe = DetectorLimits.isCounterProbe(header);
-      if (isCounterProbe && path.size() + 1 < getMaxEdgeCount(header)) {
-        hotCounters.forwardProbe(waiter, header, path);
-      }
-      return isCounterProbe;
-    }
-    if (edge.kind() == WaitEdge.Kind.SOFT) {
-      // The cycles of one round share their earlier soft edges, so only this one breaks each of
-      // them.
-      pathRouter.sendReorder(edge);
-    } else {
-      closeCycle(path, edge);
-    }
-    return true;
-  }
-
-  private void closeCycle(List<WaitEdge> path, WaitEdge lastEdge) {
-    pathRouter.resolveCycle(
-        Objects.requireNonNull(
-            WaitPaths.findCycle(WaitPaths.concatenatePaths(path, List.of(lastEdge)))));
+    return !lock.hasManyHolders()
+        || (waiter.conflictsWithHolders()
+            && waiter.getOwner().mayBlockOthers()
+            && probeBudget.tryAcquire(lock.getHoldCount(), 0));
   }
 
   private void notifyHolders(Lock lock, LockOwner waitingOwner) {
@@ -223,8 +169,8 @@ public final class ShardDetector {
   }
 
   /**
-   * Extends {@code path} by one edge to each eligible holder that blocks {@code waiters}, which
-   * have one owner.
+   * Closes a cycle if a member of {@code path} blocks {@code waiters}, which have one owner.
+   * Otherwise extends the path to each holder whose age is at most the probe's priority.
    */
   private void extendProbe(List<Waiter> waiters, ProbeAttachment header, List<WaitEdge> path) {
     if (waiters.isEmpty()) {
@@ -232,44 +178,47 @@ public final class ShardDetector {
     }
     LockOwner owner = waiters.get(0).getOwner();
     owner.setFlag(Flag.BLOCKS_OTHERS);
-    TxnId initiator = path.isEmpty() ? owner.getTxnId() : WaitPaths.getSource(path);
-    collectEdges(waiters, header, path)
-        .forEach(
-            (holder, edge) -> {
-              if (edge.blocker().equals(initiator)) {
-                closeCycle(path, edge);
-              } else if (path.size() + 1 < getMaxEdgeCount(header)) {
-                List<WaitEdge> extended = WaitPaths.concatenatePaths(path, List.of(edge));
-                holder.setFlag(Flag.NOTICE_SENT);
-                probeBudget.sendOrDrop(
-                    edge.blocker().serverId(),
-                    new DetectorMessage.HolderProbe(edge.blocker(), header, extended),
-                    extended.size());
-              }
-            });
+    for (Waiter waiter : waiters) {
+      WaitEdge closingEdge = graph.findClosingEdge(waiter, path);
+      if (closingEdge != null) {
+        List<WaitEdge> cycle = WaitPaths.concatenatePaths(path, List.of(closingEdge));
+        CycleResolver.resolveCycle(loop, Objects.requireNonNull(WaitPaths.findCycle(cycle)));
+        return;
+      }
+    }
+    List<WaitEdge> edges = listProbeEdges(waiters, header);
+    if (edges.isEmpty()
+        || path.size() + 1 >= getMaxEdgeCount(header)
+        || !probeBudget.tryAcquire(edges.size(), path.size())) {
+      return;
+    }
+    probeBudget.recordSent(edges.size());
+    for (WaitEdge edge : edges) {
+      Objects.requireNonNull(host.findOwner(edge.blocker())).setFlag(Flag.NOTICE_SENT);
+      loop.send(
+          edge.blocker().serverId(),
+          new DetectorMessage.HolderProbe(
+              edge.blocker(),
+              header.divideWidth(edges.size()),
+              WaitPaths.concatenatePaths(path, List.of(edge))));
+    }
   }
 
-  /**
-   * Returns one edge per holder whose age is at most the probe's priority: a hard one if there is
-   * one.
-   */
-  private Map<LockOwner, WaitEdge> collectEdges(
-      List<Waiter> waiters, ProbeAttachment header, List<WaitEdge> path) {
+  /** Returns one edge to each eligible holder of a lock with few, up to the probe's width. */
+  private List<WaitEdge> listProbeEdges(List<Waiter> waiters, ProbeAttachment header) {
     Map<LockOwner, WaitEdge> edges = new LinkedHashMap<>();
     for (Waiter waiter : waiters) {
-      if (tryHandleAtCounter(waiter, header, path) || !tryVisitHolders(waiter)) {
-        continue;
-      }
-      for (Hold hold : waiter.getLock().listHolds()) {
-        if (hold.getOwner() != waiter.getOwner() && hold.getOwner().getAge() <= header.priority()) {
-          edges.merge(
-              hold.getOwner(),
-              graph.createHolderEdge(waiter, hold),
-              (first, second) -> first.kind() == WaitEdge.Kind.HARD ? first : second);
+      Lock lock = waiter.getLock();
+      for (Hold hold : lock.hasManyHolders() ? List.<Hold>of() : lock.listHolds()) {
+        LockOwner holder = hold.getOwner();
+        if (holder != waiter.getOwner()
+            && holder.getAge() <= header.priority()
+            && edges.size() < header.width()) {
+          edges.putIfAbsent(holder, graph.createHolderEdge(waiter, hold));
         }
       }
     }
-    return edges;
+    return List.copyOf(edges.values());
   }
 
   private int getMaxEdgeCount(ProbeAttachment header) {
@@ -304,50 +253,14 @@ public final class ShardDetector {
     return new DetectorMessage.CheckResult(check.checkId(), true, members, waitedMs);
   }
 
-  private void handleStatus(int from, DetectorMessage.WaiterStatus status) {
-    if (status.waitId() == CoordinatorMessage.OwnerStatus.WAIT_QUERY_ID) {
-      LockOwner holder = graph.findOwner(status.waiter());
-      if (holder != null) {
-        holder.setFlag(Flag.REPORTED_WAITING);
-      }
-      return;
-    }
-    List<Waiter> waiters = graph.listWaiters(status.waiter(), status.waitId());
-    if (waiters.isEmpty()) {
-      return;
-    }
-    LockOwner owner = waiters.get(0).getOwner();
-    if (status.blocksOthers()) {
-      owner.setFlag(Flag.BLOCKS_OTHERS);
-    }
-    if (status.waitsElsewhere()) {
-      owner.setFlag(Flag.WAITS_ELSEWHERE);
-    }
-    loop.send(
-        from,
-        new DetectorMessage.WaiterStatusAck(
-            status.waiter(), status.waitId(), status.blocksOthers(), status.waitsElsewhere()));
-  }
-
   /**
    * Not validated: a reorder for a cycle that has ended costs fairness, or at the bypass limit one
-   * retryable {@code UNAVAILABLE}.
+   * retryable {@code ABORTED}.
    */
   private void reorderQueue(WaitEdge edge) {
     Waiter waiter = graph.findWaiter(edge);
-    if (waiter == null) {
-      return;
-    }
-    boolean isSoft = edge.kind() == WaitEdge.Kind.SOFT;
-    if (isSoft ? table.grantOutOfOrder(waiter) : table.moveBefore(waiter, edge.blockerSerial())) {
+    if (waiter != null && table.reorderForCycle(waiter)) {
       reorderCounter.increment();
-    } else if (isSoft) {
-      // The edge has become hard, for example because escrow made the add exclusive.
-      extendProbe(
-          List.of(waiter),
-          new ProbeAttachment(
-              loop.getRandom().nextLong(), Long.MAX_VALUE, loop.getWallClockMicros() / 1000),
-          List.of());
     }
   }
 }

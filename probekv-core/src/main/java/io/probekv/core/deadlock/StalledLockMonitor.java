@@ -2,264 +2,131 @@ package io.probekv.core.deadlock;
 
 import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
-import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockOwner.Flag;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
 import io.probekv.core.runtime.Loop;
-import io.probekv.protocol.LockMode;
-import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.DetectorMessage.BlockingHold;
+import io.probekv.protocol.peer.Shortcut;
+import io.probekv.protocol.peer.Shortcut.LockId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
- * The periodic part of detection, which covers lost messages, long cycles and queue-order cycles.
- * Every lock on a cycle of holder edges keeps a holder, so a lock whose holders keep changing sends
- * only queue-order edges.
+ * The periodic part of detection, which finds every cycle that probes miss. Each lock on a cycle
+ * keeps a holder, so it becomes stalled. Its stalled holds go through their coordinators to the
+ * shards on which their transactions wait, where each becomes a {@link Shortcut} of one step.
+ *
+ * <p>A period costs one entry for each stalled hold and each of its transaction's waits, whatever
+ * the number of waiters of its lock.
  */
 final class StalledLockMonitor {
-  /** Only this many waiters of a queue get queue-order edges. */
-  private static final int MAX_QUEUE_ORDER_WAITERS = 32;
-
-  /** Bounds the quadratic cost of one sort. */
-  private static final int MAX_SORTED_WAITERS = 256;
-
-  /** A queue of this length stops most traffic to its key. */
-  private static final int MIN_CONVOY_LENGTH = 32;
-
-  /**
-   * Longer than a failover stalls a queue. A reorder can abort its waiter, which a short stall does
-   * not justify.
-   */
-  private static final long MIN_CONVOY_MS = 2500;
-
-  /**
-   * Holds whose serial is at most {@code lastSerial} are stalled if they remain at {@code dueAtMs}.
-   */
-  private record Refresh(
-      Lock lock, long dueAtMs, long lastSerial, List<Waiter> previousCandidates) {}
+  /** A hold is stalled after one to two such intervals. */
+  private static final long STALL_INTERVAL_MS = 50;
 
   private final Loop loop;
-  private final int shardId;
   private final LockTable<?> table;
   private final LocalWaitGraph graph;
-  private final PathRouter pathRouter;
-  private final HotCounterMonitor hotCounters;
-  private final Map<Lock, Refresh> refreshByLock = new LinkedHashMap<>();
+  private final MessageBudget budget;
+  private final ShortcutJoiner joiner;
 
-  StalledLockMonitor(
-      Loop loop,
-      int shardId,
-      LockTable<?> table,
-      LocalWaitGraph graph,
-      PathRouter pathRouter,
-      HotCounterMonitor hotCounters) {
+  // Holds up to stalledSerial are stalled, and those up to sampledSerial will be at nextSampleMs.
+  private long stalledSerial;
+  private long sampledSerial;
+  private long nextSampleMs;
+  private long nextRefreshMs;
+  private long round;
+
+  StalledLockMonitor(Loop loop, LockTable<?> table, LocalWaitGraph graph) {
     this.loop = loop;
-    this.shardId = shardId;
     this.table = table;
     this.graph = graph;
-    this.pathRouter = pathRouter;
-    this.hotCounters = hotCounters;
-  }
-
-  /** Monitors {@code lock} until it has no waiters. */
-  void monitorLock(Lock lock) {
-    if (!refreshByLock.containsKey(lock)) {
-      scheduleRefresh(lock, List.of());
-    }
-  }
-
-  private void scheduleRefresh(Lock lock, List<Waiter> candidates) {
-    refreshByLock.put(
-        lock,
-        new Refresh(
-            lock,
-            loop.getMonotonicMs() + DetectorLimits.REFRESH_INTERVAL_MS,
-            table.getLastSerial(),
-            candidates));
+    this.budget = new MessageBudget(loop, "probekv.deadlock.shortcuts");
+    this.joiner = new ShortcutJoiner(loop, table.getEpoch(), budget);
   }
 
   void tick() {
     long nowMs = loop.getMonotonicMs();
-    while (!refreshByLock.isEmpty()) {
-      Refresh refresh = refreshByLock.values().iterator().next();
-      if (refresh.dueAtMs() > nowMs) {
-        return;
-      }
-      refreshByLock.remove(refresh.lock());
-      reorderBlockingAdds(refresh.lock());
-      if (refresh.lock().getWaiterCount() > 0) {
-        sortParallelWaiters(refresh.lock());
-        refreshLock(refresh);
-      } else {
-        hotCounters.removeCounter(refresh.lock());
-      }
+    if (nowMs >= nextSampleMs) {
+      nextSampleMs = nowMs + STALL_INTERVAL_MS;
+      stalledSerial = sampledSerial;
+      sampledSerial = table.getLastSerial();
+    }
+    if (nowMs >= nextRefreshMs) {
+      nextRefreshMs = nowMs + DetectorLimits.REFRESH_INTERVAL_MS;
+      // Shards need not agree on the round. It only has to rise, and the clock keeps it close.
+      round =
+          Math.max(
+              round + 1, loop.getWallClockMicros() / 1000 / DetectorLimits.REFRESH_INTERVAL_MS);
+      joiner.removeExpiredShortcuts();
+      sendStalledHolds();
     }
   }
 
-  /** Sends the edges to a stalled holder as shortcuts, if that holder waits. */
-  void handleReply(DetectorMessage.HolderReply reply) {
-    Lock lock = table.findLock(reply.key());
-    Hold hold = lock == null ? null : graph.findHold(lock, reply.holder());
-    if (lock == null || hold == null) {
-      return;
-    }
-    hold.getOwner().setFlag(Flag.NOTICE_ACKNOWLEDGED);
-    if (!reply.isWaiting()) {
-      hold.getOwner().clearFlag(Flag.REPORTED_WAITING);
-      return;
-    }
-    boolean isFirstReport = hold.getOwner().setFlag(Flag.REPORTED_WAITING);
-    if (!lock.hasManyAddHolders()) {
-      for (Waiter waiter : lock.listWaiters(StalledLockMonitor::mayBeOnCycle, Integer.MAX_VALUE)) {
-        if (waiter.getOwner() != hold.getOwner()) {
-          pathRouter.sendSegment(List.of(graph.createHolderEdge(waiter, hold)));
+  private void sendStalledHolds() {
+    Map<Long, List<BlockingHold>> holdsByCoordinator = new LinkedHashMap<>();
+    for (Lock lock : table.getContendedLocks()) {
+      if (!lock.isHeldSince(stalledSerial)) {
+        continue;
+      }
+      graph.listUpgradeCycles(lock).forEach(cycle -> CycleResolver.resolveCycle(loop, cycle));
+      boolean mayBeOnCycle =
+          lock.getWaiters().stream().anyMatch(next -> next.getOwner().hasFlag(Flag.BLOCKS_OTHERS));
+      LockId lockId = mayBeOnCycle ? graph.getLockId(lock) : null;
+      for (Hold hold : lock.listHolds()) {
+        if (hold.getSerial() <= stalledSerial) {
+          var stalled =
+              new Shortcut.StalledHold(
+                  hold.getOwner().getTxnId(), hold.getSerial(), hold.getMode());
+          holdsByCoordinator
+              .computeIfAbsent(stalled.txnId().incarnation(), unused -> new ArrayList<>())
+              .add(new BlockingHold(stalled, lockId));
         }
       }
-    } else if (isFirstReport) {
-      hotCounters.onHolderWaiting(lock, hold);
+    }
+    for (List<BlockingHold> holds : holdsByCoordinator.values()) {
+      var message = new DetectorMessage.BlockingHolds(round, holds);
+      loop.send(message.txnId().serverId(), message);
     }
   }
 
-  /**
-   * Takes the adds that block others out of a long and old queue, without waiting for proof of a
-   * cycle. Each holds another counter, whose adds then queue too, so such queues would sustain each
-   * other.
-   */
-  private void reorderBlockingAdds(Lock lock) {
-    if (lock.getWaiterCount() < MIN_CONVOY_LENGTH
-        || loop.getMonotonicMs() - lock.listWaiters(head -> true, 1).get(0).getQueuedAtMs()
-            < MIN_CONVOY_MS) {
-      return;
-    }
-    for (Waiter waiter :
-        lock.listWaiters(
-            next -> next.getMode() == LockMode.ADD && next.getOwner().hasFlag(Flag.BLOCKS_OTHERS),
-            Integer.MAX_VALUE)) {
-      // An earlier reorder may have ended this wait.
-      if (graph.listWaiters(waiter.getOwner().getTxnId(), waiter.getWaitId()).contains(waiter)) {
-        table.grantOutOfOrder(waiter);
-      }
-    }
-  }
-
-  private void refreshLock(Refresh refresh) {
-    Lock lock = refresh.lock();
-    List<Hold> stalledHolds = lock.listHolds();
-    stalledHolds.removeIf(hold -> hold.getSerial() > refresh.lastSerial());
-    List<Waiter> candidates =
-        lock.listWaiters(StalledLockMonitor::mayBeOnCycle, MAX_QUEUE_ORDER_WAITERS);
-    if (lock.hasManyAddHolders() && !stalledHolds.isEmpty()) {
-      stalledHolds = hotCounters.refreshCounter(lock, stalledHolds);
-    } else {
-      hotCounters.removeCounter(lock);
-    }
-    for (Hold hold : stalledHolds) {
-      if (!candidates.isEmpty() || !hold.getOwner().hasFlag(Flag.NOTICE_ACKNOWLEDGED)) {
-        TxnId holder = hold.getOwner().getTxnId();
-        loop.send(
-            holder.serverId(),
-            new DetectorMessage.HolderQuery(holder, shardId, lock.getKey(), !candidates.isEmpty()));
-      }
-    }
-    // In a queue that advances quickly, edges end before shortcuts can join them.
-    long departedCount =
-        refresh.previousCandidates().stream()
-            .filter(waiter -> !candidates.contains(waiter))
-            .count();
-    if (!stalledHolds.isEmpty() || departedCount < MAX_QUEUE_ORDER_WAITERS / 2) {
-      sendQueueOrderEdges(candidates);
-      sendDirectEdges(candidates);
-    }
-    scheduleRefresh(lock, candidates);
-  }
-
-  /**
-   * Links each waiter to the nearest earlier one with parallel waits; the others follow by
-   * transitivity.
-   */
-  private void sendQueueOrderEdges(List<Waiter> waiters) {
-    Waiter earlier = null;
+  /** Links each hold of {@code wait} to each stalled lock for which its call is queued. */
+  void addBlockingWait(long holdRound, DetectorMessage.BlockingWait wait) {
+    List<Waiter> waiters = graph.listWaiters(wait.txnId(), wait.waitId());
+    boolean isLinear =
+        Math.min(waiters.size(), wait.holds().size()) <= DetectorLimits.MAX_LINEAR_FACTOR;
     for (Waiter waiter : waiters) {
-      if (earlier != null && earlier.getOwner() != waiter.getOwner()) {
-        pathRouter.sendSegment(List.of(graph.createQueueOrderEdge(waiter, earlier)));
-      }
-      if (isQueueOrderTarget(waiter)) {
-        earlier = waiter;
+      waiter.getOwner().setFlag(Flag.BLOCKS_OTHERS);
+      if (waiter.getLock().isHeldSince(stalledSerial)
+          && (isLinear || budget.tryAcquire(wait.holds().size(), 1))) {
+        wait.holds().forEach(hold -> addStep(holdRound, hold, waiter));
       }
     }
   }
 
-  /**
-   * Sorts the waiters with parallel waits by age, so that all queues agree on their order without
-   * any message. The first is not passed, or retried victims would keep joining its blockers. One
-   * that blocks others, which a reorder may have moved, is passed only by another such. See
-   * journal/deadlock-oracle.md.
-   */
-  private void sortParallelWaiters(Lock lock) {
-    int waiterCount = lock.getWaiterCount();
-    List<Waiter> sorted = new ArrayList<>();
-    for (Waiter waiter :
-        lock.listWaiters(StalledLockMonitor::isQueueOrderTarget, MAX_SORTED_WAITERS)) {
-      int index = sorted.size();
-      while (index > 1 && mayPass(waiter.getOwner(), sorted.get(index - 1).getOwner())) {
-        index--;
-      }
-      if (index < sorted.size()) {
-        table.moveBefore(waiter, sorted.get(index));
-      }
-      if (lock.getWaiterCount() != waiterCount) {
-        // The move caused a grant, so the listed waiters may no longer be queued.
-        return;
-      }
-      sorted.add(index, waiter);
+  void addShortcuts(List<Shortcut> shortcuts) {
+    shortcuts.forEach(joiner::receiveShortcut);
+  }
+
+  private void addStep(long holdRound, BlockingHold hold, Waiter waiter) {
+    LockId source = hold.lock();
+    LockId target = graph.getLockId(waiter.getLock());
+    // The step of an upgrade would lead from its lock to itself.
+    if (source != null
+        && (source.serial() != target.serial() || source.epoch() != target.epoch())) {
+      Shortcut.Step step =
+          new Shortcut.Step(
+              hold.hold(),
+              waiter.getOwner().getAge(),
+              waiter.getWaitId(),
+              waiter.getSerial(),
+              waiter.getMode(),
+              waiter.conflictsWithHolders(),
+              target);
+      joiner.addShortcut(new Shortcut(holdRound, source, List.of(step)));
     }
-  }
-
-  /**
-   * Queues that are out of age order have many cycles, and chained edges reveal only a few in each
-   * period. So each waiter that is older than an earlier one, or blocks others, also gets a direct
-   * edge to it. Compatible waiters get none: they are granted together in any order.
-   */
-  private void sendDirectEdges(List<Waiter> waiters) {
-    List<Waiter> targets = waiters.stream().filter(StalledLockMonitor::isQueueOrderTarget).toList();
-    if (IntStream.range(1, targets.size())
-        .noneMatch(
-            i -> targets.get(i).getOwner().getAge() < targets.get(i - 1).getOwner().getAge())) {
-      return;
-    }
-    int earlierCount = 0;
-    for (Waiter waiter : waiters) {
-      LockOwner owner = waiter.getOwner();
-      // The nearest target has a chained edge.
-      for (Waiter earlier : targets.subList(0, Math.max(0, earlierCount - 1))) {
-        if (earlier.getOwner() != owner
-            && waiter.getMode().conflictsWith(earlier.getMode())
-            && (owner.hasFlag(Flag.BLOCKS_OTHERS)
-                || owner.getAge() < earlier.getOwner().getAge())) {
-          pathRouter.sendSegment(List.of(graph.createQueueOrderEdge(waiter, earlier)));
-        }
-      }
-      earlierCount += isQueueOrderTarget(waiter) ? 1 : 0;
-    }
-  }
-
-  /** The owner of an upgrade is a holder, so later waiters have an edge to it already. */
-  private static boolean isQueueOrderTarget(Waiter waiter) {
-    return waiter.getOwner().hasParallelWaits() && !waiter.isUpgrade();
-  }
-
-  private static boolean mayPass(LockOwner owner, LockOwner earlier) {
-    return owner.getAge() < earlier.getAge()
-        && (owner.hasFlag(Flag.BLOCKS_OTHERS) || !earlier.hasFlag(Flag.BLOCKS_OTHERS));
-  }
-
-  /** Returns whether any edge can point to the owner of {@code waiter}. */
-  static boolean mayBeOnCycle(Waiter waiter) {
-    return waiter.getOwner().hasFlag(Flag.BLOCKS_OTHERS) || waiter.getOwner().hasParallelWaits();
   }
 }

@@ -1,6 +1,8 @@
 package io.probekv.core.deadlock;
 
 import io.probekv.protocol.TxnId;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The detector's state for one transaction, at its coordinator. */
@@ -16,9 +18,6 @@ public class TrackedTransaction {
      */
     boolean mayBeQueued;
 
-    // What the shard has acknowledged.
-    boolean knowsBlocksOthers;
-    boolean knowsWaitsElsewhere;
     @Nullable PendingWait next;
 
     PendingWait(int waitId, @Nullable PendingWait next) {
@@ -36,8 +35,6 @@ public class TrackedTransaction {
   boolean isDetectionEnded;
   // The largest of its own age and the priorities of the probes that have reached it.
   long probePriority;
-  long nextRepeatedProbeMs;
-  long nextWaiterStatusMs;
 
   public TrackedTransaction(TxnId txnId, long age, String label) {
     this.txnId = txnId;
@@ -64,16 +61,12 @@ public class TrackedTransaction {
     return isBlocker;
   }
 
-  final boolean hasSeveralPendingWaits() {
-    return firstPendingWait != null && firstPendingWait.next != null;
-  }
-
-  final boolean mayBeQueued() {
-    PendingWait wait = firstPendingWait;
-    while (wait != null && !wait.mayBeQueued) {
-      wait = wait.next;
+  final List<PendingWait> listPendingWaits() {
+    List<PendingWait> waits = new ArrayList<>(4);
+    for (PendingWait wait = firstPendingWait; wait != null; wait = wait.next) {
+      waits.add(wait);
     }
-    return wait != null;
+    return waits;
   }
 
   final @Nullable PendingWait findPendingWait(int waitId) {
@@ -84,9 +77,7 @@ public class TrackedTransaction {
     return wait;
   }
 
-  /**
-   * Records a request. A resent one may reach a new lock table, so its acknowledgements are reset.
-   */
+  /** Records a request, which may be a resent one. */
   final void addPendingWait(int waitId, int shardId) {
     PendingWait wait = findPendingWait(waitId);
     if (wait == null) {
@@ -95,8 +86,6 @@ public class TrackedTransaction {
     }
     wait.shardId = shardId;
     wait.mayBeQueued |= !hasSentPrepares;
-    wait.knowsBlocksOthers = false;
-    wait.knowsWaitsElsewhere = false;
   }
 
   final void removePendingWait(int waitId) {

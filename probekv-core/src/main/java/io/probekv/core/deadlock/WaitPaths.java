@@ -22,16 +22,8 @@ final class WaitPaths {
     return path.get(0).waiter();
   }
 
-  static TxnId getTarget(List<WaitEdge> path) {
-    return path.get(path.size() - 1).blocker();
-  }
-
-  static boolean isHard(List<WaitEdge> path) {
-    return path.stream().allMatch(edge -> edge.kind() == WaitEdge.Kind.HARD);
-  }
-
-  static List<WaitEdge> concatenatePaths(List<WaitEdge> first, List<WaitEdge> second) {
-    List<WaitEdge> path = new ArrayList<>(first.size() + second.size());
+  static <E> List<E> concatenatePaths(List<E> first, List<E> second) {
+    List<E> path = new ArrayList<>(first.size() + second.size());
     path.addAll(first);
     path.addAll(second);
     return path;

@@ -15,16 +15,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decides, for one {@link LockTable}, which requests are granted, which wait, and who goes next.
- */
+/** Grants, queues and releases the locks of one {@link LockTable}, as its policy decides. */
 final class GrantScheduler {
-  /**
-   * Longer than a victim takes to return. It would otherwise join the holders again before they
-   * drain.
-   */
-  private static final long VICTIM_EXCLUSION_MS = 1000;
-
   private record EndedWait(Waiter waiter, AcquireResult result) {}
 
   final Map<Key, Lock> locks = new HashMap<>();
@@ -34,14 +26,16 @@ final class GrantScheduler {
   long lastSerial;
   private final Loop loop;
   private final LockTable.Listener<LockOwner> listener;
+  private final GrantPolicy policy;
   private final ArrayDeque<EndedWait> endedWaits = new ArrayDeque<>();
 
   GrantScheduler(Loop loop, LockTable.Listener<LockOwner> listener) {
     this.loop = loop;
     this.listener = listener;
+    this.policy = new GrantPolicy(loop, this);
   }
 
-  void releaseAll(LockOwner owner, @Nullable LockOwner successor) {
+  void releaseAll(LockOwner owner) {
     List<Waiter> cancelled = owner.hasWaiters() ? owner.listWaiters() : null;
     if (cancelled != null) {
       cancelled.forEach(this::removeWaiter);
@@ -49,7 +43,7 @@ final class GrantScheduler {
     Hold firstHold = owner.firstHold;
     owner.firstHold = null;
     for (Hold hold = firstHold; hold != null; hold = hold.nextOfOwner) {
-      releaseHold(hold, successor);
+      releaseHold(hold);
     }
     if (cancelled != null) {
       cancelled.forEach(waiter -> grantWaiters(waiter.lock));
@@ -59,40 +53,39 @@ final class GrantScheduler {
   void releaseLock(LockOwner owner, Key key) {
     Hold hold = owner.unlinkHold(key);
     if (hold != null) {
-      releaseHold(hold, null);
+      releaseHold(hold);
     }
   }
 
   void tick() {
     for (Lock lock :
         contendedLocks.stream()
-            .filter(next -> next.requireQueue().hasNonExclusiveWaiters() && allowsPassing(next))
+            .filter(next -> next.requireQueue().hasNonExclusiveWaiters() && policy.isConvoy(next))
             .toList()) {
-      for (Waiter waiter :
-          lock.listWaiters(next -> lock.isCompatible(next.mode, null), Integer.MAX_VALUE)) {
-        // A grant earlier in this loop ends or upgrades the same owner's other waiters.
-        if (!waiter.isUpgrade) {
-          tryEndWait(waiter);
-        }
-      }
+      policy.grantConvoy(lock);
       grantWaiters(lock);
     }
   }
 
-  private void releaseHold(Hold hold, @Nullable LockOwner successor) {
+  boolean reorderForCycle(Waiter waiter) {
+    if (waiter.isUpgrade() || !waiter.lock.isCompatible(waiter.mode, null)) {
+      return false;
+    }
+    boolean hasEnded = true;
+    if (policy.tryAdmitToGeneration(waiter)) {
+      hasEnded = tryEndWait(waiter);
+    } else {
+      endWait(waiter, AcquireResult.BYPASS_REFUSED);
+    }
+    grantWaiters(waiter.lock);
+    return hasEnded;
+  }
+
+  private void releaseHold(Hold hold) {
     Lock lock = hold.lock;
     lock.removeHold(hold);
-    if (lock.queue != null) {
-      if (lock.firstHold == null) {
-        lock.queue.recordHandover(loop.getMonotonicMicros());
-        lock.queue.promoteMostUrgentWaiter();
-      }
-      lock.queue.bypassClosedUntilMs =
-          successor == null ? Long.MIN_VALUE : loop.getMonotonicMs() + VICTIM_EXCLUSION_MS;
-    }
-    Waiter preferred = successor == null ? null : lock.findWaiter(successor);
-    if (preferred != null) {
-      lock.requireQueue().moveToFront(preferred);
+    if (lock.queue != null && lock.firstHold == null) {
+      lock.queue.recordHandover(loop.getMonotonicMicros());
     }
     grantWaiters(lock);
   }
@@ -105,7 +98,7 @@ final class GrantScheduler {
       return AcquireResult.GRANTED;
     }
     LockMode mode = hold == null ? requestedMode : LockMode.EXCLUSIVE;
-    if (hold != null || maySkipQueue(owner, lock)) {
+    if (hold != null || lock.queue == null || policy.allowsJoin(lock, owner)) {
       mode = applyEscrow(lock, mode, delta, floor);
       if (mode == null) {
         removeIfUnused(lock);
@@ -113,9 +106,6 @@ final class GrantScheduler {
       }
       if (lock.isCompatible(mode, hold)) {
         if (hold == null) {
-          if (lock.queue != null) {
-            lock.queue.bypassLimit.recordBypass(lock.firstHold, lastSerial);
-          }
           lock.addHold(owner, ++lastSerial, mode, delta, floor);
         } else {
           lock.upgradeHold(hold);
@@ -124,10 +114,12 @@ final class GrantScheduler {
         return AcquireResult.GRANTED;
       }
     }
-    Waiter waiter = new Waiter(owner, lock, waitId, ++lastSerial, loop.getMonotonicMs(), mode);
+    Waiter waiter =
+        new Waiter(owner, lock, waitId, ++lastSerial, loop.getMonotonicMs(), requestedMode);
+    waiter.mode = mode;
     waiter.delta = delta;
     waiter.floor = floor;
-    waiter.isUpgrade = hold != null;
+    waiter.priority = hold == null ? GrantPolicy.Priority.NORMAL : GrantPolicy.Priority.UPGRADE;
     enqueueWaiter(waiter);
     return AcquireResult.QUEUED;
   }
@@ -148,73 +140,36 @@ final class GrantScheduler {
     };
   }
 
-  /**
-   * The convoy rule. Holders that passed the head do not count, so the head is granted after two
-   * generations of holders even if the key is never free.
-   */
-  private boolean allowsPassing(Lock lock) {
-    WaitQueue queue = lock.requireQueue();
-    Hold oldestHold = lock.firstHold;
-    return oldestHold != null
-        && oldestHold.mode != LockMode.EXCLUSIVE
-        && oldestHold.serial <= queue.blockedSinceSerial
-        && queue.head != null
-        && !queue.head.isUpgrade
-        && queue.bypassLimit.allowsBypass(oldestHold)
-        && loop.getMonotonicMs() >= queue.bypassClosedUntilMs
-        && loop.getMonotonicMs() - queue.blockedSinceMs >= LockTable.CONVOY_DELAY_MS;
-  }
-
-  private boolean maySkipQueue(LockOwner owner, Lock lock) {
-    return lock.queue == null || (allowsPassing(lock) && lock.findWaiter(owner) == null);
-  }
-
-  /**
-   * Returns the head of the queue, after moving the earliest waiter there if it may not be passed
-   * again.
-   */
-  private @Nullable Waiter selectNextWaiter(WaitQueue queue) {
-    if (queue.head != null && exceedsBypassLimit(queue.head)) {
-      queue.moveToFront(queue.bypassLimit.getEarliest());
-    }
-    return queue.head;
+  boolean hasCounter(Lock lock) {
+    return listener.readCounter(lock.key).isPresent();
   }
 
   private void enqueueWaiter(Waiter waiter) {
     Lock lock = waiter.lock;
     if (lock.queue == null) {
-      lock.queue = new WaitQueue();
+      lock.queue = new WaitQueue(waiter.serial);
       contendedLocks.add(lock);
     }
-    WaitQueue queue = lock.queue;
-    queue.insertBehindUpgrades(waiter, waiter.isUpgrade ? queue.head : null);
-    queue.bypassLimit.addWaiter(waiter);
+    lock.queue.addWaiter(waiter);
     waiter.owner.linkWaiter(waiter);
     waitingOwners.put(waiter.owner.getTxnId(), waiter.owner);
-    queue.recordBlockedHead(loop.getMonotonicMs(), lastSerial);
+    policy.recordHead(lock);
   }
 
   private void removeWaiter(Waiter waiter) {
-    waiter.lock.requireQueue().remove(waiter);
-    waiter.lock.requireQueue().bypassLimit.removeWaiter(waiter);
+    waiter.lock.requireQueue().removeWaiter(waiter);
     LockOwner owner = waiter.owner;
     owner.unlinkWaiter(waiter);
     if (!owner.hasWaiters()) {
       waitingOwners.remove(owner.getTxnId(), owner);
-      owner.clearFlag(LockOwner.Flag.WAITS_ELSEWHERE);
     }
   }
 
-  /** Grants from the head of the queue, then reports every wait that has ended. */
-  void grantWaiters(Lock lock) {
-    WaitQueue queue = lock.queue;
-    if (queue != null) {
-      Waiter next = selectNextWaiter(queue);
-      while (next != null && tryEndWait(next)) {
-        next = selectNextWaiter(queue);
-      }
-      queue.recordBlockedHead(loop.getMonotonicMs(), lastSerial);
-      if (queue.head == null) {
+  /** Ends the waits that can end, and then reports each. */
+  private void grantWaiters(Lock lock) {
+    if (lock.queue != null) {
+      policy.grantWaiters(lock);
+      if (lock.getWaiterCount() == 0) {
         lock.queue = null;
         contendedLocks.remove(lock);
       }
@@ -229,47 +184,21 @@ final class GrantScheduler {
     }
   }
 
-  /**
-   * Returns whether only the {@link BypassLimit} or a recent victim keeps {@code waiter} from being
-   * granted.
-   */
-  private boolean exceedsBypassLimit(Waiter waiter) {
-    Lock lock = waiter.lock;
-    if (waiter.earlier == null || waiter.isUpgrade || !lock.isCompatible(waiter.mode, null)) {
-      return false;
-    }
-    WaitQueue queue = lock.requireQueue();
-    return !queue.bypassLimit.allowsWaiter(waiter)
-        || (loop.getMonotonicMs() < queue.bypassClosedUntilMs
-            && waiter.owner.getAge() > Objects.requireNonNull(queue.head).owner.getAge());
-  }
-
-  /**
-   * Ends the wait of a request that needs a reorder but may not have it, and returns whether it
-   * did.
-   */
-  boolean refuseAtBypassLimit(Waiter waiter) {
-    boolean isRefused = exceedsBypassLimit(waiter);
-    if (isRefused) {
-      endWait(waiter, AcquireResult.BYPASS_REFUSED);
-    }
-    return isRefused;
-  }
-
+  /** Grants or declines {@code waiter} if the holds allow that, and returns whether it did. */
   boolean tryEndWait(Waiter waiter) {
     Lock lock = waiter.lock;
-    LockMode mode = applyEscrow(lock, waiter.mode, waiter.delta, waiter.floor);
+    LockMode mode =
+        applyEscrow(lock, waiter.isAdd() ? LockMode.ADD : waiter.mode, waiter.delta, waiter.floor);
     if (mode == null) {
       endWait(waiter, AcquireResult.CONDITION_FAILED);
       return true;
     }
-    waiter.mode = mode;
-    Hold hold = waiter.isUpgrade ? lock.findHold(waiter.owner) : null;
-    if (!lock.isCompatible(mode, hold) || exceedsBypassLimit(waiter)) {
+    Hold hold = waiter.isUpgrade() ? lock.findHold(waiter.owner) : null;
+    if (!lock.isCompatible(mode, hold)) {
+      if (mode == LockMode.EXCLUSIVE) {
+        waiter.mode = mode;
+      }
       return false;
-    }
-    if (hold == null && waiter.earlier != null) {
-      lock.requireQueue().bypassLimit.recordBypass(lock.firstHold, lastSerial);
     }
     endWait(waiter, AcquireResult.GRANTED);
     if (hold == null) {
@@ -287,12 +216,11 @@ final class GrantScheduler {
   private void upgradeOtherWaiters(Hold hold) {
     for (Waiter other :
         hold.lock.listWaiters(next -> next.owner == hold.owner, Integer.MAX_VALUE)) {
-      other.isUpgrade = true;
+      hold.lock.requireQueue().changePriority(other, GrantPolicy.Priority.UPGRADE);
       if (hold.coversMode(other.mode)) {
         endWait(other, AcquireResult.GRANTED);
       } else {
         other.mode = LockMode.EXCLUSIVE;
-        hold.lock.requireQueue().moveToFront(other);
       }
     }
   }
@@ -304,7 +232,7 @@ final class GrantScheduler {
 
   private void reportHandover(Lock lock, LockOwner newHolder) {
     if (lock.queue != null
-        && !lock.hasManyAddHolders()
+        && !lock.hasManyHolders()
         && newHolder.setFlag(LockOwner.Flag.HANDOVER_PENDING)) {
       handoverListener.accept(newHolder);
     }

@@ -3,6 +3,8 @@ package io.probekv.core.lock;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The holders and waiters of one key. It exists only while it has either. */
 public final class Lock {
-  private static final int MAX_EAGER_ADD_HOLDERS = 8;
+  private static final int MAX_FEW_HOLDERS = 8;
 
   final Key key;
   // Holds are linked in grant order.
@@ -34,12 +36,19 @@ public final class Lock {
     return holdCount;
   }
 
-  /**
-   * Returns whether it is a hot counter. Its holders are committing and rarely wait, so the
-   * detector contacts only those that stay.
-   */
-  public boolean hasManyAddHolders() {
-    return addCount > MAX_EAGER_ADD_HOLDERS;
+  /** Returns whether it has too many holders to contact each for every waiter. */
+  public boolean hasManyHolders() {
+    return holdCount > MAX_FEW_HOLDERS;
+  }
+
+  /** Returns whether it has a hold whose serial is at most {@code serial}. */
+  public boolean isHeldSince(long serial) {
+    return firstHold != null && firstHold.serial <= serial;
+  }
+
+  /** Returns a number that identifies the lock in its table for as long as it has waiters. */
+  public long getQueueSerial() {
+    return requireQueue().serial;
   }
 
   /**
@@ -51,7 +60,7 @@ public final class Lock {
   }
 
   public int getWaiterCount() {
-    return queue == null ? 0 : queue.length;
+    return queue == null ? 0 : queue.waiters.size();
   }
 
   /** Returns a copy of the holds, in grant order. */
@@ -66,9 +75,10 @@ public final class Lock {
   /** Returns the first {@code limit} waiters that match {@code filter}, in queue order. */
   public List<Waiter> listWaiters(Predicate<Waiter> filter, int limit) {
     List<Waiter> waiters = new ArrayList<>();
-    for (Waiter waiter = getHead();
-        waiter != null && waiters.size() < limit;
-        waiter = waiter.next) {
+    for (Waiter waiter : getWaiters()) {
+      if (waiters.size() == limit) {
+        break;
+      }
       if (filter.test(waiter)) {
         waiters.add(waiter);
       }
@@ -76,8 +86,13 @@ public final class Lock {
     return waiters;
   }
 
-  @Nullable Waiter getHead() {
-    return queue == null ? null : queue.head;
+  /** Returns a view of the waiters in queue order. */
+  public Collection<Waiter> getWaiters() {
+    return queue == null ? List.of() : Collections.unmodifiableCollection(queue.waiters);
+  }
+
+  public @Nullable Waiter getHead() {
+    return queue == null ? null : queue.getHead();
   }
 
   WaitQueue requireQueue() {
@@ -120,7 +135,13 @@ public final class Lock {
   /** Returns any waiter of {@code owner}, at the same cost as {@link #findHold}. */
   @Nullable Waiter findWaiter(LockOwner owner) {
     Waiter ofOwner = owner.firstWaiter;
-    for (Waiter queued = getHead(); queued != null && ofOwner != null; queued = queued.next) {
+    if (ofOwner == null) {
+      return null;
+    }
+    for (Waiter queued : getWaiters()) {
+      if (ofOwner == null) {
+        break;
+      }
       if (queued.owner == owner) {
         return queued;
       }

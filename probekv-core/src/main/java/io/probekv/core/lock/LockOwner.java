@@ -14,16 +14,8 @@ public class LockOwner {
     HANDOVER_PENDING(1),
     /** Its coordinator was sent a blocking notice. */
     NOTICE_SENT(2),
-    /** Its coordinator is known to have received a blocking notice. */
-    NOTICE_ACKNOWLEDGED(4),
     /** It blocks another transaction, on any shard. */
-    BLOCKS_OTHERS(8),
-    /** It also waits on another shard. */
-    WAITS_ELSEWHERE(16),
-    /** Its coordinator last replied that it waits. */
-    REPORTED_WAITING(32),
-    /** It has held a hot counter that has waiters for a whole detection period. */
-    STALLS_HOT_COUNTER(64);
+    BLOCKS_OTHERS(4);
 
     private final int mask;
 
@@ -36,7 +28,7 @@ public class LockOwner {
   private final long age;
   private final String label;
   private int flags;
-  private boolean isFirstRequest;
+  boolean isFirstRequest;
   @Nullable Hold firstHold;
   @Nullable Waiter firstWaiter;
 
@@ -69,7 +61,7 @@ public class LockOwner {
     flags |= flag.mask;
     if (wasClear && flag == Flag.BLOCKS_OTHERS) {
       for (Waiter waiter = firstWaiter; waiter != null; waiter = waiter.nextOfOwner) {
-        waiter.lock.requireQueue().addBlocker(waiter);
+        waiter.lock.requireQueue().updateUrgency(waiter);
       }
     }
     return wasClear;
@@ -92,12 +84,9 @@ public class LockOwner {
    * for.
    */
   public final boolean mayBlockOthers() {
-    return !isFirstRequest || hasFlag(Flag.BLOCKS_OTHERS) || hasParallelWaits();
-  }
-
-  /** Returns whether owner checks must ask its coordinator if it waits for a lock on any shard. */
-  public final boolean needsWaitQuery() {
-    return hasFlag(Flag.STALLS_HOT_COUNTER) && !hasFlag(Flag.REPORTED_WAITING);
+    return !isFirstRequest
+        || hasFlag(Flag.BLOCKS_OTHERS)
+        || (firstWaiter != null && firstWaiter.nextOfOwner != null);
   }
 
   public final boolean hasHolds() {
@@ -106,12 +95,6 @@ public class LockOwner {
 
   public final boolean hasWaiters() {
     return firstWaiter != null;
-  }
-
-  /** Returns whether it waits for several locks, on this shard or others. */
-  public final boolean hasParallelWaits() {
-    return firstWaiter != null
-        && (firstWaiter.nextOfOwner != null || hasFlag(Flag.WAITS_ELSEWHERE));
   }
 
   /** Returns a copy of its queued requests, newest first. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The locks of one shard during one leadership. A release hands the lock directly to the next
- * waiters, in the order that {@link WaitQueue} describes.
+ * waiters, in the order that {@link GrantPolicy} describes.
  *
  * <p>Deadlock validation relies on two invariants: no serial is used twice within an epoch, and the
  * mode of a hold or waiter never falls. So a conflict that has ended never exists again.
@@ -90,14 +90,9 @@ public final class LockTable<O extends LockOwner> {
     }
   }
 
-  /**
-   * Cancels the waits of {@code owner} and releases its locks.
-   *
-   * @param successor if {@code owner} is a deadlock victim, the member that waited for it. It goes
-   *     first, or each transaction queued before it could form the same cycle again.
-   */
-  public void releaseAll(LockOwner owner, @Nullable TxnId successor) {
-    scheduler.releaseAll(owner, successor == null ? null : findWaitingOwner(successor));
+  /** Cancels the waits of {@code owner} and releases its locks. */
+  public void releaseAll(LockOwner owner) {
+    scheduler.releaseAll(owner);
   }
 
   /**
@@ -120,41 +115,11 @@ public final class LockTable<O extends LockOwner> {
   }
 
   /**
-   * Grants the queued {@code waiter} out of order if no hold conflicts; returns whether its wait
-   * ended.
+   * Ends the wait of a cycle's member that no hold conflicts with, and returns whether it did. It
+   * is granted, or refused if the head of its queue may not be passed again.
    */
-  public boolean grantOutOfOrder(Waiter waiter) {
-    boolean hasEnded = scheduler.refuseAtBypassLimit(waiter) || scheduler.tryEndWait(waiter);
-    scheduler.grantWaiters(waiter.lock);
-    return hasEnded;
-  }
-
-  /**
-   * Moves the queued {@code waiter} before an earlier one; returns whether {@code targetSerial}
-   * named one.
-   */
-  public boolean moveBefore(Waiter waiter, long targetSerial) {
-    Waiter target = waiter.previous;
-    while (target != null && target.serial != targetSerial) {
-      target = target.previous;
-    }
-    if (target == null) {
-      return false;
-    }
-    if (scheduler.refuseAtBypassLimit(waiter)) {
-      scheduler.grantWaiters(waiter.lock);
-    } else {
-      moveBefore(waiter, target);
-    }
-    return true;
-  }
-
-  /** Moves the queued {@code waiter} before {@code target}, which is earlier in the same queue. */
-  public void moveBefore(Waiter waiter, Waiter target) {
-    WaitQueue queue = waiter.lock.requireQueue();
-    queue.remove(waiter);
-    queue.insertBehindUpgrades(waiter, target);
-    scheduler.grantWaiters(waiter.lock);
+  public boolean reorderForCycle(Waiter waiter) {
+    return scheduler.reorderForCycle(waiter);
   }
 
   /** Sets the callback for an owner whose {@code HANDOVER_PENDING} flag has just been set. */

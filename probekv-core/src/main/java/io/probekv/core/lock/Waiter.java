@@ -3,24 +3,25 @@ package io.probekv.core.lock;
 import io.probekv.protocol.LockMode;
 import org.jspecify.annotations.Nullable;
 
-/** One queued request for one lock. Its mode can only rise, to {@code EXCLUSIVE}. */
+/**
+ * One queued request for one lock. Its mode can only rise, to {@code EXCLUSIVE}. An add's mode does
+ * while it waits for the outcomes of other adds; it may still be granted in {@code ADD} mode.
+ */
 public final class Waiter {
   final LockOwner owner;
   final Lock lock;
   final int waitId;
   final long serial;
   final long queuedAtMs;
-  final boolean wasQueuedExclusive;
+  final boolean isExclusiveRequest;
+  private final boolean isAddRequest;
   LockMode mode;
   // The requested add; meaningful only in ADD mode.
   long delta;
   long floor;
-  boolean isUpgrade;
-
-  @Nullable Waiter previous;
-  @Nullable Waiter next;
-  @Nullable Waiter earlier;
-  @Nullable Waiter later;
+  GrantPolicy.Priority priority = GrantPolicy.Priority.NORMAL;
+  int urgency;
+  GrantPolicy.@Nullable HeadState headState;
   @Nullable Waiter previousOfOwner;
   @Nullable Waiter nextOfOwner;
 
@@ -31,7 +32,13 @@ public final class Waiter {
     this.serial = serial;
     this.queuedAtMs = queuedAtMs;
     this.mode = mode;
-    this.wasQueuedExclusive = mode == LockMode.EXCLUSIVE;
+    this.isExclusiveRequest = mode == LockMode.EXCLUSIVE;
+    this.isAddRequest = mode == LockMode.ADD;
+  }
+
+  /** Returns whether escrow decides it. */
+  boolean isAdd() {
+    return isAddRequest && !isUpgrade();
   }
 
   public LockOwner getOwner() {
@@ -58,7 +65,12 @@ public final class Waiter {
 
   /** Returns whether the owner holds the lock already, in a weaker mode. */
   public boolean isUpgrade() {
-    return isUpgrade;
+    return priority == GrantPolicy.Priority.UPGRADE;
+  }
+
+  /** Returns whether it conflicts with the holders, rather than only waiting behind the head. */
+  public boolean conflictsWithHolders() {
+    return !lock.isCompatible(mode, null);
   }
 
   public LockMode getMode() {

@@ -1,10 +1,10 @@
 package io.probekv.protocol.peer;
 
 import io.probekv.protocol.DeadlockCycle;
-import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message of the deadlock detector. Tags 120 to 159. */
 public sealed interface DetectorMessage extends PeerMessage {
@@ -54,36 +54,33 @@ public sealed interface DetectorMessage extends PeerMessage {
   record RestartProbe(TxnId txnId) implements ToCoordinator {}
 
   /**
-   * A blocking notice from a stalled lock, answered by {@link HolderReply}.
+   * A stalled hold on {@code lock}.
    *
-   * @param startsProbe a waiter of the lock may be on a cycle, so the holder repeats its probe
+   * @param lock null if no waiter of the lock blocks another, so that it cannot be on a cycle
    */
+  record BlockingHold(Shortcut.StalledHold hold, Shortcut.@Nullable LockId lock) {}
+
+  /** One period's stalled holds on one shard, whose transactions have one coordinator. */
   @Tag(124)
-  record HolderQuery(TxnId txnId, int shardId, Key key, boolean startsProbe)
-      implements ToCoordinator {}
+  record BlockingHolds(long round, List<BlockingHold> holds) implements ToCoordinator {
+    @Override
+    public TxnId txnId() {
+      return holds.get(0).hold().txnId();
+    }
+  }
 
-  /** Acknowledges a {@link HolderQuery}. Shortcuts are sent only toward a holder that waits. */
-  @Tag(125)
-  record HolderReply(int shardId, Key key, TxnId holder, boolean isWaiting) implements ToShard {}
+  /** The call {@code waitId} of a transaction that has {@code holds} and blocks others. */
+  record BlockingWait(TxnId txnId, int waitId, List<BlockingHold> holds) {}
 
-  /**
-   * Describes a transaction in a long wait. It is repeated until {@link WaiterStatusAck} arrives.
-   */
+  /** Forwards {@link BlockingHolds} to a shard on which their transactions wait. */
   @Tag(126)
-  record WaiterStatus(
-      int shardId, TxnId waiter, int waitId, boolean blocksOthers, boolean waitsElsewhere)
-      implements ToShard {}
+  record BlockingWaits(int shardId, long round, List<BlockingWait> waits) implements ToShard {}
 
-  /** Echoes a {@link WaiterStatus} that found its wait queued. */
-  @Tag(127)
-  record WaiterStatusAck(TxnId txnId, int waitId, boolean blocksOthers, boolean waitsElsewhere)
-      implements ToCoordinator {}
-
-  /** A path segment, sent to its lower-ranked end {@code txnId}. */
+  /** Paths whose lower-ranked end is a lock of the shard. */
   @Tag(128)
-  record Shortcut(TxnId txnId, List<WaitEdge> path) implements ToCoordinator {}
+  record Shortcuts(int shardId, List<Shortcut> shortcuts) implements ToShard {}
 
-  /** Asks that the waiter of {@code edge}, which is not hard, no longer wait for its blocker. */
+  /** Asks that the waiter of {@code edge}, which is soft, join the holders. */
   @Tag(129)
   record Reorder(WaitEdge edge) implements ToShard {
     @Override

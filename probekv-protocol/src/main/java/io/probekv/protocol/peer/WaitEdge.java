@@ -1,5 +1,6 @@
 package io.probekv.protocol.peer;
 
+import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.wire.Fixed;
 
@@ -9,8 +10,7 @@ import io.probekv.protocol.wire.Fixed;
  *
  * @param serverId the server that has the lock table
  * @param epoch identifies that lock table
- * @param blockerSerial identifies the blocker's hold, or its queued request in a {@code
- *     QUEUE_ORDER} edge
+ * @param blockerSerial identifies the blocker's hold
  */
 public record WaitEdge(
     Kind kind,
@@ -28,8 +28,10 @@ public record WaitEdge(
     /** The blocker holds the lock in a conflicting mode. */
     HARD,
     /** The blocker holds the lock in a compatible mode, and blocks an earlier waiter. */
-    SOFT,
-    /** The blocker is earlier in the queue of a stalled lock, and also waits for another lock. */
-    QUEUE_ORDER
+    SOFT;
+
+    public static Kind compareModes(LockMode requested, LockMode held) {
+      return requested.conflictsWith(held) ? HARD : SOFT;
+    }
   }
 }

@@ -62,7 +62,7 @@ final class ModelCoordinator extends Component
         startNextStep();
       }
     } else if (!hasEnded) {
-      endTransaction(null);
+      endTransaction();
     }
   }
 
@@ -87,16 +87,15 @@ final class ModelCoordinator extends Component
   }
 
   @Override
-  public void abortVictim(
-      TrackedTransaction victim, int waitId, DeadlockCycle cycle, TxnId successor) {
+  public void abortVictim(TrackedTransaction victim, DeadlockCycle cycle) {
     reportedCycle = cycle;
-    endTransaction(successor);
+    endTransaction();
   }
 
   private void startNextStep() {
     List<List<Scenario.LockRequest>> steps = scenario.programs().get(index).steps();
     if (nextStepIndex == steps.size()) {
-      endTransaction(null);
+      endTransaction();
       return;
     }
     for (Scenario.LockRequest request : steps.get(nextStepIndex)) {
@@ -115,11 +114,11 @@ final class ModelCoordinator extends Component
     nextStepIndex++;
   }
 
-  private void endTransaction(@Nullable TxnId successor) {
+  private void endTransaction() {
     hasEnded = true;
     pendingKeyIndexesByWaitId.clear();
     detector.onTransactionEnded(transaction);
     contactedShardIds.forEach(
-        shardId -> sendInput(shardId, new Input.Release(transaction.getTxnId(), successor)));
+        shardId -> sendInput(shardId, new Input.Release(transaction.getTxnId())));
   }
 }

@@ -52,13 +52,13 @@ final class ModelShard extends Component
       acquireLock(acquire);
     } else if (input instanceof Input.Release release) {
       releasedCoordinatorIds.add(release.txnId().serverId());
-      releaseOwner(release.txnId().serverId(), release.successor());
+      releaseOwner(release.txnId().serverId());
     } else if (input instanceof Input.LockTimeout timeout) {
       int coordinatorId = timeout.transactionIndex() + 1;
       LockOwner owner = ownersByCoordinatorId.get(coordinatorId);
       if (owner != null && owner.hasWaiters()) {
         sendInput(coordinatorId, new Input.Rejected(owner.listWaiters().get(0).getWaitId()));
-        releaseOwner(coordinatorId, null);
+        releaseOwner(coordinatorId);
       }
     } else if (input == Input.Signal.TIMER) {
       detector.tick();
@@ -97,7 +97,7 @@ final class ModelShard extends Component
     int coordinatorId = acquire.txnId().serverId();
     if (releasedCoordinatorIds.contains(coordinatorId)) {
       // The release overtook this request. In production a later owner check frees the lock.
-      sendInput(getServerId(), new Input.Release(acquire.txnId(), null));
+      sendInput(getServerId(), new Input.Release(acquire.txnId()));
     }
     LockOwner owner =
         ownersByCoordinatorId.computeIfAbsent(
@@ -121,10 +121,10 @@ final class ModelShard extends Component
         owner.getTxnId().serverId(), new Input.Granted(waitId, detector.takeBlockingNotice(owner)));
   }
 
-  private void releaseOwner(int coordinatorId, @Nullable TxnId successor) {
+  private void releaseOwner(int coordinatorId) {
     LockOwner owner = ownersByCoordinatorId.remove(coordinatorId);
     if (owner != null) {
-      table.releaseAll(owner, successor);
+      table.releaseAll(owner);
     }
   }
 }

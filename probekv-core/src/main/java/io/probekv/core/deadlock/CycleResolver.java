@@ -1,0 +1,29 @@
+package io.probekv.core.deadlock;
+
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.WaitEdge;
+import java.util.Collections;
+import java.util.List;
+
+/** Sends a cycle that a shard has found to the server that can break it. */
+final class CycleResolver {
+  private CycleResolver() {}
+
+  /**
+   * Asks that the youngest waiter with a soft edge be granted. If every edge is hard, it nominates
+   * the youngest member.
+   */
+  static void resolveCycle(Loop loop, List<WaitEdge> cycle) {
+    List<WaitEdge> softEdges =
+        cycle.stream().filter(edge -> edge.kind() == WaitEdge.Kind.SOFT).toList();
+    if (softEdges.isEmpty()) {
+      TxnId victim = Collections.max(cycle, WaitPaths.BY_WAITER_AGE).waiter();
+      loop.send(victim.serverId(), new DetectorMessage.Nomination(victim, cycle));
+    } else {
+      WaitEdge edge = Collections.max(softEdges, WaitPaths.BY_WAITER_AGE);
+      loop.send(edge.serverId(), new DetectorMessage.Reorder(edge));
+    }
+  }
+}

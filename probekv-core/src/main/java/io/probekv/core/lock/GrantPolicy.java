@@ -1,0 +1,197 @@
+package io.probekv.core.lock;
+
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.LockMode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+
+/**
+ * Every rule that decides which request for a contended lock goes next. A queue has its upgrades
+ * first and is otherwise sorted by age, so all queues agree on their order. Four rules pass its
+ * head: blockers first, convoys, floor batches and cycles. journal/grant-order.md has their gains.
+ *
+ * <p>No request starves: finitely many transactions are older, and each rule passes one head a
+ * bounded number of times.
+ */
+final class GrantPolicy {
+  /** The part of the order that precedes age. */
+  enum Priority {
+    UPGRADE,
+    /** A debit that only the outcome of the current floor batch can decide. */
+    UNDECIDED_DEBIT,
+    NORMAL
+  }
+
+  /** How far a waiter has been passed since it first became the head. */
+  static final class HeadState {
+    private final long sinceMs;
+    private final long sinceSerial;
+    private int handoverCount;
+
+    /** The last serial of the second generation of holders, or 0 until a cycle has needed it. */
+    private long secondGenerationSerial;
+
+    private HeadState(long sinceMs, long sinceSerial) {
+      this.sinceMs = sinceMs;
+      this.sinceSerial = sinceSerial;
+    }
+  }
+
+  static final Comparator<Waiter> QUEUE_ORDER = GrantPolicy::compareWaiters;
+  static final Comparator<Waiter> URGENCY_ORDER =
+      Comparator.comparingInt((Waiter waiter) -> -waiter.urgency).thenComparing(QUEUE_ORDER);
+  private static final int MAX_PASSING_HANDOVERS = 8;
+  private static final int BLOCKER_URGENCY = 1 << 30;
+
+  private final Loop loop;
+  private final GrantScheduler scheduler;
+
+  GrantPolicy(Loop loop, GrantScheduler scheduler) {
+    this.loop = loop;
+    this.scheduler = scheduler;
+  }
+
+  private static int compareWaiters(Waiter first, Waiter second) {
+    int order = first.priority.compareTo(second.priority);
+    if (order == 0) {
+      order = compareAges(first.owner, second.owner);
+    }
+    return order != 0 ? order : Long.compare(first.serial, second.serial);
+  }
+
+  /**
+   * Returns a positive number for a request whose transaction holds locks. It is largest if those
+   * have waiters, and then rises with {@code waitId}, which counts the requests so far.
+   */
+  static int computeUrgency(Waiter waiter) {
+    if (waiter.owner.isFirstRequest) {
+      return 0;
+    }
+    return Math.min(waiter.waitId, BLOCKER_URGENCY - 1)
+        + (waiter.owner.hasFlag(LockOwner.Flag.BLOCKS_OTHERS) ? BLOCKER_URGENCY : 0);
+  }
+
+  private static int compareAges(LockOwner first, LockOwner second) {
+    int order = Long.compare(first.getAge(), second.getAge());
+    return order != 0 ? order : first.getTxnId().compareTo(second.getTxnId());
+  }
+
+  /** Returns whether a new request of {@code owner} may join the holders without being queued. */
+  boolean allowsJoin(Lock lock, LockOwner owner) {
+    Waiter head = Objects.requireNonNull(lock.getHead());
+    return ((head.priority == Priority.NORMAL && compareAges(owner, head.owner) < 0)
+            || isConvoy(lock))
+        && lock.findWaiter(owner) == null;
+  }
+
+  /** Ends the waits that can end now. */
+  void grantWaiters(Lock lock) {
+    if (lock.firstHold == null) {
+      handOverLock(lock);
+    }
+    Waiter head = lock.getHead();
+    // An undecided add waits for a free lock. A debit for each credit that commits would keep the
+    // lock from ever being free, and then no debit could be declined.
+    while (head != null
+        && (head.isUpgrade() || lock.isCompatible(head.mode, null))
+        && scheduler.tryEndWait(head)) {
+      head = lock.getHead();
+    }
+    recordHead(lock);
+  }
+
+  void recordHead(Lock lock) {
+    Waiter head = lock.getHead();
+    if (head != null && head.headState == null) {
+      head.headState = new HeadState(loop.getMonotonicMs(), scheduler.lastSerial);
+    }
+  }
+
+  /** Blockers first: the waiter whose grant lets other transactions proceed gets a free lock. */
+  private void handOverLock(Lock lock) {
+    recordHead(lock);
+    Waiter head = lock.getHead();
+    if (head == null) {
+      return;
+    }
+    NavigableSet<Waiter> urgentWaiters = lock.requireQueue().urgentWaiters;
+    if (!urgentWaiters.isEmpty()
+        && urgentWaiters.first().urgency > head.urgency
+        && getState(head).handoverCount++ < MAX_PASSING_HANDOVERS) {
+      scheduler.tryEndWait(urgentWaiters.first());
+    } else if (head.isAdd() && scheduler.hasCounter(lock)) {
+      grantFloorBatch(lock, head);
+    }
+  }
+
+  /**
+   * Floor batches: the adds at the front of a free lock's queue are decided together. If its debits
+   * exceed the balance, the credits wait once more, so that the excess fails with the next batch.
+   */
+  private void grantFloorBatch(Lock lock, Waiter head) {
+    boolean haveCreditsWaited = head.priority == Priority.UNDECIDED_DEBIT;
+    List<Waiter> credits = new ArrayList<>();
+    List<Waiter> undecided = new ArrayList<>();
+    for (Waiter add : lock.requireQueue().waiters.stream().takeWhile(Waiter::isAdd).toList()) {
+      if (add.delta >= 0) {
+        credits.add(add);
+      } else if (add.isAdd() && !scheduler.tryEndWait(add)) {
+        undecided.add(add);
+      }
+    }
+    if (undecided.isEmpty() || haveCreditsWaited) {
+      credits.stream().filter(Waiter::isAdd).forEach(scheduler::tryEndWait);
+    } else {
+      undecided.stream()
+          .filter(Waiter::isAdd)
+          .forEach(debit -> lock.requireQueue().changePriority(debit, Priority.UNDECIDED_DEBIT));
+    }
+  }
+
+  /** Convoys: compatible requests pass a head that waits for a stalled holder anyway. */
+  boolean isConvoy(Lock lock) {
+    Waiter head = lock.getHead();
+    Hold oldestHold = lock.firstHold;
+    return head != null
+        && !head.isUpgrade()
+        && oldestHold != null
+        && oldestHold.mode != LockMode.EXCLUSIVE
+        && oldestHold.serial <= getState(head).sinceSerial
+        && loop.getMonotonicMs() - getState(head).sinceMs >= LockTable.CONVOY_DELAY_MS;
+  }
+
+  void grantConvoy(Lock lock) {
+    for (Waiter waiter :
+        lock.listWaiters(next -> lock.isCompatible(next.mode, null), Integer.MAX_VALUE)) {
+      // A grant earlier in this loop ends or upgrades the same owner's other waiters.
+      if (!waiter.isUpgrade()) {
+        scheduler.tryEndWait(waiter);
+      }
+    }
+  }
+
+  /**
+   * Cycles: a waiter that is compatible with the holders may join them to leave a cycle, while a
+   * holder of the head's first or second generation remains.
+   */
+  boolean tryAdmitToGeneration(Waiter waiter) {
+    Waiter head = Objects.requireNonNull(waiter.lock.getHead());
+    Hold oldestHold = Objects.requireNonNull(waiter.lock.firstHold);
+    if (oldestHold.owner == head.owner) {
+      oldestHold = Objects.requireNonNull(oldestHold.next);
+    }
+    HeadState state = getState(head);
+    if (oldestHold.serial > state.sinceSerial && state.secondGenerationSerial == 0) {
+      state.secondGenerationSerial = scheduler.lastSerial;
+    }
+    return oldestHold.serial <= Math.max(state.sinceSerial, state.secondGenerationSerial)
+        || compareAges(waiter.owner, head.owner) <= 0;
+  }
+
+  private static HeadState getState(Waiter head) {
+    return Objects.requireNonNull(head.headState, "headState is null: the waiter is not the head");
+  }
+}
