@@ -312,7 +312,7 @@ final class LockService
     }
     admission.releasePermit(transaction.getTxnId());
     leadership.expiry.releaseKeys(transaction.getTxnId());
-    table.releaseAll(transaction, successor);
+    table.releaseAll(transaction);
     if (transaction.blockedReads != null) {
       transaction.blockedReads.forEach(SnapshotReader.BlockedRead::onWriterReleased);
     }

@@ -4,7 +4,6 @@ import io.probekv.core.runtime.Interval;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,10 +49,7 @@ final class OwnerMonitor {
         expired.add(transaction);
         continue;
       }
-      if (!restored
-          && transaction.prepare != null
-          && transaction.unansweredCheckCount == 1
-          && !transaction.needsWaitQuery()) {
+      if (!restored && transaction.prepare != null && transaction.unansweredCheckCount == 1) {
         // Under load, a hot shard has a decision pending from every coordinator, and few are lost.
         continue;
       }
@@ -76,12 +72,7 @@ final class OwnerMonitor {
   }
 
   private static int[] listWaitIds(ShardTransaction transaction) {
-    IntArrayList waitIds = new IntArrayList(transaction.waits.size() + 1);
-    transaction.waits.forEach(wait -> waitIds.add(wait.call.waitId()));
-    if (transaction.needsWaitQuery()) {
-      waitIds.add(CoordinatorMessage.OwnerStatus.WAIT_QUERY_ID);
-    }
-    return waitIds.toIntArray();
+    return transaction.waits.stream().mapToInt(wait -> wait.call.waitId()).toArray();
   }
 
   private int getCheckLimit(ShardTransaction transaction, boolean restored) {

@@ -144,11 +144,7 @@ public final class Coordinator {
       } else {
         active.add(owner.txnId());
         for (int waitId : owner.queuedWaitIds()) {
-          if (waitId == CoordinatorMessage.OwnerStatus.WAIT_QUERY_ID) {
-            detector.answerWaitQuery(transaction, senderId, check.shardId());
-          } else {
-            transaction.recordQueuedCall(senderId, waitId);
-          }
+          transaction.recordQueuedCall(senderId, waitId);
         }
       }
     }
@@ -194,10 +190,9 @@ public final class Coordinator {
     }
 
     @Override
-    public void abortVictim(Transaction victim, int waitId, DeadlockCycle cycle, TxnId successor) {
+    public void abortVictim(Transaction victim, DeadlockCycle cycle) {
       victim.abort(
-          new Reply.Failure(ErrorCode.DEADLOCK, cycle.toString(), victim.getAge(), cycle),
-          successor);
+          new Reply.Failure(ErrorCode.DEADLOCK, cycle.toString(), victim.getAge(), cycle), null);
     }
   }
 }

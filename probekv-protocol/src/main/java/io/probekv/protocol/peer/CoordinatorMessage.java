@@ -139,14 +139,7 @@ public sealed interface CoordinatorMessage extends PeerMessage {
   }
 
   /** A transaction that has state on a shard, and its calls that are queued for locks there. */
-  record OwnerStatus(TxnId txnId, int[] queuedWaitIds) {
-    /**
-     * The id of no call. In {@code queuedWaitIds} it reports that the transaction blocks a hot
-     * counter. If the transaction waits for a lock, its coordinator sends a {@link
-     * DetectorMessage.WaiterStatus} with this id.
-     */
-    public static final int WAIT_QUERY_ID = 0;
-  }
+  record OwnerStatus(TxnId txnId, int[] queuedWaitIds) {}
 
   /** Asks which of {@code owners} are still active. */
   @Tag(87)

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
  * Stripes and merges the counters of a history at random, and gives coordinators wrong hints. The
  * history checker knows nothing of stripes, so it requires the behaviour of plain keys.
  */
-final class StripeChurn {
+public final class StripeChurn {
   /** Stripes a counter at its first adds, and merges it after a few reads. */
   static final StripeSettings EAGER_SETTINGS = new StripeSettings(200, 0, 0, 8, 2000, 100, 2);
 
@@ -30,7 +30,7 @@ final class StripeChurn {
   private final long maxIntervalMs;
   private boolean stopped;
 
-  StripeChurn(SimCluster cluster) {
+  public StripeChurn(SimCluster cluster) {
     this.cluster = cluster;
     simulator = cluster.getSimulator();
     maxIntervalMs = simulator.drawElement(List.of(20, 100, 500));
@@ -43,7 +43,7 @@ final class StripeChurn {
     return Math.floorMod(seed, 16) >= 8;
   }
 
-  void stop() {
+  public void stop() {
     stopped = true;
   }
 
