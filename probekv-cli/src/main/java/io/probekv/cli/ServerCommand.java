@@ -9,8 +9,10 @@ import io.probekv.core.txn.TxnSettings;
 import io.probekv.server.Server;
 import io.probekv.server.ServerSettings;
 import io.probekv.server.loop.FatalErrors;
+import io.probekv.server.storage.StorageSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +69,17 @@ final class ServerCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       description = "Members through which an empty server joins.")
   List<String> seeds = new ArrayList<>();
+
+  @Option(
+      names = "--new-zone",
+      description = "Allow joining a cluster of three or more zones with another zone.")
+  boolean allowsNewZone;
+
+  @Option(
+      names = "--sync-counter-dir",
+      paramLabel = "DIR",
+      description = "A tmpfs directory that outlives the process; by default /dev/shm.")
+  @Nullable Path syncCounterDirectory;
 
   @Option(
       names = "--tls-dir",
@@ -171,7 +184,7 @@ final class ServerCommand implements Callable<Integer> {
     return 0;
   }
 
-  private ServerSettings createSettings() {
+  private ServerSettings createSettings() throws IOException {
     if (zone == null || !zone.matches("[A-Za-z0-9_.-]{1,64}")) {
       throw new IllegalArgumentException(
           "--zone '" + zone + "' must be 1 to 64 letters, digits, '_', '.' or '-'");
@@ -189,12 +202,27 @@ final class ServerCommand implements Callable<Integer> {
         resolveListenAddress(),
         advertisedAddress,
         seedAddresses,
+        allowsNewZone,
         tlsDirectory,
         loopCount,
         (long) storageMemoryMb << 20,
+        resolveSyncCounterDirectory(),
         createNodeSettings(),
         zoneRttMs,
         blockedPeersFile);
+  }
+
+  /** A counter on a disk could return to an earlier value together with the data directory. */
+  private Path resolveSyncCounterDirectory() throws IOException {
+    if (syncCounterDirectory == null) {
+      return StorageSettings.DEFAULT_SYNC_COUNTER_DIRECTORY;
+    }
+    if (!Files.isDirectory(syncCounterDirectory)
+        || !List.of("tmpfs", "ramfs").contains(Files.getFileStore(syncCounterDirectory).type())) {
+      throw new IllegalArgumentException(
+          "--sync-counter-dir " + syncCounterDirectory + " must be an existing directory on tmpfs");
+    }
+    return syncCounterDirectory;
   }
 
   private InetSocketAddress resolveListenAddress() {

@@ -1,17 +1,16 @@
 package io.probekv.cli;
 
 import io.probekv.client.ClientOptions;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
 import io.probekv.client.ServerConnection;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Printable;
-import io.probekv.protocol.client.ClusterReply;
-import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,15 +33,18 @@ public record ServerReplies<R extends Reply>(
   }
 
   /**
-   * Learns the members from the first of {@code addresses} that answers, and asks them in parallel.
+   * Learns the members from {@code addresses}, and asks them in parallel. Another cluster's server
+   * at a member's address refuses.
    */
   public static <R extends Reply> ServerReplies<R> queryServers(
       List<String> addresses, ClientOptions options, Request request, Class<R> replyType)
       throws IOException {
     ClusterMap map = fetchMap(addresses, options);
+    ClientOptions pinnedOptions =
+        options.withClusterId(ClusterMap.formatClusterId(map.clusterId()));
     Map<Integer, CompletableFuture<Reply>> pending = new TreeMap<>();
     for (ServerInfo server : map.servers()) {
-      pending.put(server.id(), sendRequest(server.address(), options, request));
+      pending.put(server.id(), sendRequest(server.address(), pinnedOptions, request));
     }
     ServerReplies<R> result = new ServerReplies<>(map, new TreeMap<>(), new TreeMap<>());
     pending.forEach(
@@ -69,15 +71,11 @@ public record ServerReplies<R extends Reply>(
 
   private static ClusterMap fetchMap(List<String> addresses, ClientOptions options)
       throws IOException {
-    List<String> errors = new ArrayList<>();
-    for (String address : addresses) {
-      Reply reply = sendRequest(address, options, new ClusterRequest.GetMap()).join();
-      if (reply instanceof ClusterReply.CurrentMap current) {
-        return current.map();
-      }
-      errors.add(address + ": " + describeError(reply));
+    try (ProbeKvClient client = ProbeKvClient.connect(String.join(",", addresses), options)) {
+      return client.getClusterMap();
+    } catch (ProbeKvException e) {
+      throw new IOException(e.getMessage(), e);
     }
-    throw new IOException(String.join("; ", errors));
   }
 
   private static CompletableFuture<Reply> sendRequest(

@@ -13,6 +13,7 @@ import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.server.bootstrap.Assignment;
 import io.probekv.server.bootstrap.Bootstrapper;
+import io.probekv.server.bootstrap.JoinSettings;
 import io.probekv.server.http.HttpEndpoints;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.loop.ServerLoop;
@@ -96,10 +97,12 @@ public final class Server {
     bootstrapper =
         new Bootstrapper(
             directory,
-            settings.zone(),
-            settings.advertisedAddress(),
-            settings.seeds(),
-            dialOptions);
+            new JoinSettings(
+                settings.zone(),
+                settings.advertisedAddress(),
+                settings.seeds(),
+                settings.allowsNewZone(),
+                dialOptions));
     loops =
         ServerLoop.startLoops(settings.loopCount(), monitor.getMeters()).stream()
             .map(loop -> new LoopContext(loop, authenticator, this::handleAdminRequest))
@@ -129,6 +132,9 @@ public final class Server {
         loops.size(),
         settings.tlsDirectory() == null ? "without" : "with");
 
+    if (!settings.advertisesListenAddress()) {
+      bootstrapper.checkAdvertisedAddress();
+    }
     Assignment assignment = bootstrapper.awaitMembership();
 
     monitor.markUnready("reading the data directory");
@@ -136,7 +142,8 @@ public final class Server {
         ServerStorage.open(
             directory,
             loops.size(),
-            StorageSettings.forMemory(settings.storageMemoryBytes()),
+            StorageSettings.forMemory(settings.storageMemoryBytes())
+                .withSyncCounterDirectory(settings.syncCounterDirectory()),
             monitor.getMeters(),
             FatalErrors::haltProcess);
     startNodes(assignment, openedStorage);

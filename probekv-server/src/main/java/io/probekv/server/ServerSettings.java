@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listenAddress for peers and Java clients; RESP and HTTP use the next two ports
  * @param advertisedAddress the {@code host:port} at which others reach {@code listenAddress}
+ * @param allowsNewZone whether the server may join with a zone that the cluster does not have
  * @param tlsDirectory the server's credential, or null for no TLS and no authentication
  * @param storageMemoryBytes the memory outside the Java heap for RocksDB
+ * @param syncCounterDirectory a memory-backed directory
  * @param zoneRttMs an artificial round-trip time between zones, for tests and benchmarks
  * @param blockedPeersFile lists servers to which messages are dropped, for tests; or null
  */
@@ -22,12 +24,18 @@ public record ServerSettings(
     InetSocketAddress listenAddress,
     String advertisedAddress,
     List<String> seeds,
+    boolean allowsNewZone,
     @Nullable Path tlsDirectory,
     int loopCount,
     long storageMemoryBytes,
+    Path syncCounterDirectory,
     NodeSettings node,
     double zoneRttMs,
     @Nullable Path blockedPeersFile) {
+  boolean advertisesListenAddress() {
+    return advertisedAddress.equals(listenAddress.getHostString() + ":" + listenAddress.getPort());
+  }
+
   InetSocketAddress getRespAddress() {
     return new InetSocketAddress(listenAddress.getAddress(), listenAddress.getPort() + 1);
   }

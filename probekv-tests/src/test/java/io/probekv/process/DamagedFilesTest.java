@@ -17,6 +17,7 @@ import io.probekv.core.storage.StoreView;
 import io.probekv.core.storage.log.LogSettings;
 import io.probekv.protocol.Key;
 import io.probekv.server.bootstrap.Bootstrapper;
+import io.probekv.server.bootstrap.JoinSettings;
 import io.probekv.server.storage.DataDirectory;
 import io.probekv.server.storage.ServerIdentity;
 import io.probekv.server.storage.ServerStorage;
@@ -237,10 +238,12 @@ final class DamagedFilesTest {
         Bootstrapper bootstrapper =
             new Bootstrapper(
                 directory,
-                server.zone(),
-                server.address(),
-                List.of(cluster.getServer(2).address()),
-                ClientOptions.DEFAULT)) {
+                new JoinSettings(
+                    server.zone(),
+                    server.address(),
+                    List.of(cluster.getServer(2).address()),
+                    false,
+                    ClientOptions.DEFAULT))) {
       assertThat(bootstrapper.awaitMembership().isBootstrapping()).isFalse();
       try (ServerStorage storage =
               ServerStorage.open(

@@ -77,7 +77,9 @@ public final class AcceptLossCommand implements Callable<Integer> {
     for (ClusterReport.ServerRow server : report.servers()) {
       if (server.up()
           && stopped.stream().anyMatch(shard -> shard.replicas().contains(server.id()))) {
-        new AdminClient(List.of(server.address()), connect.createClientOptions())
+        new AdminClient(
+                List.of(server.address()),
+                connect.createClientOptions().withClusterId(report.clusterId()))
             .callServer(new ClusterRequest.AcceptLoss(shardIds), ClusterReply.Resumed.class)
             .groupIds()
             .forEach(remainingIds::remove);

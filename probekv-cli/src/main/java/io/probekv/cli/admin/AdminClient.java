@@ -2,6 +2,7 @@ package io.probekv.cli.admin;
 
 import io.probekv.cli.ConnectOptions;
 import io.probekv.client.ClientOptions;
+import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
 import io.probekv.client.ServerConnection;
 import io.probekv.protocol.ErrorCode;
@@ -33,8 +34,17 @@ final class AdminClient {
     this.options = options;
   }
 
+  /** Uses only the cluster on which the listed servers agree. */
   AdminClient(ConnectOptions connect) {
-    this(connect.getAddresses(), connect.createClientOptions());
+    this(
+        connect.getAddresses(),
+        connect.createClientOptions().withClusterId(discoverClusterId(connect)));
+  }
+
+  private static String discoverClusterId(ConnectOptions connect) {
+    try (ProbeKvClient client = connect.connectClient()) {
+      return ClusterMap.formatClusterId(client.getClusterMap().clusterId());
+    }
   }
 
   <R extends Reply> R callServer(ClusterRequest request, Class<R> replyType) {

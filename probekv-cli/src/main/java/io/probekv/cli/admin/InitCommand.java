@@ -7,7 +7,10 @@ import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.server.bootstrap.ClusterInitializer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,7 +50,10 @@ public final class InitCommand implements Callable<Integer> {
             shardCount == null ? 0 : shardCount,
             Duration.ofSeconds(timeoutSeconds),
             connect.createClientOptions());
-    long zoneCount = map.servers().stream().map(ServerInfo::zone).distinct().count();
+    Map<String, Long> countsByZone =
+        map.servers().stream()
+            .collect(Collectors.groupingBy(ServerInfo::zone, TreeMap::new, Collectors.counting()));
+    int zoneCount = countsByZone.size();
     System.out.printf(
         "Cluster %s was initialized with %d servers, %d zones and %d shards.%n",
         ClusterMap.formatClusterId(map.clusterId()),
@@ -57,6 +63,10 @@ public final class InitCommand implements Callable<Integer> {
     if (zoneCount < ClusterMap.REPLICATION_FACTOR) {
       System.out.println(
           "With fewer than 3 zones, the loss of one zone can make shards unavailable.");
+    } else if (zoneCount > ClusterMap.REPLICATION_FACTOR) {
+      System.out.println(
+          "A shard uses only 3 zones. Check the servers in each zone for a mistyped --zone: "
+              + countsByZone);
     }
     return 0;
   }

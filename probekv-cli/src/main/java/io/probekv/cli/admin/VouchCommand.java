@@ -38,7 +38,11 @@ public final class VouchCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--server " + serverId + " is not a member");
     }
     ClusterReply.Resumed reply =
-        new AdminClient(List.of(server.address()), connect.createClientOptions())
+        new AdminClient(
+                List.of(server.address()),
+                connect
+                    .createClientOptions()
+                    .withClusterId(ClusterMap.formatClusterId(map.clusterId())))
             .callServer(new ClusterRequest.Vouch(serverId), ClusterReply.Resumed.class);
     if (!reply.groupIds().isEmpty()) {
       System.out.println("Server " + serverId + " resumed the groups " + reply.groupIds() + ".");

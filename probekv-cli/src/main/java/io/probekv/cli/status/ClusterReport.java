@@ -11,10 +11,15 @@ import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
 /** The health of a cluster, derived from its servers' statuses. Shard 0 is the placement group. */
@@ -25,6 +30,10 @@ public record ClusterReport(
     List<ShardHealth> shards,
     List<HotKeyRow> hotKeys) {
   private static final int HOT_KEY_COUNT = 10;
+  private static final int MAX_QUERY_COUNT = 3;
+
+  /** Most leadership transfers and elections end within this time. */
+  private static final long QUERY_INTERVAL_MS = 300;
 
   /**
    * One server. {@code problem} is empty if it is healthy. {@code warning} does not affect the
@@ -48,12 +57,61 @@ public record ClusterReport(
 
   public static ClusterReport fetchReport(List<String> addresses, ClientOptions options)
       throws IOException {
+    ClusterReport report = queryServers(addresses, options);
+    for (int queryCount = 1;
+        queryCount < MAX_QUERY_COUNT && report.mayShowLeaderChange();
+        queryCount++) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(QUERY_INTERVAL_MS));
+      report = queryServers(addresses, options).keepHealthyShards(report);
+    }
+    return report;
+  }
+
+  private static ClusterReport queryServers(List<String> addresses, ClientOptions options)
+      throws IOException {
     return fromReplies(
         ServerReplies.queryServers(
             addresses, options, new InspectRequest.GetStatus(), InspectReply.Status.class));
   }
 
-  static ClusterReport fromReplies(ServerReplies<InspectReply.Status> result) {
+  /** Returns whether a shard has no leader, or is degraded although its servers are healthy. */
+  boolean mayShowLeaderChange() {
+    Set<Integer> failedIds =
+        servers.stream()
+            .filter(server -> !server.problem().isEmpty())
+            .map(ServerRow::id)
+            .collect(Collectors.toSet());
+    return shards.stream()
+        .anyMatch(
+            shard ->
+                shard.state() == ShardHealth.State.UNAVAILABLE
+                    || (shard.state() == ShardHealth.State.DEGRADED
+                        && Collections.disjoint(shard.replicas(), failedIds)));
+  }
+
+  /**
+   * Keeps the shards that were healthy in {@code earlier}, because a large cluster always has some
+   * leadership in transfer.
+   */
+  ClusterReport keepHealthyShards(ClusterReport earlier) {
+    Map<Integer, ShardHealth> healthyById =
+        earlier.shards.stream()
+            .filter(ShardHealth::isHealthy)
+            .collect(Collectors.toMap(ShardHealth::id, shard -> shard));
+    List<ShardHealth> merged =
+        shards.stream()
+            .map(shard -> shard.isHealthy() ? shard : healthyById.getOrDefault(shard.id(), shard))
+            .toList();
+    return new ClusterReport(clusterId, isHealthy(servers, merged), servers, merged, hotKeys);
+  }
+
+  private static boolean isHealthy(List<ServerRow> servers, List<ShardHealth> shards) {
+    return servers.stream().allMatch(server -> server.problem().isEmpty())
+        && shards.stream().allMatch(ShardHealth::isHealthy);
+  }
+
+  static ClusterReport fromReplies(ServerReplies<InspectReply.Status> allReplies) {
+    ServerReplies<InspectReply.Status> result = rejectOtherServers(allReplies);
     List<InspectReply.Replica> replicas =
         result.replies().values().stream().flatMap(status -> status.replicas().stream()).toList();
     Map<Integer, List<InspectReply.Replica>> replicasByGroup =
@@ -68,15 +126,31 @@ public record ClusterReport(
                     ShardHealth.diagnoseGroup(
                         group, replicasByGroup.getOrDefault(group.id(), List.of()), causesByServer))
             .toList();
-    boolean healthy =
-        servers.stream().allMatch(server -> server.problem().isEmpty())
-            && shards.stream().allMatch(shard -> shard.state() == ShardHealth.State.HEALTHY);
+
     return new ClusterReport(
         ClusterMap.formatClusterId(result.map().clusterId()),
-        healthy,
+        isHealthy(servers, shards),
         servers,
         shards,
         findHotKeys(replicas));
+  }
+
+  /** Turns the reply of a member that runs at another member's address into an error. */
+  private static ServerReplies<InspectReply.Status> rejectOtherServers(
+      ServerReplies<InspectReply.Status> result) {
+    Map<Integer, InspectReply.Status> replies = new TreeMap<>();
+    Map<Integer, String> errors = new TreeMap<>(result.errors());
+    result
+        .replies()
+        .forEach(
+            (serverId, status) -> {
+              if (status.serverId() == serverId) {
+                replies.put(serverId, status);
+              } else {
+                errors.put(serverId, "server " + status.serverId() + " answers at this address");
+              }
+            });
+    return new ServerReplies<>(result.map(), replies, errors);
   }
 
   private static Map<Integer, String> diagnoseServers(ServerReplies<InspectReply.Status> result) {

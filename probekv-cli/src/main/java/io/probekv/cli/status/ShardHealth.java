@@ -34,6 +34,10 @@ public record ShardHealth(
     UNAVAILABLE
   }
 
+  boolean isHealthy() {
+    return state == State.HEALTHY;
+  }
+
   public String formatName() {
     return id == ClusterMap.PLACEMENT_GROUP_ID
         ? "placement group"

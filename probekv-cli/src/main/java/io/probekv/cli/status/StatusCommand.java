@@ -28,6 +28,11 @@ public final class StatusCommand implements Callable<Integer> {
   @Option(names = "--check", description = "Exit with code 1 unless the cluster is healthy.")
   boolean checksHealth;
 
+  @Option(
+      names = "--check-shards",
+      description = "Exit with code 1 unless every shard is healthy, whatever servers are down.")
+  boolean checksShards;
+
   @Override
   public Integer call() throws IOException {
     ClusterReport report =
@@ -39,7 +44,8 @@ public final class StatusCommand implements Callable<Integer> {
       printShards(report);
       printHotKeys(report);
     }
-    return checksHealth && !report.healthy() ? 1 : 0;
+    boolean areShardsHealthy = report.shards().stream().allMatch(ShardHealth::isHealthy);
+    return (checksHealth && !report.healthy()) || (checksShards && !areShardsHealthy) ? 1 : 0;
   }
 
   private static void printServers(ClusterReport report) {
@@ -80,9 +86,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   private void printShards(ClusterReport report) {
     List<ShardHealth> shards =
-        report.shards().stream()
-            .filter(shard -> listsAllShards || shard.state() != ShardHealth.State.HEALTHY)
-            .toList();
+        report.shards().stream().filter(shard -> listsAllShards || !shard.isHealthy()).toList();
     if (!shards.isEmpty()) {
       System.out.println();
     }

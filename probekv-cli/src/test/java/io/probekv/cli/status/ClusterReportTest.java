@@ -54,6 +54,35 @@ final class ClusterReportTest {
         .containsExactly("", "slow: its appends take 45.0 ms, and a typical server's 6.0 ms");
   }
 
+  @Test
+  void shardIsUnhealthyOnlyIfNoQueryFoundItHealthy() {
+    ClusterReport duringTransfer = createReport(ReplicaStatus.Role.CANDIDATE, 2);
+    ClusterReport stable = createReport(ReplicaStatus.Role.LEADER, 2);
+    assertThat(duringTransfer.mayShowLeaderChange()).isTrue();
+    assertThat(stable.keepHealthyShards(duringTransfer).shards().get(1).isHealthy()).isTrue();
+    assertThat(duringTransfer.keepHealthyShards(stable).shards().get(1).isHealthy()).isTrue();
+    assertThat(duringTransfer.keepHealthyShards(duringTransfer).shards().get(1).isHealthy())
+        .isFalse();
+  }
+
+  @Test
+  void memberAtTheAddressOfAnotherIsNamed() {
+    assertThat(createReport(ReplicaStatus.Role.LEADER, 1).servers().get(1).problem())
+        .isEqualTo("server 1 answers at this address");
+  }
+
+  private static ClusterReport createReport(ReplicaStatus.Role firstRole, int secondServerId) {
+    return ClusterReport.fromReplies(
+        new ServerReplies<>(
+            MAP,
+            Map.of(
+                1,
+                createStatus(1, firstRole, List.of(), false),
+                2,
+                createStatus(secondServerId, ReplicaStatus.Role.FOLLOWER, List.of(), false)),
+            Map.of()));
+  }
+
   private static List<String> diagnoseFollower(long lagEntries, boolean isDiskFull) {
     ReplicaStatus.Follower follower =
         new ReplicaStatus.Follower(2, lagEntries, 900, false, false, false);

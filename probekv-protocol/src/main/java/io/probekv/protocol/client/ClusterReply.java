@@ -12,13 +12,22 @@ public sealed interface ClusterReply extends Reply {
   @Tag(32)
   record CurrentMap(int serverId, ClusterMap map) implements ClusterReply {}
 
-  /** The server belongs to no cluster yet. See {@link BootstrapPlan} for {@code nonce}. */
+  /**
+   * The server belongs to no cluster yet. See {@link BootstrapPlan} for {@code nonce}.
+   *
+   * @param unconfirmedSeeds the server's seeds that have not answered that they belong to none
+   *     either
+   */
   @Tag(33)
-  record Unassigned(String zone, String address, @Fixed long nonce) implements ClusterReply {}
+  record Unassigned(String zone, String address, @Fixed long nonce, List<String> unconfirmedSeeds)
+      implements ClusterReply {}
 
-  /** The server belongs to the cluster that {@code plan} initialized. */
+  /**
+   * The server belongs to the cluster that {@code plan} initialized. {@code nonce} identifies its
+   * process.
+   */
   @Tag(34)
-  record Assigned(BootstrapPlan plan) implements ClusterReply {}
+  record Assigned(BootstrapPlan plan, @Fixed long nonce) implements ClusterReply {}
 
   /** The joining server is the member {@code serverId} of {@code map}. */
   @Tag(35)

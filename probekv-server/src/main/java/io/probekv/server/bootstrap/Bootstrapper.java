@@ -1,8 +1,6 @@
 package io.probekv.server.bootstrap;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.probekv.client.ClientOptions;
-import io.probekv.client.ProbeKvException;
 import io.probekv.client.ServerConnection;
 import io.probekv.core.placement.MembershipRules;
 import io.probekv.protocol.ErrorCode;
@@ -11,7 +9,6 @@ import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
-import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.server.storage.DataDirectory;
@@ -19,9 +16,6 @@ import io.probekv.server.storage.ServerIdentity;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -44,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class Bootstrapper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Bootstrapper.class);
   private static final long SEED_RETRY_MS = 250;
+  private static final long ADDRESS_CHECK_TIMEOUT_MS = 1000;
   private static final long SAVE_INTERVAL_MS = 1000;
   private static final long CLOSE_TIMEOUT_MS = 5000;
 
@@ -52,10 +47,8 @@ public final class Bootstrapper implements AutoCloseable {
   /** The identity that the directory had at the start, if any. */
   private final @Nullable ServerIdentity storedIdentity;
 
-  private final String zone;
-  private final String address;
-  private final List<String> seeds;
-  private final ClientOptions options;
+  private final JoinSettings settings;
+  private final SeedPoller seedPoller;
   private final long nonce = new SecureRandom().nextLong();
   private final CompletableFuture<MembershipFile> membership = new CompletableFuture<>();
   private final AtomicReference<@Nullable ClusterMap> unsavedMap = new AtomicReference<>();
@@ -65,28 +58,19 @@ public final class Bootstrapper implements AutoCloseable {
   private final boolean hasSavedMembership;
   private volatile boolean hasSaveFailed;
   private volatile boolean isCopySaved;
-  // Used only on the executor.
-  private final Map<String, String> lastErrorsBySeed = new HashMap<>();
-  private int nextSeedIndex;
 
   /** Reads the saved identity, if any. */
-  public Bootstrapper(
-      DataDirectory directory,
-      String zone,
-      String address,
-      List<String> seeds,
-      ClientOptions options)
-      throws IOException {
+  public Bootstrapper(DataDirectory directory, JoinSettings settings) throws IOException {
+    String zone = settings.zone();
+    String address = settings.address();
     String error = MembershipRules.checkServer(zone, address);
     if (error != null) {
       throw new IllegalArgumentException(error);
     }
     this.directory = directory;
     storedIdentity = directory.readIdentity();
-    this.zone = zone;
-    this.address = address;
-    this.seeds = seeds.stream().filter(seed -> !seed.equals(address)).toList();
-    this.options = options;
+    this.settings = settings;
+    seedPoller = new SeedPoller(settings, nonce, storedIdentity);
     MembershipFile saved = MembershipFile.readFrom(directory.getPath());
     hasSavedMembership = saved != null;
     if (saved != null) {
@@ -113,39 +97,59 @@ public final class Bootstrapper implements AutoCloseable {
   /** Answers a request about the server's identity without blocking. Returns null for any other. */
   public @Nullable Reply handleRequest(Request request) {
     if (request instanceof ClusterRequest.Initialize initialize) {
-      String conflict = membership.isDone() ? null : findClusterConflict(initialize.plan());
+      String conflict =
+          membership.isDone() ? null : seedPoller.findClusterConflict(initialize.plan().map());
       if (conflict != null) {
         return Reply.Failure.of(ErrorCode.ERR, conflict);
       }
-      acceptPlan(initialize.plan());
+      acceptMembership(MembershipFile.findInPlan(initialize.plan(), settings));
       if (!membership.isDone()) {
         return Reply.Failure.of(
             ErrorCode.ERR,
-            "the bootstrap plan has no server with zone " + zone + " and address " + address);
+            "the bootstrap plan has no server with zone "
+                + settings.zone()
+                + " and address "
+                + settings.address());
       }
     } else if (!(request instanceof ClusterRequest.GetIdentity)) {
       return null;
     }
     if (!membership.isDone() || membership.isCompletedExceptionally()) {
-      return new ClusterReply.Unassigned(zone, address, nonce);
+      return new ClusterReply.Unassigned(
+          settings.zone(), settings.address(), nonce, seedPoller.listUnconfirmedSeeds());
     }
-    return new ClusterReply.Assigned(membership.join().plan());
+    return new ClusterReply.Assigned(membership.join().plan(), nonce);
   }
 
-  /** Returns why the data directory cannot be used in the cluster of {@code plan}, or null. */
-  private @Nullable String findClusterConflict(BootstrapPlan plan) {
-    return storedIdentity == null || storedIdentity.clusterId() == plan.map().clusterId()
-        ? null
-        : "the data directory belongs to "
-            + storedIdentity
-            + ", not to cluster "
-            + ClusterMap.formatClusterId(plan.map().clusterId());
+  private void acceptMembership(@Nullable MembershipFile file) {
+    if (file != null) {
+      membership.complete(file);
+    }
   }
 
-  private void acceptPlan(BootstrapPlan plan) {
-    ServerInfo server = plan.map().findServerByAddress(address);
-    if (server != null && server.zone().equals(zone)) {
-      membership.complete(new MembershipFile(server, plan.map(), plan));
+  /**
+   * Throws if another process answers at the advertised address, which this one would otherwise
+   * replace. Call it after the server listens. Silence is no error: fencing keeps that case safe.
+   */
+  public void checkAdvertisedAddress() throws IOException {
+    if (hasSavedMembership && membership.join().map().servers().size() == 1) {
+      return;
+    }
+    Reply reply;
+    try (ServerConnection connection =
+        ServerConnection.open(settings.address(), settings.options())) {
+      reply =
+          connection
+              .send(new ClusterRequest.GetIdentity())
+              .completeOnTimeout(
+                  Reply.Failure.of(ErrorCode.UNAVAILABLE, "no reply"),
+                  ADDRESS_CHECK_TIMEOUT_MS,
+                  TimeUnit.MILLISECONDS)
+              .join();
+    }
+    if ((reply instanceof ClusterReply.Assigned assigned && assigned.nonce() != nonce)
+        || (reply instanceof ClusterReply.Unassigned unassigned && unassigned.nonce() != nonce)) {
+      throw new IOException("another server process answers at --advertise " + settings.address());
     }
   }
 
@@ -160,7 +164,7 @@ public final class Bootstrapper implements AutoCloseable {
           storedIdentity == null
               ? "This server belongs to no cluster"
               : "The map of " + storedIdentity + " is missing or damaged",
-          seeds.size());
+          settings.seeds().size());
       executor.execute(this::pollSeeds);
     }
     MembershipFile file;
@@ -188,46 +192,15 @@ public final class Bootstrapper implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task handles its own failures.
   private void pollSeeds() {
-    if (membership.isDone() || seeds.isEmpty()) {
+    if (membership.isDone() || settings.seeds().isEmpty()) {
       return;
     }
-    String seed = seeds.get(nextSeedIndex);
-    nextSeedIndex = (nextSeedIndex + 1) % seeds.size();
-    try (ServerConnection connection = ServerConnection.open(seed, options)) {
-      joinThroughSeed(connection);
-    } catch (ProbeKvException e) {
-      String message =
-          Printable.escapeText("Cannot join through seed " + seed + ": " + e.getMessage());
-      if (e.getCode() == ErrorCode.ERR) {
-        membership.completeExceptionally(e);
-      } else if (!message.equals(lastErrorsBySeed.put(seed, message))) {
-        LOG.info(message);
-      }
+    try {
+      acceptMembership(seedPoller.pollNextSeed());
     } catch (RuntimeException e) {
       membership.completeExceptionally(e);
     }
     executor.schedule(this::pollSeeds, SEED_RETRY_MS, TimeUnit.MILLISECONDS);
-  }
-
-  private void joinThroughSeed(ServerConnection connection) {
-    if (!(connection.call(new ClusterRequest.GetIdentity(), ClusterReply.class)
-        instanceof ClusterReply.Assigned seed)) {
-      return;
-    }
-    BootstrapPlan plan = seed.plan();
-    String conflict = findClusterConflict(plan);
-    if (conflict != null) {
-      throw new IllegalStateException(conflict);
-    }
-    if (plan.nonces().contains(nonce)) {
-      acceptPlan(plan);
-    }
-    if (!membership.isDone()) {
-      ClusterReply.Joined joined =
-          connection.call(new ClusterRequest.Join(zone, address), ClusterReply.Joined.class);
-      membership.complete(
-          new MembershipFile(new ServerInfo(joined.serverId(), zone, address), joined.map(), plan));
-    }
   }
 
   /**

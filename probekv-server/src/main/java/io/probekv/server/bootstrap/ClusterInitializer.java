@@ -20,10 +20,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +67,7 @@ public final class ClusterInitializer {
   }
 
   private ClusterMap assignServers(List<String> addresses, int shardCount) throws IOException {
-    List<ClusterReply> identities = callServers(addresses, new ClusterRequest.GetIdentity());
+    List<ClusterReply> identities = awaitIdentities(addresses);
     BootstrapPlan plan = findExistingPlan(identities);
     if (plan == null) {
       plan =
@@ -79,6 +82,38 @@ public final class ClusterInitializer {
     checkIdentities(addresses, identities, plan);
     checkIdentities(addresses, callServers(addresses, new ClusterRequest.Initialize(plan)), plan);
     return plan.map();
+  }
+
+  /**
+   * Waits until a server has joined a cluster, or no seed of any server can belong to one.
+   * Otherwise a server that has lost its disk would found a second cluster.
+   */
+  private List<ClusterReply> awaitIdentities(List<String> addresses) throws IOException {
+    while (true) {
+      List<ClusterReply> identities = callServers(addresses, new ClusterRequest.GetIdentity());
+      Set<String> seeds =
+          findExistingPlan(identities) == null ? listUnconfirmedSeeds(identities) : Set.of();
+      if (seeds.isEmpty()) {
+        return identities;
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new IOException(
+            "the seeds "
+                + seeds
+                + " of the listed servers may belong to an existing cluster, so no new one was created."
+                + " Start them, and the listed servers join by themselves; or for a new cluster remove them from --seeds");
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MS));
+    }
+  }
+
+  private static Set<String> listUnconfirmedSeeds(List<ClusterReply> identities) {
+    List<ClusterReply.Unassigned> servers =
+        identities.stream().map(ClusterReply.Unassigned.class::cast).toList();
+    Set<String> seeds = new TreeSet<>();
+    servers.forEach(server -> seeds.addAll(server.unconfirmedSeeds()));
+    servers.forEach(server -> seeds.remove(server.address()));
+    return seeds;
   }
 
   private static @Nullable BootstrapPlan findExistingPlan(List<ClusterReply> identities) {

@@ -42,6 +42,14 @@ record MembershipFile(ServerInfo server, ClusterMap map, BootstrapPlan plan) {
     return file != null ? file : readFile(dataDirectory.resolve(COPY_NAME));
   }
 
+  /** Returns null if {@code plan} has no server with the zone and address of {@code settings}. */
+  static @Nullable MembershipFile findInPlan(BootstrapPlan plan, JoinSettings settings) {
+    ServerInfo server = plan.map().findServerByAddress(settings.address());
+    return server != null && server.zone().equals(settings.zone())
+        ? new MembershipFile(server, plan.map(), plan)
+        : null;
+  }
+
   /** Renames the files that are damaged, so that the next write destroys nothing. */
   static void quarantineDamagedFiles(Path dataDirectory) throws IOException {
     for (String name : List.of(FILE_NAME, COPY_NAME)) {

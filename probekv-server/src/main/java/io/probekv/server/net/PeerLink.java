@@ -9,6 +9,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.LinkPing;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.server.loop.ServerLoop;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class PeerLink {
   private final ServerLoop.MessageHandler receiver;
   private final Supplier<ClusterMap> clusterMap;
   private final List<PeerMessage> waitingMessages = new ArrayList<>();
+  private final List<PeerConnection> openConnections = new ArrayList<>();
   private @Nullable PeerConnection connection;
   private final LinkMonitor monitor = new LinkMonitor();
   private final MemoryCharge waitingCharge;
@@ -60,6 +62,12 @@ final class PeerLink {
   }
 
   void sendMessage(PeerMessage message) {
+    if (message instanceof RaftMessage.Fenced) {
+      // If two processes have the peer's id, the replaced one is on an older connection.
+      openConnections.stream()
+          .filter(other -> !other.equals(connection))
+          .forEach(other -> other.sendMessage(message));
+    }
     if (connection != null && connection.isOpen()) {
       connection.sendMessage(message);
       return;
@@ -153,6 +161,8 @@ final class PeerLink {
             this::receiveMessage);
     monitor.recordReply();
     channel.pipeline().addLast(attached);
+    openConnections.add(attached);
+    channel.closeFuture().addListener(closed -> openConnections.remove(attached));
     // Two servers that dial at once must choose the same connection.
     if (!isOpen()
         || dialerId <= connectionDialerId

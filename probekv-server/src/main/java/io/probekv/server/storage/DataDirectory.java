@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,11 +28,19 @@ public final class DataDirectory implements Closeable {
 
   /** Creates {@code path} if necessary and locks it. */
   public static DataDirectory open(Path path) throws IOException {
+    boolean isNew = Files.notExists(path);
     DurableFiles.createDirectories(path);
+    if (isNew) {
+      restrictToOwner(path);
+    }
     FileChannel channel =
         FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     return new DataDirectory(
         path, lockChannel(channel, "data directory " + path + " is in use by another process"));
+  }
+
+  static void restrictToOwner(Path directory) throws IOException {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
   }
 
   /** Locks and returns {@code channel}, or closes it and throws {@code conflictMessage}. */

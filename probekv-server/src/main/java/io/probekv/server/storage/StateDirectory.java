@@ -48,6 +48,8 @@ final class StateDirectory {
     }
     DurableFiles.createDirectories(getLogPath());
     DurableFiles.createDirectories(getStorePath());
+    // The data directory may be a mount point that others can read, and RocksDB follows the umask.
+    DataDirectory.restrictToOwner(path);
     if (readOwner() == null) {
       Files.createFile(
           path.resolve(

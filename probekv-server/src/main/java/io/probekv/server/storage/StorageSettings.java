@@ -16,7 +16,7 @@ import java.nio.file.Path;
 public record StorageSettings(
     long memoryBytes, LogSettings log, long minSyncIntervalMicros, Path syncCounterDirectory) {
   private static final long MIN_MEMORY_BYTES = 16 << 20;
-  private static final Path DEFAULT_SYNC_COUNTER_DIRECTORY = Path.of("/dev/shm");
+  public static final Path DEFAULT_SYNC_COUNTER_DIRECTORY = Path.of("/dev/shm");
 
   public StorageSettings {
     if (memoryBytes < MIN_MEMORY_BYTES) {
@@ -31,6 +31,10 @@ public record StorageSettings(
         new LogSettings(16 << 20, 1L << 30, 4_000_000),
         1000,
         DEFAULT_SYNC_COUNTER_DIRECTORY);
+  }
+
+  public StorageSettings withSyncCounterDirectory(Path directory) {
+    return new StorageSettings(memoryBytes, log, minSyncIntervalMicros, directory);
   }
 
   /** Returns the sync counter of a server whose settings come from {@link #forMemory}. */

@@ -39,7 +39,8 @@ class BootstrapperTest {
 
   private Bootstrapper createBootstrapper(String zone) throws IOException {
     return new Bootstrapper(
-        dataDirectory, zone, SERVER.address(), List.of(), ClientOptions.DEFAULT);
+        dataDirectory,
+        new JoinSettings(zone, SERVER.address(), List.of(), false, ClientOptions.DEFAULT));
   }
 
   private ClusterRequest.Initialize initializeCluster() throws IOException {

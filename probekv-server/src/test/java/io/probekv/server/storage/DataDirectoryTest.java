@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -75,6 +76,18 @@ class DataDirectoryTest {
     writeIdentityText(TEXT_WITHOUT_CHECKSUM);
     directory.writeIdentity(IDENTITY);
     assertThat(root.resolve(IdentityFile.NAME)).content().contains("format_version=2");
+  }
+
+  @Test
+  void newDirectoryAndExistingStateAreOnlyForTheirOwner() throws IOException {
+    DataDirectory.open(root.resolve("new")).close();
+    Files.setPosixFilePermissions(
+        Files.createDirectory(root.resolve("state")), PosixFilePermissions.fromString("rwxr-xr-x"));
+    new StateDirectory(directory).prepareDirectories(IDENTITY);
+    for (String name : List.of("new", "state")) {
+      assertThat(Files.getPosixFilePermissions(root.resolve(name)))
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
   }
 
   @Test

@@ -1,0 +1,18 @@
+package io.probekv.server.bootstrap;
+
+import io.probekv.client.ClientOptions;
+import java.util.List;
+
+/**
+ * How a server presents itself to a cluster.
+ *
+ * @param address the advertised address
+ * @param seeds the other servers through which it joins; its own address is dropped
+ * @param allowsNewZone whether it may add a zone to a cluster that already has one for each replica
+ */
+public record JoinSettings(
+    String zone, String address, List<String> seeds, boolean allowsNewZone, ClientOptions options) {
+  public JoinSettings {
+    seeds = seeds.stream().filter(seed -> !seed.equals(address)).toList();
+  }
+}

@@ -1,0 +1,135 @@
+package io.probekv.server.bootstrap;
+
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
+import io.probekv.client.ServerConnection;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Printable;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.cluster.BootstrapPlan;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.server.storage.ServerIdentity;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks the seeds of a server without a membership, one at a time, and joins their cluster. */
+final class SeedPoller {
+  private static final Logger LOG = LoggerFactory.getLogger(SeedPoller.class);
+
+  private final JoinSettings settings;
+  private final long nonce;
+  private final @Nullable ServerIdentity storedIdentity;
+  private final Set<String> unassignedSeeds = ConcurrentHashMap.newKeySet();
+  private final Map<String, String> lastErrorsBySeed = new HashMap<>();
+  private int nextSeedIndex;
+
+  SeedPoller(JoinSettings settings, long nonce, @Nullable ServerIdentity storedIdentity) {
+    this.settings = settings;
+    this.nonce = nonce;
+    this.storedIdentity = storedIdentity;
+  }
+
+  /** Returns the seeds that may belong to a cluster. Any thread may call it. */
+  List<String> listUnconfirmedSeeds() {
+    return settings.seeds().stream().filter(seed -> !unassignedSeeds.contains(seed)).toList();
+  }
+
+  /** Returns why the data directory cannot be used in the cluster of {@code map}, or null. */
+  @Nullable String findClusterConflict(ClusterMap map) {
+    return storedIdentity == null || storedIdentity.clusterId() == map.clusterId()
+        ? null
+        : "the data directory belongs to "
+            + storedIdentity
+            + ", not to cluster "
+            + ClusterMap.formatClusterId(map.clusterId());
+  }
+
+  /**
+   * Returns the membership, or null if the seed cannot give one now. Throws if joining is refused.
+   */
+  @Nullable MembershipFile pollNextSeed() {
+    String seed = settings.seeds().get(nextSeedIndex);
+    nextSeedIndex = (nextSeedIndex + 1) % settings.seeds().size();
+    try (ServerConnection connection = ServerConnection.open(seed, settings.options())) {
+      if (connection.call(new ClusterRequest.GetIdentity(), ClusterReply.class)
+          instanceof ClusterReply.Assigned assigned) {
+        unassignedSeeds.remove(seed);
+        return joinCluster(seed, connection, assigned.plan());
+      }
+      unassignedSeeds.add(seed);
+    } catch (ProbeKvException e) {
+      if (e.getCode() == ErrorCode.ERR) {
+        throw e;
+      }
+      unassignedSeeds.remove(seed);
+      logFailure(seed, String.valueOf(e.getMessage()));
+    }
+    return null;
+  }
+
+  private @Nullable MembershipFile joinCluster(
+      String seed, ServerConnection connection, BootstrapPlan plan) {
+    boolean isPlanned = plan.nonces().contains(nonce);
+    ClusterMap map = isPlanned ? plan.map() : discoverMap();
+    if (map.clusterId() != plan.map().clusterId()) {
+      logFailure(
+          seed,
+          "it is in cluster "
+              + ClusterMap.formatClusterId(plan.map().clusterId())
+              + ", unlike the other seeds");
+      return null;
+    }
+    String conflict = findClusterConflict(map);
+    if (conflict != null) {
+      throw new IllegalStateException(conflict);
+    }
+    if (isPlanned) {
+      return MembershipFile.findInPlan(plan, settings);
+    }
+    checkZone(map);
+    ClusterReply.Joined joined =
+        connection.call(
+            new ClusterRequest.Join(settings.zone(), settings.address()),
+            ClusterReply.Joined.class);
+    return new MembershipFile(
+        new ServerInfo(joined.serverId(), settings.zone(), settings.address()), joined.map(), plan);
+  }
+
+  /** Returns the map of the cluster on which the seeds agree, as a client would find it. */
+  private ClusterMap discoverMap() {
+    try (ProbeKvClient client =
+        ProbeKvClient.connect(
+            String.join(",", settings.seeds()), settings.options().withThreadCount(1))) {
+      return client.getClusterMap();
+    }
+  }
+
+  private void checkZone(ClusterMap map) {
+    List<String> zones = map.servers().stream().map(ServerInfo::zone).distinct().sorted().toList();
+    if (zones.size() >= ClusterMap.REPLICATION_FACTOR
+        && !zones.contains(settings.zone())
+        && !settings.allowsNewZone()) {
+      throw new IllegalStateException(
+          "--zone "
+              + settings.zone()
+              + " is none of the cluster's zones "
+              + zones
+              + "; correct it, or add --new-zone");
+    }
+  }
+
+  private void logFailure(String seed, String cause) {
+    String message = Printable.escapeText("Cannot join through seed " + seed + ": " + cause);
+    if (!message.equals(lastErrorsBySeed.put(seed, message))) {
+      LOG.info(message);
+    }
+  }
+}
