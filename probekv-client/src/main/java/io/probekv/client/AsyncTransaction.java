@@ -148,7 +148,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
 
   @Override
   public synchronized void write(Write write) {
-    requireOpen();
+    requireUsable();
     try {
       requireWritable(write.key());
       buffer.append(write);
@@ -314,7 +314,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
       return CompletableFuture.completedFuture(decoder.apply(List.of()));
     }
     WriteBuffer.View view = buffer.createView(keys);
-    requireOpen();
+    requireUsable();
     boolean exclusive = prepareLocks(keys, forUpdate || view.hasPendingAdd());
     return sendRead(
         keys,
@@ -345,7 +345,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
 
   private synchronized <T extends @Nullable Object> CompletableFuture<T> sendRead(
       List<Key> keys, Attempt.RequestFactory factory, Function<Reply, T> decoder) {
-    requireOpen();
+    requireUsable();
     hasRead = true;
     return sendChecked(keys, factory, decoder);
   }
@@ -363,6 +363,17 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     if (options.readOnly()) {
       throw new RequestException(ErrorCode.ERR, "a read-only transaction cannot write key " + key);
     }
+  }
+
+  /** An operation that comes too late shows that the commit would apply only part of the work. */
+  private void requireUsable() {
+    if (ended) {
+      attempt.declineUnlessSent(
+          new RequestException(
+              ErrorCode.ERR,
+              "the transaction was used after its commit began; wait for every read's callback first"));
+    }
+    requireOpen();
   }
 
   private void requireOpen() {

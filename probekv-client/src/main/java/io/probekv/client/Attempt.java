@@ -162,6 +162,16 @@ final class Attempt {
     validate();
   }
 
+  /** Declines an attempt that is ending, if its commit still waits for reads. */
+  void declineUnlessSent(RequestException cause) {
+    loop.execute(
+        () -> {
+          if (!commitStarted) {
+            decline(cause);
+          }
+        });
+  }
+
   /** Releases the locks of an attempt that has not begun to commit. */
   CompletableFuture<@Nullable Void> rollback() {
     CompletableFuture<@Nullable Void> released = new CompletableFuture<>();

@@ -116,6 +116,21 @@ class DeclineTest extends FakeClusterFixture {
   }
 
   @Test
+  void functionThatReturnsBeforeItsLastWriteCommitsNothing() {
+    CompletableFuture<?> call =
+        client.runTransactionAsync(
+            transaction -> {
+              transaction.add("merchant", 60);
+              return CompletableFuture.completedFuture(
+                  transaction
+                      .getLongForUpdate("k")
+                      .thenAccept(balance -> transaction.putLong("k", balance - 60)));
+            });
+    assertThatThrownBy(call::join).hasMessageContaining("used after its commit began");
+    assertThat(listSentWrites()).isEmpty();
+  }
+
+  @Test
   void explicitTransactionValidatesWithoutItsWrites() {
     scriptReplies(STALE_BALANCE, LOCKS_LOST);
     Transaction transaction = client.beginTransaction();
