@@ -116,6 +116,7 @@ class DeclineTest extends FakeClusterFixture {
   }
 
   @Test
+  @SuppressWarnings("FutureReturnValueIgnored") // The nested future is the mistake under test.
   void functionThatReturnsBeforeItsLastWriteCommitsNothing() {
     CompletableFuture<?> call =
         client.runTransactionAsync(
