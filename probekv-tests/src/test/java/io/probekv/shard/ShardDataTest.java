@@ -2,17 +2,22 @@ package io.probekv.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.core.shard.data.ExpirySweeper;
+import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.PinnedSnapshot;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.SnapshotTooOldException;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.data.VersionCache;
+import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.ValueKind;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
@@ -32,16 +37,21 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ShardDataTest {
   private static final int KEY_COUNT = 40;
+  private static final ExpiryCutoff CUTOFF = new ExpiryCutoff(100, 100, List.of());
 
   /** An add of {@code value}, or a put of it; a put of null deletes. */
   private record Commit(boolean isAdd, Long value) {}
 
   private final Simulator simulator = new Simulator(1);
+  private final SimDisk disk = new SimDisk(simulator);
   private final Store store = openStore();
-  private final VersionCache cache = new VersionCache(16 << 10);
+  private final KeyLoader loader =
+      new KeyLoader(store, new VersionCache(16 << 10), new SimpleMeterRegistry());
   private final Map<Key, TreeMap<Long, Commit>> history = new TreeMap<>();
-  private ShardData data = new ShardData(cache, store, 0, ExpiryCutoff.INITIAL);
+  private ShardData data = new ShardData(loader, 0, ExpiryCutoff.INITIAL);
   private long now = 100;
+  private String keyPrefix = "key";
+  private KeyRange range = StoreKeys.getDataRange(0, Key.SLOT_COUNT);
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -80,7 +90,8 @@ class ShardDataTest {
       }
       List<String> actual = new ArrayList<>();
       for (byte[] cursor = StoreKeys.encodeDataKey(0, new byte[0]); cursor != null; ) {
-        PinnedSnapshot.Page page = snapshot.readPage(Key.of(prefix), cursor, Key.SLOT_COUNT, 3);
+        PinnedSnapshot.Page page =
+            snapshot.readPage(Key.of(prefix), ScanBounds.NONE, cursor, Key.SLOT_COUNT, 3);
         page.entries()
             .forEach(
                 entry ->
@@ -101,13 +112,135 @@ class ShardDataTest {
   }
 
   @Test
+  void boundedPagesInBothDirectionsMatchTheSnapshot() throws Exception {
+    SplittableRandom random = new SplittableRandom(5);
+    keyPrefix = "{tag}key";
+    for (int round = 0; round < 200; round++) {
+      long timestamp = now;
+      for (int step = 0; step < 5; step++) {
+        applyRandomCommits(random);
+      }
+      writeCheckpoint();
+      PinnedSnapshot snapshot = data.pinSnapshot(timestamp, 0, Key.SLOT_COUNT);
+      Key prefix = Key.of(random.nextBoolean() ? "{tag}" : "{tag}key1");
+      Key from = random.nextBoolean() ? null : drawKey(random);
+      Key to = random.nextBoolean() ? null : drawKey(random);
+      ScanBounds bounds = new ScanBounds(from, to, random.nextBoolean());
+      List<Key> actual = new ArrayList<>();
+      for (byte[] cursor = StoreKeys.encodeDataKey(prefix); cursor != null; ) {
+        PinnedSnapshot.Page page =
+            snapshot.readPage(prefix, bounds, cursor, prefix.getSlot() + 1, random.nextInt(1, 5));
+        page.entries()
+            .forEach(entry -> actual.add(bounds.isReverse() ? 0 : actual.size(), entry.key()));
+        cursor = page.nextCursor();
+      }
+      snapshot.close();
+      assertThat(actual)
+          .isEqualTo(
+              history.keySet().stream()
+                  .filter(key -> key.startsWith(prefix) && computeExpected(key, timestamp) != null)
+                  .filter(key -> from == null || key.compareTo(from) >= 0)
+                  .filter(key -> to == null || key.compareTo(to) < 0)
+                  .toList());
+    }
+  }
+
+  @Test
+  void delayedLoadDoesNotCacheAValueThatWasOverwrittenAndEvicted() {
+    Key key = Key.of("key");
+    putCounter(key, 1, StoredValues.NO_EXPIRY);
+    insertKeys(400);
+    assertThat(data.isCached(key)).isFalse();
+
+    overtakeRead(
+        () -> data.loadKeys(List.of(key), isComplete -> {}),
+        () -> putCounter(key, 2, StoredValues.NO_EXPIRY));
+
+    assertThat(data.isCached(key)).isTrue();
+    assertThat(decodeCounter(data.readLatest(key))).isEqualTo(2);
+  }
+
+  @Test
+  void delayedSweepKeepsAValueThatWasOverwrittenAndEvicted() {
+    Key key = Key.of("key");
+    putCounter(key, 1, 50);
+    insertKeys(400);
+    ExpirySweeper sweeper = createSweeper();
+
+    overtakeRead(
+        () -> sweeper.sweepKeys(CUTOFF, () -> {}),
+        () -> putCounter(key, 2, StoredValues.NO_EXPIRY));
+
+    assertThat(decodeCounter(data.readLatest(key))).isEqualTo(2);
+  }
+
+  @Test
+  void sweepKeepsKeysThatASplitMovedMeanwhile() {
+    Key key = Key.of("key");
+    putCounter(key, 1, 50);
+    writeCheckpoint();
+
+    createSweeper().sweepKeys(CUTOFF, () -> {});
+    range = StoreKeys.getDataRange(0, key.getSlot());
+    simulator.runForMs(10);
+
+    assertThat(data.getDirtyBytes()).isZero();
+  }
+
+  @Test
+  void sweeperKeepsUpWithWritesFarAboveItsIdleRate() {
+    ExpirySweeper sweeper = createSweeper();
+    byte[] stored = StoredValues.encodeValue(new byte[10_000], 50, ValueKind.PLAIN);
+    // 20 MB/s.
+    for (int tick = 0; tick < 100; tick++) {
+      for (int i = 0; i < 50; i++) {
+        data.putValue(Key.of("record" + now), stored, ++now, false);
+        sweeper.recordExpiringWrite(stored.length);
+      }
+      writeCheckpoint();
+      sweeper.recordExpiry(50);
+      sweeper.sweepKeys(CUTOFF, () -> {});
+      simulator.runForMs(15);
+    }
+
+    List<byte[]> storedKeys = new ArrayList<>();
+    try (StoreView view = store.openView()) {
+      view.scan(range, (storeKey, value) -> storedKeys.add(storeKey));
+    }
+    assertThat(storedKeys).hasSizeLessThan(200);
+  }
+
+  /** Runs {@code write}, and evicts it, after a read has seen the store and before it completes. */
+  private void overtakeRead(Runnable startRead, Runnable write) {
+    disk.setExtraLatencyMicros(10_000_000);
+    startRead.run();
+    simulator.runForMs(10_010);
+    disk.setExtraLatencyMicros(0);
+    write.run();
+    insertKeys(400);
+    simulator.runForMs(10_000);
+  }
+
+  private void putCounter(Key key, long value, long expiry) {
+    data.putValue(
+        key,
+        StoredValues.encodeValue(Decimals.formatLong(value), expiry, ValueKind.PLAIN),
+        ++now,
+        false);
+  }
+
+  private ExpirySweeper createSweeper() {
+    return new ExpirySweeper(store, data, () -> range, simulator::getNowMicros, 50);
+  }
+
+  @Test
   void reopenedReplicaIgnoresVersionsThatWereNeverCheckpointed() {
     Key key = Key.of("counter");
     data.addDelta(key, 1, 1);
     writeCheckpoint();
     data.addDelta(key, 10, 2);
     data.close();
-    data = new ShardData(cache, store, 1, ExpiryCutoff.INITIAL);
+    data = new ShardData(loader, 1, ExpiryCutoff.INITIAL);
     data.addDelta(key, 10, 2);
     assertThat(decodeCounter(data.readLatest(key))).isEqualTo(11);
   }
@@ -123,7 +256,7 @@ class ShardDataTest {
     insertKeys(400);
     assertThat(decodeCounter(data.readLatest(key))).isEqualTo(2);
     data.close();
-    data = new ShardData(cache, store, now, ExpiryCutoff.INITIAL);
+    data = new ShardData(loader, now, ExpiryCutoff.INITIAL);
     insertKeys(250);
     assertThat(data.readLatest(key)).isNull();
   }
@@ -141,7 +274,7 @@ class ShardDataTest {
 
   @Test
   void sweeperDeletesExpiredKeysButNotOneThatWasRewritten() {
-    ExpirySweeper sweeper = new ExpirySweeper(store, data, 50);
+    ExpirySweeper sweeper = createSweeper();
     for (String name : List.of("expired", "rewritten", "later")) {
       data.putValue(
           Key.of(name),
@@ -152,8 +285,8 @@ class ShardDataTest {
     }
     writeCheckpoint();
     data.addDelta(Key.of("rewritten"), 7, 60);
-    sweeper.sweepKeys(
-        StoreKeys.getDataRange(0, Key.SLOT_COUNT), new ExpiryCutoff(100, 100, List.of()));
+    sweeper.sweepKeys(CUTOFF, () -> {});
+    simulator.runForMs(10);
     writeCheckpoint();
     assertThat(store.get(StoreKeys.encodeDataKey(Key.of("expired")))).isNull();
     assertThat(decodeCounter(data.readLatest(Key.of("rewritten")))).isEqualTo(7);
@@ -162,7 +295,6 @@ class ShardDataTest {
   }
 
   private Store openStore() {
-    SimDisk disk = new SimDisk(simulator);
     disk.open(new SimNetwork(simulator).startProcess(1, 1));
     return disk.getStore(0);
   }
@@ -179,6 +311,7 @@ class ShardDataTest {
       now += 3;
     } else {
       Long value = random.nextInt(3) == 0 ? null : random.nextLong(1000);
+      data.readLatest(key);
       data.putValue(
           key,
           value == null
@@ -209,8 +342,8 @@ class ShardDataTest {
     return value;
   }
 
-  private static Key drawKey(SplittableRandom random) {
-    return Key.of("key" + random.nextInt(KEY_COUNT));
+  private Key drawKey(SplittableRandom random) {
+    return Key.of(keyPrefix + random.nextInt(KEY_COUNT));
   }
 
   private static Long decodeCounter(byte[] stored) {

@@ -5,11 +5,14 @@ import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link StateMachine} instance: feeds it committed commands and serves its requests. */
 final class Applier implements ReplicatedLog {
   /** Bounds one step of a backlog, so that a replica that catches up does not starve its loop. */
   private static final int STEP_BYTES = 256 << 10;
+
+  private static final int MAX_LOOKAHEAD_ENTRIES = 256;
 
   private final Replica replica;
   private final HostContext context;
@@ -19,6 +22,16 @@ final class Applier implements ReplicatedLog {
   private long appliedIndex;
   private Membership appliedMembership;
   private long unappliedBytes;
+
+  /** Committed entries that were read from the disk, from {@code firstStoredIndex} on. */
+  private List<LogEntry> storedEntries = List.of();
+
+  private long firstStoredIndex;
+
+  /** The last entry that waited for a load. It waits only once. */
+  private long loadedIndex;
+
+  private long lookaheadIndex;
   private boolean isStepPending;
   private boolean isServing;
   private boolean isClosed;
@@ -66,7 +79,7 @@ final class Applier implements ReplicatedLog {
   void applyCommittedEntries() {
     long stepBytes = 0;
     while (!isStepPending && appliedIndex < log.getCommitIndex() && canApply()) {
-      LogEntry entry = log.findCachedEntry(appliedIndex + 1);
+      LogEntry entry = findEntry(appliedIndex + 1);
       if (entry == null) {
         isStepPending = true;
         log.readEntries(
@@ -74,6 +87,10 @@ final class Applier implements ReplicatedLog {
       } else if (stepBytes >= STEP_BYTES) {
         isStepPending = true;
         context.loop.schedule(1, this::startNextStep);
+      } else if (loadedIndex <= appliedIndex && startLoading(entry, this::startNextStep)) {
+        isStepPending = true;
+        loadedIndex = appliedIndex + 1;
+        loadAhead();
       } else {
         stepBytes += RaftLog.getSizeBytes(entry);
         applyEntry(entry);
@@ -100,10 +117,37 @@ final class Applier implements ReplicatedLog {
       throw new IllegalStateException(
           "the log lacks unapplied entry " + (appliedIndex + 1) + " of group " + replica.groupId);
     }
-    for (int i = 0; i < entries.size() && canApply(); i++) {
-      applyEntry(entries.get(i));
-    }
+    storedEntries = entries;
+    firstStoredIndex = appliedIndex + 1;
     startNextStep();
+  }
+
+  private @Nullable LogEntry findEntry(long index) {
+    long offset = index - firstStoredIndex;
+    return offset < storedEntries.size()
+        ? storedEntries.get((int) offset)
+        : log.findCachedEntry(index);
+  }
+
+  private boolean startLoading(LogEntry entry, Runnable onLoaded) {
+    return entry.type() == EntryTypes.COMMAND
+        && stateMachine.startLoading(entry.payload(), onLoaded);
+  }
+
+  /** Overlaps the disk reads of the following entries with those of the next one. */
+  private void loadAhead() {
+    lookaheadIndex = Math.max(lookaheadIndex, loadedIndex);
+    long endIndex = Math.min(log.getCommitIndex(), loadedIndex + MAX_LOOKAHEAD_ENTRIES);
+    for (long stepBytes = 0;
+        lookaheadIndex < endIndex && stepBytes < STEP_BYTES;
+        lookaheadIndex++) {
+      LogEntry entry = findEntry(lookaheadIndex + 1);
+      if (entry == null) {
+        return;
+      }
+      stepBytes += RaftLog.getSizeBytes(entry);
+      startLoading(entry, () -> {});
+    }
   }
 
   private void startNextStep() {
@@ -113,6 +157,9 @@ final class Applier implements ReplicatedLog {
 
   private void applyEntry(LogEntry entry) {
     appliedIndex++;
+    if (appliedIndex + 1 == firstStoredIndex + storedEntries.size()) {
+      storedEntries = List.of();
+    }
     if (entry.type() == EntryTypes.COMMAND) {
       if (isServing) {
         unappliedBytes -= entry.payload().length;

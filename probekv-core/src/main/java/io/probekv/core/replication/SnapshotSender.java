@@ -13,7 +13,6 @@ final class SnapshotSender {
   /** Further peers wait for their turn, since a slow snapshot risks being outdated when it ends. */
   static final int MAX_PER_LOOP = 2;
 
-  /** The scan of one chunk blocks the loop, so chunks are small. */
   private static final int CHUNK_BYTES = 128 << 10;
 
   /** A loop sends one chunk in this interval over all of its snapshots: at most 32 MiB/s. */
@@ -43,6 +42,7 @@ final class SnapshotSender {
   private long resendAtMs;
   private long progressAtMs;
   private boolean isChunkScheduled;
+  private boolean isReading;
   private boolean isClosed;
 
   SnapshotSender(
@@ -118,16 +118,28 @@ final class SnapshotSender {
   private void scheduleChunk() {
     if (!isChunkScheduled && view != null && unacknowledged.size() < WINDOW_CHUNKS) {
       isChunkScheduled = true;
-      context.loop.schedule(CHUNK_INTERVAL_MS * context.outgoingSnapshotCount, this::sendChunk);
+      context.loop.schedule(CHUNK_INTERVAL_MS * context.outgoingSnapshotCount, this::startChunk);
     }
   }
 
-  private void sendChunk() {
+  private void startChunk() {
+    StoreView source = view;
+    if (source != null) {
+      isReading = true;
+      ArrayDeque<KeyRange> ranges = new ArrayDeque<>(unreadRanges);
+      context.store.read(() -> readChunk(source, ranges), data -> sendChunk(data, ranges));
+    }
+  }
+
+  private void sendChunk(byte[] data, ArrayDeque<KeyRange> remainingRanges) {
+    isReading = false;
     isChunkScheduled = false;
-    if (view == null) {
+    if (isClosed) {
+      closeView();
       return;
     }
-    byte[] data = readChunk(view);
+    unreadRanges.clear();
+    unreadRanges.addAll(remainingRanges);
     RaftMessage.SnapshotChunk chunk =
         new RaftMessage.SnapshotChunk(
             replica.groupId,
@@ -145,15 +157,16 @@ final class SnapshotSender {
     scheduleChunk();
   }
 
-  private byte[] readChunk(StoreView source) {
+  /** Runs off the loop, and removes what it has read from {@code ranges}. */
+  private byte[] readChunk(StoreView source, ArrayDeque<KeyRange> ranges) {
     WireWriter output = new WireWriter(1024);
-    while (!unreadRanges.isEmpty() && output.size() < chunkBytes) {
-      KeyRange range = unreadRanges.removeFirst();
+    while (!ranges.isEmpty() && output.size() < chunkBytes) {
+      KeyRange range = ranges.removeFirst();
       source.scan(
           range,
           (key, value) -> {
             if (output.size() >= chunkBytes) {
-              unreadRanges.addFirst(new KeyRange(key, range.end()));
+              ranges.addFirst(new KeyRange(key, range.end()));
               return false;
             }
             output.writeBytes(key);
@@ -165,7 +178,7 @@ final class SnapshotSender {
   }
 
   private void closeView() {
-    if (view != null) {
+    if (view != null && !isReading) {
       view.close();
       view = null;
     }

@@ -18,6 +18,14 @@ public interface StateMachine {
   void applyCommand(long index, byte[] command);
 
   /**
+   * Starts to load what a committed {@code command} needs from the disk, and returns false if that
+   * is nothing. It may be called early, and more than once.
+   */
+  default boolean startLoading(byte[] command, Runnable onLoaded) {
+    return false;
+  }
+
+  /**
    * This replica leads, and has applied every entry in its log. It may propose until it loses
    * leadership.
    */

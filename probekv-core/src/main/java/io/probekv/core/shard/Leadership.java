@@ -22,6 +22,7 @@ final class Leadership {
   final ReplicatedLog replica;
   final CommandLog log;
   final ExpiryService expiry;
+  final CallLoader loader;
 
   /** The end of the slots that this leader serves. It shrinks as soon as a split is proposed. */
   int endSlot;
@@ -36,6 +37,7 @@ final class Leadership {
     this.log = new CommandLog(loop, replica);
     this.endSlot = state.getEndSlot();
     this.expiry = new ExpiryService(this);
+    this.loader = new CallLoader(this);
   }
 
   /**

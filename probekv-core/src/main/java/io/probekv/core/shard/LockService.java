@@ -14,7 +14,6 @@ import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ShardStats;
-import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import java.util.ArrayDeque;
@@ -179,13 +178,13 @@ final class LockService
     if (call instanceof ShardMessage.Acquire acquire && admission.deferCall(transaction, acquire)) {
       addWait(transaction, call);
     } else {
-      requestLocks(transaction, call, null);
+      loadAndRequestLocks(transaction, call, null);
     }
   }
 
   @Override
   public void onCallAdmitted(ShardTransaction transaction, ShardMessage.Acquire call) {
-    requestLocks(transaction, call, transaction.findWait(call.waitId()));
+    loadAndRequestLocks(transaction, call, transaction.findWait(call.waitId()));
   }
 
   @Override
@@ -206,6 +205,53 @@ final class LockService
   private void removeWait(ShardTransaction.Wait wait) {
     wait.transaction.waits.remove(wait);
     waitsByDeadline.remove(wait);
+  }
+
+  private void loadAndRequestLocks(
+      ShardTransaction transaction,
+      ShardMessage.LockingCall call,
+      ShardTransaction.@Nullable Wait deferral) {
+    List<Key> uncachedKeys = leadership.loader.findUncachedKeys(call);
+    if (uncachedKeys.isEmpty()) {
+      requestLocks(transaction, call, deferral);
+    } else {
+      ShardTransaction.Wait wait = deferral != null ? deferral : addWait(transaction, call);
+      loadKeys(wait, uncachedKeys, () -> requestLocks(transaction, call, wait));
+    }
+  }
+
+  /** The call has no edges meanwhile, and needs no other transaction's progress. */
+  private void loadKeys(ShardTransaction.Wait wait, List<Key> keys, Runnable onLoaded) {
+    leadership.loader.loadKeys(
+        wait.call,
+        keys,
+        () -> {
+          if (wait.transaction.waits.contains(wait)) {
+            onLoaded.run();
+          }
+        },
+        (code, reason) -> {
+          if (wait.transaction.waits.contains(wait)) {
+            failCall(wait.transaction, wait.call, code, reason);
+          }
+        });
+  }
+
+  /**
+   * Returns whether {@code wait}, which has its locks, must load keys that were evicted meanwhile.
+   */
+  private boolean reloadKeys(ShardTransaction.Wait wait) {
+    List<Key> keys = wait.hasReloaded ? List.of() : leadership.loader.findUncachedKeys(wait.call);
+    if (!keys.isEmpty()) {
+      wait.hasReloaded = true;
+      loadKeys(
+          wait,
+          keys,
+          () ->
+              onWaitEnded(
+                  wait.transaction, wait.call.waitId(), keys.get(0), AcquireResult.GRANTED));
+    }
+    return !keys.isEmpty();
   }
 
   private void requestLocks(
@@ -328,7 +374,7 @@ final class LockService
 
   @Override
   public OptionalLong readCounter(Key key) {
-    if (earlyRelease.hasUncommittedWrite(key)) {
+    if (earlyRelease.hasUncommittedWrite(key) || !leadership.state.getData().isCached(key)) {
       return OptionalLong.empty();
     }
     if (stripes.isPart(key)) {
@@ -368,16 +414,11 @@ final class LockService
     for (ShardTransaction transaction : transactions.values()) {
       transaction.charge.setBytes(0);
       admission.releasePermit(transaction.getTxnId());
-      transaction.waits.forEach(wait -> redirectCall(wait.call));
+      transaction.waits.forEach(wait -> leadership.environment.redirectCall(wait.call));
       if (transaction.isVotePending() && transaction.request != null) {
-        redirectCall(transaction.request);
+        leadership.environment.redirectCall(transaction.request);
       }
     }
-  }
-
-  private void redirectCall(ShardMessage.Call call) {
-    leadership.environment.sendResponse(
-        new CoordinatorMessage.Redirect(call.txnId(), call.waitId(), 0));
   }
 
   private void processEndedWaits() {
@@ -399,7 +440,7 @@ final class LockService
                 + " does not starve");
       } else if (wait.queuedKeyCount > 1) {
         wait.queuedKeyCount--;
-      } else if (!awaitCommittedValues(transaction, wait.call)) {
+      } else if (!awaitCommittedValues(transaction, wait.call) && !reloadKeys(wait)) {
         removeWait(wait);
         listener.onCallGranted(transaction, wait.call);
       }

@@ -226,15 +226,15 @@ final class Participant implements LockService.Listener {
   }
 
   private void sendValues(ShardTransaction transaction, ShardMessage.Acquire acquire) {
-    ValueKinds kinds = new ValueKinds(acquire.keys().size());
+    ValueAttributes attributes = new ValueAttributes(leadership.state, acquire.keys().size());
     List<byte @Nullable []> values =
         environment.readValues(
             acquire,
             acquire.keys(),
-            key -> kinds.recordValue(locks.getEarlyRelease().readLatest(transaction, key)));
+            key -> attributes.recordValue(locks.getEarlyRelease().readLatest(transaction, key)));
     if (values != null) {
-      for (int i = 0; i < kinds.toBytes().length; i++) {
-        if (ValueKind.decodeKind(kinds.toBytes(), i) == ValueKind.STRIPED) {
+      for (int i = 0; i < attributes.getKinds().length; i++) {
+        if (ValueKind.decodeKind(attributes.getKinds(), i) == ValueKind.STRIPED) {
           transaction.addReadStripedKey(acquire.keys().get(i));
         }
       }
@@ -248,7 +248,8 @@ final class Participant implements LockService.Listener {
               locks.getDetector().takeBlockingNotice(transaction),
               leadership.loop.getQueueingDelayMicros(),
               values,
-              kinds.toBytes()));
+              attributes.getKinds(),
+              attributes.getTtlsMs()));
     }
   }
 

@@ -3,7 +3,6 @@ package io.probekv.core.shard;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
-import io.probekv.core.runtime.Interval;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.state.ShardCommand;
@@ -35,10 +34,14 @@ public final class Shard implements StateMachine {
   private final ShardState state;
   private final ReplicatedLog log;
   private final Runnable onClosed;
-  private final Interval sweepInterval = new Interval(100);
   private final DeferredMessages deferredMessages;
   private final LeaderSearches searches;
   private @Nullable ShardLeader leader;
+
+  /** The last decoded entry, which is loaded and then applied. */
+  private byte @Nullable [] decodedEntry;
+
+  private List<ShardCommand> decodedCommands = List.of();
 
   Shard(
       int id,
@@ -123,9 +126,26 @@ public final class Shard implements StateMachine {
     }
   }
 
+  /** A leader has loaded the keys of its own commands. */
+  @Override
+  public boolean startLoading(byte[] command, Runnable onLoaded) {
+    if (leader != null) {
+      return false;
+    }
+    decodedCommands = ShardCommand.Batch.decodeEntry(command).commands();
+    decodedEntry = command;
+    List<Key> keys = state.findUncachedCounters(decodedCommands);
+    if (!keys.isEmpty()) {
+      state.getData().loadKeys(keys, isComplete -> onLoaded.run());
+    }
+    return !keys.isEmpty();
+  }
+
   private List<ShardCommand> decodeCommands(byte[] entry) {
-    List<ShardCommand> commands = ShardCommand.Batch.decodeEntry(entry).commands();
-    state.prefetchCommits(commands);
+    List<ShardCommand> commands =
+        entry == decodedEntry ? decodedCommands : ShardCommand.Batch.decodeEntry(entry).commands();
+    decodedEntry = null;
+    decodedCommands = List.of();
     return commands;
   }
 
@@ -222,12 +242,18 @@ public final class Shard implements StateMachine {
             && release.txnId().serverId() == senderId);
   }
 
+  /** An idle shard logs nothing more, so nothing else would write the last deletions. */
+  private void requestCheckpoint() {
+    log.requestCheckpoint(() -> {});
+  }
+
   void tick() {
     if (leader != null) {
       leader.tick();
     }
-    if (sweepInterval.tryStart(environment.loop.getMonotonicMs()) && !isBacklogged()) {
-      state.sweepExpiredKeys(environment.clockHistory.getTimestamp(SWEEP_AGE_SECONDS));
+    if (!isBacklogged()) {
+      state.sweepExpiredKeys(
+          environment.clockHistory.getTimestamp(SWEEP_AGE_SECONDS), this::requestCheckpoint);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.probekv.core.shard;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
+import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.stripe.StripeSettings;
 import io.probekv.protocol.ErrorCode;
@@ -17,12 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What all shards of one loop share. */
 final class ShardEnvironment {
+  static final String OVERSIZED_READ =
+      "refused a read whose values exceed the limit of " + Limits.MAX_REPLY_BYTES + " bytes";
+
   final Loop loop;
   final ShardRouter router;
   final BooleanSupplier isDiskFull;
   final HybridClock clock;
   final StripeSettings stripeSettings;
   final ClockHistory clockHistory;
+  final KeyLoader keyLoader;
   final SnapshotPins pins;
   final ReadBudget readBudget = new ReadBudget();
 
@@ -30,6 +35,7 @@ final class ShardEnvironment {
       Loop loop,
       ShardRouter router,
       HybridClock clock,
+      KeyLoader keyLoader,
       BooleanSupplier isDiskFull,
       StripeSettings stripeSettings) {
     this.stripeSettings = stripeSettings;
@@ -38,7 +44,8 @@ final class ShardEnvironment {
     this.isDiskFull = isDiskFull;
     this.clock = clock;
     this.clockHistory = new ClockHistory(loop, clock);
-    this.pins = new SnapshotPins(loop, readBudget);
+    this.keyLoader = keyLoader;
+    this.pins = new SnapshotPins(loop, keyLoader.getStore(), readBudget);
   }
 
   void sendResponse(CoordinatorMessage.Response response) {
@@ -48,6 +55,11 @@ final class ShardEnvironment {
   /** Fails {@code call}. The coordinator puts the shard's name before {@code reason}. */
   void rejectCall(ShardMessage.Call call, ErrorCode code, String reason) {
     sendResponse(new CoordinatorMessage.Rejected(call.txnId(), call.waitId(), code, reason));
+  }
+
+  /** Sends the coordinator of {@code call} to look for the next leader. */
+  void redirectCall(ShardMessage.Call call) {
+    sendResponse(new CoordinatorMessage.Redirect(call.txnId(), call.waitId(), 0));
   }
 
   /** Reads one key in its stored form. */
@@ -65,10 +77,7 @@ final class ShardEnvironment {
       int valueBytes = value == null ? 0 : value.length;
       totalBytes += valueBytes;
       if (totalBytes > Limits.MAX_REPLY_BYTES) {
-        rejectCall(
-            call,
-            ErrorCode.ERR,
-            "refused a read whose values exceed the limit of " + Limits.MAX_REPLY_BYTES + " bytes");
+        rejectCall(call, ErrorCode.ERR, OVERSIZED_READ);
         return null;
       }
       if (!readBudget.trySpend(valueBytes, totalBytes)) {

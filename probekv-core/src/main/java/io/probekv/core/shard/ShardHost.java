@@ -5,6 +5,7 @@ import io.probekv.core.replication.StateMachine;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
+import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.VersionCache;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.Store;
@@ -24,8 +25,6 @@ public final class ShardHost {
   private static final long TICK_MS = 25;
 
   private final ShardEnvironment environment;
-  private final Store store;
-  private final VersionCache cache;
   private final Int2ObjectLinkedOpenHashMap<Shard> shards = new Int2ObjectLinkedOpenHashMap<>();
 
   public ShardHost(
@@ -36,9 +35,9 @@ public final class ShardHost {
       BooleanSupplier isDiskFull,
       long cacheBytes,
       StripeSettings stripeSettings) {
-    this.environment = new ShardEnvironment(loop, router, clock, isDiskFull, stripeSettings);
-    this.store = store;
-    this.cache = new VersionCache(cacheBytes);
+    KeyLoader keyLoader = new KeyLoader(store, new VersionCache(cacheBytes), loop.getMeters());
+    this.environment =
+        new ShardEnvironment(loop, router, clock, keyLoader, isDiskFull, stripeSettings);
     loop.schedule(TICK_MS, this::tick);
   }
 
@@ -54,7 +53,10 @@ public final class ShardHost {
             shardId,
             environment,
             new ShardState(
-                shardId, store, cache, environment.clock, environment.loop::readMonotonicMicros),
+                shardId,
+                environment.keyLoader,
+                environment.clock,
+                environment.loop::readMonotonicMicros),
             log,
             () -> shards.remove(shardId));
     shards.put(shardId, shard);

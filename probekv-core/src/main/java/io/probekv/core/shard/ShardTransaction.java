@@ -47,6 +47,7 @@ final class ShardTransaction extends LockOwner {
     final ShardMessage.LockingCall call;
     final long deadlineMs;
     int queuedKeyCount;
+    boolean hasReloaded;
 
     Wait(ShardTransaction transaction, ShardMessage.LockingCall call, long deadlineMs) {
       this.transaction = transaction;

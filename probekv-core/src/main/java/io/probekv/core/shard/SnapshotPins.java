@@ -5,14 +5,19 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.shard.data.PinnedSnapshot;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.SnapshotTooOldException;
+import io.probekv.core.storage.Store;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +30,16 @@ final class SnapshotPins {
   private static final long CHECK_PERIOD_MS = 5000;
   private static final int MAX_UNANSWERED_CHECKS = 3;
 
+  /** Pages that are read at once. Each occupies a thread, and up to 2 MiB. */
+  private static final int MAX_ACTIVE_READS = 4;
+
   private static final class Owner {
+    /** The page reads that are queued or active, by wait id. A resent one is ignored. */
+    final Set<Integer> pendingWaitIds = new HashSet<>();
+
+    int activeReadCount;
+    boolean isReleased;
+
     final Map<Integer, PinnedSnapshot> snapshotsByWaitId = new HashMap<>();
     final int shardId;
     int unansweredCheckCount;
@@ -36,12 +50,16 @@ final class SnapshotPins {
   }
 
   private final Loop loop;
+  private final Store store;
   private final ReadBudget readBudget;
   private final Map<TxnId, Owner> owners = new LinkedHashMap<>();
   private final Interval checkInterval = new Interval(CHECK_PERIOD_MS);
+  private final ArrayDeque<Runnable> queuedReads = new ArrayDeque<>();
+  private int activeReadCount;
   private int pinCount;
 
-  SnapshotPins(Loop loop, ReadBudget readBudget) {
+  SnapshotPins(Loop loop, Store store, ReadBudget readBudget) {
+    this.store = store;
     this.readBudget = readBudget;
     this.loop = loop;
   }
@@ -81,8 +99,43 @@ final class SnapshotPins {
               "lost the scan's snapshot on server " + loop.getServerId()));
       return;
     }
-    PinnedSnapshot.Page page =
-        snapshot.readPage(read.prefix(), read.cursor(), read.endSlot(), read.limit());
+    Owner owner = Objects.requireNonNull(owners.get(read.txnId()));
+    if (owner.pendingWaitIds.add(read.waitId())) {
+      queuedReads.add(() -> startRead(owner, snapshot, read));
+      startQueuedReads();
+    }
+  }
+
+  private void startQueuedReads() {
+    while (activeReadCount < MAX_ACTIVE_READS && !queuedReads.isEmpty()) {
+      queuedReads.remove().run();
+    }
+  }
+
+  private void startRead(Owner owner, PinnedSnapshot snapshot, ShardMessage.ReadPage read) {
+    if (owner.isReleased) {
+      return;
+    }
+    activeReadCount++;
+    owner.activeReadCount++;
+    store.read(
+        () ->
+            snapshot.readPage(
+                read.prefix(), read.bounds(), read.cursor(), read.endSlot(), read.limit()),
+        page -> {
+          activeReadCount--;
+          owner.activeReadCount--;
+          owner.pendingWaitIds.remove(read.waitId());
+          if (owner.isReleased) {
+            closeIfIdle(owner);
+          } else {
+            sendPage(read, page);
+          }
+          startQueuedReads();
+        });
+  }
+
+  private void sendPage(ShardMessage.ReadPage read, PinnedSnapshot.Page page) {
     long pageBytes =
         page.entries().stream()
             .mapToLong(entry -> entry.key().getBytes().length + entry.value().length)
@@ -100,6 +153,13 @@ final class SnapshotPins {
   void releasePins(TxnId txnId) {
     Owner owner = owners.remove(txnId);
     if (owner != null) {
+      owner.isReleased = true;
+      closeIfIdle(owner);
+    }
+  }
+
+  private void closeIfIdle(Owner owner) {
+    if (owner.activeReadCount == 0) {
       pinCount -= owner.snapshotsByWaitId.size();
       owner.snapshotsByWaitId.values().forEach(PinnedSnapshot::close);
     }

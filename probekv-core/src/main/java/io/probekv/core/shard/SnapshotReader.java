@@ -7,11 +7,14 @@ import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -77,10 +80,16 @@ final class SnapshotReader {
     }
   }
 
+  private record CallId(TxnId txnId, int waitId) {}
+
   private final Leadership leadership;
   private final ShardEnvironment environment;
   private final LockService locks;
   private final Set<BlockedRead> blockedReads = new LinkedHashSet<>();
+
+  /** A coordinator resends a slow read, which must not be loaded twice. */
+  private final Set<CallId> loadingReads = new HashSet<>();
+
   private List<Runnable> ceilingWaiters = new ArrayList<>();
   private boolean raisingCeiling;
 
@@ -105,18 +114,17 @@ final class SnapshotReader {
                 read,
                 read.keys(),
                 Long.MAX_VALUE,
-                () -> {
-                  if (!checkSlot(read, Leadership.getMaxSlot(read.keys()))) {
-                    return;
-                  }
-                  expireDueKeys(read.keys());
-                  long timestamp = leadership.clock.nextTimestamp();
-                  if (read.mode() == ShardMessage.SnapshotMode.READ_LATEST) {
-                    readKeysAt(read, timestamp);
-                  } else {
-                    completeCall(read, timestamp);
-                  }
-                }));
+                () -> loadKeys(read, () -> chooseTimestamp(read))));
+  }
+
+  private void chooseTimestamp(ShardMessage.ReadSnapshot read) {
+    expireDueKeys(read.keys());
+    long timestamp = leadership.clock.nextTimestamp();
+    if (read.mode() == ShardMessage.SnapshotMode.READ_LATEST) {
+      readKeysAt(read, timestamp);
+    } else {
+      completeCall(read, timestamp);
+    }
   }
 
   void pinSnapshot(ShardMessage.PinSnapshot pin) {
@@ -223,29 +231,59 @@ final class SnapshotReader {
                 read,
                 read.keys(),
                 timestamp,
-                () -> {
-                  if (!checkSlot(read, Leadership.getMaxSlot(read.keys()))) {
-                    return;
-                  }
-                  try {
-                    ValueKinds kinds = new ValueKinds(read.keys().size());
-                    List<byte @Nullable []> values =
-                        environment.readValues(
-                            read,
-                            read.keys(),
-                            key ->
-                                kinds.recordValue(
-                                    leadership.state.getData().readAt(key, timestamp)));
-                    if (values != null) {
-                      read.keys().forEach(locks.getStripes().getPlanner()::recordRead);
-                      environment.sendResponse(
-                          new CoordinatorMessage.Completed(
-                              read.txnId(), read.waitId(), timestamp, values, kinds.toBytes()));
-                    }
-                  } catch (SnapshotTooOldException e) {
-                    rejectOldSnapshot(read, e);
-                  }
-                }));
+                () -> loadKeys(read, () -> sendValues(read, timestamp))));
+  }
+
+  private void sendValues(ShardMessage.ReadSnapshot read, long timestamp) {
+    try {
+      ValueAttributes attributes = new ValueAttributes(leadership.state, read.keys().size());
+      List<byte @Nullable []> values =
+          environment.readValues(
+              read,
+              read.keys(),
+              key -> attributes.recordValue(leadership.state.getData().readAt(key, timestamp)));
+      if (values != null) {
+        read.keys().forEach(locks.getStripes().getPlanner()::recordRead);
+        environment.sendResponse(
+            new CoordinatorMessage.Completed(
+                read.txnId(),
+                read.waitId(),
+                timestamp,
+                values,
+                attributes.getKinds(),
+                attributes.getTtlsMs()));
+      }
+    } catch (SnapshotTooOldException e) {
+      rejectOldSnapshot(read, e);
+    }
+  }
+
+  /** Runs {@code continuation} once the keys of {@code read} are cached, or rejects it. */
+  private void loadKeys(ShardMessage.ReadSnapshot read, Runnable continuation) {
+    int maxSlot = Leadership.getMaxSlot(read.keys());
+    CallId id = new CallId(read.txnId(), read.waitId());
+    if ((!loadingReads.isEmpty() && loadingReads.contains(id)) || !checkSlot(read, maxSlot)) {
+      return;
+    }
+    List<Key> keys = leadership.state.getData().findUncachedKeys(read.keys());
+    if (keys.isEmpty()) {
+      continuation.run();
+      return;
+    }
+    loadingReads.add(id);
+    leadership.loader.loadKeys(
+        read,
+        keys,
+        () -> {
+          loadingReads.remove(id);
+          if (checkSlot(read, maxSlot)) {
+            continuation.run();
+          }
+        },
+        (code, reason) -> {
+          loadingReads.remove(id);
+          environment.rejectCall(read, code, reason);
+        });
   }
 
   private void rejectOldSnapshot(ShardMessage.Call call, SnapshotTooOldException cause) {
@@ -265,7 +303,12 @@ final class SnapshotReader {
   private void completeCall(ShardMessage.Call call, long timestamp) {
     environment.sendResponse(
         new CoordinatorMessage.Completed(
-            call.txnId(), call.waitId(), timestamp, List.of(), ValueKind.ALL_PLAIN));
+            call.txnId(),
+            call.waitId(),
+            timestamp,
+            List.of(),
+            ValueKind.ALL_PLAIN,
+            TxnReply.Values.NO_TTLS));
   }
 
   /**

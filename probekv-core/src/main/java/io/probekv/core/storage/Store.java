@@ -1,5 +1,7 @@
 package io.probekv.core.storage;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +12,29 @@ import org.jspecify.annotations.Nullable;
  * Any other storage error stops the server.
  */
 public interface Store {
+  /** The result of a lookup that needs no disk. */
+  record Lookup(byte @Nullable [] value) {
+    public static final Lookup ABSENT = new Lookup(null);
+  }
+
+  /** Reads a key, and may block on the disk. A loop calls it only to open a replica. */
   byte @Nullable [] get(byte[] key);
+
+  /** Returns false only if a user's {@code key} is absent. It costs one cache miss of the CPU. */
+  default boolean mayContain(byte[] key) {
+    return true;
+  }
+
+  /** Looks up {@code key} in a few microseconds, or returns null if that needs the disk. */
+  default @Nullable Lookup findInMemory(byte[] key) {
+    return new Lookup(get(key));
+  }
+
+  /**
+   * Runs {@code task} at once on another thread, where it may call {@link #get} and {@link
+   * #openView} and use views. Reads complete in any order, and each caller bounds its own number.
+   */
+  <T> void read(Supplier<T> task, Consumer<T> onRead);
 
   /**
    * Applies {@code batch} after this loop's earlier batches; {@code onWritten} runs once reads see

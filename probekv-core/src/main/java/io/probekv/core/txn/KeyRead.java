@@ -34,6 +34,7 @@ abstract class KeyRead extends Operation {
   private @Nullable Reply homeReply;
   private @Nullable StripeGather gather;
   private byte[] kinds = ValueKind.ALL_PLAIN;
+  private long[] ttlsMs = TxnReply.Values.NO_TTLS;
   private int firstKeyServerId;
   private long valueBytes;
 
@@ -80,6 +81,7 @@ abstract class KeyRead extends Operation {
     keys = newKeys;
     values = new byte[newKeys.size()][];
     kinds = ValueKind.ALL_PLAIN;
+    ttlsMs = TxnReply.Values.NO_TTLS;
   }
 
   /** Returns whether one shard has all the keys, of which there is at least one. */
@@ -111,7 +113,13 @@ abstract class KeyRead extends Operation {
                 indexes);
   }
 
-  final void storeKinds(ShardCall call, byte[] shardKinds) {
+  final void storeAttributes(ShardCall call, byte[] shardKinds, long[] shardTtlsMs) {
+    for (int i = 0; i < shardTtlsMs.length; i++) {
+      if (ttlsMs.length == 0) {
+        ttlsMs = new long[keys.size()];
+      }
+      ttlsMs[call.getKeyIndex(i)] = shardTtlsMs[i];
+    }
     for (int i = 0; i < shardKinds.length; i++) {
       if (kinds.length == 0) {
         kinds = new byte[keys.size()];
@@ -144,6 +152,6 @@ abstract class KeyRead extends Operation {
     return homeReply != null
         ? homeReply
         : new TxnReply.Values(
-            Arrays.asList(values), firstKeyServerId, transaction.hasDependencies, kinds);
+            Arrays.asList(values), firstKeyServerId, transaction.hasDependencies, kinds, ttlsMs);
   }
 }

@@ -53,7 +53,7 @@ final class LockingRead extends KeyRead {
       transaction.abort(
           ErrorCode.UNAVAILABLE, "shard " + call.shardId + " lost the transaction's earlier locks");
     } else {
-      storeKinds(call, granted.kinds());
+      storeAttributes(call, granted.kinds(), granted.ttlsMs());
       storeValues(call, senderId, granted.values());
     }
   }

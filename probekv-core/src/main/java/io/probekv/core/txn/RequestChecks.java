@@ -95,6 +95,7 @@ final class RequestChecks {
                 && StoreKeys.decodeSlot(cursor, 0) != scan.prefix().getSlot()))) {
       return "the scan cursor was not returned by a scan of this prefix";
     }
-    return Limits.checkKeys(List.of(scan.prefix()));
+    problem = Limits.checkKeys(List.of(scan.prefix()));
+    return problem != null ? problem : scan.bounds().findProblem(scan.prefix());
   }
 }

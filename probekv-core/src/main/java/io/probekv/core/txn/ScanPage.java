@@ -206,6 +206,7 @@ final class ScanPage extends Operation {
             transaction.allocateWaitId(),
             pin.waitId(),
             scan.prefix(),
+            scan.bounds(),
             cursor,
             pageEndSlot,
             scan.limit()));

@@ -50,7 +50,7 @@ final class SnapshotRead extends KeyRead {
   void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
     CoordinatorMessage.Completed completed = (CoordinatorMessage.Completed) response;
     timestamp = Math.max(timestamp, completed.timestamp());
-    storeKinds(call, completed.kinds());
+    storeAttributes(call, completed.kinds(), completed.ttlsMs());
     storeValues(call, senderId, completed.values());
   }
 

@@ -15,10 +15,27 @@ public sealed interface TxnReply extends Reply {
    * @param hasUncommitted whether the attempt has read a write that may still abort; see {@link
    *     TxnOptions#readsUncommitted()}
    * @param kinds the values' kinds, for {@link #getKind}
+   * @param ttlsMs one per value for {@link #getTtlMs}, or empty if none expires
    */
   @Tag(2)
-  record Values(List<byte @Nullable []> values, int leaderId, boolean hasUncommitted, byte[] kinds)
+  record Values(
+      List<byte @Nullable []> values,
+      int leaderId,
+      boolean hasUncommitted,
+      byte[] kinds,
+      long[] ttlsMs)
       implements TxnReply {
+    public static final long[] NO_TTLS = new long[0];
+
+    public Values(
+        List<byte @Nullable []> values, int leaderId, boolean hasUncommitted, byte[] kinds) {
+      this(values, leaderId, hasUncommitted, kinds, NO_TTLS);
+    }
+
+    /** Returns a value's remaining lifetime, rounded up, or 0 if it is missing or never expires. */
+    public long getTtlMs(int index) {
+      return ttlsMs.length == 0 ? 0 : ttlsMs[index];
+    }
 
     public ValueKind getKind(int index) {
       return ValueKind.decodeKind(kinds, index);

@@ -3,6 +3,7 @@ package io.probekv.protocol.client;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
+import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
@@ -78,10 +79,21 @@ public sealed interface TxnRequest extends Request {
    * {@link Key} order. A prefix with a hash tag reads one slot; any other reads every shard.
    *
    * @param cursor empty for the first page, then {@link TxnReply.Page#nextCursor()}
+   * @param bounds the same for every page
    */
   @Tag(4)
-  record Scan(long handle, @Nullable TxnOptions begin, Key prefix, byte[] cursor, int limit)
-      implements TxnRequest {}
+  record Scan(
+      long handle,
+      @Nullable TxnOptions begin,
+      Key prefix,
+      byte[] cursor,
+      int limit,
+      ScanBounds bounds)
+      implements TxnRequest {
+    public Scan(long handle, @Nullable TxnOptions begin, Key prefix, byte[] cursor, int limit) {
+      this(handle, begin, prefix, cursor, limit, ScanBounds.NONE);
+    }
+  }
 
   /** Checks that the coordinator responds. The reply is {@link TxnReply.Pong}. */
   @Tag(5)

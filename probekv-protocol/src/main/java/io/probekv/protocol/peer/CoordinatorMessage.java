@@ -44,6 +44,7 @@ public sealed interface CoordinatorMessage extends PeerMessage {
    * @param timestamp follows the commit timestamp of every committed value read
    * @param hasDependencies whether the transaction has read a write that is still undecided
    * @param kinds the values' kinds, for {@link ValueKind#decodeKind}
+   * @param ttlsMs the values' remaining lifetimes, or empty if none expires
    */
   @Tag(81)
   record Granted(
@@ -55,7 +56,8 @@ public sealed interface CoordinatorMessage extends PeerMessage {
       boolean blocksOthers,
       int queueingDelayMicros,
       List<byte @Nullable []> values,
-      byte[] kinds)
+      byte[] kinds,
+      long[] ttlsMs)
       implements LockResponse {}
 
   /** Answers a prepare or its cancellation. */
@@ -70,7 +72,12 @@ public sealed interface CoordinatorMessage extends PeerMessage {
   /** Answers a snapshot read at {@code timestamp}; a lock confirmation has no values. */
   @Tag(84)
   record Completed(
-      TxnId txnId, int waitId, @Fixed long timestamp, List<byte @Nullable []> values, byte[] kinds)
+      TxnId txnId,
+      int waitId,
+      @Fixed long timestamp,
+      List<byte @Nullable []> values,
+      byte[] kinds,
+      long[] ttlsMs)
       implements Response {}
 
   /** A snapshot is pinned. Its entries for {@code stripedKeys} may lack their stripes. */

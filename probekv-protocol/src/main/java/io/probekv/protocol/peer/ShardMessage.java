@@ -3,6 +3,7 @@ package io.probekv.protocol.peer;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
+import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.wire.Fixed;
@@ -159,6 +160,7 @@ public sealed interface ShardMessage extends PeerMessage {
       int waitId,
       int pinWaitId,
       Key prefix,
+      ScanBounds bounds,
       byte[] cursor,
       int endSlot,
       int limit)

@@ -33,7 +33,7 @@ final class BackgroundWriteLimiter {
     return new RateLimiter(MIN_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
   }
 
-  synchronized void recordWrite(int byteCount, LongSupplier pendingCompactionBytes) {
+  synchronized void recordWrite(long byteCount, LongSupplier pendingCompactionBytes) {
     windowBytes += byteCount;
     long nowNanos = System.nanoTime();
     long windowMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - windowStartNanos);

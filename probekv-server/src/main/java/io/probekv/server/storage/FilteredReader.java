@@ -36,10 +36,12 @@ final class FilteredReader implements AutoCloseable {
     thread.start(this::scanKeys);
   }
 
+  boolean mayContain(byte[] key) {
+    return !isComplete || key[0] == StoreKeys.METADATA_PREFIX || filter.mayContain(key);
+  }
+
   byte @Nullable [] readValue(byte[] key) {
-    return isComplete && key[0] != StoreKeys.METADATA_PREFIX && !filter.mayContain(key)
-        ? null
-        : database.get(key);
+    return mayContain(key) ? database.get(key) : null;
   }
 
   /** Must precede the write of the key to the database. */

@@ -2,6 +2,7 @@ package io.probekv.server.storage;
 
 import io.probekv.core.storage.DamagedStorageException;
 import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Holder;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.ReadOptions;
@@ -85,7 +87,7 @@ final class RocksDatabase implements AutoCloseable {
   }
 
   WriteBatchEncoder createEncoder(WriteBatchEncoder.KeyListener onPut) {
-    return new WriteBatchEncoder(dataFamily.getID(), onPut);
+    return new WriteBatchEncoder(metadataFamily, dataFamily, onPut);
   }
 
   /**
@@ -111,19 +113,27 @@ final class RocksDatabase implements AutoCloseable {
     return readValue(latestReadOptions, key);
   }
 
+  /** Consults only the write buffers, Bloom filters and block cache; null if they do not know. */
+  Store.@Nullable Lookup findInMemory(byte[] key) {
+    Holder<byte[]> value = new Holder<>();
+    if (!database.keyMayExist(getFamily(key), latestReadOptions, key, value)) {
+      return Store.Lookup.ABSENT;
+    }
+    return value.getValue() == null ? null : new Store.Lookup(value.getValue());
+  }
+
   StoreView openView() {
     return new SnapshotView();
   }
 
   /**
-   * Applies a batch from {@link WriteBatchEncoder}. Returns false, having applied nothing, if the
-   * disk is full.
+   * Applies and closes {@code batch}. Returns false, having applied nothing, if the disk is full.
    */
-  boolean writeBatch(byte[] encodedBatch) {
-    try (WriteBatch batch = new WriteBatch(encodedBatch)) {
+  boolean writeBatch(WriteBatch batch) {
+    try (batch) {
       database.write(options.write, batch);
       limiter.recordWrite(
-          encodedBatch.length, () -> readProperty("rocksdb.estimate-pending-compaction-bytes"));
+          batch.getDataSize(), () -> readProperty("rocksdb.estimate-pending-compaction-bytes"));
       return true;
     } catch (RocksDBException e) {
       rethrowUnlessFull(e);
@@ -226,18 +236,28 @@ final class RocksDatabase implements AutoCloseable {
     }
 
     @Override
-    public void scan(KeyRange range, BiPredicate<byte[], byte[]> visitor) {
+    public void scan(KeyRange range, boolean isReverse, BiPredicate<byte[], byte[]> visitor) {
       requireOpen();
-      try (Slice end = new Slice(range.end());
+      try (Slice start = new Slice(range.start());
+          Slice end = new Slice(range.end());
           ReadOptions scanOptions =
               new ReadOptions()
                   .setSnapshot(snapshot)
                   .setFillCache(false)
+                  .setIterateLowerBound(start)
                   .setIterateUpperBound(end);
           RocksIterator iterator = database.newIterator(getFamily(range.start()), scanOptions)) {
-        iterator.seek(range.start());
+        if (isReverse) {
+          iterator.seekToLast();
+        } else {
+          iterator.seek(range.start());
+        }
         while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
-          iterator.next();
+          if (isReverse) {
+            iterator.prev();
+          } else {
+            iterator.next();
+          }
         }
         iterator.status();
       } catch (RocksDBException e) {

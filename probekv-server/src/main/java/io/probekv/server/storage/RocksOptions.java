@@ -10,16 +10,19 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
+import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteOptions;
 
 /** RocksDB's tuning. journal/rocksdb-tuning.md has the measurements behind it. */
 final class RocksOptions implements AutoCloseable {
   private static final long MAX_WRITE_BUFFER_BYTES = 128 << 20;
+  private static final long TOMBSTONE_WINDOW_KEYS = 50_000;
   private final List<AbstractNativeReference> resources = new ArrayList<>();
   final DBOptions database = addResource(new DBOptions());
-  final ColumnFamilyOptions metadata = addResource(new ColumnFamilyOptions());
+  final ColumnFamilyOptions metadata = createDataOptions();
   final ColumnFamilyOptions data = addResource(new ColumnFamilyOptions());
   final WriteOptions write = addResource(new WriteOptions());
   final RateLimiter rateLimiter = addResource(BackgroundWriteLimiter.createRateLimiter());
@@ -57,6 +60,20 @@ final class RocksOptions implements AutoCloseable {
         .setMemtablePrefixBloomSizeRatio(0.02)
         .setMaxBytesForLevelBase(4 * writeBufferBytes)
         .setTableFormatConfig(table);
+  }
+
+  /**
+   * A file with a run of tombstones is compacted at once, which frees space and speeds up scans.
+   */
+  private ColumnFamilyOptions createDataOptions() {
+    // The Java API sets collectors only on the combined options.
+    Options options = addResource(new Options());
+    options.setTablePropertiesCollectorFactory(
+        List.of(
+            addResource(
+                TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+                    TOMBSTONE_WINDOW_KEYS, TOMBSTONE_WINDOW_KEYS * 9 / 10, 0))));
+    return addResource(new ColumnFamilyOptions(options));
   }
 
   private <T extends AbstractNativeReference> T addResource(T resource) {

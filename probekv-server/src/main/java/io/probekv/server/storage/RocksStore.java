@@ -10,11 +10,12 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The server's {@link Store}: loops read RocksDB directly, and one thread applies their batches in
- * order.
+ * The server's {@link Store}: a pool of threads reads for the loops, and one thread applies their
+ * batches in order.
  */
 final class RocksStore implements AutoCloseable {
   /** Bounds the log that a lightly loaded server replays after a crash. */
@@ -36,6 +37,7 @@ final class RocksStore implements AutoCloseable {
   private final StoreMetrics metrics;
   private final StorageThread thread;
   private final DiskSpace diskSpace;
+  private final ReadThreads readThreads;
   private long resumeExpectedSinceNanos = System.nanoTime();
 
   RocksStore(
@@ -49,6 +51,7 @@ final class RocksStore implements AutoCloseable {
     reader = new FilteredReader(database, onFailure);
     encoder = database.createEncoder(reader::recordKey);
     flusher = new StoreFlusher(database, onSequenceDurable, onFailure);
+    readThreads = new ReadThreads(onFailure);
     metrics = new StoreMetrics(database, meters);
     thread = new StorageThread("store-write", onFailure);
     thread.start(this::runCycle);
@@ -59,6 +62,25 @@ final class RocksStore implements AutoCloseable {
       @Override
       public byte @Nullable [] get(byte[] key) {
         return reader.readValue(key);
+      }
+
+      @Override
+      public boolean mayContain(byte[] key) {
+        return reader.mayContain(key);
+      }
+
+      @Override
+      public @Nullable Lookup findInMemory(byte[] key) {
+        return database.findInMemory(key);
+      }
+
+      @Override
+      public <T> void read(Supplier<T> task, Consumer<T> onRead) {
+        readThreads.execute(
+            () -> {
+              T result = task.get();
+              loopExecutor.execute(() -> onRead.accept(result));
+            });
       }
 
       @Override
@@ -92,6 +114,7 @@ final class RocksStore implements AutoCloseable {
 
   @Override
   public void close() {
+    readThreads.close();
     thread.close();
     reader.close();
     flusher.close();

@@ -5,6 +5,11 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreWriter;
 import io.probekv.protocol.wire.WireWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
 
 /**
  * Builds RocksDB's serialized write batch in Java, so that a batch crosses JNI once and not once a
@@ -17,42 +22,58 @@ final class WriteBatchEncoder implements StoreWriter {
   private static final int COLUMN_FAMILY_RANGE_DELETION = 0xE;
   private static final int COUNT_OFFSET = Long.BYTES;
   private static final int INITIAL_BUFFER_BYTES = 64 << 10;
-  private static final int MAX_RETAINED_BUFFER_BYTES = 16 << 20;
+
+  /** Later records go to native memory, because the heap may have no larger contiguous space. */
+  private static final int MAX_BUFFER_BYTES = 6 << 20;
 
   /** Receives a key as a part of an array. */
   interface KeyListener {
     void recordKey(byte[] key, int offset, int length);
   }
 
-  private final int dataFamilyId;
-  private final KeyListener onPut;
-  private WireWriter output = new WireWriter(INITIAL_BUFFER_BYTES);
-  private int recordCount;
-
-  /** Metadata keys go to the default column family, whose id is 0. */
-  WriteBatchEncoder(int dataFamilyId, KeyListener onPut) {
-    this.onPut = onPut;
-    this.dataFamilyId = dataFamilyId;
+  /** Appends one record to a native batch. */
+  private interface NativeAppend {
+    void appendRecord(WriteBatch batch, ColumnFamilyHandle family) throws RocksDBException;
   }
 
-  byte[] encodeBatch(StoreBatch batch) {
+  private final ColumnFamilyHandle metadataFamily;
+  private final ColumnFamilyHandle dataFamily;
+  private final int dataFamilyId;
+  private final KeyListener onPut;
+  private final WireWriter output = new WireWriter(INITIAL_BUFFER_BYTES);
+  private @Nullable WriteBatch nativeBatch;
+  private int recordCount;
+
+  /** {@code metadataFamily} is the default column family, whose id is 0. */
+  WriteBatchEncoder(
+      ColumnFamilyHandle metadataFamily, ColumnFamilyHandle dataFamily, KeyListener onPut) {
+    this.onPut = onPut;
+    this.metadataFamily = metadataFamily;
+    this.dataFamily = dataFamily;
+    this.dataFamilyId = dataFamily.getID();
+  }
+
+  /** Returns a native batch, which the caller must close. */
+  WriteBatch encodeBatch(StoreBatch batch) {
     output.truncate(0);
     output.writeFixedLong(0);
     output.writeFixedInt(0);
     recordCount = 0;
+    nativeBatch = null;
     batch.writeTo(this);
-    output.setFixedInt(COUNT_OFFSET, Integer.reverseBytes(recordCount));
-    byte[] bytes = output.toByteArray();
-    if (bytes.length > MAX_RETAINED_BUFFER_BYTES) {
-      output = new WireWriter(INITIAL_BUFFER_BYTES);
-    }
-    return bytes;
+    return getNativeBatch();
   }
 
   @Override
   public void put(
       byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
     onPut.recordKey(key, keyOffset, keyLength);
+    if (isBufferFull()) {
+      byte[] keyCopy = Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength);
+      byte[] valueCopy = Arrays.copyOfRange(value, valueOffset, valueOffset + valueLength);
+      appendNatively(keyCopy, (batch, family) -> batch.put(family, keyCopy, valueCopy));
+      return;
+    }
     startRecord(COLUMN_FAMILY_VALUE, key, keyOffset, keyLength);
     output.writeVarInt(valueLength);
     output.writeRaw(value, valueOffset, valueLength);
@@ -60,13 +81,43 @@ final class WriteBatchEncoder implements StoreWriter {
 
   @Override
   public void delete(byte[] key) {
+    if (isBufferFull()) {
+      appendNatively(key, (batch, family) -> batch.delete(family, key));
+      return;
+    }
     startRecord(COLUMN_FAMILY_DELETION, key, 0, key.length);
   }
 
   @Override
   public void deleteRange(KeyRange range) {
+    if (isBufferFull()) {
+      appendNatively(
+          range.start(), (batch, family) -> batch.deleteRange(family, range.start(), range.end()));
+      return;
+    }
     startRecord(COLUMN_FAMILY_RANGE_DELETION, range.start(), 0, range.start().length);
     output.writeBytes(range.end());
+  }
+
+  private boolean isBufferFull() {
+    return output.size() >= MAX_BUFFER_BYTES;
+  }
+
+  private WriteBatch getNativeBatch() {
+    if (nativeBatch == null) {
+      output.setFixedInt(COUNT_OFFSET, Integer.reverseBytes(recordCount));
+      nativeBatch = new WriteBatch(output.toByteArray());
+    }
+    return nativeBatch;
+  }
+
+  private void appendNatively(byte[] key, NativeAppend append) {
+    try {
+      append.appendRecord(
+          getNativeBatch(), key[0] == StoreKeys.METADATA_PREFIX ? metadataFamily : dataFamily);
+    } catch (RocksDBException e) {
+      throw RocksDatabase.convertError(e);
+    }
   }
 
   private void startRecord(int type, byte[] key, int keyOffset, int keyLength) {

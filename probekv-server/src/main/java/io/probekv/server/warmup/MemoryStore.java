@@ -8,8 +8,11 @@ import io.probekv.core.storage.StoreView;
 import io.probekv.core.storage.StoreWriter;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Store} of a warm-up node. */
@@ -24,6 +27,12 @@ final class MemoryStore implements Store, StoreWriter {
   @Override
   public byte @Nullable [] get(byte[] key) {
     return values.get(key);
+  }
+
+  @Override
+  public <T> void read(Supplier<T> task, Consumer<T> onRead) {
+    T result = task.get();
+    loop.runAtTurnEnd(() -> onRead.accept(result));
   }
 
   @Override
@@ -52,9 +61,11 @@ final class MemoryStore implements Store, StoreWriter {
       }
 
       @Override
-      public void scan(KeyRange range, BiPredicate<byte[], byte[]> visitor) {
+      public void scan(KeyRange range, boolean isReverse, BiPredicate<byte[], byte[]> visitor) {
+        NavigableMap<byte[], byte[]> entries =
+            snapshot.subMap(range.start(), true, range.end(), false);
         for (Map.Entry<byte[], byte[]> entry :
-            snapshot.subMap(range.start(), range.end()).entrySet()) {
+            (isReverse ? entries.descendingMap() : entries).entrySet()) {
           if (!visitor.test(entry.getKey(), entry.getValue())) {
             return;
           }

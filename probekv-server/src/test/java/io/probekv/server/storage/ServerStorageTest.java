@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.probekv.core.storage.DamagedStorageException;
+import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.Key;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,6 +79,58 @@ class ServerStorageTest {
       view.scan(StoreKeys.getDataRange(0, 5), (key, value) -> keys.add(key));
       view.scan(StoreKeys.getDataRange(0, Key.SLOT_COUNT), (key, value) -> keys.add(key));
       assertThat(keys).containsExactly(METADATA_KEY, DATA_KEY);
+    }
+  }
+
+  @Test
+  void batchLargerThanTheJavaBufferIsAppliedInOrderAndScannedInReverseOffTheLoop()
+      throws Exception {
+    try (StorageFixture fixture = openFixture()) {
+      fixture.awaitCallback(
+          onWritten ->
+              fixture.store.write(
+                  writer -> {
+                    for (int slot = 0; slot < 10; slot++) {
+                      writer.put(StoreKeys.encodeDataKey(slot, new byte[0]), new byte[1 << 20]);
+                    }
+                    writer.delete(StoreKeys.encodeDataKey(2, new byte[0]));
+                    writer.deleteRange(StoreKeys.getDataRange(4, 8));
+                    writer.put(METADATA_KEY, new byte[] {7});
+                  },
+                  onWritten));
+      List<Integer> slots = new ArrayList<>();
+      Supplier<Thread> scan =
+          () -> {
+            try (StoreView view = fixture.store.openView()) {
+              view.scan(
+                  StoreKeys.getDataRange(1, 9),
+                  true,
+                  (key, value) -> slots.add(StoreKeys.decodeSlot(key, 0)));
+            }
+            return Thread.currentThread();
+          };
+      fixture.awaitCallback(
+          onRead ->
+              fixture.store.read(
+                  scan,
+                  reader -> {
+                    assertThat(reader).isNotSameAs(Thread.currentThread());
+                    onRead.run();
+                  }));
+      assertThat(slots).containsExactly(8, 3, 1);
+      assertThat(fixture.store.get(METADATA_KEY)).containsExactly(7);
+    }
+  }
+
+  @Test
+  void lookupInMemoryKnowsAStoredValueOnlyOnceItsBlockIsCached() throws Exception {
+    writeSampleData();
+    try (StorageFixture fixture = openFixture()) {
+      assertThat(fixture.store.findInMemory(DATA_KEY)).isNull();
+      byte[] value = fixture.store.get(DATA_KEY);
+      assertThat(fixture.store.findInMemory(DATA_KEY).value()).isEqualTo(value);
+      assertThat(fixture.store.findInMemory(StoreKeys.encodeDataKey(5, new byte[] {1})))
+          .isEqualTo(Store.Lookup.ABSENT);
     }
   }
 

@@ -15,6 +15,7 @@ import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.VectorMemTableConfig;
+import org.rocksdb.WriteBatch;
 
 /**
  * Measures RocksDB's CPU time for the writes and reads of payments. Arguments: an empty directory,
@@ -122,7 +123,7 @@ final class StoreBenchmark {
 
   private void writeBatch(int shard, int[] customers, boolean withRecords) {
     byte[] record = new byte[128];
-    byte[] bytes =
+    WriteBatch batch =
         encoder.encodeBatch(
             writer -> {
               for (int customer : customers) {
@@ -135,7 +136,7 @@ final class StoreBenchmark {
               }
             });
     long startNanos = readThreadNanos();
-    assertThat(database.writeBatch(bytes)).isTrue();
+    assertThat(database.writeBatch(batch)).isTrue();
     writeNanos += readThreadNanos() - startNanos;
   }
 

@@ -190,6 +190,21 @@ class ExpiryTest extends TwoShardFixture {
     assertThat(awaitValues(snapshot.readKeys(firstKey))).containsExactly("100");
   }
 
+  @Test
+  void lockingAndSnapshotReadsReturnTheRemainingLifetime() {
+    commitWrite(observer, createPut(firstKey, "lasting"));
+    writeExpiringKey(secondKey, TTL_MS);
+    simulator.runForMs(7000);
+
+    for (TxnOptions options : List.of(TxnOptions.DEFAULT, TxnOptions.READ_ONLY)) {
+      SimTransaction reader = observer.openConnection(0).beginTransaction(options);
+      TxnReply.Values values =
+          (TxnReply.Values) cluster.awaitReply(reader.readKeys(firstKey, secondKey));
+      assertThat(values.getTtlMs(0)).isZero();
+      assertThat(values.getTtlMs(1)).isBetween(TTL_MS - 7050, TTL_MS - 7000);
+    }
+  }
+
   private void writeExpiringKey(Key key, long ttlMs) {
     writtenAtMs = simulator.getNowMs();
     commitWrite(

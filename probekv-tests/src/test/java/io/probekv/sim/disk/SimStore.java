@@ -5,12 +5,16 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreView;
 import io.probekv.sim.SimLoop;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One loop's handle on a simulated store. Batches are expanded after a delay, as on the real writer
  * thread.
  */
 final class SimStore implements Store {
+  private static final long MAX_READ_MICROS = 900;
   private static final long MAX_WRITE_MICROS = 3_000;
   private static final long MAX_FLUSH_MICROS = 30_000;
   private static final long MAX_BACKGROUND_FLUSH_MICROS = 4_000_000;
@@ -29,6 +33,29 @@ final class SimStore implements Store {
   @Override
   public byte[] get(byte[] key) {
     return data.get(key);
+  }
+
+  /** A quarter of the absent keys pass the filter. */
+  @Override
+  public boolean mayContain(byte[] key) {
+    return data.get(key) != null || Arrays.hashCode(key) % 4 == 0;
+  }
+
+  /** RocksDB's own filters know an absent key. Every value is on the disk. */
+  @Override
+  public Lookup findInMemory(byte[] key) {
+    return data.get(key) == null ? Lookup.ABSENT : null;
+  }
+
+  /** Writes and other reads can pass a read both before and after it sees the data. */
+  @Override
+  public <T> void read(Supplier<T> task, Consumer<T> onRead) {
+    disk.scheduleIo(
+        MAX_READ_MICROS,
+        () -> {
+          T result = task.get();
+          disk.scheduleIo(MAX_READ_MICROS, () -> loop.submitTask(() -> onRead.accept(result)));
+        });
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.probekv.core.storage.StoreWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -115,11 +116,15 @@ final class SimStoreData {
       }
 
       @Override
-      public void scan(KeyRange range, BiPredicate<byte[], byte[]> visitor) {
+      public void scan(KeyRange range, boolean isReverse, BiPredicate<byte[], byte[]> visitor) {
         requireOpen();
-        for (Map.Entry<byte[], byte[]> entry : version.entries.tailMap(range.start()).entrySet()) {
-          if (Arrays.compareUnsigned(entry.getKey(), range.end()) >= 0
-              || !visitor.test(entry.getKey().clone(), entry.getValue().clone())) {
+        NavigableMap<byte[], byte[]> entries =
+            range.isEmpty()
+                ? Collections.emptyNavigableMap()
+                : version.entries.subMap(range.start(), true, range.end(), false);
+        for (Map.Entry<byte[], byte[]> entry :
+            (isReverse ? entries.descendingMap() : entries).entrySet()) {
+          if (!visitor.test(entry.getKey().clone(), entry.getValue().clone())) {
             return;
           }
         }

@@ -5,30 +5,77 @@ import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.Key;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Frees the space of one replica's expired keys. Reads already treat them as missing, so each
  * replica deletes them at its own pace and logs nothing.
+ *
+ * <p>It scans off the loop, within a budget of bytes that grows with time, with the expiring values
+ * that are written and with those that it deletes. See journal/blocking-reads.md.
  */
 public final class ExpirySweeper {
   /** The earliest expiry time when no key has one. */
   public static final long NEVER = Long.MAX_VALUE;
 
-  private static final int BYTES_PER_STEP = 128 << 10;
+  private static final int IDLE_BYTES_PER_MS = 1 << 10;
+
+  /** Bytes scanned per expiring byte. Expired values then take about a quarter of the store. */
+  private static final int SCAN_FACTOR = 4;
+
+  /** Charges a slow step, such as one over many tombstones, as if it had returned this much. */
+  private static final int COST_BYTES_PER_MS = 16 << 10;
+
+  private static final int MIN_STEP_BYTES = 128 << 10;
+  private static final int MAX_STEP_BYTES = 4 << 20;
+  private static final int MAX_BUDGET_BYTES = 4 * MAX_STEP_BYTES;
+
+  /** These bound the loop's work and the cache's growth for one step. */
+  private static final int MAX_STEP_DELETES = 2048;
+
+  private static final int MAX_STEP_DELETED_KEY_BYTES = 256 << 10;
+
+  /** What one scan of the store found. */
+  private static final class Step {
+    final List<Key> expiredKeys = new ArrayList<>();
+    final LongArrayList expiries = new LongArrayList();
+    long earliestKeptExpiry = NEVER;
+    long scannedBytes;
+    long expiredBytes;
+    long expiredKeyBytes;
+    byte @Nullable [] nextCursor;
+  }
 
   private final Store store;
   private final ShardData data;
+  private final Supplier<KeyRange> getRange;
+  private final LongSupplier readMonotonicMicros;
   private long earliestExpiry;
   private long earliestExpiryInPass = NEVER;
   private byte @Nullable [] cursor;
-  private int remainingStepBytes;
+  private long budgetBytes = MIN_STEP_BYTES;
+  private long refilledAtMs;
+  private boolean isScanning;
 
-  public ExpirySweeper(Store store, ShardData data, long earliestExpiry) {
+  /** {@code getRange} returns the replica's keys, which a split may reduce during a step. */
+  public ExpirySweeper(
+      Store store,
+      ShardData data,
+      Supplier<KeyRange> getRange,
+      LongSupplier readMonotonicMicros,
+      long earliestExpiry) {
     this.store = store;
     this.data = data;
+    this.getRange = getRange;
+    this.readMonotonicMicros = readMonotonicMicros;
     this.earliestExpiry = earliestExpiry;
+    refilledAtMs = readTimeMs();
   }
 
   /** Returns a lower bound on the expiry time of every key. */
@@ -45,42 +92,107 @@ public final class ExpirySweeper {
     earliestExpiryInPass = Math.min(earliestExpiryInPass, expiry);
   }
 
-  /** Examines the next keys of {@code range}, and deletes those that expired by {@code cutoff}. */
-  public void sweepKeys(KeyRange range, ExpiryCutoff cutoff) {
+  public void recordExpiringWrite(int sizeBytes) {
+    addBudget((long) SCAN_FACTOR * sizeBytes);
+  }
+
+  /**
+   * Starts to delete the next keys that expired by {@code cutoff}, if the budget allows. {@code
+   * onSwept} runs if that leaves no key with an expiry time.
+   */
+  public void sweepKeys(ExpiryCutoff cutoff, Runnable onSwept) {
+    if (isScanning || (cursor == null && earliestExpiry > cutoff.shardTime())) {
+      return;
+    }
+    long startMs = readTimeMs();
+    addBudget((startMs - refilledAtMs) * IDLE_BYTES_PER_MS);
+    refilledAtMs = startMs;
+    if (budgetBytes < MIN_STEP_BYTES) {
+      return;
+    }
     if (cursor == null) {
-      if (earliestExpiry > cutoff.shardTime()) {
-        return;
-      }
       earliestExpiryInPass = NEVER;
     }
-    KeyRange remaining = cursor == null ? range : new KeyRange(cursor, range.end());
-    cursor = null;
-    remainingStepBytes = BYTES_PER_STEP;
-    if (Arrays.compareUnsigned(remaining.start(), remaining.end()) < 0) {
-      try (StoreView view = store.openView()) {
-        view.scan(remaining, (storeKey, stored) -> visitKey(storeKey, stored, cutoff));
-      }
+    KeyRange range = cursor == null ? getRange.get() : new KeyRange(cursor, getRange.get().end());
+    long maxBytes = Math.min(budgetBytes, MAX_STEP_BYTES);
+    VersionCache.Mark mark = data.markStoreState();
+    isScanning = true;
+    store.read(
+        () -> scanRange(range, cutoff, maxBytes),
+        step -> {
+          isScanning = false;
+          long costBytes =
+              Math.max(step.scannedBytes, (readTimeMs() - startMs) * COST_BYTES_PER_MS);
+          addBudget(SCAN_FACTOR * step.expiredBytes - Math.max(costBytes, MIN_STEP_BYTES));
+          if (deleteKeys(step, cutoff, mark) && earliestExpiry == NEVER) {
+            onSwept.run();
+          }
+        });
+  }
+
+  /** Runs off the loop. */
+  private Step scanRange(KeyRange range, ExpiryCutoff cutoff, long maxBytes) {
+    Step step = new Step();
+    if (range.isEmpty()) {
+      return step;
     }
-    if (cursor == null) {
-      earliestExpiry = earliestExpiryInPass;
+    try (StoreView view = store.openView()) {
+      view.scan(
+          range,
+          (storeKey, stored) -> {
+            if (step.scannedBytes >= maxBytes
+                || step.expiredKeys.size() == MAX_STEP_DELETES
+                || step.expiredKeyBytes >= MAX_STEP_DELETED_KEY_BYTES) {
+              step.nextCursor = storeKey;
+              return false;
+            }
+            examineValue(step, storeKey, stored, cutoff);
+            return true;
+          });
+    }
+    return step;
+  }
+
+  private static void examineValue(Step step, byte[] storeKey, byte[] stored, ExpiryCutoff cutoff) {
+    step.scannedBytes += storeKey.length + stored.length;
+    long expiry = StoredValues.getExpiry(stored);
+    if (expiry == StoredValues.NO_EXPIRY) {
+      return;
+    }
+    Key key = StoreKeys.decodeDataKey(storeKey);
+    if (cutoff.isExpired(key, expiry)) {
+      step.expiredKeys.add(key);
+      step.expiries.add(expiry);
+      step.expiredKeyBytes += storeKey.length;
+      step.expiredBytes += storeKey.length + stored.length;
+    } else {
+      step.earliestKeptExpiry = Math.min(step.earliestKeptExpiry, expiry);
     }
   }
 
-  private boolean visitKey(byte[] storeKey, byte[] stored, ExpiryCutoff cutoff) {
-    if (remainingStepBytes <= 0) {
-      cursor = storeKey;
-      return false;
-    }
-    remainingStepBytes -= storeKey.length + stored.length;
-    long expiry = StoredValues.getExpiry(stored);
-    if (expiry != StoredValues.NO_EXPIRY) {
-      Key key = StoreKeys.decodeDataKey(storeKey);
-      if (!cutoff.isExpired(key, expiry)) {
-        recordExpiry(expiry);
-      } else if (StoredValues.getExpiry(data.peekLatest(key)) == expiry) {
-        data.putValue(key, null, cutoff.timestamp(), false);
+  /** Returns false if {@code step} must be repeated, because a key may have changed unnoticed. */
+  private boolean deleteKeys(Step step, ExpiryCutoff cutoff, VersionCache.Mark mark) {
+    byte[] end = getRange.get().end();
+    for (int i = 0; i < step.expiredKeys.size(); i++) {
+      Key key = step.expiredKeys.get(i);
+      if (Arrays.compareUnsigned(StoreKeys.encodeDataKey(key), end) < 0
+          && !data.deleteExpired(key, step.expiries.getLong(i), cutoff.timestamp(), mark)) {
+        return false;
       }
     }
+    recordExpiry(step.earliestKeptExpiry);
+    cursor = step.nextCursor;
+    if (cursor == null) {
+      earliestExpiry = earliestExpiryInPass;
+    }
     return true;
+  }
+
+  private void addBudget(long bytes) {
+    budgetBytes = Math.min(MAX_BUDGET_BYTES, budgetBytes + bytes);
+  }
+
+  private long readTimeMs() {
+    return readMonotonicMicros.getAsLong() / 1000;
   }
 }

@@ -4,24 +4,28 @@ import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.ScanEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keys as of one timestamp, readable for any length of time: a store view, less the later commits
- * that it shows.
+ * that it shows. Pages are read off the loop.
  */
 public final class PinnedSnapshot {
-  // These bound the time for which one page occupies the loop.
+  // These bound the size and the duration of one page.
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int MAX_PAGE_SEEKS = 500;
 
-  /** Entries in key order; {@code nextCursor} is null at the end of the range. */
+  /** Entries in scan order; {@code nextCursor} is null at the end of the range. */
   public record Page(List<ScanEntry> entries, byte @Nullable [] nextCursor) {}
 
   private final StoreView view;
@@ -38,13 +42,19 @@ public final class PinnedSnapshot {
   /**
    * Reads up to {@code limit} keys with {@code prefix}, from the store key {@code cursor} up to
    * {@code endSlot}.
+   *
+   * @param bounds requires a prefix with a hash tag. In reverse, {@code cursor} is the exclusive
+   *     upper bound, unless it is the prefix itself.
    */
-  public Page readPage(Key prefix, byte[] cursor, int endSlot, int limit) {
+  public Page readPage(Key prefix, ScanBounds bounds, byte[] cursor, int endSlot, int limit) {
+    PageBuilder page = new PageBuilder(prefix, bounds.isReverse(), limit);
+    if (prefix.hasHashTag()) {
+      return new Page(page.entries, page.readRange(computeRange(prefix, bounds, cursor)));
+    }
     byte[] end = StoreKeys.encodeDataKey(endSlot, new byte[0]);
-    PageBuilder page = new PageBuilder(prefix, limit);
     byte[] position = cursor;
     for (int seeks = 0; seeks < MAX_PAGE_SEEKS && !page.isFull(); seeks++) {
-      position = page.readFrom(new KeyRange(position, end));
+      position = page.readRange(new KeyRange(position, end));
       if (position == null || Arrays.compareUnsigned(position, end) >= 0) {
         return new Page(page.entries, null);
       }
@@ -56,16 +66,37 @@ public final class PinnedSnapshot {
     view.close();
   }
 
+  /** Returns exactly the unread keys of a scan within one slot. */
+  private static KeyRange computeRange(Key prefix, ScanBounds bounds, byte[] cursor) {
+    byte[] first = StoreKeys.encodeDataKey(prefix);
+    KeyRange range = KeyRange.ofPrefix(first);
+    if (bounds.from() != null) {
+      range =
+          range.withMinStart(StoreKeys.encodeDataKey(prefix.getSlot(), bounds.from().getBytes()));
+    }
+    if (bounds.to() != null) {
+      range = range.withMaxEnd(StoreKeys.encodeDataKey(prefix.getSlot(), bounds.to().getBytes()));
+    }
+    if (!bounds.isReverse()) {
+      return range.withMinStart(cursor);
+    }
+    return Arrays.equals(cursor, first) ? range : range.withMaxEnd(cursor);
+  }
+
   private final class PageBuilder {
     final List<ScanEntry> entries = new ArrayList<>();
     private final Key prefix;
+    private final boolean isReverse;
     private final int limit;
     private long visitedBytes;
-    private byte @Nullable [] nextChangedKey;
+    private Iterator<Map.Entry<byte[], Optional<byte[]>>> changes = Collections.emptyIterator();
+    private Map.@Nullable Entry<byte[], Optional<byte[]>> nextChange;
+    private byte @Nullable [] lastVisitedKey;
     private byte @Nullable [] resumePosition;
 
-    PageBuilder(Key prefix, int limit) {
+    PageBuilder(Key prefix, boolean isReverse, int limit) {
       this.prefix = prefix;
+      this.isReverse = isReverse;
       this.limit = limit;
     }
 
@@ -77,35 +108,51 @@ public final class PinnedSnapshot {
      * Reads until the page is full or a key lacks the prefix. Returns where to resume, or null at
      * the end.
      */
-    byte @Nullable [] readFrom(KeyRange range) {
+    byte @Nullable [] readRange(KeyRange range) {
       resumePosition = null;
-      nextChangedKey = earlierValues.ceilingKey(range.start());
+      if (range.isEmpty()) {
+        return null;
+      }
+      NavigableMap<byte[], Optional<byte[]>> changed =
+          earlierValues.subMap(range.start(), true, range.end(), false);
+      changes = (isReverse ? changed.descendingMap() : changed).entrySet().iterator();
+      advanceChanges();
       view.scan(
           range,
+          isReverse,
           (storeKey, stored) ->
-              visitChangedKeysBefore(storeKey)
-                  && (Arrays.equals(storeKey, nextChangedKey) || visitKey(storeKey, stored)));
+              visitChangesBefore(storeKey)
+                  && ((nextChange != null && Arrays.equals(storeKey, nextChange.getKey()))
+                      || visitKey(storeKey, stored)));
       if (resumePosition == null) {
-        visitChangedKeysBefore(range.end());
+        visitChangesBefore(null);
       }
       return resumePosition;
     }
 
-    private boolean visitChangedKeysBefore(byte[] end) {
-      while (nextChangedKey != null && Arrays.compareUnsigned(nextChangedKey, end) < 0) {
-        byte[] storeKey = nextChangedKey;
-        if (!visitKey(
-            storeKey, earlierValues.getOrDefault(storeKey, Optional.empty()).orElse(null))) {
+    private void advanceChanges() {
+      nextChange = changes.hasNext() ? changes.next() : null;
+    }
+
+    /**
+     * Visits the changed keys that precede {@code storeKey} in scan order, or all if it is null.
+     */
+    private boolean visitChangesBefore(byte @Nullable [] storeKey) {
+      int direction = isReverse ? -1 : 1;
+      while (nextChange != null
+          && (storeKey == null
+              || direction * Arrays.compareUnsigned(nextChange.getKey(), storeKey) < 0)) {
+        if (!visitKey(nextChange.getKey(), nextChange.getValue().orElse(null))) {
           return false;
         }
-        nextChangedKey = earlierValues.higherKey(storeKey);
+        advanceChanges();
       }
       return true;
     }
 
     private boolean visitKey(byte[] storeKey, byte @Nullable [] stored) {
       if (isFull()) {
-        resumePosition = storeKey;
+        resumePosition = isReverse ? lastVisitedKey : storeKey;
         return false;
       }
       Key key = StoreKeys.decodeDataKey(storeKey);
@@ -116,6 +163,7 @@ public final class PinnedSnapshot {
                 StoreKeys.decodeSlot(storeKey, 0) + (isPastPrefix ? 1 : 0), prefix.getBytes());
         return false;
       }
+      lastVisitedKey = storeKey;
       visitedBytes += storeKey.length + (stored == null ? 0 : stored.length);
       byte[] value = StoredValues.decodeValue(cutoff.filterExpired(key, stored));
       if (value != null && !key.isStripe()) {

@@ -21,11 +21,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The committed keys of one replica: the store, overlaid with the versions in the loop's cache.
  * Values are in {@link StoredValues} form.
+ *
+ * <p>Callers load keys before they read or add to them. A key that was evicted in between is read
+ * from the store on the loop, so a missing load costs time and never a wrong value.
  */
 public final class ShardData {
   private static final long NO_LIMIT = Long.MAX_VALUE;
   private static final double NEAR_EVICTION_AGE = 0.75;
 
+  /** Bounds the lookups in the store's memory for one call. Other threads do the rest. */
+  private static final int MAX_STORE_LOOKUPS = 64;
+
+  private final KeyLoader loader;
   private final VersionCache cache;
   private final Store store;
   private final StripeIndex stripeIndex = new StripeIndex();
@@ -45,11 +52,13 @@ public final class ShardData {
   private long firstDirtyPosition = NO_LIMIT;
   private long firstCheckpointPosition = NO_LIMIT;
   private long dirtyBytes;
+  private boolean isClosed;
 
-  public ShardData(VersionCache cache, Store store, long openTimestamp, ExpiryCutoff cutoff) {
+  public ShardData(KeyLoader loader, long openTimestamp, ExpiryCutoff cutoff) {
     this.expiryHistory = new ExpiryHistory(cutoff);
-    this.cache = cache;
-    this.store = store;
+    this.loader = loader;
+    this.cache = loader.getCache();
+    this.store = loader.getStore();
     this.openTimestamp = openTimestamp;
     this.firstValidPosition = cache.markGenerationStart();
     cache.addEvictionLimit(evictionLimit);
@@ -64,12 +73,70 @@ public final class ShardData {
     return cache.getVersion(loadNewest(key)).copyValue();
   }
 
-  /** Like {@link #readLatest}, but leaves the cache unchanged. */
-  byte @Nullable [] peekLatest(Key key) {
+  public boolean isCached(Key key) {
+    return cache.findNewest(key) >= firstValidPosition;
+  }
+
+  /** Caches those of {@code keys} that need no disk, and returns the others. */
+  public List<Key> findUncachedKeys(List<Key> keys) {
+    List<Key> uncachedKeys = new ArrayList<>(0);
+    int lookupCount = 0;
+    for (int i = 0; i < keys.size(); i++) {
+      Key key = keys.get(i);
+      long position = cache.findNewest(key);
+      if (position >= firstValidPosition) {
+        continue;
+      }
+      byte[] storeKey = StoreKeys.encodeDataKey(key);
+      Store.Lookup lookup = Store.Lookup.ABSENT;
+      if (store.mayContain(storeKey)) {
+        lookup = lookupCount++ < MAX_STORE_LOOKUPS ? store.findInMemory(storeKey) : null;
+      }
+      if (lookup == null) {
+        uncachedKeys.add(key);
+      } else {
+        cache.appendVersion(key, lookup.value(), position, 0);
+      }
+    }
+    return uncachedKeys;
+  }
+
+  /** Loads {@code keys} off the loop. {@code listener} is not called once this replica closes. */
+  public void loadKeys(List<Key> keys, KeyLoader.Listener listener) {
+    loader.loadKeys(this, keys, listener);
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Caches what the store has for {@code key}, unless a version is cached. */
+  void cacheValue(Key key, byte @Nullable [] stored) {
     long position = cache.findNewest(key);
-    return position >= firstValidPosition
-        ? cache.getVersion(position).copyValue()
-        : store.get(StoreKeys.encodeDataKey(key));
+    if (position < firstValidPosition) {
+      cache.appendVersion(key, stored, position, 0);
+    }
+  }
+
+  /** Returns a mark before every write that the store may lack. */
+  VersionCache.Mark markStoreState() {
+    return cache.createMark(Math.min(getFirstUnwrittenPosition(), cache.getEndPosition()));
+  }
+
+  /**
+   * Deletes {@code key}, which had {@code expiry} in the store after {@code mark}, unless it has
+   * been rewritten. Returns false if that can no longer be known.
+   */
+  boolean deleteExpired(Key key, long expiry, long timestamp, VersionCache.Mark mark) {
+    if (isClosed || !cache.hasAllWritesSince(mark)) {
+      return false;
+    }
+    long position = cache.findNewest(key);
+    if (position < firstValidPosition
+        || StoredValues.getExpiry(cache.getVersion(position).copyValue()) == expiry) {
+      appendCommit(key, null, position, timestamp);
+    }
+    return true;
   }
 
   /**
@@ -98,17 +165,20 @@ public final class ShardData {
   /**
    * Replaces the value of {@code key}, or deletes it if {@code stored} is null.
    *
-   * @param keepsHistory whether earlier snapshots must stay readable, which may cost a store read
+   * @param keepsHistory whether earlier snapshots stay readable, if {@code key} is cached
    */
   public void putValue(
       Key key, byte @Nullable [] stored, long commitTimestamp, boolean keepsHistory) {
     stripeIndex.recordValue(key, stored, commitTimestamp);
-    appendCommit(
-        key, stored, keepsHistory ? retainNewest(key) : cache.findNewest(key), commitTimestamp);
+    long superseded = cache.findNewest(key);
+    if (keepsHistory && superseded >= firstValidPosition) {
+      superseded = retainNewest(key, superseded);
+    }
+    appendCommit(key, stored, superseded, commitTimestamp);
   }
 
   public void addDelta(Key key, long delta, long commitTimestamp) {
-    long previous = retainNewest(key);
+    long previous = retainNewest(key, loadNewest(key));
     byte[] sum = StoredValues.addDelta(cache.getVersion(previous).copyValue(), delta);
     appendCommit(key, sum, previous, commitTimestamp).markAsAdd(delta);
   }
@@ -211,6 +281,7 @@ public final class ShardData {
   }
 
   public void close() {
+    isClosed = true;
     // A checkpoint in progress still reads the segments, and the store writes batches in order.
     store.write(writer -> {}, () -> cache.removeEvictionLimit(evictionLimit));
   }
@@ -230,17 +301,18 @@ public final class ShardData {
     if (position >= firstValidPosition) {
       return position;
     }
-    return cache
-        .appendVersion(key, store.get(StoreKeys.encodeDataKey(key)), position, 0)
-        .position();
+    byte[] storeKey = StoreKeys.encodeDataKey(key);
+    Store.Lookup lookup =
+        store.mayContain(storeKey) ? store.findInMemory(storeKey) : Store.Lookup.ABSENT;
+    byte[] stored = lookup != null ? lookup.value() : loader.readBlocking(storeKey);
+    return cache.appendVersion(key, stored, position, 0).position();
   }
 
   /**
-   * Loads the newest version, and copies it forward if it would be evicted long before its
+   * Copies the newest version, at {@code position}, forward if it would be evicted long before its
    * successor.
    */
-  private long retainNewest(Key key) {
-    long position = loadNewest(key);
+  private long retainNewest(Key key, long position) {
     if (cache.computeAge(position) <= NEAR_EVICTION_AGE || position >= firstDirtyPosition) {
       return position;
     }

@@ -53,8 +53,14 @@ public final class StoredValues {
   public static byte @Nullable [] decodeValue(byte @Nullable [] stored) {
     return stored == null
         ? null
-        : Arrays.copyOfRange(
-            stored, (stored[0] & EXPIRY_FLAG) == 0 ? 1 : 1 + Long.BYTES, stored.length);
+        : Arrays.copyOfRange(stored, stored.length - getValueLength(stored), stored.length);
+  }
+
+  /** Returns the number of the user's bytes. */
+  static int getValueLength(byte @Nullable [] stored) {
+    return stored == null
+        ? 0
+        : stored.length - ((stored[0] & EXPIRY_FLAG) == 0 ? 1 : 1 + Long.BYTES);
   }
 
   /** Returns the lifetime that an unexpired value has at {@code shardTime}, or 0 for no limit. */

@@ -37,6 +37,9 @@ public final class VersionCache {
     }
   }
 
+  /** A position, and the number of replicas that had opened when it was taken. */
+  record Mark(long position, int generation) {}
+
   private final long capacityBytes;
   private final int segmentBytes;
   private final long[] buckets;
@@ -46,6 +49,7 @@ public final class VersionCache {
   private long allocatedBytes;
   private long maxEvictedTimestamp;
   private long firstRenewablePosition;
+  private int generation;
 
   /** Positions, and a last element that keeps the compiler from dropping the reads of the keys. */
   private final long[] prefetchBuffer = new long[MAX_PREFETCHED_KEYS + 1];
@@ -83,8 +87,21 @@ public final class VersionCache {
    * it.
    */
   long markGenerationStart() {
+    generation++;
     firstRenewablePosition = getEndPosition();
     return firstRenewablePosition;
+  }
+
+  Mark createMark(long position) {
+    return new Mark(position, generation);
+  }
+
+  /**
+   * Returns whether every write at or after {@code mark} is still cached. What a concurrent read of
+   * the store returned for a key is then current, unless the key is cached.
+   */
+  boolean hasAllWritesSince(Mark mark) {
+    return mark.generation() == generation && isRetained(mark.position());
   }
 
   /** Returns the fraction of the capacity that was appended after {@code position}. */

@@ -17,6 +17,7 @@ import java.util.List;
  *
  * <p>Format 1 measured expiry in timestamps, so the shard time continues from the last one stored.
  */
+@SuppressWarnings("UnusedNestedClass") // The codec finds the variants by reflection.
 final class Format1 {
   private static final int VERSION = 1;
   private static final Codec<Batch> BATCH_CODEC = Codec.of(Batch.class);

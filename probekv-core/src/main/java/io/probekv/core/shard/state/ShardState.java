@@ -3,9 +3,9 @@ package io.probekv.core.shard.state;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.core.shard.data.ExpirySweeper;
+import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.StoredValues;
-import io.probekv.core.shard.data.VersionCache;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
@@ -62,11 +62,8 @@ public final class ShardState {
   private long writtenBytes;
 
   public ShardState(
-      int shardId,
-      Store store,
-      VersionCache cache,
-      HybridClock clock,
-      LongSupplier readMonotonicMicros) {
+      int shardId, KeyLoader loader, HybridClock clock, LongSupplier readMonotonicMicros) {
+    Store store = loader.getStore();
     ShardMetadata metadata = ShardMetadata.readFrom(store, shardId);
     this.shardId = shardId;
     this.clock = clock;
@@ -75,9 +72,15 @@ public final class ShardState {
     floor = metadata.floor();
     ceiling = metadata.ceiling();
     shardClock = new ShardClock(readMonotonicMicros, metadata.shardTime());
-    data = new ShardData(cache, store, metadata.maxTimestamp(), metadata.cutoff());
+    data = new ShardData(loader, metadata.maxTimestamp(), metadata.cutoff());
     data.getStripeIndex().addKeys(metadata.stripedKeys());
-    sweeper = new ExpirySweeper(store, data, metadata.earliestExpiry());
+    sweeper =
+        new ExpirySweeper(
+            store,
+            data,
+            () -> StoreKeys.getDataRange(firstSlot, endSlot),
+            readMonotonicMicros,
+            metadata.earliestExpiry());
     ledger = new OutcomeLedger(store, shardId, metadata.forgottenTimestamp());
     observeTimestamp(metadata.maxTimestamp());
     metadata.prepares().forEach(this::addPrepare);
@@ -160,7 +163,7 @@ public final class ShardState {
   }
 
   /**
-   * Sets whether this replica leads. A leader keeps its own shard time, and its writes load the
+   * Sets whether this replica leads. A leader keeps its own shard time, and its writes retain the
    * values that they replace, for snapshots.
    */
   public void setLeading(boolean isLeading) {
@@ -235,29 +238,34 @@ public final class ShardState {
   }
 
   /**
-   * Loads what {@code commands} will commit into the CPU's cache, in short loops whose misses
-   * overlap. It changes no state.
+   * Returns the uncached keys that {@code commands} add to. It also loads what they write into the
+   * CPU's cache, in short loops whose misses overlap.
    */
-  public void prefetchCommits(List<ShardCommand> commands) {
-    ArrayList<ShardCommand.Prepare> commits = new ArrayList<>(commands.size());
+  public List<Key> findUncachedCounters(List<ShardCommand> commands) {
+    ArrayList<ShardCommand.Prepare> prepares = new ArrayList<>(commands.size());
     for (int i = 0; i < commands.size(); i++) {
       if (commands.get(i) instanceof ShardCommand.Outcome outcome) {
         PreparedTransaction transaction = prepared.get(outcome.txnId());
         if (transaction != null) {
-          commits.add(transaction.prepare);
+          prepares.add(transaction.prepare);
         }
-      } else if (commands.get(i) instanceof ShardCommand.Prepare prepare && prepare.isCommit()) {
-        commits.add(prepare);
+      } else if (commands.get(i) instanceof ShardCommand.Prepare prepare) {
+        prepares.add(prepare);
       }
     }
-    ArrayList<Key> keys = new ArrayList<>(2 * commits.size());
-    for (int i = 0; i < commits.size(); i++) {
-      List<Write> writes = commits.get(i).writes();
+    ArrayList<Key> keys = new ArrayList<>(2 * prepares.size());
+    ArrayList<Key> counters = new ArrayList<>();
+    for (int i = 0; i < prepares.size(); i++) {
+      List<Write> writes = prepares.get(i).writes();
       for (int j = 0; j < writes.size(); j++) {
         keys.add(writes.get(j).key());
+        if (writes.get(j) instanceof Write.Add add) {
+          counters.add(add.key());
+        }
       }
     }
     data.prefetchKeys(keys);
+    return data.findUncachedKeys(counters);
   }
 
   /** Applies any command but a split. */
@@ -315,12 +323,12 @@ public final class ShardState {
     return writer -> child.writeTo(writer, split.childShardId());
   }
 
-  /** Deletes some of the keys that had expired at {@code timestamp}. */
-  public void sweepExpiredKeys(long timestamp) {
+  /**
+   * Deletes some keys that had expired at {@code timestamp}; see {@link ExpirySweeper#sweepKeys}.
+   */
+  public void sweepExpiredKeys(long timestamp, Runnable onSwept) {
     if (hasExpiringKeys()) {
-      sweeper.sweepKeys(
-          StoreKeys.getDataRange(firstSlot, endSlot),
-          data.getExpiryHistory().findNearest(timestamp));
+      sweeper.sweepKeys(data.getExpiryHistory().findNearest(timestamp), onSwept);
     }
   }
 
@@ -454,6 +462,7 @@ public final class ShardState {
   private void putValue(Key key, byte[] value, long expiry, ValueKind kind, long commitTimestamp) {
     if (expiry != StoredValues.NO_EXPIRY) {
       earliestDirtyExpiry = Math.min(earliestDirtyExpiry, expiry);
+      sweeper.recordExpiringWrite(key.getBytes().length + value.length);
     }
     data.putValue(key, StoredValues.encodeValue(value, expiry, kind), commitTimestamp, isLeading);
   }

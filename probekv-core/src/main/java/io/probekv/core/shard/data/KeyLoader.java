@@ -1,0 +1,192 @@
+package io.probekv.core.shard.data;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads uncached keys into one loop's cache, on the store's threads.
+ *
+ * <p>Small and large loads have separate queues, so a bulk read never delays a payment. The loads
+ * of a queue take turns. See journal/blocking-reads.md.
+ */
+public final class KeyLoader {
+  /** Is told on the loop when a load ends. */
+  public interface Listener {
+    /** {@code isComplete} is false if loading stopped at {@link Limits#MAX_REPLY_BYTES}. */
+    void onLoaded(boolean isComplete);
+  }
+
+  private static final int MAX_SMALL_LOAD_KEYS = 8;
+
+  /** One read returns once it has this much, which bounds the memory of the reads in progress. */
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  /** A bounded number of reads in progress, and the loads that wait to start theirs. */
+  private static final class LoadQueue {
+    final int maxReadCount;
+    final int keysPerRead;
+    final int maxKeyCount;
+    final ArrayDeque<Load> loads = new ArrayDeque<>();
+    int readCount;
+    int keyCount;
+
+    LoadQueue(int maxReadCount, int keysPerRead, int maxKeyCount) {
+      this.maxReadCount = maxReadCount;
+      this.keysPerRead = keysPerRead;
+      this.maxKeyCount = maxKeyCount;
+    }
+  }
+
+  private static final class Load {
+    final ShardData data;
+    final ArrayDeque<Key> unreadKeys;
+    final int keyCount;
+    final Listener listener;
+    int readCount;
+    long loadedBytes;
+    boolean isQueued;
+
+    Load(ShardData data, List<Key> keys, Listener listener) {
+      this.data = data;
+      this.unreadKeys = new ArrayDeque<>(keys);
+      this.keyCount = keys.size();
+      this.listener = listener;
+    }
+
+    boolean needsRead() {
+      return !unreadKeys.isEmpty() && loadedBytes <= Limits.MAX_REPLY_BYTES && !data.isClosed();
+    }
+  }
+
+  private final Store store;
+  private final VersionCache cache;
+  private final Counter loadedKeyCounter;
+  private final Counter blockingReadCounter;
+
+  // On a disk with 1 ms reads, a full queue takes 0.1 s and 3 s.
+  private final LoadQueue smallLoads = new LoadQueue(64, 1, 6400);
+  private final LoadQueue largeLoads = new LoadQueue(16, 16, 50_000);
+
+  public KeyLoader(Store store, VersionCache cache, MeterRegistry meters) {
+    this.store = store;
+    this.cache = cache;
+    loadedKeyCounter = meters.counter("probekv.cache.loads");
+    blockingReadCounter = meters.counter("probekv.cache.blocking.reads");
+  }
+
+  public Store getStore() {
+    return store;
+  }
+
+  VersionCache getCache() {
+    return cache;
+  }
+
+  /** Returns whether a client's load of {@code keyCount} keys should be refused. */
+  public boolean isOverloaded(int keyCount) {
+    LoadQueue queue = selectQueue(keyCount);
+    return queue.keyCount + keyCount > queue.maxKeyCount;
+  }
+
+  void loadKeys(ShardData data, List<Key> keys, Listener listener) {
+    LoadQueue queue = selectQueue(keys.size());
+    Load load = new Load(data, keys, listener);
+    queue.keyCount += load.keyCount;
+    enqueueLoad(queue, load);
+    startReads(queue);
+  }
+
+  /** Reads a key that left the cache between its load and its use. */
+  byte @Nullable [] readBlocking(byte[] storeKey) {
+    blockingReadCounter.increment();
+    return store.get(storeKey);
+  }
+
+  private LoadQueue selectQueue(int keyCount) {
+    return keyCount <= MAX_SMALL_LOAD_KEYS ? smallLoads : largeLoads;
+  }
+
+  private void startReads(LoadQueue queue) {
+    while (queue.readCount < queue.maxReadCount && !queue.loads.isEmpty()) {
+      Load next = queue.loads.remove();
+      next.isQueued = false;
+      submitRead(queue, next);
+      if (next.needsRead()) {
+        enqueueLoad(queue, next);
+      }
+    }
+  }
+
+  private static void enqueueLoad(LoadQueue queue, Load load) {
+    if (!load.isQueued) {
+      load.isQueued = true;
+      queue.loads.add(load);
+    }
+  }
+
+  /** A read may be left without keys. It still completes, so every load ends in one place. */
+  private void submitRead(LoadQueue queue, Load load) {
+    List<Key> keys = new ArrayList<>(queue.keysPerRead);
+    while (keys.size() < queue.keysPerRead && load.needsRead()) {
+      Key key = load.unreadKeys.remove();
+      if (!load.data.isCached(key)) {
+        keys.add(key);
+      }
+    }
+    queue.readCount++;
+    load.readCount++;
+    VersionCache.Mark mark = cache.createMark(cache.getEndPosition());
+    store.read(() -> readValues(keys), values -> finishRead(queue, load, keys, values, mark));
+  }
+
+  /** Runs off the loop, and returns the values of a prefix of {@code keys}. */
+  private List<byte @Nullable []> readValues(List<Key> keys) {
+    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    for (int totalBytes = 0; values.size() < keys.size() && totalBytes < MAX_READ_BYTES; ) {
+      byte[] stored = store.get(StoreKeys.encodeDataKey(keys.get(values.size())));
+      totalBytes += stored == null ? 0 : stored.length;
+      values.add(stored);
+    }
+    return values;
+  }
+
+  private void finishRead(
+      LoadQueue queue,
+      Load load,
+      List<Key> keys,
+      List<byte @Nullable []> values,
+      VersionCache.Mark mark) {
+    queue.readCount--;
+    load.readCount--;
+    loadedKeyCounter.increment(values.size());
+    for (int i = keys.size() - 1; i >= 0; i--) {
+      if (i < values.size() && !load.data.isClosed() && cache.hasAllWritesSince(mark)) {
+        load.data.cacheValue(keys.get(i), values.get(i));
+        load.loadedBytes += StoredValues.getValueLength(values.get(i));
+      } else {
+        load.unreadKeys.addFirst(keys.get(i));
+      }
+    }
+    boolean hasEnded = load.readCount == 0 && !load.needsRead();
+    if (hasEnded) {
+      queue.keyCount -= load.keyCount;
+      if (load.isQueued) {
+        queue.loads.remove(load);
+      }
+    } else if (load.needsRead()) {
+      enqueueLoad(queue, load);
+    }
+    startReads(queue);
+    if (hasEnded && !load.data.isClosed()) {
+      load.listener.onLoaded(load.loadedBytes <= Limits.MAX_REPLY_BYTES);
+    }
+  }
+}
