@@ -2,35 +2,32 @@ package io.probekv.bench.driver;
 
 import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.retry.RetryPolicy;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
-/**
- * Retries with exponential backoff and full jitter, where the Java client's own policy does not
- * apply.
- */
+/** Applies the clients' {@link RetryPolicy} to what the Java client does not retry itself. */
 public final class Retries {
   private static final Duration IDEMPOTENT_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(10);
-  private static final long FIRST_BACKOFF_MICROS = 1_000;
-  private static final long MAX_BACKOFF_MICROS = 250_000;
 
   private Retries() {}
 
   /**
-   * Repeats an operation of the load or the audit through any transient error, unknown outcomes
-   * included.
+   * Repeats an operation of the load or the audit through any transient error, unknown outcomes and
+   * timeouts included.
    */
   public static <T> CompletableFuture<T> retryIdempotent(Supplier<CompletableFuture<T>> operation) {
-    return retryUntil(
-        System.nanoTime() + IDEMPOTENT_TIMEOUT.toNanos(),
-        FIRST_BACKOFF_MICROS,
+    return runAttempts(
+        createPolicy(IDEMPOTENT_TIMEOUT),
         operation,
-        failure -> isTransient(failure) || failure.getCode() == ErrorCode.TXN_TIMEOUT);
+        failure ->
+            failure.getCode() == ErrorCode.TXN_TIMEOUT ? ErrorCode.UNAVAILABLE : failure.getCode());
   }
 
   /**
@@ -39,13 +36,12 @@ public final class Retries {
    */
   public static <T> CompletableFuture<T> retryTransaction(
       Target.Options options, Supplier<CompletableFuture<T>> attempt) {
-    return retryUntil(
-        System.nanoTime() + TRANSACTION_TIMEOUT.toNanos(),
-        FIRST_BACKOFF_MICROS,
+    return runAttempts(
+        createPolicy(TRANSACTION_TIMEOUT),
         attempt,
         failure -> {
           options.abortListener().accept(failure);
-          return isTransient(failure);
+          return failure.getCode();
         });
   }
 
@@ -58,33 +54,36 @@ public final class Retries {
     }
   }
 
-  private static boolean isTransient(ProbeKvException failure) {
-    return failure.getCode().isRetryable() || failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+  private static RetryPolicy createPolicy(Duration timeout) {
+    return new RetryPolicy(
+        new RetryPolicy.Settings(
+            "", 0, (int) timeout.toMillis(), Integer.MAX_VALUE, /* idempotent= */ true),
+        0,
+        System.nanoTime() / 1000,
+        null);
   }
 
-  private static <T> CompletableFuture<T> retryUntil(
-      long deadlineNanos,
-      long backoffMicros,
+  /** {@code classifier} gets each failure, and returns the code by which it is retried. */
+  private static <T> CompletableFuture<T> runAttempts(
+      RetryPolicy policy,
       Supplier<CompletableFuture<T>> operation,
-      Predicate<ProbeKvException> shouldRetry) {
+      Function<ProbeKvException, ErrorCode> classifier) {
     return operation
         .get()
         .exceptionallyCompose(
             error -> {
-              if (!(TargetErrors.unwrapError(error) instanceof ProbeKvException failure)
-                  || !shouldRetry.test(failure)
-                  || System.nanoTime() - deadlineNanos > 0) {
-                return CompletableFuture.failedFuture(error);
-              }
-              long nextBackoffMicros = Math.min(MAX_BACKOFF_MICROS, 2 * backoffMicros);
-              return new CompletableFuture<Boolean>()
-                  .completeOnTimeout(
-                      true,
-                      ThreadLocalRandom.current().nextLong(backoffMicros),
-                      TimeUnit.MICROSECONDS)
-                  .thenCompose(
-                      unused ->
-                          retryUntil(deadlineNanos, nextBackoffMicros, operation, shouldRetry));
+              long delayMicros =
+                  TargetErrors.unwrapError(error) instanceof ProbeKvException failure
+                      ? policy.recordFailure(
+                          Reply.Failure.of(classifier.apply(failure), ""),
+                          System.nanoTime() / 1000,
+                          ThreadLocalRandom.current())
+                      : RetryPolicy.NO_RETRY;
+              return delayMicros == RetryPolicy.NO_RETRY
+                  ? CompletableFuture.failedFuture(error)
+                  : new CompletableFuture<Boolean>()
+                      .completeOnTimeout(true, delayMicros, TimeUnit.MICROSECONDS)
+                      .thenCompose(unused -> runAttempts(policy, operation, classifier));
             });
   }
 }
