@@ -4,7 +4,6 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.retry.RetryPolicy;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,13 +38,14 @@ final class AutocommitExecutor {
   private final RespService service;
   private final ClientIdentity client;
   private final Consumer<RespValue> output;
-  private final ArrayDeque<DataCommand> unbatchedCommands = new ArrayDeque<>(1);
 
   /** Later commands of the batch on these keys fail at once, or each would add a timeout. */
   private final Map<Key, Reply.Failure> timeoutsByKey = new HashMap<>();
 
   private Runnable cancelAttempt = () -> {};
-  private boolean cancelled;
+
+  /** The policy of the failed batch, whose deadline its first command keeps. */
+  private @Nullable RetryPolicy startedPolicy;
 
   AutocommitExecutor(RespService service, ClientIdentity client, Consumer<RespValue> output) {
     this.service = service;
@@ -53,13 +53,42 @@ final class AutocommitExecutor {
     this.output = output;
   }
 
-  /** Emits one reply per command. */
-  void executeBatch(List<DataCommand> batch) {
+  /** Emits one reply per command, or else runs {@code onFailure} and has had no effect. */
+  void executeBatch(List<DataCommand> batch, Runnable onFailure) {
     if (batch.size() == 1) {
-      executeSeparately(batch, createPolicy());
+      executeAlone(batch.get(0));
     } else {
-      runBatchAttempt(batch, createPolicy(), 1);
+      runBatchAttempt(batch, createPolicy(), 1, onFailure);
     }
+  }
+
+  /** Emits the reply of one command. */
+  void executeAlone(DataCommand command) {
+    Reply.Failure timeout =
+        timeoutsByKey.isEmpty()
+            ? null
+            : command
+                .streamKeys()
+                .map(timeoutsByKey::get)
+                .filter(Objects::nonNull)
+                .findAny()
+                .orElse(null);
+    if (timeout != null) {
+      output.accept(RespValue.encodeReply(timeout));
+      return;
+    }
+    RetryPolicy policy = startedPolicy == null ? createPolicy() : startedPolicy;
+    startedPolicy = null;
+    runWithRetries(
+        List.of(command),
+        policy,
+        replies -> output.accept(replies.get(0)),
+        failure -> {
+          if (failure.code().isRetryable()) {
+            command.streamKeys().forEach(key -> timeoutsByKey.put(key, failure));
+          }
+          output.accept(RespValue.encodeReply(failure));
+        });
   }
 
   /** Emits one reply: the array of results, or the error that aborted all of {@code commands}. */
@@ -73,7 +102,6 @@ final class AutocommitExecutor {
 
   /** Drops the commands that have not committed. */
   void cancel() {
-    cancelled = true;
     cancelAttempt.run();
   }
 
@@ -81,7 +109,8 @@ final class AutocommitExecutor {
     return service.createRetryPolicy(client, TIMEOUT_MS, false);
   }
 
-  private void runBatchAttempt(List<DataCommand> batch, RetryPolicy policy, int attemptNumber) {
+  private void runBatchAttempt(
+      List<DataCommand> batch, RetryPolicy policy, int attemptNumber, Runnable onFailure) {
     AutocommitAttempt attempt =
         new AutocommitAttempt(
             client,
@@ -99,51 +128,14 @@ final class AutocommitExecutor {
                 // The policy keeps the attempt's age.
                 policy.recordFailure(
                     failure, service.loop.getMonotonicMicros(), service.loop.getRandom());
-                runBatchAttempt(batch, policy, attemptNumber + 1);
+                runBatchAttempt(batch, policy, attemptNumber + 1, onFailure);
               } else {
-                executeSeparately(batch, policy);
+                startedPolicy = policy;
+                onFailure.run();
               }
             });
     cancelAttempt = attempt::cancel;
     service.groupCommitter.submitBatch(attempt);
-  }
-
-  /** The first command has the deadline of {@code policy}, and each later one its own. */
-  private void executeSeparately(List<DataCommand> commands, RetryPolicy policy) {
-    unbatchedCommands.addAll(commands);
-    executeCommand(unbatchedCommands.remove(), policy);
-  }
-
-  private void executeCommand(DataCommand command, RetryPolicy policy) {
-    runWithRetries(
-        List.of(command),
-        policy,
-        replies -> completeCommand(replies.get(0)),
-        failure -> {
-          if (failure.code().isRetryable()) {
-            command.streamKeys().forEach(key -> timeoutsByKey.put(key, failure));
-          }
-          completeCommand(RespValue.encodeReply(failure));
-        });
-  }
-
-  private void completeCommand(RespValue reply) {
-    output.accept(reply);
-    while (!cancelled && !unbatchedCommands.isEmpty()) {
-      DataCommand command = unbatchedCommands.remove();
-      Reply.Failure timeout =
-          command
-              .streamKeys()
-              .map(timeoutsByKey::get)
-              .filter(Objects::nonNull)
-              .findAny()
-              .orElse(null);
-      if (timeout == null) {
-        executeCommand(command, createPolicy());
-        return;
-      }
-      output.accept(RespValue.encodeReply(timeout));
-    }
   }
 
   private void runWithRetries(

@@ -18,6 +18,11 @@ record DataCommand(Access access, List<Key> readKeys, List<Write> writes, Body b
     this(access, readKeys, List.of(), body);
   }
 
+  /** Returns the most values that the reply can have. No command that writes returns one. */
+  int getReturnedKeyCount() {
+    return access == Access.READ ? readKeys.size() : 0;
+  }
+
   Stream<Key> streamKeys() {
     return Stream.concat(readKeys.stream(), writes.stream().map(Write::key));
   }

@@ -23,11 +23,18 @@ final class JobRunner {
   private final RespService service;
   private final long connectionId;
   private final BiConsumer<ReplySlot, RespValue> onReply;
+  private final Consumer<List<ReplySlot>> onBatchFailure;
 
-  JobRunner(RespService service, long connectionId, BiConsumer<ReplySlot, RespValue> onReply) {
+  /** {@code onBatchFailure} receives the slots that must be started again, one at a time. */
+  JobRunner(
+      RespService service,
+      long connectionId,
+      BiConsumer<ReplySlot, RespValue> onReply,
+      Consumer<List<ReplySlot>> onBatchFailure) {
     this.service = service;
     this.connectionId = connectionId;
     this.onReply = onReply;
+    this.onBatchFailure = onBatchFailure;
   }
 
   /** Runs the plain commands of {@code slots}, which have the same client and access. */
@@ -41,12 +48,19 @@ final class JobRunner {
     List<DataCommand> commands = new ArrayList<>(slots.size());
     slots.forEach(slot -> commands.add(((Job.Plain) slot.job).command()));
     slots.get(slots.size() - 1).cancelTask = executor::cancel;
-    executor.executeBatch(commands);
+    executor.executeBatch(
+        commands,
+        () -> {
+          slots.forEach(slot -> slot.failedBatch = executor);
+          onBatchFailure.accept(slots);
+        });
   }
 
   void startJob(ReplySlot slot) {
     Consumer<Reply> callback = reply -> onReply.accept(slot, RespValue.encodeReply(reply));
-    if (slot.job instanceof Job.Block block) {
+    if (slot.failedBatch != null) {
+      slot.failedBatch.executeAlone(((Job.Plain) slot.job).command());
+    } else if (slot.job instanceof Job.Block block) {
       AutocommitExecutor executor =
           new AutocommitExecutor(service, block.client(), reply -> onReply.accept(slot, reply));
       slot.cancelTask = executor::cancel;

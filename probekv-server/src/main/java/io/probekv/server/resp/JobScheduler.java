@@ -30,6 +30,9 @@ final class JobScheduler {
     /** No job starts, and no reply is written, while this is false. */
     boolean isWritable();
 
+    /** Returns the bytes of written replies that the socket has not accepted. */
+    long getUnsentBytes();
+
     void writeReply(RespValue reply, boolean resp3);
 
     /** Runs when nothing more can be started or written for now. */
@@ -38,6 +41,10 @@ final class JobScheduler {
 
   private static final int MAX_BATCH_BYTES = 128 << 10;
   private static final int MAX_RUNNING_JOBS = 256;
+
+  /** Beyond this many bytes of replies that wait for earlier ones, only the first job may read. */
+  private static final long MAX_HELD_REPLY_BYTES = 8 << 20;
+
   private static final long LOCK_HOLDER_WAIT_MS = 200;
   private static final Reply.Failure BLOCKED_CONNECTION =
       Reply.Failure.of(
@@ -49,6 +56,7 @@ final class JobScheduler {
   private final Loop loop;
   private final Output output;
   private final JobRunner runner;
+  private final ReadWindow readWindow;
 
   /** Every slot whose reply is not yet written, in command order. */
   private final ArrayDeque<ReplySlot> slots = new ArrayDeque<>();
@@ -59,12 +67,16 @@ final class JobScheduler {
   /** The jobs with a token that have no unfinished predecessor, and have not started. */
   private final ArrayDeque<ReplySlot> readySteps = new ArrayDeque<>();
 
+  /** Ready reads, apart from {@link #readySteps} so that a refused one delays no commit. */
+  private final ArrayDeque<ReplySlot> readyReads = new ArrayDeque<>();
+
   private final Map<TxnToken, ReplySlot> lastStepByToken = new HashMap<>();
   private final PendingKeys pendingKeys = new PendingKeys();
   private int runningCount;
   private int runningPlainCount;
   private long bufferedBytes;
   private long runningBytes;
+  private long heldReplyBytes;
   private boolean advancing;
   private boolean checkScheduled;
   private boolean closed;
@@ -72,7 +84,8 @@ final class JobScheduler {
   JobScheduler(RespService service, long connectionId, Output output) {
     this.loop = service.loop;
     this.output = output;
-    this.runner = new JobRunner(service, connectionId, this::completeJob);
+    this.runner = new JobRunner(service, connectionId, this::completeJob, this::splitBatch);
+    this.readWindow = new ReadWindow(service.replyBudget, this::advance);
   }
 
   /** Adds a job, which starts in a later {@link #advance}. */
@@ -90,7 +103,7 @@ final class JobScheduler {
         predecessor.successor = slot;
       }
       if (predecessor == null || predecessor.reply != null) {
-        readySteps.add(slot);
+        markReady(slot);
       }
     } else {
       waitingSlots.add(slot);
@@ -116,10 +129,10 @@ final class JobScheduler {
   }
 
   long getBufferedBytes() {
-    return bufferedBytes;
+    return bufferedBytes + heldReplyBytes;
   }
 
-  /** Returns the bytes of the jobs that wait to start, and of the replies that wait. */
+  /** Returns the bytes of the commands that wait to start, or whose replies wait. */
   long getQueuedBytes() {
     return bufferedBytes - runningBytes;
   }
@@ -140,6 +153,7 @@ final class JobScheduler {
     }
     slots.remove();
     bufferedBytes -= slot.sizeBytes;
+    heldReplyBytes -= slot.replyBytes;
     if (slot.job instanceof Job.Step) {
       lastStepByToken.remove(slot.token, slot);
     }
@@ -147,12 +161,21 @@ final class JobScheduler {
     return true;
   }
 
+  private void markReady(ReplySlot step) {
+    (step.getReadKeyCount() > 0 ? readyReads : readySteps).add(step);
+  }
+
   private boolean tryStartStep() {
     ReplySlot slot = readySteps.poll();
-    if (slot != null) {
-      runner.startJob(markStarted(slot));
+    if (slot == null) {
+      slot = heldReplyBytes > MAX_HELD_REPLY_BYTES ? slots.peek() : readyReads.peek();
+      if (slot == null || !readyReads.contains(slot) || !tryAdmit(List.of(slot), false)) {
+        return false;
+      }
+      readyReads.remove(slot);
     }
-    return slot != null;
+    runner.startJob(markStarted(slot));
+    return true;
   }
 
   private boolean tryStartWaitingJob() {
@@ -160,36 +183,66 @@ final class JobScheduler {
     if (slot == null || !(slot.equals(slots.peek()) || mayOvertake(slot.job))) {
       return false;
     }
-    if (slot.job instanceof Job.Plain plain) {
-      runner.startBatch(takeBatch(plain));
-    } else {
-      pendingKeys.addJob(slot.job);
-      runner.startJob(markStarted(waitingSlots.remove()));
+    if (slot.job instanceof Job.Plain plain && slot.failedBatch == null) {
+      return tryStartBatch(plain);
     }
+    if (!tryAdmit(List.of(slot), false)) {
+      return false;
+    }
+    pendingKeys.addJob(slot.job);
+    runner.startJob(markStarted(waitingSlots.remove()));
     return true;
+  }
+
+  private boolean tryAdmit(List<ReplySlot> starting, boolean isPipelined) {
+    return readWindow.tryAdmit(starting, isPipelined, output.getUnsentBytes());
   }
 
   private boolean mayOvertake(Job job) {
     return !isPlain(job)
         && runningPlainCount == 0
         && runningCount < MAX_RUNNING_JOBS
+        && heldReplyBytes <= MAX_HELD_REPLY_BYTES
         && !pendingKeys.hasConflict(job);
   }
 
-  /** Takes the first job, and as many of the next as can share its transaction. */
-  private List<ReplySlot> takeBatch(Job.Plain first) {
+  /** Starts the first job, with as many of the next as can share its transaction. */
+  private boolean tryStartBatch(Job.Plain first) {
     List<ReplySlot> batch = new ArrayList<>();
     long sizeBytes = 0;
+    long keyCount = 0;
+    boolean isFull = false;
     for (ReplySlot slot : slots) {
-      sizeBytes += slot.sizeBytes;
       if (!(slot.job instanceof Job.Plain plain)
-          || plain.command().access() != first.command().access()
-          || (sizeBytes > MAX_BATCH_BYTES && !batch.isEmpty())) {
+          || plain.command().access() != first.command().access()) {
         break;
       }
-      batch.add(markStarted(waitingSlots.remove()));
+      sizeBytes += slot.sizeBytes;
+      keyCount += slot.getReadKeyCount();
+      isFull =
+          !batch.isEmpty()
+              && (sizeBytes > MAX_BATCH_BYTES || keyCount > readWindow.getMaxBatchKeys());
+      if (isFull) {
+        break;
+      }
+      batch.add(slot);
     }
-    return batch;
+    if (!tryAdmit(batch, isFull)) {
+      return false;
+    }
+    batch.forEach(slot -> markStarted(waitingSlots.remove()));
+    runner.startBatch(batch);
+    return true;
+  }
+
+  /** Makes the commands of a failed batch wait again, to run one at a time. */
+  private void splitBatch(List<ReplySlot> batch) {
+    for (int i = batch.size() - 1; i >= 0; i--) {
+      changeRunningCounts(batch.get(i), -1);
+      readWindow.recordEnd(batch.get(i), null);
+      waitingSlots.addFirst(batch.get(i));
+    }
+    advance();
   }
 
   private ReplySlot markStarted(ReplySlot slot) {
@@ -205,14 +258,14 @@ final class JobScheduler {
 
   private void completeJob(ReplySlot slot, RespValue reply) {
     changeRunningCounts(slot, -1);
+    readWindow.recordEnd(slot, reply);
     pendingKeys.removeJob(slot.job);
     slot.reply = reply;
     slot.completedAtMs = loop.getMonotonicMs();
-    long replyBytes = reply.getPayloadBytes();
-    slot.sizeBytes += replyBytes;
-    bufferedBytes += replyBytes;
+    slot.replyBytes = reply.getPayloadBytes();
+    heldReplyBytes += slot.replyBytes;
     if (slot.successor != null) {
-      readySteps.add(slot.successor);
+      markReady(slot.successor);
     }
     if (!slot.equals(slots.peek()) && slot.isAwaitedByLockHolder()) {
       scheduleCheck();

@@ -9,10 +9,11 @@ final class ReplySlot {
   final Job job;
   final boolean resp3;
 
-  /** The heap that the command retains, and later also its reply. */
-  long sizeBytes;
+  /** The heap that the command retains. */
+  final long sizeBytes;
 
   @Nullable RespValue reply;
+  long replyBytes;
   long completedAtMs;
 
   /** Drops the job's waiting writes. The token's owner does that for commands with a token. */
@@ -24,10 +25,36 @@ final class ReplySlot {
   /** The connection's next command with the same token. */
   @Nullable ReplySlot successor;
 
+  /** The executor of a failed batch, which runs this command alone. */
+  @Nullable AutocommitExecutor failedBatch;
+
+  /** Whether the {@link ReplyBudget} admitted it. The first slot of a batch pays for all. */
+  boolean isBulkRead;
+
+  long prepaidBytes;
+
   ReplySlot(Job job, long sizeBytes, boolean resp3) {
     this.job = job;
     this.sizeBytes = sizeBytes;
     this.resp3 = resp3;
+  }
+
+  /** Returns the most values that the reply can have. */
+  int getReadKeyCount() {
+    if (job instanceof Job.Plain plain) {
+      return plain.command().getReturnedKeyCount();
+    }
+    if (job instanceof Job.Block block) {
+      return block.commands().stream().mapToInt(DataCommand::getReturnedKeyCount).sum();
+    }
+    if (job instanceof Job.Begin begin) {
+      return begin.options().firstRead().keys().size();
+    }
+    TokenMessage.Step step = job instanceof Job.Step stepJob ? stepJob.step() : null;
+    if (step instanceof TokenMessage.Read read) {
+      return read.keys().size();
+    }
+    return step instanceof TokenMessage.Scan scan ? scan.limit() : 0;
   }
 
   /** Returns whether the job takes locks that its transaction keeps after the reply. */

@@ -5,15 +5,16 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.probekv.protocol.wire.MalformedMessageException;
-import io.probekv.protocol.wire.WireWriter;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.net.ChannelErrors;
 import io.probekv.server.net.LoopContext;
 import io.probekv.server.security.Role;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The socket side of one RESP connection: one write per turn, and back pressure. Unsent replies
@@ -23,12 +24,15 @@ import java.util.concurrent.TimeoutException;
 final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     implements JobScheduler.Output {
   private static final int MAX_QUEUED_BYTES = 1 << 20;
-  private static final int INITIAL_OUTPUT_BYTES = 256;
+  private static final int INITIAL_OUTPUT_BYTES = 1024;
   private static final int OUTPUT_CHUNK_BYTES = 16 << 10;
 
   /** Large, because stock clients write a whole pipeline before they read any reply. */
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(4 << 20, 8 << 20);
+
+  /** The kernel would otherwise take 4 MiB of replies, which no budget counts. */
+  private static final int SEND_BUFFER_BYTES = 256 << 10;
 
   private static final long WRITE_TIMEOUT_MS = 10_000;
 
@@ -38,9 +42,11 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final ConnectionCommands connectionCommands;
   private final JobScheduler scheduler;
   private final CommandInterpreter interpreter;
-  private WireWriter output = new WireWriter(INITIAL_OUTPUT_BYTES);
+  private @Nullable ByteBuf output;
   private long unsentBytes;
-  private long sentBytes;
+
+  /** Counts the replies written and the chunks sent. */
+  private long progressCount;
 
   private boolean flushScheduled;
   private boolean writeTimerScheduled;
@@ -54,6 +60,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     this.scheduler = new JobScheduler(service, connectionId, this);
     this.interpreter = new CommandInterpreter(connectionCommands, service.ageClock, scheduler);
     channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
+    channel.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
   }
 
   @Override
@@ -73,15 +80,12 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
       interpreter.submitProtocolError(String.valueOf(e.getMessage()));
     }
     FatalErrors.runOrHalt(scheduler::advance);
-    recordBufferUsage();
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext unused) {
     if (channel.isWritable()) {
       context.getLoop().runAtTurnEnd(scheduler::advance);
-    } else {
-      startWriteTimer();
     }
   }
 
@@ -103,6 +107,11 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
+  public long getUnsentBytes() {
+    return unsentBytes;
+  }
+
+  @Override
   public void onAdvanced() {
     if (inputEnded && scheduler.isIdle()) {
       scheduler.close();
@@ -112,14 +121,18 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     } else {
       channel.config().setAutoRead(scheduler.getQueuedBytes() < MAX_QUEUED_BYTES);
     }
+    recordBufferUsage();
   }
 
   @Override
   public void writeReply(RespValue reply, boolean resp3) {
+    if (output == null) {
+      output = channel.alloc().ioBuffer(INITIAL_OUTPUT_BYTES + (int) reply.getPayloadBytes());
+    }
     reply.writeTo(output, resp3);
-    if (output.size() >= OUTPUT_CHUNK_BYTES) {
+    progressCount++;
+    if (output.readableBytes() >= OUTPUT_CHUNK_BYTES) {
       writeOutput();
-      recordBufferUsage();
     }
     scheduleFlush();
   }
@@ -143,29 +156,29 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     flushScheduled = false;
     writeOutput();
     channel.flush();
-    recordBufferUsage();
+    if (unsentBytes > 0) {
+      startWriteTimer();
+    }
   }
 
   private void writeOutput() {
-    int size = output.size();
-    if (size == 0) {
+    ByteBuf chunk = output;
+    if (chunk == null) {
       return;
     }
-    ByteBuf chunk = channel.alloc().ioBuffer(size).writeBytes(output.getBuffer(), 0, size);
-    if (size >= OUTPUT_CHUNK_BYTES) {
-      output = new WireWriter(INITIAL_OUTPUT_BYTES);
-    } else {
-      output.truncate(0);
-    }
+    output = null;
+    int size = chunk.readableBytes();
     unsentBytes += size;
     channel
         .write(chunk)
         .addListener(
             result -> {
               unsentBytes -= size;
-              sentBytes += size;
+              progressCount++;
               if (!result.isSuccess()) {
                 ChannelErrors.closeAfterError(channel, result.cause());
+              } else if (unsentBytes == 0 && !scheduler.isIdle()) {
+                context.getLoop().runAtTurnEnd(scheduler::advance);
               }
               recordBufferUsage();
             });
@@ -177,14 +190,15 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
       return;
     }
     writeTimerScheduled = true;
-    long sentBytesAtStart = sentBytes;
+    long progressCountAtStart = progressCount;
     context
         .getLoop()
         .schedule(
             WRITE_TIMEOUT_MS,
             () -> {
               writeTimerScheduled = false;
-              if (unsentBytes > 0 && sentBytes == sentBytesAtStart) {
+              boolean isWaiting = inputEnded || !channel.isWritable() || !scheduler.isIdle();
+              if (unsentBytes > 0 && isWaiting && progressCount == progressCountAtStart) {
                 ChannelErrors.closeAfterError(
                     channel,
                     new TimeoutException(

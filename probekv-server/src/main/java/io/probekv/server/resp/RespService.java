@@ -12,6 +12,7 @@ final class RespService {
   final Loop loop;
   final CoordinatorAccess.Factory attempts;
   final GroupCommitter groupCommitter;
+  final ReplyBudget replyBudget;
   final TokenTable tokenTable;
   final TokenRouter tokenRouter;
 
@@ -29,6 +30,7 @@ final class RespService {
     this.loop = loop;
     this.attempts = attempts;
     groupCommitter = new GroupCommitter(loop, attempts);
+    replyBudget = new ReplyBudget(loop);
     tokenTable = new TokenTable(attempts);
     tokenRouter = new TokenRouter(loop, tokenTable, isMember, secureRandom);
     ageClock = new HybridClock(loop::getWallClockMicros);

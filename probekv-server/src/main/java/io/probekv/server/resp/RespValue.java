@@ -1,11 +1,12 @@
 package io.probekv.server.resp;
 
+import io.netty.buffer.ByteBuf;
+import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
-import io.probekv.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -27,7 +28,7 @@ sealed interface RespValue {
     return 0;
   }
 
-  void writeTo(WireWriter output, boolean resp3);
+  void writeTo(ByteBuf output, boolean resp3);
 
   static RespValue encodeText(String text) {
     return new BulkString(text.getBytes(StandardCharsets.UTF_8));
@@ -63,7 +64,7 @@ sealed interface RespValue {
   /** A status line. */
   record SimpleString(String text) implements RespValue {
     @Override
-    public void writeTo(WireWriter output, boolean resp3) {
+    public void writeTo(ByteBuf output, boolean resp3) {
       writeLine(output, '+', text);
     }
   }
@@ -75,7 +76,7 @@ sealed interface RespValue {
     }
 
     @Override
-    public void writeTo(WireWriter output, boolean resp3) {
+    public void writeTo(ByteBuf output, boolean resp3) {
       writeLine(output, '-', Printable.escapeText(message));
     }
   }
@@ -83,8 +84,8 @@ sealed interface RespValue {
   /** A signed integer. */
   record Int64(long value) implements RespValue {
     @Override
-    public void writeTo(WireWriter output, boolean resp3) {
-      writeLine(output, ':', Long.toString(value));
+    public void writeTo(ByteBuf output, boolean resp3) {
+      writeNumber(output, ':', value);
     }
   }
 
@@ -96,12 +97,12 @@ sealed interface RespValue {
     }
 
     @Override
-    public void writeTo(WireWriter output, boolean resp3) {
+    public void writeTo(ByteBuf output, boolean resp3) {
       if (bytes == null) {
         writeLine(output, resp3 ? '_' : '$', resp3 ? "" : "-1");
         return;
       }
-      writeLine(output, '$', Integer.toString(bytes.length));
+      writeNumber(output, '$', bytes.length);
       writeTerminated(output, bytes);
     }
   }
@@ -122,24 +123,23 @@ sealed interface RespValue {
     }
 
     @Override
-    public void writeTo(WireWriter output, boolean resp3) {
+    public void writeTo(ByteBuf output, boolean resp3) {
       boolean asMap = isMap && resp3;
-      writeLine(
-          output,
-          asMap ? '%' : '*',
-          Integer.toString(asMap ? elements.size() / 2 : elements.size()));
+      writeNumber(output, asMap ? '%' : '*', asMap ? elements.size() / 2 : elements.size());
       elements.forEach(element -> element.writeTo(output, resp3));
     }
   }
 
-  private static void writeLine(WireWriter output, char type, String text) {
+  private static void writeLine(ByteBuf output, char type, String text) {
     output.writeByte(type);
     writeTerminated(output, text.getBytes(StandardCharsets.UTF_8));
   }
 
-  private static void writeTerminated(WireWriter output, byte[] bytes) {
-    output.writeRaw(bytes, 0, bytes.length);
-    output.writeByte('\r');
-    output.writeByte('\n');
+  private static void writeNumber(ByteBuf output, char type, long number) {
+    writeTerminated(output.writeByte(type), Decimals.formatLong(number));
+  }
+
+  private static void writeTerminated(ByteBuf output, byte[] bytes) {
+    output.writeBytes(bytes).writeShort('\r' << 8 | '\n');
   }
 }

@@ -1,6 +1,7 @@
 package io.probekv.server.resp;
 
-import io.probekv.protocol.wire.WireWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.probekv.server.security.Authenticator;
 import io.probekv.server.security.Role;
 import java.nio.charset.StandardCharsets;
@@ -28,10 +29,15 @@ final class FakeConnection implements JobScheduler.Output {
   }
 
   @Override
+  public long getUnsentBytes() {
+    return 0;
+  }
+
+  @Override
   public void writeReply(RespValue reply, boolean resp3) {
-    WireWriter output = new WireWriter(64);
+    ByteBuf output = Unpooled.buffer();
     reply.writeTo(output, false);
-    String text = new String(output.toByteArray(), StandardCharsets.UTF_8);
+    String text = output.toString(StandardCharsets.UTF_8);
     replies.add(text);
     firstWords.add(text.split("\\s", -1)[0]);
   }

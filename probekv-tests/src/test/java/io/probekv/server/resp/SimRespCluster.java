@@ -1,6 +1,5 @@
 package io.probekv.server.resp;
 
-import io.netty.buffer.Unpooled;
 import io.probekv.core.node.Node;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.peer.TokenMessage;
@@ -96,6 +95,13 @@ final class SimRespCluster {
     servicesByServerId.put(server.getId(), services);
   }
 
+  private static RespCommand parseCommand(String text) {
+    List<String> words = List.of(text.strip().split(" ", -1));
+    List<byte[]> arguments =
+        words.stream().skip(1).map(word -> word.getBytes(StandardCharsets.UTF_8)).toList();
+    return new RespCommand(words.get(0), arguments, null, text.length() + 256);
+  }
+
   private static String formatReply(RespValue reply) {
     if (reply instanceof RespValue.Aggregate array) {
       return array.elements().stream()
@@ -118,6 +124,7 @@ final class SimRespCluster {
     static final String CLOSED = "closed";
 
     boolean isReading = true;
+    long writtenBytes;
     private final SimProcess process;
     private final SimLoop loop;
     private final JobScheduler scheduler;
@@ -148,13 +155,11 @@ final class SimRespCluster {
       }
       if (!closed) {
         pendingReplies.addAll(replies);
-        String input = String.join("\n", commands) + "\n";
         loop.submitTask(
             () -> {
-              new RespParser()
-                  .parseInput(
-                      Unpooled.copiedBuffer(input, StandardCharsets.UTF_8),
-                      interpreter::submitCommand);
+              for (String command : commands) {
+                interpreter.submitCommand(parseCommand(command));
+              }
               scheduler.advance();
             });
       }
@@ -185,11 +190,17 @@ final class SimRespCluster {
 
     @Override
     public boolean isWritable() {
-      return isReading;
+      return true;
+    }
+
+    @Override
+    public long getUnsentBytes() {
+      return isReading ? 0 : writtenBytes;
     }
 
     @Override
     public void writeReply(RespValue reply, boolean resp3) {
+      writtenBytes += reply.getPayloadBytes();
       CompletableFuture<String> pending = pendingReplies.poll();
       if (pending != null) {
         simulator.scheduleMicros(50, () -> pending.complete(formatReply(reply)));
