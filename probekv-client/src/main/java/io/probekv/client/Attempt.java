@@ -56,6 +56,7 @@ final class Attempt {
   private Reply.@Nullable Failure stopCause;
   private @Nullable ProbeKvException failure;
   private @Nullable Connection connection;
+  private @Nullable DirectLocks directLocks;
   private long handle;
   private long lastRequestId;
   private int routingSlot;
@@ -260,8 +261,26 @@ final class Attempt {
       awaitsBarrier = isBarrier;
       routingSlot = connection == null ? slot : routingSlot;
       TxnRequest request = createRequest(factory, this);
-      if (request != null) {
+      if (request != null && !trySendDirectly(request)) {
         openOnServer = !(request instanceof TxnRequest.Get);
+        sendRequest(request, this);
+      }
+    }
+
+    private boolean trySendDirectly(TxnRequest request) {
+      return directLocks != null
+          && pendingReads.size() == 1
+          && request instanceof TxnRequest.Read read
+          && directLocks.trySend(read, Objects.requireNonNull(connection), this::onDirectResult);
+    }
+
+    private void onDirectResult(TxnReply.@Nullable Values values) {
+      if (values != null) {
+        accept(values);
+        return;
+      }
+      TxnRequest request = outcome.isDone() ? null : createRequest(factory, this);
+      if (request != null) {
         sendRequest(request, this);
       }
     }
@@ -278,6 +297,9 @@ final class Attempt {
       if (reply instanceof TxnReply.Values values) {
         loop.getRoutingTable().recordLeader(slot, values.leaderId());
         hasReadUncommitted |= values.hasUncommitted();
+        if (values.attempt() != null) {
+          directLocks = new DirectLocks(loop, values.attempt(), options.label());
+        }
       }
       hasObservedValues |= openOnServer;
       pendingReads.remove(this);
@@ -370,7 +392,12 @@ final class Attempt {
 
   private void sendRequest(TxnRequest request, Consumer<Reply> callback) {
     boolean abandonable = options.idempotent() || !Connection.hasWrites(request);
-    lastRequestId = Objects.requireNonNull(connection).send(request, abandonable, callback);
+    lastRequestId =
+        Objects.requireNonNull(connection).send(addGrants(request), abandonable, callback);
+  }
+
+  private TxnRequest addGrants(TxnRequest request) {
+    return directLocks == null ? request : directLocks.addGrants(request);
   }
 
   private void handleFailure(Reply.Failure cause) {
@@ -409,7 +436,7 @@ final class Attempt {
   private void releaseLocks(Consumer<Reply> onReleased) {
     if (openOnServer && connection != null) {
       openOnServer = false;
-      connection.send(new TxnRequest.Rollback(handle), true, onReleased);
+      connection.send(addGrants(new TxnRequest.Rollback(handle)), true, onReleased);
     } else {
       onReleased.accept(ROLLED_BACK);
     }

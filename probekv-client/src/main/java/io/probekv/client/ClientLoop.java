@@ -36,6 +36,7 @@ final class ClientLoop implements Executor {
   private final Set<Runnable> delayedTasks = new HashSet<>();
   private final RetryBudget retryBudget = new RetryBudget();
   private final UpgradeStatistics upgradeStatistics = new UpgradeStatistics(this::getNowMicros);
+  private final ContendedKeys contendedKeys = new ContendedKeys();
   private volatile RoutingTable routingTable;
   private long elapsedMs;
   private long refreshedAtMs;
@@ -107,6 +108,10 @@ final class ClientLoop implements Executor {
 
   RoutingTable getRoutingTable() {
     return routingTable;
+  }
+
+  ContendedKeys getContendedKeys() {
+    return contendedKeys;
   }
 
   RetryBudget getRetryBudget() {

@@ -90,7 +90,7 @@ class RelayRouterTest {
       if (hotServerId != loop.getServerId()) {
         TxnId txnId = new TxnId(loop.getServerId(), 0, 1, nextSequence++);
         undelivered.add(txnId);
-        router.sendMessage(hotServerId, new ShardMessage.Decide(1, txnId, 1, null));
+        router.sendMessage(hotServerId, new ShardMessage.Decide(1, txnId, 1));
       }
     }
   }

@@ -86,7 +86,8 @@ class AdmissionTest {
                         environment,
                         environment,
                         new HybridClock(environment::getWallClockMicros),
-                        TxnSettings.DEFAULT)
+                        TxnSettings.DEFAULT,
+                        (request, onReply) -> {})
                     .openSession(this::recordReply))
         .limit(count)
         .toList();

@@ -19,6 +19,7 @@ import io.probekv.protocol.Limits;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardInfo;
@@ -57,7 +58,12 @@ public final class Node {
             loop, context.startMap, index -> context.getNode(index).placement, context.mapListener);
     clock = new ClusterClock(loop, placement.getRouter(), index -> context.getNode(index).clock);
     coordinator =
-        new Coordinator(loop, placement.getRouter(), createHybridClock(), context.settings.txn());
+        new Coordinator(
+            loop,
+            placement.getRouter(),
+            createHybridClock(),
+            context.settings.txn(),
+            this::tryLock);
     shardHost =
         new ShardHost(
             loop,
@@ -75,6 +81,14 @@ public final class Node {
     replicaHost.restrictDeferredFollowers(
         () -> getRouter().getClusterMap().servers().size() > ClusterMap.REPLICATION_FACTOR);
     context.registerNode(loop.getLoopIndex(), this);
+  }
+
+  private void tryLock(TxnRequest.TryLock request, Consumer<Reply> onReply) {
+    if (clock.isSet()) {
+      shardHost.tryLock(request, onReply);
+    } else {
+      clock.deferDelivery(() -> shardHost.tryLock(request, onReply));
+    }
   }
 
   private HybridClock createHybridClock() {

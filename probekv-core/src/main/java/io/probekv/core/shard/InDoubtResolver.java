@@ -159,7 +159,6 @@ final class InDoubtResolver {
           .getVoter()
           .forceVote(
               new ShardCommand.Fence(query.txnId(), query.startTimestamp(), FENCED),
-              null,
               vote -> sendReport(senderId, query, vote));
     }
     if (transaction != null && !transaction.released) {
@@ -217,7 +216,7 @@ final class InDoubtResolver {
 
   private void decideTransaction(ShardTransaction transaction, long commitTimestamp) {
     recoveredCounter.increment();
-    participant.getVoter().decideTransaction(transaction.getTxnId(), commitTimestamp, null);
+    participant.getVoter().decideTransaction(transaction.getTxnId(), commitTimestamp);
   }
 
   private void forEachMissingVote(ShardTransaction transaction, IntConsumer action) {

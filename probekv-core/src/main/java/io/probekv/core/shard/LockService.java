@@ -341,14 +341,14 @@ final class LockService
   /** Releases an unprepared {@code transaction}, and fails a call of it that waits. */
   void failTransaction(ShardTransaction transaction, ErrorCode code, String reason) {
     if (transaction.waits.isEmpty()) {
-      releaseTransaction(transaction, null);
+      releaseTransaction(transaction);
     } else {
       failCall(transaction, transaction.waits.get(0).call, code, reason);
     }
   }
 
-  /** Forgets {@code transaction} and frees its locks, for {@code successor} first. */
-  void releaseTransaction(ShardTransaction transaction, @Nullable TxnId successor) {
+  /** Forgets {@code transaction} and frees its locks. */
+  void releaseTransaction(ShardTransaction transaction) {
     transaction.released = true;
     transaction.charge.setBytes(0);
     transactions.remove(transaction.getTxnId());
@@ -393,7 +393,6 @@ final class LockService
   void tick() {
     long nowMs = leadership.loop.getMonotonicMs();
     hotKeys.tick(nowMs);
-    stripes.getPlanner().tick(leadership.endSlot);
     detector.tick();
     processEndedWaits();
     admission.tick();
@@ -463,7 +462,7 @@ final class LockService
 
   private void failCall(
       ShardTransaction transaction, ShardMessage.LockingCall call, ErrorCode code, String reason) {
-    releaseTransaction(transaction, null);
+    releaseTransaction(transaction);
     listener.onCallFailed(call, code, reason);
   }
 }

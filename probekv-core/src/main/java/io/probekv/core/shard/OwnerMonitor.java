@@ -103,7 +103,7 @@ final class OwnerMonitor {
 
   private void expireTransaction(ShardTransaction transaction) {
     if (transaction.prepare == null) {
-      locks.releaseTransaction(transaction, null);
+      locks.releaseTransaction(transaction);
     } else {
       resolver.queryVotes(transaction);
     }

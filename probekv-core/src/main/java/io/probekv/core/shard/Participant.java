@@ -122,7 +122,7 @@ final class Participant implements LockService.Listener {
   void releaseUnprepared(ShardMessage.Release release) {
     ShardTransaction transaction = locks.findTransaction(release.txnId());
     if (transaction != null && transaction.prepare == null) {
-      locks.releaseTransaction(transaction, release.successor());
+      locks.releaseTransaction(transaction);
     }
   }
 
@@ -161,7 +161,7 @@ final class Participant implements LockService.Listener {
   private void failCall(
       @Nullable ShardTransaction transaction, ShardMessage.LockingCall call, Vote.Refused refusal) {
     if (transaction != null) {
-      locks.releaseTransaction(transaction, null);
+      locks.releaseTransaction(transaction);
     }
     onCallFailed(call, refusal.code(), refusal.message());
   }

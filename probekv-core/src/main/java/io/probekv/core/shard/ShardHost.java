@@ -11,6 +11,8 @@ import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.stripe.StripeSettings;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -18,6 +20,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The shard replicas of one loop: opens them, delivers their messages and drives their timers. */
@@ -90,6 +93,17 @@ public final class ShardHost {
       shard.handleMessage(senderId, message);
     } else {
       environment.redirectSender(senderId, message, CoordinatorMessage.Location.MOVED, 0);
+    }
+  }
+
+  /** Grants or refuses {@code request} without a wait for any lock. */
+  public void tryLock(TxnRequest.TryLock request, Consumer<Reply> onReply) {
+    Shard shard = shards.get(request.shardId());
+    ShardLeader leader = shard == null ? null : shard.getLeader();
+    if (leader == null) {
+      onReply.accept(DirectLocker.REFUSED);
+    } else {
+      leader.getDirectLocker().tryLock(request, onReply);
     }
   }
 

@@ -15,6 +15,7 @@ final class ShardLeader {
   private final OutcomeCollector collector;
   private final UnresolvedReporter reporter;
   private final Splitter splitter;
+  private final DirectLocker directLocker;
   private @Nullable TransferDrain drain;
 
   ShardLeader(Leadership leadership) {
@@ -27,6 +28,8 @@ final class ShardLeader {
     collector = new OutcomeCollector(leadership);
     reporter = new UnresolvedReporter(leadership, locks);
     splitter = new Splitter(leadership, participant);
+    directLocker =
+        new DirectLocker(leadership, locks, () -> drain != null || splitter.isSplitting());
     participant.restorePrepares();
   }
 
@@ -56,11 +59,13 @@ final class ShardLeader {
     return drain != null && drain.shouldDefer(message);
   }
 
+  DirectLocker getDirectLocker() {
+    return directLocker;
+  }
+
   void handleMessage(int senderId, ShardMessage message) {
     if (message instanceof ShardMessage.Decide decide) {
-      participant
-          .getVoter()
-          .decideTransaction(decide.txnId(), decide.commitTimestamp(), decide.successor());
+      participant.getVoter().decideTransaction(decide.txnId(), decide.commitTimestamp());
     } else if (message instanceof ShardMessage.LockingCall call) {
       if (call instanceof ShardMessage.Acquire acquire) {
         leadership.state.getData().prefetchKeys(acquire.keys());
@@ -108,6 +113,10 @@ final class ShardLeader {
     locks.tick();
     participant.getVoter().abortStalledDependents();
     owners.checkOwners();
+    // A transaction in doubt shows a failure, in which a restripe could block a counter for long.
+    if (resolver.getInDoubtCount() == 0) {
+      locks.getStripes().getPlanner().tick(leadership.endSlot);
+    }
     collector.tick();
     splitter.tick();
     snapshots.expireReads();

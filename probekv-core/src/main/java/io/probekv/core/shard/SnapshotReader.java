@@ -183,7 +183,7 @@ final class SnapshotReader {
     // The next writer of these keys, under any leader, must commit after everything that this
     // transaction read on any shard. Otherwise a snapshot could order the two the other way.
     leadership.clock.observeTimestamp(confirm.timestamp());
-    locks.releaseTransaction(transaction, null);
+    locks.releaseTransaction(transaction);
     long timestamp = leadership.clock.nextTimestamp();
     leadership.replica.confirmLeadership(
         () -> awaitCeiling(confirm, timestamp, () -> completeCall(confirm, timestamp)));

@@ -82,6 +82,10 @@ final class Splitter {
     }
   }
 
+  boolean isSplitting() {
+    return pendingSplit != null;
+  }
+
   /** Returns whether {@code call} was deferred or refused. */
   boolean interceptCall(ShardMessage.LockingCall call) {
     if (pendingSplit == null || Leadership.getMaxSlot(call) < pendingSplit.splitSlot()) {

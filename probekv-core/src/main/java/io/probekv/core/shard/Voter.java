@@ -89,14 +89,12 @@ final class Voter {
   void refusePrepare(ShardMessage.Prepare request, Vote.Refused refusal) {
     forceVote(
         new ShardCommand.Fence(request.txnId(), request.startTimestamp(), refusal),
-        null,
         vote -> sendVote(request, vote, false));
   }
 
   void cancelPrepare(ShardMessage.Cancel cancel) {
     forceVote(
         new ShardCommand.Fence(cancel.txnId(), cancel.startTimestamp(), CANCELLED),
-        cancel.successor(),
         vote -> sendVote(cancel, vote, false));
   }
 
@@ -125,14 +123,14 @@ final class Voter {
    * Passes this shard's vote to {@code onVote}, after logging {@code fence} if it has none. There
    * may be no answer while the vote is pending; the sender asks again.
    */
-  void forceVote(ShardCommand.Fence fence, @Nullable TxnId successor, Consumer<Vote> onVote) {
+  void forceVote(ShardCommand.Fence fence, Consumer<Vote> onVote) {
     ShardTransaction transaction = locks.findTransaction(fence.txnId());
     if (transaction != null && transaction.isVotePending()) {
       transaction.addVoteListener(onVote);
       return;
     }
     if (transaction != null && transaction.prepare == null) {
-      locks.releaseTransaction(transaction, successor);
+      locks.releaseTransaction(transaction);
     }
     Vote vote = state.findVote(fence.txnId(), fence.startTimestamp());
     if (vote != null) {
@@ -154,7 +152,7 @@ final class Voter {
    * Applies an outcome that durable votes decided, and releases the locks without waiting for the
    * log.
    */
-  void decideTransaction(TxnId txnId, long commitTimestamp, @Nullable TxnId successor) {
+  void decideTransaction(TxnId txnId, long commitTimestamp) {
     ShardTransaction transaction = locks.findTransaction(txnId);
     if (transaction == null) {
       return;
@@ -170,7 +168,7 @@ final class Voter {
       // Appending before the release puts the outcome ahead of every record that relies on it.
       leadership.log.appendLazily(new ShardCommand.Outcome(txnId, commitTimestamp));
     }
-    finishTransaction(transaction, committed, successor);
+    finishTransaction(transaction, committed);
   }
 
   /**
@@ -184,7 +182,7 @@ final class Voter {
         new ShardCommand.Outcome(transaction.getTxnId(), ShardMessage.ABORTED),
         () -> {
           if (!transaction.released) {
-            finishTransaction(transaction, false, null);
+            finishTransaction(transaction, false);
             publishVote(transaction, vote, false);
           }
         });
@@ -231,7 +229,7 @@ final class Voter {
   private void onPrepareApplied(ShardTransaction transaction, ShardCommand.Prepare prepare) {
     if (prepare.isCommit()) {
       publishVote(transaction, new Vote.Committed(prepare.timestamp()), false);
-      finishTransaction(transaction, true, null);
+      finishTransaction(transaction, true);
     } else if (!transaction.released && transaction.phase == ShardTransaction.Phase.PROPOSED) {
       transaction.phase = ShardTransaction.Phase.DEPENDENT;
       tryCastVote(transaction);
@@ -245,14 +243,14 @@ final class Voter {
     }
     if (transaction.hasAbortedDependency) {
       publishVote(transaction, DEPENDENCY_FAILED, false);
-      decideTransaction(transaction.getTxnId(), ShardMessage.ABORTED, null);
+      decideTransaction(transaction.getTxnId(), ShardMessage.ABORTED);
     } else if (transaction.dependencies.isEmpty()) {
       ShardCommand.Prepare prepare = state.getPrepare(transaction.getTxnId());
       transaction.prepare = prepare;
       transaction.phase = ShardTransaction.Phase.PREPARED;
       if (prepare.participants().length == 1) {
         publishVote(transaction, new Vote.Committed(prepare.timestamp()), false);
-        decideTransaction(prepare.txnId(), prepare.timestamp(), null);
+        decideTransaction(prepare.txnId(), prepare.timestamp());
       } else {
         publishVote(
             transaction,
@@ -262,10 +260,9 @@ final class Voter {
     }
   }
 
-  private void finishTransaction(
-      ShardTransaction transaction, boolean committed, @Nullable TxnId successor) {
+  private void finishTransaction(ShardTransaction transaction, boolean committed) {
     earlyRelease.removeWrites(transaction, committed);
-    locks.releaseTransaction(transaction, successor);
+    locks.releaseTransaction(transaction);
     notifyDependents(transaction, committed);
   }
 

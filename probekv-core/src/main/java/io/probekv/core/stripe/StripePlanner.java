@@ -134,7 +134,8 @@ public final class StripePlanner {
               Math.min(settings.maxStripesPerStep(), usage.targetCount - stripeCount));
       loop.send(
           loop.getServerId(),
-          new CoordinatorMessage.Restripe(loop.getLoopIndex(), key, stripeCount + step));
+          new CoordinatorMessage.Restripe(
+              loop.getLoopIndex(), key, stripeCount, stripeCount + step));
     }
     return true;
   }

@@ -43,13 +43,13 @@ public final class ClientSession implements ReplySink {
     }
     if (request instanceof TxnRequest.Read read) {
       Transaction transaction = resolveTransaction(requestId, read.handle(), read.begin(), sink);
-      if (transaction != null) {
+      if (transaction != null && adoptGrants(transaction, requestId, read)) {
         startRead(transaction, requestId, read);
       }
     } else if (request instanceof TxnRequest.Commit commit) {
       Transaction transaction =
           resolveTransaction(requestId, commit.handle(), commit.begin(), sink);
-      if (transaction != null) {
+      if (transaction != null && adoptGrants(transaction, requestId, commit)) {
         startCommit(transaction, requestId, commit);
       }
     } else if (request instanceof TxnRequest.Execute execute) {
@@ -61,7 +61,7 @@ public final class ClientSession implements ReplySink {
       if (transaction != null) {
         new SnapshotRead(
                 transaction, requestId, get.keys(), (read, reply) -> transaction.end(reply))
-            .start(Limits.checkKeys(get.keys()));
+            .start(accessesStripes ? null : Limits.checkKeys(get.keys()));
       }
     } else if (request instanceof TxnRequest.Scan scan) {
       Transaction transaction = resolveTransaction(requestId, scan.handle(), scan.begin(), sink);
@@ -69,14 +69,43 @@ public final class ClientSession implements ReplySink {
         new ScanPage(transaction, requestId, scan)
             .start(RequestChecks.checkScan(transaction, scan));
       }
+    } else if (request instanceof TxnRequest.TryLock tryLock) {
+      lockDirectly(requestId, tryLock);
     } else if (request instanceof TxnRequest.Ping) {
       sendReply(requestId, new TxnReply.Pong(coordinator.loop.getLoopCount()));
     } else {
-      Transaction transaction = transactionsByHandle.get(((TxnRequest.Rollback) request).handle());
-      if (transaction != null) {
-        transaction.abort(ErrorCode.ERR, "the transaction was rolled back");
-      }
+      rollBack((TxnRequest.Rollback) request);
       sendReply(requestId, Operation.OK);
+    }
+  }
+
+  private void rollBack(TxnRequest.Rollback rollback) {
+    Transaction transaction = transactionsByHandle.get(rollback.handle());
+    if (transaction != null) {
+      if (!transaction.isCommitting()) {
+        transaction.adoptGrants(rollback.grants());
+      }
+      transaction.abort(ErrorCode.ERR, "the transaction was rolled back");
+    }
+  }
+
+  /** Returns whether the request may go on. Otherwise it has been answered. */
+  private static boolean adoptGrants(
+      Transaction transaction, long requestId, TxnRequest.GrantCarrier request) {
+    Reply.Failure failure = transaction.adoptGrants(request.grants());
+    if (failure != null) {
+      transaction.abort(failure);
+      transaction.sink.sendReply(requestId, failure);
+    }
+    return failure == null;
+  }
+
+  private void lockDirectly(long requestId, TxnRequest.TryLock request) {
+    String problem = RequestChecks.checkTryLock(request);
+    if (problem == null) {
+      coordinator.localShards.accept(request, reply -> sendReply(requestId, reply));
+    } else {
+      sendReply(requestId, Reply.Failure.of(ErrorCode.ERR, problem));
     }
   }
 
@@ -208,7 +237,9 @@ public final class ClientSession implements ReplySink {
             ? coordinator.admission.findRefusal(coordinator.getOpenTransactionCount())
             : Reply.Failure.of(ErrorCode.ERR, problem);
     if (refusal == null) {
-      return coordinator.beginTransaction(this, options);
+      Transaction transaction = coordinator.beginTransaction(this, options);
+      transaction.sink = sink;
+      return transaction;
     }
     coordinator.metrics.recordFailure(refusal.code());
     sink.sendReply(

@@ -11,11 +11,14 @@ import io.probekv.protocol.OperationDigest;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,10 @@ public final class Coordinator {
   final CounterWindows counterWindows;
   final TxnMetrics metrics;
   final StripeHints stripeHints;
+
+  /** Answers a direct lock request from the shards of this loop. */
+  final BiConsumer<TxnRequest.TryLock, Consumer<Reply>> localShards;
+
   final OperationDigest operationDigest = new OperationDigest();
   final CoordinatorDetector<Transaction> detector;
 
@@ -53,7 +60,13 @@ public final class Coordinator {
   private long nextSequence = 1;
   private int uncheckedTickCount;
 
-  public Coordinator(Loop loop, ShardRouter router, HybridClock clock, TxnSettings settings) {
+  public Coordinator(
+      Loop loop,
+      ShardRouter router,
+      HybridClock clock,
+      TxnSettings settings,
+      BiConsumer<TxnRequest.TryLock, Consumer<Reply>> localShards) {
+    this.localShards = localShards;
     this.loop = loop;
     this.router = router;
     this.settings = settings;
@@ -191,8 +204,7 @@ public final class Coordinator {
 
     @Override
     public void abortVictim(Transaction victim, DeadlockCycle cycle) {
-      victim.abort(
-          new Reply.Failure(ErrorCode.DEADLOCK, cycle.toString(), victim.getAge(), cycle), null);
+      victim.abort(new Reply.Failure(ErrorCode.DEADLOCK, cycle.toString(), victim.getAge(), cycle));
     }
   }
 }

@@ -152,6 +152,11 @@ abstract class KeyRead extends Operation {
     return homeReply != null
         ? homeReply
         : new TxnReply.Values(
-            Arrays.asList(values), firstKeyServerId, transaction.hasDependencies, kinds, ttlsMs);
+            Arrays.asList(values),
+            firstKeyServerId,
+            transaction.hasDependencies,
+            kinds,
+            ttlsMs,
+            transaction.takeIdentity());
   }
 }

@@ -1,9 +1,9 @@
 package io.probekv.core.txn;
 
-import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
@@ -48,10 +48,9 @@ final class LockingRead extends KeyRead {
     CoordinatorMessage.Granted granted = (CoordinatorMessage.Granted) response;
     coordinator.links.observeShardClock(granted.timestamp());
     transaction.hasDependencies |= granted.hasDependencies();
-    long earlierToken = transaction.lockTokens.put(call.shardId, granted.lockToken());
-    if (earlierToken != 0 && earlierToken != granted.lockToken()) {
-      transaction.abort(
-          ErrorCode.UNAVAILABLE, "shard " + call.shardId + " lost the transaction's earlier locks");
+    Reply.Failure loss = transaction.recordLockToken(call.shardId, granted.lockToken());
+    if (loss != null) {
+      transaction.abort(loss);
     } else {
       storeAttributes(call, granted.kinds(), granted.ttlsMs());
       storeValues(call, senderId, granted.values());

@@ -7,7 +7,8 @@ import io.probekv.protocol.peer.ShardMessage;
 
 /**
  * Commits a transaction without writes: each shard confirms its leadership and the locks, and logs
- * nothing. After an uncommitted read, an earlier round learns the commit timestamps of the writers.
+ * nothing. After an uncommitted or direct read, an earlier round learns the commit timestamps of
+ * the writers.
  */
 final class ReadOnlyCommit extends Operation {
   /** The reply if the reads were valid. */
@@ -29,11 +30,15 @@ final class ReadOnlyCommit extends Operation {
           TxnId txnId = transaction.getTxnId();
           int waitId = transaction.allocateWaitId();
           sendCall(
-              transaction.hasDependencies
+              needsClocks()
                   ? new ShardMessage.AwaitDependencies(shardId, txnId, waitId, lockToken)
                   : new ShardMessage.ConfirmLocks(
                       shardId, txnId, waitId, lockToken, coordinator.clock.nextTimestamp()));
         });
+  }
+
+  private boolean needsClocks() {
+    return transaction.hasDependencies || transaction.hasDirectGrants;
   }
 
   @Override
@@ -43,8 +48,9 @@ final class ReadOnlyCommit extends Operation {
 
   @Override
   void onRoundCompleted() {
-    if (transaction.hasDependencies) {
+    if (needsClocks()) {
       transaction.hasDependencies = false;
+      transaction.hasDirectGrants = false;
       run();
     } else {
       transaction.end(outcome);

@@ -5,6 +5,7 @@ import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.client.DirectGrant;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
@@ -38,6 +39,32 @@ final class RequestChecks {
       return read.exclusive() ? "a read-only transaction cannot lock keys for update" : null;
     }
     return transaction.lockedKeys.addKeys(read.keys());
+  }
+
+  static @Nullable String checkGrant(Transaction transaction, DirectGrant grant) {
+    if (transaction.options.readOnly() || transaction.lockTokens.isEmpty()) {
+      return "a direct grant needs an earlier lock of its transaction";
+    }
+    if (grant.lockToken() == 0 || grant.shardId() <= 0 || grant.keys().isEmpty()) {
+      return "a direct grant needs a shard, a lock token and a key";
+    }
+    return transaction.lockedKeys.addKeys(grant.keys());
+  }
+
+  static @Nullable String checkTryLock(TxnRequest.TryLock request) {
+    String problem =
+        Limits.checkRange("key count", request.keys().size(), 1, TxnRequest.TryLock.MAX_KEY_COUNT);
+    problem =
+        problem != null
+            ? problem
+            : Limits.checkRange(
+                "label length", request.label().length(), 0, Limits.MAX_LABEL_LENGTH);
+    problem =
+        problem != null
+            ? problem
+            : Limits.checkRange(
+                "loop index", request.attempt().txnId().loopIndex(), 0, Integer.MAX_VALUE);
+    return problem != null ? problem : Limits.checkKeys(request.keys());
   }
 
   static @Nullable String checkCommit(Transaction transaction, TxnRequest.Commit commit) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates and merges the stripes of counters, one ordinary transaction at a time. A request that
  * fails is dropped, because its sender repeats it.
+ *
+ * <p>The transaction blocks the counter's adds, for as long as a participant leaves it in doubt. So
+ * a read without locks first checks that every participant has a leader.
  */
 final class Restriper {
   private static final int MAX_QUEUED_REQUESTS = 1024;
@@ -32,8 +35,11 @@ final class Restriper {
   /** Its lock on a home key delays that counter's adds, so it must not wait long. */
   private static final int LOCK_TIMEOUT_MS = 200;
 
+  private static final int TIMEOUT_MS = 1000;
+
   private static final TxnOptions OPTIONS =
-      new TxnOptions(false, StripePlanner.RESTRIPE_AGE, LOCK_TIMEOUT_MS, "restripe");
+      new TxnOptions(
+          false, StripePlanner.RESTRIPE_AGE, LOCK_TIMEOUT_MS, "restripe", false, false, TIMEOUT_MS);
   private static final byte[] ZERO = Decimals.formatLong(0);
 
   private final ClientSession session;
@@ -63,7 +69,14 @@ final class Restriper {
         Objects.requireNonNull(requestsByKey.remove(requestsByKey.keySet().iterator().next()));
     current = request;
     handle++;
-    readKeys(OPTIONS, List.of(request.key()), home -> onHomeRead(request, home));
+    List<Key> changedStripes =
+        listStripes(
+            request.key(),
+            Math.min(request.currentCount(), request.targetCount()),
+            Math.max(request.currentCount(), request.targetCount()));
+    sendRead(
+        new TxnRequest.Get(changedStripes, TIMEOUT_MS),
+        unused -> readKeys(OPTIONS, List.of(request.key()), home -> onHomeRead(request, home)));
   }
 
   private void onHomeRead(CoordinatorMessage.Restripe request, TxnReply.Values home) {
@@ -73,9 +86,7 @@ final class Restriper {
       return;
     }
     List<Key> mergedStripes =
-        IntStream.rangeClosed(request.targetCount() + 1, counter.stripeCount())
-            .mapToObj(request.key()::getStripe)
-            .toList();
+        listStripes(request.key(), request.targetCount(), counter.stripeCount());
     readKeys(
         null,
         mergedStripes,
@@ -86,12 +97,18 @@ final class Restriper {
             homeValue += Decimals.parseLong(stripes.values().get(i)).orElseThrow();
             writes.add(new Write.Delete(mergedStripes.get(i)));
           }
-          for (int index = counter.stripeCount() + 1; index <= request.targetCount(); index++) {
-            writes.add(new Write.Put(request.key().getStripe(index), ZERO, 0));
-          }
+          listStripes(request.key(), counter.stripeCount(), request.targetCount())
+              .forEach(stripe -> writes.add(new Write.Put(stripe, ZERO, 0)));
           writes.add(new StripedCounter(homeValue, request.targetCount()).toWrite(request.key()));
           commitWrites(writes);
         });
+  }
+
+  /**
+   * Lists the stripes that {@code key} has with {@code toCount}, but not with {@code fromCount}.
+   */
+  private static List<Key> listStripes(Key key, int fromCount, int toCount) {
+    return IntStream.rangeClosed(fromCount + 1, toCount).mapToObj(key::getStripe).toList();
   }
 
   /** Returns null for a value that cannot be striped. */
@@ -110,9 +127,13 @@ final class Restriper {
 
   private void readKeys(
       @Nullable TxnOptions begin, List<Key> keys, Consumer<TxnReply.Values> onValues) {
+    sendRead(new TxnRequest.Read(handle, begin, true, keys), onValues);
+  }
+
+  private void sendRead(TxnRequest read, Consumer<TxnReply.Values> onValues) {
     session.handleRequest(
         0,
-        new TxnRequest.Read(handle, begin, true, keys),
+        read,
         (requestId, reply) -> {
           if (reply instanceof TxnReply.Values values) {
             onValues.accept(values);

@@ -7,6 +7,8 @@ import io.probekv.core.stripe.GatheredCounter;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.client.AttemptIdentity;
+import io.probekv.protocol.client.DirectGrant;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.peer.CoordinatorMessage;
@@ -44,6 +46,9 @@ final class Transaction extends TrackedTransaction {
   /** Whether it has read a write whose outcome and commit timestamp it does not know. */
   boolean hasDependencies;
 
+  /** Whether it has read from shards whose clocks this coordinator has not observed. */
+  boolean hasDirectGrants;
+
   /** Whether {@link LabelLimits} has counted it as slow. */
   boolean hasWaitedLong;
 
@@ -62,6 +67,7 @@ final class Transaction extends TrackedTransaction {
   private int nextWaitId = 1;
   private long idleSinceMs;
   private boolean admitted;
+  private boolean hasSentIdentity;
   private boolean committing;
   private boolean aborting;
   private boolean ended;
@@ -116,6 +122,47 @@ final class Transaction extends TrackedTransaction {
     } else {
       gatheredCounters.putAll(counters);
     }
+  }
+
+  /** Returns what the client needs for direct locks, once, if this transaction takes locks. */
+  @Nullable AttemptIdentity takeIdentity() {
+    boolean isDue = !hasSentIdentity && !options.readOnly();
+    hasSentIdentity = true;
+    return isDue ? new AttemptIdentity(getTxnId(), getAge()) : null;
+  }
+
+  /** Makes direct {@code grants} locks of this transaction. Returns why it must abort, or null. */
+  Reply.@Nullable Failure adoptGrants(List<DirectGrant> grants) {
+    Reply.Failure failure = null;
+    for (int i = 0; i < grants.size(); i++) {
+      DirectGrant grant = grants.get(i);
+      String problem = RequestChecks.checkGrant(this, grant);
+      if (problem != null) {
+        return createFailure(ErrorCode.ERR, problem);
+      }
+      if (coordinator.router.getLeader(grant.shardId()) == 0) {
+        return createFailure(
+            ErrorCode.UNAVAILABLE, "shard " + grant.shardId() + " is not in the coordinator's map");
+      }
+      hasDirectGrants = true;
+      // Load control takes a call's wait id for the number of lock steps before it.
+      allocateWaitId();
+      if (grant.exclusive()) {
+        lockedKeys.addExclusiveKeys(grant.keys());
+      }
+      Reply.Failure loss = recordLockToken(grant.shardId(), grant.lockToken());
+      failure = loss == null ? failure : loss;
+    }
+    return failure;
+  }
+
+  /** Returns why the transaction must abort if {@code shardId} has granted another token before. */
+  Reply.@Nullable Failure recordLockToken(int shardId, long lockToken) {
+    long earlierToken = lockTokens.put(shardId, lockToken);
+    return earlierToken == 0 || earlierToken == lockToken
+        ? null
+        : createFailure(
+            ErrorCode.UNAVAILABLE, "shard " + shardId + " lost the transaction's earlier locks");
   }
 
   int allocateWaitId() {
@@ -314,25 +361,23 @@ final class Transaction extends TrackedTransaction {
   }
 
   void abort(ErrorCode code, String message) {
-    abort(createFailure(code, message), null);
+    abort(createFailure(code, message));
   }
 
-  /** Aborts with {@code failure}. The locks go to {@code successor} first. */
-  void abort(Reply.Failure failure, @Nullable TxnId successor) {
+  /** Aborts with {@code failure}. */
+  void abort(Reply.Failure failure) {
     if (ended || aborting) {
       return;
     }
     aborting = true;
     coordinator.detector.onTransactionEnded(this);
     if (preparedCommit != null) {
-      preparedCommit.cancelPrepares(failure, successor);
+      preparedCommit.cancelPrepares(failure);
       return;
     }
     lockTokens
         .keySet()
-        .forEach(
-            (int shardId) ->
-                sendToLeader(new ShardMessage.Release(shardId, getTxnId(), successor)));
+        .forEach((int shardId) -> sendToLeader(new ShardMessage.Release(shardId, getTxnId())));
     end(failure);
   }
 
@@ -360,7 +405,7 @@ final class Transaction extends TrackedTransaction {
       snapshot.forEachPin(
           pin ->
               coordinator.loop.send(
-                  pin.serverId(), new ShardMessage.Release(pin.shardId(), getTxnId(), null)));
+                  pin.serverId(), new ShardMessage.Release(pin.shardId(), getTxnId())));
     }
     if (!(reply instanceof Reply.Failure failure)) {
       coordinator.metrics.recordCommit(coordinator.loop.getMonotonicMicros() - startMicros);

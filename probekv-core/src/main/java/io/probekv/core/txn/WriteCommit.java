@@ -3,7 +3,6 @@ package io.probekv.core.txn;
 import io.probekv.core.flow.Costs;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
-import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -56,7 +55,6 @@ final class WriteCommit extends Operation {
   private long maxPrepareTimestamp;
   private int forgottenShardId;
   private Reply.@Nullable Failure cancellation;
-  private @Nullable TxnId successor;
 
   WriteCommit(
       Transaction transaction, long requestId, List<Write> writes, List<Condition> conditions) {
@@ -147,9 +145,8 @@ final class WriteCommit extends Operation {
   /**
    * Asks each participant that has not voted to refuse. {@code failure} is reported if one does.
    */
-  void cancelPrepares(Reply.Failure failure, @Nullable TxnId lockSuccessor) {
+  void cancelPrepares(Reply.Failure failure) {
     cancellation = failure;
-    successor = lockSuccessor;
     if (decline != null) {
       reportAbort(failure);
       return;
@@ -157,7 +154,7 @@ final class WriteCommit extends Operation {
     for (ShardCall call : transaction.getCalls()) {
       call.replaceMessage(
           new ShardMessage.Cancel(
-              call.shardId, transaction.getTxnId(), call.waitId, startTimestamp, successor));
+              call.shardId, transaction.getTxnId(), call.waitId, startTimestamp));
     }
   }
 
@@ -349,7 +346,7 @@ final class WriteCommit extends Operation {
     if (participants.length > 1) {
       for (int shardId : participants) {
         transaction.sendToLeader(
-            new ShardMessage.Decide(shardId, transaction.getTxnId(), commitTimestamp, successor));
+            new ShardMessage.Decide(shardId, transaction.getTxnId(), commitTimestamp));
       }
     }
   }

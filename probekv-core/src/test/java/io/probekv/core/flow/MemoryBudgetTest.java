@@ -35,8 +35,8 @@ final class MemoryBudgetTest {
         List.of(
             call,
             new RaftMessage.TimeoutNow(1, 1),
-            new ShardMessage.Cancel(1, txnId, 1, 1, null),
-            new ShardMessage.Release(1, txnId, null));
+            new ShardMessage.Cancel(1, txnId, 1, 1),
+            new ShardMessage.Release(1, txnId));
     assertThat(messages).noneMatch(message -> DropPolicy.shouldDrop(message, 1 << 20, memory));
     assertThat(messages)
         .filteredOn(message -> DropPolicy.shouldDrop(message, LIMIT_BYTES / 4, memory))

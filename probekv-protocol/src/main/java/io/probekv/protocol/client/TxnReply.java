@@ -16,6 +16,7 @@ public sealed interface TxnReply extends Reply {
    *     TxnOptions#readsUncommitted()}
    * @param kinds the values' kinds, for {@link #getKind}
    * @param ttlsMs one per value for {@link #getTtlMs}, or empty if none expires
+   * @param attempt present after the first locking read, for {@link TxnRequest.TryLock}
    */
   @Tag(2)
   record Values(
@@ -23,13 +24,14 @@ public sealed interface TxnReply extends Reply {
       int leaderId,
       boolean hasUncommitted,
       byte[] kinds,
-      long[] ttlsMs)
+      long[] ttlsMs,
+      @Nullable AttemptIdentity attempt)
       implements TxnReply {
     public static final long[] NO_TTLS = new long[0];
 
     public Values(
         List<byte @Nullable []> values, int leaderId, boolean hasUncommitted, byte[] kinds) {
-      this(values, leaderId, hasUncommitted, kinds, NO_TTLS);
+      this(values, leaderId, hasUncommitted, kinds, NO_TTLS, null);
     }
 
     /** Returns a value's remaining lifetime, rounded up, or 0 if it is missing or never expires. */
@@ -49,6 +51,10 @@ public sealed interface TxnReply extends Reply {
       this(values, leaderId, false);
     }
   }
+
+  /** Grants a {@link TxnRequest.TryLock}. */
+  @Tag(5)
+  record Locked(Values values, long lockToken) implements TxnReply {}
 
   /**
    * One page of a scan. It may be short or empty; the scan has ended when {@code nextCursor} is

@@ -18,13 +18,46 @@ import org.jspecify.annotations.Nullable;
  * TXN_TIMEOUT}; a client reports the first failure that it received.
  */
 public sealed interface TxnRequest extends Request {
+  /** A request that may report direct grants, which become locks of its attempt first. */
+  sealed interface GrantCarrier extends TxnRequest {
+    List<DirectGrant> grants();
+
+    GrantCarrier withGrants(List<DirectGrant> newGrants);
+  }
+
   /**
    * Locks and reads {@code keys}, or reads them at the snapshot. The reply is {@link
    * TxnReply.Values}.
    */
   @Tag(0)
-  record Read(long handle, @Nullable TxnOptions begin, boolean exclusive, List<Key> keys)
-      implements TxnRequest {}
+  record Read(
+      long handle,
+      @Nullable TxnOptions begin,
+      boolean exclusive,
+      List<Key> keys,
+      List<DirectGrant> grants)
+      implements GrantCarrier {
+    public Read(long handle, @Nullable TxnOptions begin, boolean exclusive, List<Key> keys) {
+      this(handle, begin, exclusive, keys, List.of());
+    }
+
+    @Override
+    public Read withGrants(List<DirectGrant> newGrants) {
+      return new Read(handle, begin, exclusive, keys, newGrants);
+    }
+  }
+
+  /**
+   * Locks and reads {@code keys} for an attempt that another server coordinates, if the receiving
+   * loop leads their shard and no lock exists on any of them. The reply is {@link TxnReply.Locked},
+   * or a failure that leaves the attempt unchanged.
+   */
+  @Tag(7)
+  record TryLock(
+      int shardId, AttemptIdentity attempt, String label, boolean exclusive, List<Key> keys)
+      implements TxnRequest {
+    public static final int MAX_KEY_COUNT = 8;
+  }
 
   /**
    * Commits {@code writes}, at most one per key, if all {@code conditions} hold. No read may be
@@ -33,8 +66,22 @@ public sealed interface TxnRequest extends Request {
    */
   @Tag(1)
   record Commit(
-      long handle, @Nullable TxnOptions begin, List<Write> writes, List<Condition> conditions)
-      implements TxnRequest {
+      long handle,
+      @Nullable TxnOptions begin,
+      List<Write> writes,
+      List<Condition> conditions,
+      List<DirectGrant> grants)
+      implements GrantCarrier {
+    public Commit(
+        long handle, @Nullable TxnOptions begin, List<Write> writes, List<Condition> conditions) {
+      this(handle, begin, writes, conditions, List.of());
+    }
+
+    @Override
+    public Commit withGrants(List<DirectGrant> newGrants) {
+      return new Commit(handle, begin, writes, conditions, newGrants);
+    }
+
     public Commit(long handle, @Nullable TxnOptions begin, List<Write> writes) {
       this(handle, begin, writes, List.of());
     }
@@ -61,7 +108,16 @@ public sealed interface TxnRequest extends Request {
    * are logged, and its own reply tells which. The reply is {@link Reply.Ok}.
    */
   @Tag(2)
-  record Rollback(long handle) implements TxnRequest {}
+  record Rollback(long handle, List<DirectGrant> grants) implements GrantCarrier {
+    public Rollback(long handle) {
+      this(handle, List.of());
+    }
+
+    @Override
+    public Rollback withGrants(List<DirectGrant> newGrants) {
+      return new Rollback(handle, newGrants);
+    }
+  }
 
   /**
    * Reads {@code keys} at one snapshot that includes every acknowledged commit to them, without

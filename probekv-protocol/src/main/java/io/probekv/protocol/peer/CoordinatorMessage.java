@@ -136,9 +136,13 @@ public sealed interface CoordinatorMessage extends PeerMessage {
     }
   }
 
-  /** Asks for a transaction that changes the stripe count of {@code key}. */
+  /**
+   * Asks for a transaction that changes the stripe count of {@code key}. {@code currentCount} may
+   * be stale.
+   */
   @Tag(101)
-  record Restripe(int loopIndex, Key key, int targetCount) implements CoordinatorMessage {
+  record Restripe(int loopIndex, Key key, int currentCount, int targetCount)
+      implements CoordinatorMessage {
     @Override
     public int getRoutingKey() {
       return loopIndex;

@@ -89,21 +89,15 @@ public sealed interface ShardMessage extends PeerMessage {
 
   /** Replaces a {@link Prepare}: refuses the transaction durably unless it is already prepared. */
   @Tag(43)
-  record Cancel(
-      int shardId, TxnId txnId, int waitId, @Fixed long startTimestamp, @Nullable TxnId successor)
-      implements Call {}
+  record Cancel(int shardId, TxnId txnId, int waitId, @Fixed long startTimestamp) implements Call {}
 
-  /**
-   * Reports a commit timestamp, or {@link #ABORTED}. {@code successor} is next in line for the
-   * locks.
-   */
+  /** Reports a commit timestamp, or {@link #ABORTED}. */
   @Tag(44)
-  record Decide(int shardId, TxnId txnId, @Fixed long commitTimestamp, @Nullable TxnId successor)
-      implements ShardMessage {}
+  record Decide(int shardId, TxnId txnId, @Fixed long commitTimestamp) implements ShardMessage {}
 
   /** Releases the locks or the pinned snapshots of a transaction that sent no prepare. */
   @Tag(40)
-  record Release(int shardId, TxnId txnId, @Nullable TxnId successor) implements ShardMessage {}
+  record Release(int shardId, TxnId txnId) implements ShardMessage {}
 
   /**
    * Commits a transaction without writes: checks that its locks were never lost, and releases them.

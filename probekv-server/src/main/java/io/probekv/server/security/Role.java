@@ -59,7 +59,7 @@ public enum Role {
     if (request instanceof TxnRequest.Commit commit) {
       return commit.writes().isEmpty() && commit.conditions().isEmpty() ? READ_ONLY : READ_WRITE;
     }
-    if (request instanceof TxnRequest.Execute) {
+    if (request instanceof TxnRequest.Execute || request instanceof TxnRequest.TryLock) {
       return READ_WRITE;
     }
     if (request instanceof TxnRequest.Scan scan) {

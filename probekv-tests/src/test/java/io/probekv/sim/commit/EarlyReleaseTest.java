@@ -220,7 +220,7 @@ final class EarlyReleaseTest extends TwoShardFixture {
         new Envelope(
             observer.getId(),
             leaderId,
-            new ShardMessage.Decide(1, dependent.txnId(), ShardMessage.ABORTED, null)));
+            new ShardMessage.Decide(1, dependent.txnId(), ShardMessage.ABORTED)));
     assertRecoveryAborts(leaderId, dependent);
   }
 
@@ -337,9 +337,7 @@ final class EarlyReleaseTest extends TwoShardFixture {
     TxnId writerId = ((ShardMessage.Prepare) heldMessages.get(0).message()).txnId();
     network.deliverMessage(
         new Envelope(
-            coordinator.getId(),
-            cluster.getLeaderId(2),
-            new ShardMessage.Release(2, writerId, null)));
+            coordinator.getId(), cluster.getLeaderId(2), new ShardMessage.Release(2, writerId)));
     simulator.runForMs(5);
     network.deliverMessage(heldMessages.get(0));
     assertThat(awaitErrorCode(writerCommit)).isEqualTo(ErrorCode.UNAVAILABLE);

@@ -173,7 +173,7 @@ final class EarlyReleaseFaults {
             new Envelope(
                 envelope.from(),
                 envelope.to(),
-                new ShardMessage.Release(prepare.shardId(), prepare.txnId(), null)));
+                new ShardMessage.Release(prepare.shardId(), prepare.txnId())));
       }
     }
     return true;

@@ -113,6 +113,7 @@ public final class SimLoad {
     Attempt attempt = workload.startAttempt(simulator.getNowMicros());
     sendRequests(
         connection,
+        new DirectLockRouter(cluster, connection),
         attempt,
         () -> {
           simulator.traceEvent(attempt::describeOperations);
@@ -127,8 +128,9 @@ public final class SimLoad {
         });
   }
 
-  private void sendRequests(SimConnection connection, Attempt attempt, Runnable onFinished) {
-    connection.sendRequest(
+  private void sendRequests(
+      SimConnection connection, DirectLockRouter router, Attempt attempt, Runnable onFinished) {
+    router.sendRequest(
         attempt.getRequest(),
         reply -> {
           attempt.handleReply(reply, simulator.getNowMicros());
@@ -137,9 +139,9 @@ public final class SimLoad {
           } else if (simulator.drawBoolean(STALL_PROBABILITY)) {
             simulator.scheduleMs(
                 4L << simulator.getRandom().nextInt(11),
-                () -> sendRequests(connection, attempt, onFinished));
+                () -> sendRequests(connection, router, attempt, onFinished));
           } else {
-            sendRequests(connection, attempt, onFinished);
+            sendRequests(connection, router, attempt, onFinished);
           }
         });
     if (simulator.drawBoolean(DISCONNECT_PROBABILITY)) {

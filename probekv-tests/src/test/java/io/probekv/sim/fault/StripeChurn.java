@@ -72,7 +72,7 @@ public final class StripeChurn {
     int stripeCount = random.nextInt(MAX_STRIPE_COUNT + 1);
     deliverMessage(
         simulator.drawElement(cluster.getServers()),
-        new CoordinatorMessage.Restripe(0, key, stripeCount));
+        new CoordinatorMessage.Restripe(0, key, stripeCount, stripeCount));
     CoordinatorMessage hint =
         new CoordinatorMessage.StripeHint(
             0, key, stripeCount, CoordinatorMessage.StripeHint.Cause.BROADCAST);

@@ -54,7 +54,8 @@ abstract class StripeFixture {
 
   /** Changes the stripes, and tells no coordinator. */
   final void restripe(int stripeCount) {
-    deliverMessage(cluster.getServer(1), new CoordinatorMessage.Restripe(0, counter, stripeCount));
+    deliverMessage(
+        cluster.getServer(1), new CoordinatorMessage.Restripe(0, counter, 0, stripeCount));
     simulator.runForMs(200);
   }
 

@@ -18,6 +18,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimConnection;
@@ -229,6 +230,25 @@ final class StripedCounterTest extends StripeFixture {
     assertThat(getErrorCode(commit(createPayment(2, 1)))).isEqualTo(ErrorCode.ABORTED);
     assertThat(commit(createPayment(2, 1))).isEqualTo(OK);
     assertThat(readCounter()).isEqualTo(Long.toString(StripedCounter.MAX_STRIPE_VALUE + 111));
+  }
+
+  @Test
+  void restripeOverShardWithoutQuorumDoesNotBlockAdds() {
+    restripe(0);
+    sendHint(0);
+    int lostShardId = getShardId(counter.getStripe(2));
+    cluster
+        .getNetwork()
+        .addFilter(
+            envelope ->
+                !(envelope.message() instanceof RaftMessage raft
+                    && raft.getRoutingKey() == lostShardId));
+
+    restripe(3);
+    long startMs = simulator.getNowMs();
+
+    assertThat(commit(createAdd(1))).isEqualTo(OK);
+    assertThat(simulator.getNowMs() - startMs).isLessThan(50);
   }
 
   @Test

@@ -1,0 +1,61 @@
+# Striped counters
+
+## Problem
+
+A checkout had three participants: the customer's, the merchant's and the fee account's shard. On 400 servers a payment
+took 11 messages, and the top merchant's loop was near saturation at 150,000/s whatever the cluster's size.
+
+## Design
+
+The scaling study proposed stripes as hidden keys that ordinary transactions create and merge. That was kept. Four parts
+were changed, each to remove state.
+
+| Study | Built | Why |
+|---|---|---|
+| The layout is a hidden key beside the home key | The home value has the kind `STRIPED` and holds the count | A plain key needs no second lookup, and every read gets the layout with the value. |
+| The layout lists slots, one per shard | Stripe i is at the home slot plus i bit-reversed | The layout is one number, needs no shard map, survives splits, and grows by any step. It costs up to twice as many stripes as shards. |
+| A reserved key space | The same bytes in another slot | No client key hashes there, so the store's key layout is unchanged. |
+| Placement distributes hints | The home leader broadcasts, and answers a sample of its adds | No dependency on the placement group. |
+| Only keys without reads get a stripe on every shard | One cost rule: adds per read against the shard count, and stripe reads a second | On small clusters it also stripes merchants, whose checkouts then have one participant. On 1,600 shards it selects the study's keys. |
+
+A shard keeps an index of its striped keys. It lets a blind put be refused without a read of the value, lets a scan find
+stripes when it pins, and tells a new leader what to review.
+
+A write that the shard refuses ends the attempt with `ABORTED`. A transparent retry is impossible, because the other
+participants have already logged the list of participants.
+
+## Planted bugs
+
+Each was planted alone, and `StripedCounterTest` was run.
+
+| Bug | Test that failed |
+|---|---|
+| A negative add goes to a stripe | `negativeAddStaysAtHomeSoNoDebitCrossesItsFloor` |
+| An add is accepted on a missing stripe | `addThatWaitsForMergeDoesNotRecreateItsStripe` |
+| A debit is declined from the home value | `debitIsNotDeclinedFromTheHomeValue` |
+| A put does not lock the stripes | `putWithoutHintReplacesTheStripesToo` |
+| A shard without writes skips its token check | `settlementFailsAfterStripeLostItsLock` |
+| The home shard alone chooses a read's or a scan's timestamp | `readAndScanIncludeAddAcknowledgedByShardWithFastClock`, for each |
+| A scan uses the latest layout | `snapshotReadsTheStripesOfItsOwnTimestamp` |
+| Stripes have no upper bound | `fullStripeRefusesFurtherAdds` |
+
+Half of the fault simulation's seeds restripe at random and send wrong hints. The first 1,200 seeds had 200,315 restripes.
+
+## Recovery of a wide transaction
+
+Every participant asked every other, so recovery was quadratic. Now the first participant asks all, and the others ask it.
+
+| Participants | Scheme | Queries | Time after the coordinator's loss, simulated |
+|---|---|---|---|
+| 128 | All ask all | 65,024 | 1,350 ms |
+| 128 | The first asks all | 1,100 | 2,150 ms |
+| 1,601 | The first asks all | 13,864 | 2,100 ms |
+
+The slower scheme is used only above 16 participants.
+
+## A restripe in doubt
+
+The first version failed `SplitUnderLoadTest`: with decisions withheld, the planner striped a counter, the restripe stayed in
+doubt, and its exclusive lock timed out every add. Adds in doubt had blocked nothing. The same would have happened once a
+second to any hot counter while one shard lacked a quorum. The planner now pauses while its shard has a transaction in doubt,
+and a restripe first reads its stripes without locks, which needs every participant's quorum.

@@ -1,0 +1,90 @@
+package io.probekv.client;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.AttemptIdentity;
+import io.probekv.protocol.client.DirectGrant;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.cluster.ShardInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt's lock requests that go straight to their shard's leader, and their grants that its
+ * coordinator has not heard of. See journal/direct-lock-steps.md.
+ */
+final class DirectLocks {
+  /** The coordinator sees no direct request, so they must not outlast its idle timeout. */
+  private static final long MAX_SILENCE_MICROS = 250_000;
+
+  private final ClientLoop loop;
+  private final AttemptIdentity attempt;
+  private final String label;
+  private List<DirectGrant> unreportedGrants = List.of();
+  private long reportedAtMicros;
+
+  DirectLocks(ClientLoop loop, AttemptIdentity attempt, String label) {
+    this.loop = loop;
+    this.attempt = attempt;
+    this.label = label;
+    reportedAtMicros = loop.getNowMicros();
+  }
+
+  /**
+   * Sends {@code read} to its shard's leader, unless {@code coordinator} is the better way. Returns
+   * whether it did; {@code onResult} then gets the values, or null if the coordinator must lock
+   * them.
+   */
+  boolean trySend(
+      TxnRequest.Read read, Connection coordinator, Consumer<TxnReply.@Nullable Values> onResult) {
+    List<Key> keys = read.keys();
+    long nowMicros = loop.getNowMicros();
+    if (keys.isEmpty()
+        || keys.size() > TxnRequest.TryLock.MAX_KEY_COUNT
+        || nowMicros - reportedAtMicros > MAX_SILENCE_MICROS) {
+      return false;
+    }
+    ShardInfo shard = loop.getRoutingTable().getMap().findShard(keys.get(0).getSlot());
+    for (Key key : keys) {
+      if (key.getSlot() < shard.firstSlot()
+          || key.getSlot() >= shard.endSlot()
+          || loop.getContendedKeys().contains(key, nowMicros)) {
+        return false;
+      }
+    }
+    Connection leader = loop.selectConnection(shard.firstSlot());
+    if (leader == null
+        || !leader.isResponsive()
+        || leader.getAddress().equals(coordinator.getAddress())) {
+      return false;
+    }
+    leader.send(
+        new TxnRequest.TryLock(shard.id(), attempt, label, read.exclusive(), keys),
+        true,
+        reply -> {
+          if (reply instanceof TxnReply.Locked locked) {
+            unreportedGrants = unreportedGrants.isEmpty() ? new ArrayList<>(2) : unreportedGrants;
+            unreportedGrants.add(
+                new DirectGrant(shard.id(), locked.lockToken(), read.exclusive(), keys));
+            onResult.accept(locked.values());
+          } else {
+            keys.forEach(key -> loop.getContendedKeys().add(key, loop.getNowMicros()));
+            onResult.accept(null);
+          }
+        });
+    return true;
+  }
+
+  /** Returns {@code request}, which goes to the coordinator, with the grants that it must learn. */
+  TxnRequest addGrants(TxnRequest request) {
+    reportedAtMicros = loop.getNowMicros();
+    if (unreportedGrants.isEmpty() || !(request instanceof TxnRequest.GrantCarrier carrier)) {
+      return request;
+    }
+    List<DirectGrant> grants = unreportedGrants;
+    unreportedGrants = List.of();
+    return carrier.withGrants(grants);
+  }
+}
