@@ -84,6 +84,28 @@ class ExpiryTest extends TwoShardFixture {
   }
 
   @Test
+  void keyOfARestartedLeaderWhoseShardTimeIsBehindOutlivesThatLeader() {
+    writeExpiringKey(cluster.findKey(1, "other"), HOUR_MS);
+    SimServer restarted = getLeader(1);
+    simulator.runForMs(3000);
+    restarted.kill();
+    restarted.start();
+    cluster.waitUntilHealthy();
+    SimServer leader = getLeader(1);
+    leader
+        .getProcess()
+        .getLoop(0)
+        .submitTask(
+            () -> leader.getNode(1).getReplicaHost().transferLeadership(1, restarted.getId()));
+    simulator.runUntil("the transfer", 2000, () -> cluster.getLeaderId(1) == restarted.getId());
+    writeExpiringKey(firstKey, TTL_MS);
+    simulator.runForMs(200);
+    replaceLeader(1);
+
+    assertExpiresAfterTtl(200);
+  }
+
+  @Test
   void splitKeepsTheLifetimeAndTheKind() {
     writeExpiringKey(firstKey, TTL_MS);
     simulator.runForMs(3000);
