@@ -149,7 +149,7 @@ class BenchCommandTest {
   void everyInterferenceRunsBesidePaymentsAndPassesTheAudit() {
     JsonNode report =
         runBench(
-            "--seed 8 --rate 50 --interference large_locks=0.001,large_puts=0.001,bulk_puts=0.001,large_gets,random_gets=0.01,scans_after_deletes=0.001,ttl_after_deletes=0.001,ttl_writes=0.02,floor_account=0.02,unread_replies=0.05");
+            "--seed 8 --rate 50 --interference large_locks=0.001,large_puts=0.001,bulk_puts=0.001,large_gets,random_gets=0.01,scans_after_deletes=0.001,ttl_after_deletes=0.001,ttl_writes=0.02,floor_account=0.02,unread_replies=0.1");
 
     assertThat(report.get("latency").fieldNames())
         .toIterable()

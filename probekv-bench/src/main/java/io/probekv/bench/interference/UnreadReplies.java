@@ -17,16 +17,15 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import redis.clients.jedis.util.IOUtils;
 
-/**
- * Plaintext RESP connections that pipeline reads of a large value and read no reply. They stay open
- * until the run ends or the server closes them.
- */
+/** Plaintext RESP connections that pipeline reads of a large value and read no reply. */
 record UnreadReplies(ProbeKvClient client, int connectionCount) implements Scenario {
   private static final String KEY_NAME = "unread";
   private static final int READS_PER_CONNECTION = 64;
+
+  /** A new connection replaces the oldest before the server would close it, so the load lasts. */
+  private static final double MEAN_LIFETIME_SECONDS = 5;
 
   @Override
   public void prepareData() {
@@ -46,22 +45,18 @@ record UnreadReplies(ProbeKvClient client, int connectionCount) implements Scena
             .getBytes(StandardCharsets.US_ASCII);
     List<InetSocketAddress> addresses = RespPool.listAddresses(client.getClusterMap());
     Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
-    AtomicInteger remainingCount = new AtomicInteger(connectionCount);
-    // The connections open at random times during about two seconds.
     return Scenario.createOpenLoop(
-            connectionCount / 2.0,
+            connectionCount / MEAN_LIFETIME_SECONDS,
             (arrivalRandom, arrivalNanos, runRecorder) -> {
-              int index = remainingCount.decrementAndGet();
-              if (index >= 0) {
-                Socket socket = new Socket();
-                sockets.add(socket);
-                String outcome =
-                    sendPipeline(socket, addresses.get(index % addresses.size()), pipeline)
-                        ? "opened"
-                        : "refused";
-                runRecorder.countEvent(
-                    Interference.UNREAD_REPLIES.getLabel() + "." + outcome, arrivalNanos);
+              if (sockets.size() == connectionCount) {
+                IOUtils.closeQuietly(sockets.remove());
               }
+              Socket socket = new Socket();
+              sockets.add(socket);
+              InetSocketAddress address = addresses.get(arrivalRandom.nextInt(addresses.size()));
+              String outcome = sendPipeline(socket, address, pipeline) ? "opened" : "refused";
+              runRecorder.countEvent(
+                  Interference.UNREAD_REPLIES.getLabel() + "." + outcome, arrivalNanos);
               return CompletableFuture.completedFuture(true);
             })
         .withTeardown(() -> sockets.forEach(IOUtils::closeQuietly))
