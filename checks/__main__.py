@@ -3,7 +3,6 @@
 import argparse
 import asyncio
 import gzip
-import math
 import re
 import sys
 from pathlib import Path
@@ -54,27 +53,20 @@ def parse_arguments() -> argparse.Namespace:
     )
     verify = commands.add_parser("verify", help="check a history")
     mutate = commands.add_parser("mutate", help="show that each rule rejects a corrupted history")
-    for command in (verify, mutate):
-        command.add_argument(
-            "--clock-skew-from-s",
-            type=float,
-            default=math.inf,
-            help="second of the recording from which server clocks disagree",
-        )
     for command in (record, verify, mutate):
         command.add_argument("history", type=Path)
     return parser.parse_args()
 
 
-def check_mutations(path: Path, clock_skew_from_s: float) -> bool:
+def check_mutations(path: Path) -> bool:
     """Returns whether every rule reports more violations after its mutation."""
-    original = check_history(read_history(path), clock_skew_from_s)
+    original = check_history(read_history(path))
     added_counts = []
     for rule in Rule:
         history = read_history(path)
         for attempt in history:
             MUTATIONS[rule](attempt)
-        mutated = check_history(history, clock_skew_from_s)
+        mutated = check_history(history)
         added_counts.append(len(mutated.violations[rule]) - len(original.violations[rule]))
         print(f"{rule.name}: {MUTATIONS[rule].__name__} adds {added_counts[-1]} violations")
     return min(added_counts) > 0
@@ -94,8 +86,8 @@ def main() -> int:
             )
         return 0
     if arguments.command == "mutate":
-        return 0 if check_mutations(arguments.history, arguments.clock_skew_from_s) else 1
-    report = check_history(read_history(arguments.history), arguments.clock_skew_from_s)
+        return 0 if check_mutations(arguments.history) else 1
+    report = check_history(read_history(arguments.history))
     print(report.format_text())
     return 0 if report.get_verdict() == "PASS" else 1
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from .dirty_reads import ABORTED_VALUE
-from .history import Attempt
+from .history import Attempt, Step
 from .report import Rule
 from .rings import BREAK_LIMIT_S, WAIT_STEP_INDEX
 
@@ -28,6 +28,11 @@ def create_read_mutation(kind: str, command_name: str, value: object) -> Mutatio
                 step.reply = value
 
     return replace_value
+
+
+def commit_duplicate(attempt: Attempt) -> None:
+    if attempt.kind == "payment" and attempt.code == "DUPLICATE":
+        attempt.steps = [Step(["TXN.COMMIT"], attempt.started_s, attempt.ended_s, "OK", "")]
 
 
 def drop_scan_page(attempt: Attempt) -> None:
@@ -63,7 +68,7 @@ MUTATIONS: dict[Rule, Mutation] = {
     Rule.ATOMIC: drop_scan_page,
     Rule.ORDERED: drop_scan_page,
     Rule.CURRENT: return_empty_snapshot,
-    Rule.EXACTLY_ONCE: create_code_mutation("payment", "DUPLICATE", ""),
+    Rule.EXACTLY_ONCE: commit_duplicate,
     Rule.DUPLICATE: create_code_mutation("payment", "CONDITION_FAILED", "DUPLICATE"),
     Rule.DECLINE: create_code_mutation("payment", "DUPLICATE", "CONDITION_FAILED"),
     Rule.NO_DIRTY_READ: create_read_mutation("concurrent_read", "TXN.GET", [str(ABORTED_VALUE)]),

@@ -81,7 +81,8 @@ def check_rings(history: list[Attempt], report: Report) -> None:
     break_times_s = []
     for ring_id, attempts in group_attempts(history, "ring").items():
         members = [attempt for attempt in attempts if attempt.kind == "ring"]
-        if not members or any(s.error for m in members for s in m.steps[:WAIT_STEP_INDEX]):
+        # If a member could not lock its own key, all rolled back instead of waiting.
+        if not members or not all(member.steps[-1].name == "TXN.COMMIT" for member in members):
             continue
         waits = [member.steps[WAIT_STEP_INDEX] for member in members]
         codes = [member.code for member in members if member.code]

@@ -56,7 +56,7 @@ async def record_history(
     await read_final_hot_keys(recorder, recorder.duration_s)
 
 
-def check_history(history: list[Attempt], clock_skew_from_s: float) -> Report:
+def check_history(history: list[Attempt]) -> Report:
     report = Report()
     codes_by_kind: defaultdict[str, Counter[str]] = defaultdict(Counter)
     for attempt in history:
@@ -68,5 +68,5 @@ def check_history(history: list[Attempt], clock_skew_from_s: float) -> Report:
     check_rings(history, report)
     check_errors(history, report)
     check_dirty_reads(history, report)
-    check_expiry(history, report, clock_skew_from_s)
+    check_expiry(history, report)
     return report

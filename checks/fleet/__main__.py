@@ -2,7 +2,6 @@
 
 import argparse
 import asyncio
-import math
 import socket
 import subprocess
 import sys
@@ -70,7 +69,7 @@ def main() -> int:
         asyncio.run(record_run(launcher, directory, arguments.base_port))
     history = read_history(directory / HISTORY_FILE)
     reports = [
-        check_history(history, clock_skew_from_s=math.inf),
+        check_history(history),
         check_fleet(read_events(directory / EVENTS_FILE), history),
     ]
     print("\n\n".join(report.format_text() for report in reports))
