@@ -215,6 +215,84 @@ abstract class RespCommandScenarios extends ClusterScenarios {
     first.beginTransaction("READONLY");
     assertThat(scanEntries("TXN.SCAN " + first.getToken() + " {scan}: %s COUNT 2"))
         .containsExactly("{scan}:a", "1", "{scan}:b", "2", "{scan}:c", "3");
+    assertThat(
+            scanEntries(
+                "TXN.SCAN "
+                    + first.getToken()
+                    + " {scan} %s REVERSE COUNT 1 TO {scan}x FROM {scan}:b"))
+        .containsExactly("{scan}:c", "3", "{scan}:b", "2");
+    assertThat(first.runCommand("TXN.SCAN TOKEN scan 0 REVERSE")).contains("hash tag");
+  }
+
+  @Test
+  void plainScanReturnsEachMatchOnceAndContinuesOnAnotherServer() throws IOException {
+    List<String> keys =
+        IntStream.range(0, 60).mapToObj(i -> (i < 30 ? "glob{tag}" : "glob") + i).toList();
+    first.runCommand("MSET " + String.join(" 1 ", keys) + " 1");
+    assertThat(scanEntries("SCAN %s MATCH glob* COUNT 4"))
+        .containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(scanEntries("SCAN %s MATCH glob{tag}[^1]9")).containsExactly("glob{tag}29");
+    assertThat(scanEntries("SCAN %s MATCH glob* TYPE hash")).isEmpty();
+
+    String page = first.runCommand("SCAN 0 MATCH glob{tag}* COUNT 4");
+    long cursor = Long.parseLong(page.substring(1, page.indexOf(',')));
+    assertThat(second.runCommand("SCAN " + cursor + " MATCH glob{tag}* COUNT 4"))
+        .startsWith("[0, ")
+        .contains(keys.subList(0, 30));
+  }
+
+  /** Each line is a command and its reply. One block has one time, so the lifetimes are exact. */
+  @Test
+  void lifetimeCommandsReplyAsInRedis() throws IOException {
+    String script =
+        """
+        TTL l1 :-2
+        EXPIRE l1 100 :0
+        PERSIST l1 :0
+        SETNX l1 1 :1
+        SETNX l1 2 :0
+        PTTL l1 :-1
+        EXPIRE l1 100 XX :0
+        EXPIRE l1 100 GT :0
+        EXPIRE l1 100 NX :1
+        TTL l1 :100
+        INCR l1 :2
+        TTL l1 :100
+        EXPIRE l1 200 LT :0
+        PEXPIRE l1 200400 GT :1
+        TTL l1 :200
+        PERSIST l1 :1
+        TTL l1 :-1
+        SETEX l1 50 x +OK
+        TTL l1 :50
+        SET l1 y +OK
+        TTL l1 :-1
+        EXPIRE l1 0 :1
+        EXISTS l1 :0
+        """;
+    List<String> commands = new ArrayList<>(List.of("MULTI"));
+    List<String> expected = new ArrayList<>();
+    for (String line : script.lines().toList()) {
+      commands.add(line.substring(0, line.lastIndexOf(' ')));
+      expected.add(line.substring(line.lastIndexOf(' ') + 1));
+    }
+    commands.add("EXEC");
+    assertThat(first.runPipeline(commands.toArray(String[]::new))).endsWith(expected.toString());
+    assertThat(first.runPipeline("SETEX l2 0 x", "EXPIRE l2 1 NX GT", "EXPIRE l2 1 ZZ", "SCAN x"))
+        .allMatch(reply -> reply.startsWith("-ERR"));
+  }
+
+  @Test
+  void changedLifetimeIsStoredAndKeepsAnIdempotencyRecord() throws IOException {
+    String payment = "TXN.EXEC l3 EX 100 ADD l4 1";
+    assertThat(
+            first.runPipeline(payment, "EXPIRE l3 5000", "INCR l4", "EXPIRE l4 5000", "ADD l4 1"))
+        .containsExactly("+OK", ":1", ":2", ":1", "+OK");
+    assertThat(second.runPipeline("TTL l3", "TTL l4"))
+        .allMatch(reply -> reply.matches(":(5000|49..)"));
+    assertThat(second.runPipeline("PERSIST l3", "TTL l3", payment, "GET l4", "PEXPIRE l4 50"))
+        .containsExactly(":1", ":-1", "+OK", "3", ":1");
+    await().untilAsserted(() -> assertThat(second.runCommand("TTL l4")).isEqualTo(":-2"));
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.probekv.protocol.peer;
 
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
+import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
@@ -30,7 +31,7 @@ public sealed interface TokenMessage extends PeerMessage {
 
   /** {@code TXN.SCAN}. */
   @Tag(1)
-  record Scan(Key prefix, byte[] cursor, int limit) implements Step {}
+  record Scan(Key prefix, byte[] cursor, int limit, ScanBounds bounds) implements Step {}
 
   /**
    * {@code TXN.COMMIT}.

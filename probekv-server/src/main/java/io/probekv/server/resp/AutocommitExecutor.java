@@ -3,6 +3,8 @@ package io.probekv.server.resp;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.retry.RetryPolicy;
 import java.util.HashMap;
 import java.util.List;
@@ -12,8 +14,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one {@code MULTI} block or one batch of plain commands, each atomically. Stock clients do
- * not expect a plain command to abort, so aborts are retried here.
+ * Runs one {@code MULTI} block, one {@code SCAN} or one batch of plain commands, each atomically.
+ * Stock clients do not expect a plain command to abort, so aborts are retried here.
  *
  * <p>A batch is pipelined commands with the same access. They share one transaction, because one
  * commit per command would limit a connection to one command per replication round. If the shared
@@ -100,6 +102,29 @@ final class AutocommitExecutor {
         failure -> output.accept(RespValue.encodeReply(failure)));
   }
 
+  /** Emits one page, read at a snapshot of its own. */
+  void executeScan(KeyScan scan) {
+    startRetries(
+        createPolicy(),
+        call -> {
+          int timeoutMs = call.getPolicy().getRemainingMs(service.loop.getMonotonicMicros());
+          CoordinatorAccess attempt = service.attempts.createAttempt(client);
+          attempt.sendRequest(
+              scan.createRequest(
+                  new TxnOptions(true, 0, 0, client.name(), false, false, timeoutMs)),
+              reply -> {
+                attempt.sendRollback();
+                if (reply instanceof TxnReply.Page page) {
+                  output.accept(scan.encodePage(page, service.loop.getRandom()));
+                } else {
+                  call.handleFailure((Reply.Failure) reply);
+                }
+              });
+          return attempt::sendRollback;
+        },
+        failure -> output.accept(RespValue.encodeReply(failure)));
+  }
+
   /** Drops the commands that have not committed. */
   void cancel() {
     cancelAttempt.run();
@@ -143,17 +168,25 @@ final class AutocommitExecutor {
       RetryPolicy policy,
       Consumer<List<RespValue>> onSuccess,
       Consumer<Reply.Failure> onFailure) {
+    startRetries(
+        policy,
+        call -> {
+          AutocommitAttempt attempt =
+              new AutocommitAttempt(
+                  client, commands, policy, LOCK_TIMEOUT_MS, onSuccess, call::handleFailure);
+          service.groupCommitter.submitCommand(attempt);
+          return attempt::cancel;
+        },
+        onFailure);
+  }
+
+  private void startRetries(
+      RetryPolicy policy, RetryLoop.AttemptStarter starter, Consumer<Reply.Failure> onFailure) {
     RetryLoop retries =
         new RetryLoop(
             service.loop,
             policy,
-            call -> {
-              AutocommitAttempt attempt =
-                  new AutocommitAttempt(
-                      client, commands, policy, LOCK_TIMEOUT_MS, onSuccess, call::handleFailure);
-              service.groupCommitter.submitCommand(attempt);
-              return attempt::cancel;
-            },
+            starter,
             (failure, lastAbort) -> onFailure.accept(explainTimeout(failure, lastAbort)));
     cancelAttempt = retries::cancel;
     retries.startAttempt();

@@ -83,6 +83,9 @@ final class CommandInterpreter {
     if (DataCommandParser.isPlainCommand(name)) {
       return new Job.Plain(client, DataCommandParser.parseCommand(command));
     }
+    if (name.equals("SCAN")) {
+      return new Job.Scan(client, new KeyScan(new ArgumentReader(command)));
+    }
     if (name.equals("MULTI")) {
       // The block opens even if its arguments are invalid, so the rest of a pipeline cannot
       // autocommit.
@@ -122,6 +125,6 @@ final class CommandInterpreter {
           ErrorCode.ERR, "command '" + command.name() + "' is not allowed in MULTI");
     }
     RespValue reply = connectionCommands.executeCommand(command);
-    return new DataCommand(DataCommand.Access.READ, List.of(), (values, buffer) -> reply);
+    return new DataCommand(DataCommand.Access.READ, List.of(), (states, buffer) -> reply);
   }
 }

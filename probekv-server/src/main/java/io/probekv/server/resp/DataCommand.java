@@ -5,7 +5,6 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A command on keys, as the keys that it reads and a function of their values. The same form runs
@@ -34,7 +33,7 @@ record DataCommand(Access access, List<Key> readKeys, List<Write> writes, Body b
   }
 
   interface Body {
-    /** Buffers the writes and returns the reply, given one value per read key. */
-    RespValue evaluate(List<byte @Nullable []> values, WriteBuffer buffer);
+    /** Buffers the writes and returns the reply, given one state per read key. */
+    RespValue evaluate(List<KeyState> states, WriteBuffer buffer);
   }
 }

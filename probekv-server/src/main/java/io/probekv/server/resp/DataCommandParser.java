@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The syntax and meaning of each plain command. */
 final class DataCommandParser {
@@ -20,6 +19,16 @@ final class DataCommandParser {
           Map.entry("MGET", DataCommandParser::parseMultiGet),
           Map.entry("EXISTS", DataCommandParser::parseExists),
           Map.entry("SET", DataCommandParser::parseSet),
+          Map.entry(
+              "SETEX", arguments -> createBlindWrite(List.of(arguments.readExpiringPut("EX")))),
+          Map.entry(
+              "PSETEX", arguments -> createBlindWrite(List.of(arguments.readExpiringPut("PX")))),
+          Map.entry("SETNX", DataCommandParser::parseSetIfAbsent),
+          Map.entry("EXPIRE", arguments -> ExpiryCommands.parseExpire(arguments, 1000)),
+          Map.entry("PEXPIRE", arguments -> ExpiryCommands.parseExpire(arguments, 1)),
+          Map.entry("TTL", arguments -> ExpiryCommands.parseTtl(arguments, 1000)),
+          Map.entry("PTTL", arguments -> ExpiryCommands.parseTtl(arguments, 1)),
+          Map.entry("PERSIST", ExpiryCommands::parsePersist),
           Map.entry("MSET", DataCommandParser::parseMultiSet),
           Map.entry("DEL", DataCommandParser::parseDelete),
           Map.entry("UNLINK", DataCommandParser::parseDelete),
@@ -54,19 +63,23 @@ final class DataCommandParser {
     return new DataCommand(
         Access.READ,
         List.of(arguments.readKey()),
-        (values, buffer) -> new RespValue.BulkString(values.get(0)));
+        (states, buffer) -> new RespValue.BulkString(states.get(0).value()));
   }
 
   private static DataCommand parseMultiGet(ArgumentReader arguments) {
     return new DataCommand(
         Access.READ,
         arguments.readKeys(),
-        (values, buffer) -> new RespValue.Aggregate(RespValue.encodeValues(values)));
+        (states, buffer) ->
+            new RespValue.Aggregate(
+                states.stream()
+                    .<RespValue>map(state -> new RespValue.BulkString(state.value()))
+                    .toList()));
   }
 
   private static DataCommand parseExists(ArgumentReader arguments) {
     return new DataCommand(
-        Access.READ, arguments.readKeys(), (values, buffer) -> countPresent(values));
+        Access.READ, arguments.readKeys(), (states, buffer) -> countPresent(states));
   }
 
   private static DataCommand parseSet(ArgumentReader arguments) {
@@ -87,20 +100,27 @@ final class DataCommandParser {
     Write put = new Write.Put(key, value, ttlMs);
     return condition.isEmpty()
         ? createBlindWrite(List.of(put))
-        : createConditionalPut(put, condition.equals("XX"));
+        : createConditionalPut(put, condition.equals("XX"), RespValue.OK, RespValue.NULL);
   }
 
-  private static DataCommand createConditionalPut(Write put, boolean mustExist) {
+  private static DataCommand parseSetIfAbsent(ArgumentReader arguments) {
+    Write put = new Write.Put(arguments.readKey(), arguments.readBytes("value"), 0);
+    return createConditionalPut(
+        put, false, RespValue.encodeBoolean(true), RespValue.encodeBoolean(false));
+  }
+
+  private static DataCommand createConditionalPut(
+      Write put, boolean mustExist, RespValue writtenReply, RespValue skippedReply) {
     return new DataCommand(
         Access.READ_FOR_UPDATE,
         List.of(put.key()),
         List.of(put),
-        (values, buffer) -> {
-          if ((values.get(0) != null) != mustExist) {
-            return RespValue.NULL;
+        (states, buffer) -> {
+          if ((states.get(0).exists()) != mustExist) {
+            return skippedReply;
           }
           buffer.append(put);
-          return RespValue.OK;
+          return writtenReply;
         });
   }
 
@@ -117,13 +137,13 @@ final class DataCommandParser {
     return new DataCommand(
         Access.READ_FOR_UPDATE,
         keys,
-        (values, buffer) -> {
+        (states, buffer) -> {
           for (int i = 0; i < keys.size(); i++) {
-            if (values.get(i) != null) {
+            if (states.get(i).exists()) {
               buffer.append(new Write.Delete(keys.get(i)));
             }
           }
-          return countPresent(values);
+          return countPresent(states);
         });
   }
 
@@ -142,9 +162,9 @@ final class DataCommandParser {
     return new DataCommand(
         Access.READ_FOR_UPDATE,
         List.of(key),
-        (values, buffer) -> {
+        (states, buffer) -> {
           buffer.append(add);
-          return new RespValue.Int64(WriteBuffer.computeSum(add, values.get(0)));
+          return new RespValue.Int64(WriteBuffer.computeSum(add, states.get(0).value()));
         });
   }
 
@@ -153,13 +173,13 @@ final class DataCommandParser {
         Access.BLIND_WRITE,
         List.of(),
         writes,
-        (values, buffer) -> {
+        (states, buffer) -> {
           writes.forEach(buffer::append);
           return RespValue.OK;
         });
   }
 
-  private static RespValue countPresent(List<byte @Nullable []> values) {
-    return new RespValue.Int64(values.stream().filter(Objects::nonNull).count());
+  private static RespValue countPresent(List<KeyState> states) {
+    return new RespValue.Int64(states.stream().filter(KeyState::exists).count());
   }
 }

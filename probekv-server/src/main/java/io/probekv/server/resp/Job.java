@@ -19,6 +19,9 @@ sealed interface Job {
   /** The {@code EXEC} of a {@code MULTI} block, which retains {@code sizeBytes}. */
   record Block(ClientIdentity client, List<DataCommand> commands, long sizeBytes) implements Job {}
 
+  /** The plain {@code SCAN}. */
+  record Scan(ClientIdentity client, KeyScan scan) implements Job {}
+
   /** {@code TXN.BEGIN}. */
   record Begin(ClientIdentity client, BeginOptions options) implements Job {}
 

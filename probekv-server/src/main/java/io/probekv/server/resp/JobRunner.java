@@ -61,10 +61,9 @@ final class JobRunner {
     if (slot.failedBatch != null) {
       slot.failedBatch.executeAlone(((Job.Plain) slot.job).command());
     } else if (slot.job instanceof Job.Block block) {
-      AutocommitExecutor executor =
-          new AutocommitExecutor(service, block.client(), reply -> onReply.accept(slot, reply));
-      slot.cancelTask = executor::cancel;
-      executor.executeBlock(block.commands());
+      createExecutor(slot, block.client()).executeBlock(block.commands());
+    } else if (slot.job instanceof Job.Scan scan) {
+      createExecutor(slot, scan.client()).executeScan(scan.scan());
     } else if (slot.job instanceof Job.Begin begin) {
       slot.token =
           service.tokenRouter.beginTransaction(
@@ -101,6 +100,13 @@ final class JobRunner {
 
   void closeConnection() {
     service.tokenRouter.closeConnection(connectionId);
+  }
+
+  private AutocommitExecutor createExecutor(ReplySlot slot, ClientIdentity client) {
+    AutocommitExecutor executor =
+        new AutocommitExecutor(service, client, reply -> onReply.accept(slot, reply));
+    slot.cancelTask = executor::cancel;
+    return executor;
   }
 
   private static RespValue encodeBeginReply(TxnToken token, Reply reply) {

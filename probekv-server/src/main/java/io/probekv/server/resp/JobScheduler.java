@@ -326,6 +326,6 @@ final class JobScheduler {
   }
 
   private static boolean isPlain(Job job) {
-    return job instanceof Job.Plain || job instanceof Job.Block;
+    return job instanceof Job.Plain || job instanceof Job.Block || job instanceof Job.Scan;
   }
 }

@@ -6,6 +6,7 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.RequestException;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteBuffer;
 import io.probekv.protocol.client.Reply;
@@ -51,15 +52,15 @@ final class PlainTransaction {
       hasWrites |= command.access() != DataCommand.Access.READ;
     }
     if (keys.isEmpty()) {
-      evaluateAndCommit(options, List.of());
+      evaluateAndCommit(options, new TxnReply.Values(List.of(), 0));
     } else if (hasWrites) {
       sendRequest(
           new TxnRequest.Read(HANDLE, options, true, keys),
-          reply -> evaluateAndCommit(null, ((TxnReply.Values) reply).values()));
+          reply -> evaluateAndCommit(null, (TxnReply.Values) reply));
     } else {
       sendRequest(
           new TxnRequest.Get(keys, options.timeoutMs()),
-          reply -> evaluateCommands(((TxnReply.Values) reply).values()).report().run());
+          reply -> evaluateCommands((TxnReply.Values) reply).report().run());
     }
   }
 
@@ -72,29 +73,28 @@ final class PlainTransaction {
   /** What to commit, and what to run once that has succeeded. */
   private record Evaluation(WriteBuffer buffer, Runnable report) {}
 
-  private void evaluateAndCommit(@Nullable TxnOptions begin, List<byte @Nullable []> values) {
+  private void evaluateAndCommit(@Nullable TxnOptions begin, TxnReply.Values stored) {
     if (cancelled) {
       onFailure.accept(CANCELLED);
       return;
     }
-    Evaluation evaluation = evaluateCommands(values);
+    Evaluation evaluation = evaluateCommands(stored);
     WriteBuffer buffer = evaluation.buffer();
     sendRequest(
         new TxnRequest.Commit(HANDLE, begin, buffer.getWrites(), buffer.getConditions()),
         reply -> evaluation.report().run());
   }
 
-  private Evaluation evaluateCommands(List<byte @Nullable []> storedValues) {
+  private Evaluation evaluateCommands(TxnReply.Values stored) {
     WriteBuffer buffer = new WriteBuffer();
     List<RespValue> replies = new ArrayList<>(commands.size());
     int offset = 0;
     long copiedBytes = 0;
-    for (byte[] value : storedValues) {
+    for (byte[] value : stored.values()) {
       copiedBytes += value == null ? 0 : value.length;
     }
     try {
       for (DataCommand command : commands) {
-        int end = offset + command.readKeys().size();
         WriteBuffer.View view = buffer.createView(command.readKeys());
         // The coordinator bounds stored values, but a buffered value can be copied many times too.
         for (Write write : view.writes()) {
@@ -105,15 +105,37 @@ final class PlainTransaction {
               ErrorCode.ERR,
               Limits.describeExcess("reply size in bytes", copiedBytes, Limits.MAX_REPLY_BYTES));
         }
-        replies.add(
-            command.body().evaluate(view.applyWrites(storedValues.subList(offset, end)), buffer));
-        offset = end;
+        replies.add(command.body().evaluate(listStates(view, stored, offset), buffer));
+        offset += command.readKeys().size();
       }
     } catch (RequestException e) {
       return new Evaluation(
           new WriteBuffer(), () -> onFailure.accept(Reply.Failure.of(e.getCode(), e.getMessage())));
     }
     return new Evaluation(buffer, () -> onSuccess.accept(replies));
+  }
+
+  /** Returns the keys of {@code view}, whose stored values start at {@code offset}. */
+  private static List<KeyState> listStates(
+      WriteBuffer.View view, TxnReply.Values stored, int offset) {
+    int keyCount = view.keys().size();
+    List<byte @Nullable []> values =
+        view.applyWrites(stored.values().subList(offset, offset + keyCount));
+    List<KeyState> states = new ArrayList<>(keyCount);
+    for (int i = 0; i < keyCount; i++) {
+      Write write = view.writes().isEmpty() ? null : view.writes().get(i);
+      byte[] value = values.get(i);
+      if (write instanceof Write.Put put) {
+        states.add(new KeyState(value, put.ttlMs(), put.kind()));
+      } else {
+        states.add(
+            new KeyState(
+                value,
+                value == null ? 0 : stored.getTtlMs(offset + i),
+                write == null ? stored.getKind(offset + i) : ValueKind.PLAIN));
+      }
+    }
+    return states;
   }
 
   private void sendRequest(TxnRequest request, Consumer<Reply> callback) {

@@ -47,6 +47,9 @@ final class ReplySlot {
     if (job instanceof Job.Block block) {
       return block.commands().stream().mapToInt(DataCommand::getReturnedKeyCount).sum();
     }
+    if (job instanceof Job.Scan scan) {
+      return scan.scan().getCount();
+    }
     if (job instanceof Job.Begin begin) {
       return begin.options().firstRead().keys().size();
     }

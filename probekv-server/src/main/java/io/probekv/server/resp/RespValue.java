@@ -34,6 +34,10 @@ sealed interface RespValue {
     return new BulkString(text.getBytes(StandardCharsets.UTF_8));
   }
 
+  static RespValue encodeBoolean(boolean value) {
+    return new Int64(value ? 1 : 0);
+  }
+
   static List<RespValue> encodeValues(List<byte @Nullable []> values) {
     List<RespValue> elements = new ArrayList<>(values.size() + 1);
     values.forEach(value -> elements.add(new BulkString(value)));

@@ -113,7 +113,8 @@ final class TokenTransaction {
       sendRead(null, read);
     } else if (step instanceof TokenMessage.Scan scan) {
       sendRequest(
-          new TxnRequest.Scan(HANDLE, null, scan.prefix(), scan.cursor(), scan.limit()),
+          new TxnRequest.Scan(
+              HANDLE, null, scan.prefix(), scan.cursor(), scan.limit(), scan.bounds()),
           this::completeCall);
     } else if (step instanceof TokenMessage.Commit commit) {
       sendCommit(commit);

@@ -6,6 +6,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.RequestException;
+import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.TokenMessage;
@@ -28,7 +29,7 @@ final class TransactionCommandParser {
       Map.of(
           "TXN.GET", "token key...",
           "TXN.GETFORUPDATE", "token key...",
-          "TXN.SCAN", "token prefix cursor [COUNT n]",
+          "TXN.SCAN", "token prefix cursor [COUNT n] [FROM key] [TO key] [REVERSE]",
           "TXN.COMMIT", "token [operation...]",
           "TXN.DECLINE", "token",
           "TXN.ROLLBACK", "token");
@@ -108,9 +109,20 @@ final class TransactionCommandParser {
   private static TokenMessage.Step parseScan(ArgumentReader arguments) {
     Key prefix = arguments.readKey();
     byte[] cursor = arguments.readCursor();
-    long count =
-        arguments.readTrailingOption("COUNT", DEFAULT_SCAN_COUNT, 1, Limits.MAX_SCAN_PAGE_KEYS);
-    return new TokenMessage.Scan(prefix, cursor, (int) count);
+    int count = DEFAULT_SCAN_COUNT;
+    Key from = null;
+    Key to = null;
+    boolean isReverse = false;
+    while (arguments.hasNext()) {
+      switch (arguments.readKeyword("option")) {
+        case "COUNT" -> count = (int) arguments.readLong("COUNT", 1, Limits.MAX_SCAN_PAGE_KEYS);
+        case "FROM" -> from = arguments.readKey();
+        case "TO" -> to = arguments.readKey();
+        case "REVERSE" -> isReverse = true;
+        default -> throw arguments.createUnexpectedArgumentError();
+      }
+    }
+    return new TokenMessage.Scan(prefix, cursor, count, new ScanBounds(from, to, isReverse));
   }
 
   private static List<Operation> appendOperations(

@@ -1,0 +1,16 @@
+package io.probekv.server.resp;
+
+import io.probekv.protocol.ValueKind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A key as one plain command sees it.
+ *
+ * @param value null if the key is missing
+ * @param ttlMs the remaining lifetime, or 0 if it has none
+ */
+record KeyState(byte @Nullable [] value, long ttlMs, ValueKind kind) {
+  boolean exists() {
+    return value != null;
+  }
+}
