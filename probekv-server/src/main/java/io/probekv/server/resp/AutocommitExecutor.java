@@ -28,6 +28,11 @@ final class AutocommitExecutor {
    */
   private static final int TIMEOUT_MS = 1_600;
 
+  /** A larger command has more time for its own work, but none for retries behind a lock. */
+  private static final long BULK_COMMAND_BYTES = 256 << 10;
+
+  private static final long BULK_BYTES_PER_MS = 512;
+
   /** Within {@link #TIMEOUT_MS}, so that a locked key is reported as such. */
   private static final int LOCK_TIMEOUT_MS = 1_300;
 
@@ -79,7 +84,7 @@ final class AutocommitExecutor {
       output.accept(RespValue.encodeReply(timeout));
       return;
     }
-    RetryPolicy policy = startedPolicy == null ? createPolicy() : startedPolicy;
+    RetryPolicy policy = startedPolicy == null ? createPolicy(List.of(command)) : startedPolicy;
     startedPolicy = null;
     runWithRetries(
         List.of(command),
@@ -97,7 +102,7 @@ final class AutocommitExecutor {
   void executeBlock(List<DataCommand> commands) {
     runWithRetries(
         commands,
-        createPolicy(),
+        createPolicy(commands),
         replies -> output.accept(new RespValue.Aggregate(replies)),
         failure -> output.accept(RespValue.encodeReply(failure)));
   }
@@ -131,7 +136,18 @@ final class AutocommitExecutor {
   }
 
   private RetryPolicy createPolicy() {
-    return service.createRetryPolicy(client, TIMEOUT_MS, false);
+    return service.createRetryPolicy(client, TIMEOUT_MS, TIMEOUT_MS, false);
+  }
+
+  private RetryPolicy createPolicy(List<DataCommand> commands) {
+    long sizeBytes = 0;
+    for (DataCommand command : commands) {
+      sizeBytes += command.estimateWorkBytes();
+    }
+    return sizeBytes < BULK_COMMAND_BYTES
+        ? createPolicy()
+        : service.createRetryPolicy(
+            client, TIMEOUT_MS + (int) (sizeBytes / BULK_BYTES_PER_MS), LOCK_TIMEOUT_MS / 2, false);
   }
 
   private void runBatchAttempt(

@@ -22,6 +22,15 @@ record DataCommand(Access access, List<Key> readKeys, List<Write> writes, Body b
     return access == Access.READ ? readKeys.size() : 0;
   }
 
+  /** Returns the written bytes, and 256 for each key. */
+  long estimateWorkBytes() {
+    long sizeBytes = 256L * (readKeys.size() + writes.size());
+    for (Write write : writes) {
+      sizeBytes += write.getSizeBytes();
+    }
+    return sizeBytes;
+  }
+
   Stream<Key> streamKeys() {
     return Stream.concat(readKeys.stream(), writes.stream().map(Write::key));
   }

@@ -125,7 +125,8 @@ final class JobRunner {
     RetryLoop retries =
         new RetryLoop(
             service.loop,
-            service.createRetryPolicy(execute.client(), EXECUTE_TIMEOUT_MS, true),
+            service.createRetryPolicy(
+                execute.client(), EXECUTE_TIMEOUT_MS, EXECUTE_TIMEOUT_MS, true),
             call -> startExecuteAttempt(execute, call, callback),
             (failure, lastAbort) -> callback.accept(allowForResend(failure)));
     retries.startAttempt();

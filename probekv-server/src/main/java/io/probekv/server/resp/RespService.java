@@ -36,11 +36,12 @@ final class RespService {
     ageClock = new HybridClock(loop::getWallClockMicros);
   }
 
-  /** Returns the policy of a call that starts now and retries until {@code timeoutMs}. */
-  RetryPolicy createRetryPolicy(ClientIdentity client, int timeoutMs, boolean idempotent) {
+  /** Returns the policy of a call that starts now; see {@link RetryPolicy.Settings}. */
+  RetryPolicy createRetryPolicy(
+      ClientIdentity client, int timeoutMs, int retryTimeoutMs, boolean idempotent) {
     return new RetryPolicy(
         new RetryPolicy.Settings(
-            client.name(), timeoutMs, timeoutMs, Integer.MAX_VALUE, idempotent),
+            client.name(), timeoutMs, retryTimeoutMs, Integer.MAX_VALUE, idempotent),
         0,
         loop.getMonotonicMicros(),
         retryBudget);

@@ -169,6 +169,7 @@ class TokenFaultTest {
     replies.add(resp.connect(1, 1).sendCommand("SET a 100"));
     replies.add(resp.connect(1, 1).sendCommand("DEL a"));
     replies.add(otherServer.sendCommand("ADD a 100"));
+    replies.add(resp.connect(2, 0).sendCommand("SET a " + "v".repeat(1 << 20)));
     resp.simulator.runForMs(1_950);
     assertThat(replies).allMatch(reply -> reply.getNow("").startsWith("-LOCK_TIMEOUT"));
     observer.runCommand("TXN.ROLLBACK " + holder);
