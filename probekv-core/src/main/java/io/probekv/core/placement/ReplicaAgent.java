@@ -61,7 +61,7 @@ final class ReplicaAgent {
         range.endSlot(),
         members.voters(),
         isLeaderKnown ? status.leaderId() : members.voters().get(0),
-        members.listNonVoters(),
+        members.learners(),
         members.index(),
         isLeaderKnown ? status.term() : 0);
   }
@@ -126,7 +126,7 @@ final class ReplicaAgent {
       return;
     }
     Membership members = status.membership();
-    int surplusLearnerId = findFirstNotIn(members.listNonVoters(), target.replicas());
+    int surplusLearnerId = findFirstNotIn(members.learners(), target.replicas());
     int missingVoterId = findFirstNotIn(target.replicas(), members.voters());
     if (surplusLearnerId != 0) {
       replicas.removeMember(groupId, surplusLearnerId);

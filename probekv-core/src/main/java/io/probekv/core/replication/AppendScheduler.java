@@ -118,6 +118,7 @@ final class AppendScheduler {
     return senders.size() == 2
         && context.allowsDeferredFollowers.getAsBoolean()
         && log.getMembership().learners().isEmpty()
+        && !log.getMembership().isJoint()
         && senders.get(0).isCaughtUp()
         && senders.get(1).isCaughtUp();
   }

@@ -160,13 +160,13 @@ final class Applier implements ReplicatedLog {
     if (appliedIndex + 1 == firstStoredIndex + storedEntries.size()) {
       storedEntries = List.of();
     }
+    Membership membership = EntryTypes.findMembership(entry);
     if (entry.type() == EntryTypes.COMMAND) {
       if (isServing) {
         unappliedBytes -= entry.payload().length;
       }
       stateMachine.applyCommand(appliedIndex, entry.payload());
-    } else if (entry.type() == EntryTypes.MEMBERSHIP) {
-      Membership membership = EntryTypes.MEMBERSHIP_CODEC.decode(entry.payload());
+    } else if (membership != null) {
       appliedMembership = membership;
       // Only the store proves that the change committed. Without it, recovery waits for removed
       // members too.
@@ -242,11 +242,7 @@ final class Applier implements ReplicatedLog {
     long continuityId =
         replica.mayHaveAppliedOnLostDisk(appliedIndex) ? 0 : context.logStore.getContinuityId();
     checkpointer.addFork(
-        ReplicaRecord.createInitial(
-                childGroupId,
-                appliedMembership.voters(),
-                appliedMembership.learners(),
-                continuityId)
+        ReplicaRecord.createInitial(childGroupId, appliedMembership, continuityId)
             .withParent(
                 new ForkPoint(replica.groupId, appliedIndex), replica.fencing.getIncarnations()),
         childState);

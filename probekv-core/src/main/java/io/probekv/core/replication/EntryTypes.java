@@ -1,7 +1,9 @@
 package io.probekv.core.replication;
 
 import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.wire.Codec;
+import org.jspecify.annotations.Nullable;
 
 /** The values of {@link LogEntry#type()} and the payload of a membership entry. */
 final class EntryTypes {
@@ -10,8 +12,18 @@ final class EntryTypes {
   /** A leader's first entry, which commits those of earlier terms. */
   static final int NO_OP = 1;
 
-  static final int MEMBERSHIP = 2;
+  private static final int FORMAT_1_MEMBERSHIP = 2;
+  static final int MEMBERSHIP = 3;
   static final Codec<Membership> MEMBERSHIP_CODEC = Codec.of(Membership.class);
 
   private EntryTypes() {}
+
+  /** Returns the membership that {@code entry} sets, or null for any other entry. */
+  static @Nullable Membership findMembership(LogEntry entry) {
+    return switch (entry.type()) {
+      case MEMBERSHIP -> MEMBERSHIP_CODEC.decode(entry.payload());
+      case FORMAT_1_MEMBERSHIP -> Format1.decodeMembership(entry.payload());
+      default -> null;
+    };
+  }
 }

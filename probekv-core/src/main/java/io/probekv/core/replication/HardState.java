@@ -37,36 +37,14 @@ record HardState(
   /** The replica may have voted in this term before it lost its disk. No server has this id. */
   static final int NO_VOTE_LEFT = Integer.MAX_VALUE;
 
-  private static final int VERSION = 2;
+  static final int VERSION = 2;
   private static final Codec<HardState> CODEC = Codec.of(HardState.class);
   static final HardState INITIAL = new HardState(VERSION, 0, 0, 0, false, 0, 0, List.of(), null);
 
-  record Version1(
-      int version,
-      long term,
-      int votedFor,
-      @Fixed long continuityId,
-      boolean hasLostData,
-      long recoveredIndex,
-      RaftMessage.@Nullable Removed tombstone) {
-    private static final Codec<Version1> CODEC = Codec.of(Version1.class);
-  }
-
   static HardState decode(byte[] bytes) {
-    if (StoredFormats.readVersion(bytes) != 1) {
-      return StoredFormats.decodeVersioned(CODEC, VERSION, "hard state", bytes);
-    }
-    Version1 old = Version1.CODEC.decode(bytes);
-    return new HardState(
-        VERSION,
-        old.term(),
-        old.votedFor(),
-        old.continuityId(),
-        old.hasLostData(),
-        old.recoveredIndex(),
-        0,
-        List.of(),
-        old.tombstone());
+    return StoredFormats.readVersion(bytes) == 1
+        ? Format1.decodeHardState(bytes)
+        : StoredFormats.decodeVersioned(CODEC, VERSION, "hard state", bytes);
   }
 
   byte[] encode() {

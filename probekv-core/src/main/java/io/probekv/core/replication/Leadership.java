@@ -7,7 +7,6 @@ import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.peer.RaftMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -169,27 +168,8 @@ final class Leadership {
    * Returns the largest value that a quorum of voters has reached. The leader is always a voter.
    */
   private long getQuorumValue(long ownValue, ToLongFunction<LogSender> getValue) {
-    Membership membership = log.getMembership();
-    long[] values = new long[membership.voters().size()];
-    values[0] = ownValue;
-    int count = 1;
-    for (LogSender sender : senders) {
-      if (!sender.isRecovering()
-          && (membership.learners().isEmpty() || membership.isVoter(sender.peerId))) {
-        values[count++] = getValue.applyAsLong(sender);
-      }
-    }
-    Arrays.sort(values);
-    long value = values[values.length - membership.getQuorumSize()];
-    List<Integer> stayingVoters = membership.listStayingVoters();
-    if (stayingVoters.isEmpty()) {
-      return value;
-    }
-    return Math.max(
-        value,
-        Math.min(
-            getVoterValue(stayingVoters.get(0), ownValue, getValue),
-            getVoterValue(stayingVoters.get(1), ownValue, getValue)));
+    return log.getMembership()
+        .getQuorumValue(voterId -> getVoterValue(voterId, ownValue, getValue));
   }
 
   private long getVoterValue(int voterId, long ownValue, ToLongFunction<LogSender> getValue) {
@@ -255,7 +235,10 @@ final class Leadership {
       return false;
     }
     senders.add(new LogSender(replica, serverId, 0));
-    proposeMembership(membership.voters(), addServer(membership.learners(), serverId));
+    proposeMembership(
+        membership.voters(),
+        addServer(membership.learners(), serverId),
+        membership.stayingVoters());
     return true;
   }
 
@@ -268,17 +251,17 @@ final class Leadership {
         || !sender.isCaughtUp()) {
       return false;
     }
-    if (!membership.listStayingVoters().isEmpty()) {
+    if (membership.isJoint()) {
       leaveJointMembership();
       return false;
     }
     List<Integer> voters = membership.voters();
-    List<Integer> learners = removeServer(membership.learners(), serverId);
-    if (voters.size() == ClusterMap.REPLICATION_FACTOR && membership.isVoter(outgoingId)) {
-      voters = addServer(removeServer(voters, outgoingId), outgoingId);
-      learners = addServer(learners, outgoingId);
-    }
-    proposeMembership(addServer(voters, serverId), learners);
+    boolean isReplacement =
+        voters.size() == ClusterMap.REPLICATION_FACTOR && membership.isVoter(outgoingId);
+    proposeMembership(
+        addServer(voters, serverId),
+        removeServer(membership.learners(), serverId),
+        isReplacement ? removeServer(voters, outgoingId) : List.of());
     return true;
   }
 
@@ -293,7 +276,7 @@ final class Leadership {
         || (membership.isVoter(serverId) && !hasHealthyMajority(voters))) {
       return false;
     }
-    if (membership.listStayingVoters().contains(serverId)) {
+    if (membership.stayingVoters().contains(serverId)) {
       leaveJointMembership();
       return false;
     }
@@ -304,9 +287,8 @@ final class Leadership {
     removedServerId = serverId;
     proposeMembership(
         voters,
-        membership.isVoter(serverId)
-            ? membership.listNonVoters()
-            : removeServer(membership.learners(), serverId));
+        removeServer(membership.learners(), serverId),
+        membership.isVoter(serverId) ? List.of() : membership.stayingVoters());
     return true;
   }
 
@@ -317,7 +299,7 @@ final class Leadership {
   private void leaveJointMembership() {
     Membership membership = log.getMembership();
     if (hasHealthyMajority(membership.voters())) {
-      proposeMembership(membership.voters(), membership.listNonVoters());
+      proposeMembership(membership.voters(), membership.learners(), List.of());
     }
   }
 
@@ -329,12 +311,13 @@ final class Leadership {
         > voters.size() / 2;
   }
 
-  private void proposeMembership(List<Integer> voters, List<Integer> learners) {
+  private void proposeMembership(
+      List<Integer> voters, List<Integer> learners, List<Integer> stayingVoters) {
     scheduler.startTrial();
     appendEntry(
         EntryTypes.MEMBERSHIP,
         EntryTypes.MEMBERSHIP_CODEC.encode(
-            new Membership(log.getLastIndex() + 1, voters, learners)));
+            new Membership(log.getLastIndex() + 1, voters, learners, stayingVoters)));
   }
 
   private static List<Integer> addServer(List<Integer> serverIds, int serverId) {

@@ -209,10 +209,11 @@ final class RaftLog {
   }
 
   private void trackMembership(LogEntry entry) {
-    if (entry.type() == EntryTypes.MEMBERSHIP) {
+    Membership next = EntryTypes.findMembership(entry);
+    if (next != null) {
       // A leader proposes a change only after the previous one has committed.
       advanceCommitIndex(membership.index());
-      membership = EntryTypes.MEMBERSHIP_CODEC.decode(entry.payload());
+      membership = next;
     }
   }
 

@@ -161,7 +161,10 @@ public final class ReplicaHost {
     }
 
     ReplicaRecord record =
-        ReplicaRecord.createInitial(groupId, voters, List.of(), context.logStore.getContinuityId());
+        ReplicaRecord.createInitial(
+            groupId,
+            new Membership(1, List.copyOf(voters), List.of()),
+            context.logStore.getContinuityId());
     busyGroups.add(groupId);
     context.store.write(
         writer -> {

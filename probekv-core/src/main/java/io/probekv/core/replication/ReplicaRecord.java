@@ -35,7 +35,7 @@ record ReplicaRecord(
     @Nullable ForkPoint forkPoint,
     List<Incarnation> inheritedIncarnations,
     @Nullable List<KeyRange> partialRanges) {
-  private static final int VERSION = 2;
+  static final int VERSION = 2;
   private static final Codec<ReplicaRecord> CODEC = Codec.of(ReplicaRecord.class);
 
   /** No group has this id, so records are outside every snapshot and one scan lists them. */
@@ -43,26 +43,15 @@ record ReplicaRecord(
 
   private static final String DIRECTORY = "replica";
 
-  record Version1(
-      int version,
-      int groupId,
-      LogPosition applied,
-      Membership membership,
-      @Fixed long creationContinuityId,
-      @Nullable List<KeyRange> partialRanges) {
-    private static final Codec<Version1> CODEC = Codec.of(Version1.class);
-  }
-
   /**
    * A group's initial state counts as entry 1, so that it is more up to date than an empty replica.
    */
-  static ReplicaRecord createInitial(
-      int groupId, List<Integer> voters, List<Integer> learners, long continuityId) {
+  static ReplicaRecord createInitial(int groupId, Membership membership, long continuityId) {
     return new ReplicaRecord(
         VERSION,
         groupId,
         new LogPosition(1, 1),
-        new Membership(1, List.copyOf(voters), List.copyOf(learners)),
+        membership.withIndex(1),
         continuityId,
         null,
         List.of(),
@@ -85,19 +74,9 @@ record ReplicaRecord(
   }
 
   private static ReplicaRecord decode(byte[] bytes) {
-    if (StoredFormats.readVersion(bytes) != 1) {
-      return StoredFormats.decodeVersioned(CODEC, VERSION, "replica record", bytes);
-    }
-    Version1 old = Version1.CODEC.decode(bytes);
-    return new ReplicaRecord(
-        VERSION,
-        old.groupId(),
-        old.applied(),
-        old.membership(),
-        old.creationContinuityId(),
-        null,
-        List.of(),
-        old.partialRanges());
+    return StoredFormats.readVersion(bytes) == 1
+        ? Format1.decodeRecord(bytes)
+        : StoredFormats.decodeVersioned(CODEC, VERSION, "replica record", bytes);
   }
 
   static byte[] encodeKey(int groupId) {

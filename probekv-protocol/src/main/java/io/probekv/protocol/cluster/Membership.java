@@ -1,8 +1,10 @@
 package io.probekv.protocol.cluster;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 
 /**
  * The servers that hold a group's replicas.
@@ -11,44 +13,61 @@ import java.util.Set;
  * are a quorum by themselves, as is any majority. See journal/joint-membership.md.
  *
  * @param index the log index of the entry that set this membership; 1 for the initial one
- * @param voters if the membership is joint, the two that stay, the outgoing one and the new one, in
- *     that order
- * @param learners servers that receive the log but neither campaign nor count toward a quorum. A
- *     joint membership also lists its outgoing voter here.
+ * @param learners servers that receive the log but neither campaign nor count toward a quorum
+ * @param stayingVoters the two voters that stay if the membership is joint; otherwise empty
  */
-public record Membership(long index, List<Integer> voters, List<Integer> learners) {
+public record Membership(
+    long index, List<Integer> voters, List<Integer> learners, List<Integer> stayingVoters) {
   /** What an empty replica knows. */
   public static final Membership UNKNOWN = new Membership(0, List.of(), List.of());
+
+  /** Creates a membership that is not joint. */
+  public Membership(long index, List<Integer> voters, List<Integer> learners) {
+    this(index, voters, learners, List.of());
+  }
+
+  public Membership withIndex(long newIndex) {
+    return new Membership(newIndex, voters, learners, stayingVoters);
+  }
+
+  public boolean isJoint() {
+    return !stayingVoters.isEmpty();
+  }
 
   public boolean isVoter(int serverId) {
     return voters.contains(serverId);
   }
 
-  public boolean isMember(int serverId) {
-    return voters.contains(serverId) || learners.contains(serverId);
-  }
-
   public boolean isLearner(int serverId) {
-    return learners.contains(serverId) && !isVoter(serverId);
+    return learners.contains(serverId);
   }
 
-  /** Returns the members that are not voters. */
-  public List<Integer> listNonVoters() {
-    return learners.stream().filter(this::isLearner).toList();
+  public boolean isMember(int serverId) {
+    return isVoter(serverId) || isLearner(serverId);
   }
 
-  /** Returns the two voters that stay, or an empty list if the membership is not joint. */
-  public List<Integer> listStayingVoters() {
-    return voters.size() == 4 && learners.contains(voters.get(2))
-        ? voters.subList(0, 2)
-        : List.of();
+  /** Returns the largest value that every voter of some quorum has reached, or 0 without voters. */
+  public long getQuorumValue(IntToLongFunction getVoterValue) {
+    if (voters.isEmpty()) {
+      return 0;
+    }
+    long[] values = new long[voters.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = getVoterValue.applyAsLong(voters.get(i));
+    }
+    Arrays.sort(values);
+    long majorityValue = values[values.length - getQuorumSize()];
+    return isJoint()
+        ? Math.max(
+            majorityValue,
+            Math.min(
+                getVoterValue.applyAsLong(stayingVoters.get(0)),
+                getVoterValue.applyAsLong(stayingVoters.get(1))))
+        : majorityValue;
   }
 
-  /** Returns whether {@code serverIds} include a quorum. */
   public boolean containsQuorum(Set<Integer> serverIds) {
-    List<Integer> stayingVoters = listStayingVoters();
-    return voters.stream().filter(serverIds::contains).count() >= getQuorumSize()
-        || (!stayingVoters.isEmpty() && serverIds.containsAll(stayingVoters));
+    return getQuorumValue(voterId -> serverIds.contains(voterId) ? 1 : 0) == 1;
   }
 
   /** Returns the size of a majority. */
@@ -59,7 +78,7 @@ public record Membership(long index, List<Integer> voters, List<Integer> learner
   /** Returns the voters, then the learners. */
   public List<Integer> getMembers() {
     List<Integer> members = new ArrayList<>(voters);
-    members.addAll(listNonVoters());
+    members.addAll(learners);
     return members;
   }
 }

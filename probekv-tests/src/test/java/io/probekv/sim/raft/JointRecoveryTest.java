@@ -73,7 +73,7 @@ class JointRecoveryTest {
     server.killProcess();
     server.startProcess();
     cluster.awaitConvergence();
-    assertThat(server.findStatus().membership().listStayingVoters()).isEqualTo(STAYING_IDS);
+    assertThat(server.findStatus().membership().stayingVoters()).isEqualTo(STAYING_IDS);
     commitOnStayingVoters(0);
   }
 
