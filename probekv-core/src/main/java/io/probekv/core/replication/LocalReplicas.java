@@ -8,12 +8,13 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the {@link ReplicaHost}s of one server share: each other's addresses, the key ranges in use,
- * and how much of each log a lost disk may have applied.
+ * What the {@link ReplicaHost}s of one server share: each other's addresses, their incarnation
+ * numbers, the key ranges in use, and how much of each log a lost disk may have applied.
  *
  * <p>A lagging parent and the child of its split would write the same store keys, so a replica
  * claims its ranges before it accepts a snapshot. No method is on the path of a transaction.
@@ -23,6 +24,19 @@ public final class LocalReplicas {
   private final Map<Object, List<KeyRange>> claimsByOwner = new LinkedHashMap<>();
   private final Map<Integer, Long> lostIndexesByGroup = new TreeMap<>();
   private boolean areAllHostsStarted;
+  private long highestStoredIncarnationNumber;
+
+  /** Notes the number of one of this server's incarnations that a host found at its start. */
+  synchronized void addStoredIncarnationNumber(long number) {
+    highestStoredIncarnationNumber = Math.max(highestStoredIncarnationNumber, number);
+  }
+
+  /** Returns the highest of those numbers, once all hosts have started. */
+  synchronized OptionalLong findHighestStoredIncarnationNumber() {
+    return areAllHostsStarted
+        ? OptionalLong.of(highestStoredIncarnationNumber)
+        : OptionalLong.empty();
+  }
 
   /**
    * Notes that no lost disk of this server has applied an entry of the group after {@code index}.

@@ -51,7 +51,9 @@ final class Recovery {
   /** Any complete set of replies gives a safe target, so this is the lowest one so far. */
   private @Nullable LogPosition target;
 
+  /** 0 until the replica has claimed an incarnation. */
   private long nonce;
+
   private boolean isClaimDurable;
 
   private boolean isVouched;
@@ -67,8 +69,18 @@ final class Recovery {
     startedAtMs = context.nowMs;
   }
 
+  /**
+   * Claims a number above the server's earlier ones in every group, because a member may have
+   * inherited one of them from a parent group.
+   */
   void start() {
-    claimIncarnationAfter(replica.fencing.getOwnIncarnation().number());
+    context
+        .localReplicas
+        .findHighestStoredIncarnationNumber()
+        .ifPresent(
+            highest ->
+                claimIncarnationAfter(
+                    Math.max(highest, replica.fencing.getOwnIncarnation().number())));
   }
 
   /** Starts again, because another disk has claimed {@code predecessor} for this replica. */
@@ -147,6 +159,9 @@ final class Recovery {
   }
 
   void tick() {
+    if (nonce == 0) {
+      start();
+    }
     if (!isClaimDurable) {
       return;
     }

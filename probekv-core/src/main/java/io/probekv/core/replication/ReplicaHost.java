@@ -8,6 +8,7 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.RaftMessage.DiskState;
@@ -79,6 +80,8 @@ public final class ReplicaHost {
     storedLogs.forEach(
         (groupId, storedLog) -> {
           HardState hardState = decodeHardState(storedLog);
+          Incarnation own = hardState.findIncarnation(context.serverId);
+          context.localReplicas.addStoredIncarnationNumber(own == null ? 0 : own.number());
           if (hardState.tombstone() != null) {
             tombstones.put((int) groupId, hardState);
           } else {
