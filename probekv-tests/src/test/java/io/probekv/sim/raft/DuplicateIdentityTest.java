@@ -72,6 +72,21 @@ class DuplicateIdentityTest {
   }
 
   @Test
+  void memberThatMissedItsRemovalAndTheReplacementLearnsOfItWhenAddedAgain() {
+    cluster.changeMembership(host -> host.addLearner(1, 4));
+    cluster.awaitConvergence();
+    cluster.network.isolateServer(4);
+    cluster.removeMember(4);
+    original.process.pause();
+    replaceServer(original, false).killProcess();
+    cluster.changeMembership(host -> host.addLearner(1, 4));
+    cluster.network.healPartitions();
+    cluster.changeMembership(host -> host.promoteLearner(1, 4, 0));
+    original.process.resume();
+    checkOriginalIsFencedBy(cluster.getServer(4));
+  }
+
+  @Test
   void childOfASplitInheritsTheReplacement() {
     RaftServer duplicate = replaceServer(original, false);
     duplicate.process.pause();

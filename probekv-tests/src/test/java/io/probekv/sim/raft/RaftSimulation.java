@@ -44,6 +44,11 @@ final class RaftSimulation {
   /** Whether the process that remains of two may not yet know that it is replaced. */
   private boolean isIdentityUnsettled;
 
+  /** Until then, a delayed claim of the retired process can still replace the one that remains. */
+  private long lastClaimArrivalMs;
+
+  private long maxLateMs;
+
   private int lostGroupId;
 
   RaftSimulation(long seed) {
@@ -218,6 +223,7 @@ final class RaftSimulation {
             cluster.retireServer(duplicate, original);
           }
           duplicate = null;
+          lastClaimArrivalMs = simulator.getNowMs() + maxLateMs;
         });
   }
 
@@ -274,7 +280,10 @@ final class RaftSimulation {
 
   /** A group tolerates one lost disk at a time. */
   private boolean isFullyReplicated() {
-    if (lostGroupId != 0 || duplicate != null || (isIdentityUnsettled && !cluster.hasConverged())) {
+    if (lostGroupId != 0
+        || duplicate != null
+        || simulator.getNowMs() < lastClaimArrivalMs
+        || (isIdentityUnsettled && !cluster.hasConverged())) {
       return false;
     }
     isIdentityUnsettled = false;
@@ -340,6 +349,7 @@ final class RaftSimulation {
             probability,
             probability,
             simulator.drawElement(List.of(20, 1000, 10_000))));
+    maxLateMs = Math.max(maxLateMs, cluster.network.getConditions().maxLateMs());
   }
 
   private void reconfigureGroup(RaftServer leader, int slot) {
