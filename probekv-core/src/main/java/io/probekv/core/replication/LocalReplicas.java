@@ -55,6 +55,10 @@ public final class LocalReplicas {
   synchronized void registerHost(Loop loop, ReplicaHost host) {
     startedHosts.put(loop.getLoopIndex(), host);
     areAllHostsStarted = startedHosts.size() == loop.getLoopCount();
+    if (areAllHostsStarted) {
+      startedHosts.forEach(
+          (loopIndex, started) -> loop.runOnLoop(loopIndex, started::startRecoveries));
+    }
   }
 
   synchronized @Nullable ReplicaHost findHost(int loopIndex) {

@@ -71,9 +71,13 @@ final class Recovery {
 
   /**
    * Claims a number above the server's earlier ones in every group, because a member may have
-   * inherited one of them from a parent group.
+   * inherited one of them from a parent group. It does nothing until all hosts have started, or a
+   * second time.
    */
   void start() {
+    if (nonce != 0) {
+      return;
+    }
     context
         .localReplicas
         .findHighestStoredIncarnationNumber()
@@ -159,9 +163,7 @@ final class Recovery {
   }
 
   void tick() {
-    if (nonce == 0) {
-      start();
-    }
+
     if (!isClaimDurable) {
       return;
     }

@@ -110,6 +110,14 @@ public final class ReplicaHost {
     context.loop.schedule(Timeouts.TICK_MS, this::tick);
   }
 
+  void startRecoveries() {
+    for (Replica replica : replicas.values()) {
+      if (replica.getRecovery() != null) {
+        replica.getRecovery().start();
+      }
+    }
+  }
+
   private static HardState decodeHardState(LogStore.@Nullable RecoveredLog storedLog) {
     return storedLog == null || storedLog.hardState() == null
         ? HardState.INITIAL
