@@ -9,7 +9,19 @@ class CycleLimitTest {
 
   @Test
   void ringOf10000LosesItsYoungestMember() {
-    assertThat(new Ring(fixture, 10_000, DeadlockFixture.SERVER_COUNT).measureResolutionMs(0))
-        .isLessThan(2000);
+    Ring ring = new Ring(fixture, 10_000, DeadlockFixture.SERVER_COUNT);
+    ring.startChain();
+
+    assertThat(ring.closeCycle()).isLessThan(2000);
+
+    fixture.simulator.runForMs(1000);
+    assertThat(ring.members)
+        .filteredOn(member -> member.getFailure() != null)
+        .singleElement()
+        .satisfies(
+            victim -> {
+              assertThat(victim.getFailure().age()).isEqualTo(10_000);
+              assertThat(victim.getFailure().cycle().members()).hasSize(10_000);
+            });
   }
 }

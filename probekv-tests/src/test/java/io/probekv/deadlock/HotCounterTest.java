@@ -38,9 +38,10 @@ class HotCounterTest {
 
   @org.junit.jupiter.params.ParameterizedTest
   @org.junit.jupiter.params.provider.EnumSource
-  void cycleThroughOneOf3000HoldersInLockQueuesBreaksWithin2Seconds(HotCounterCycle.Shape shape) {
+  void cycleThroughOneOf12000HoldersInLockQueuesBreaksWithin2Seconds(HotCounterCycle.Shape shape) {
     assertResolution(
-        new HotCounterCycle(1, DeadlockFixture.SLOW_LINK_MS, HotCounterCycle.Stall.LOCK_WAIT, 3000),
+        new HotCounterCycle(
+            1, DeadlockFixture.SLOW_LINK_MS, HotCounterCycle.Stall.LOCK_WAIT, 12_000),
         shape);
   }
 

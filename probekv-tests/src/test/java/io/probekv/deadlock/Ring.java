@@ -11,6 +11,7 @@ import io.probekv.sim.SimCluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 
@@ -71,7 +72,15 @@ final class Ring {
     ErrorCode[] expected = new ErrorCode[members.size()];
     int youngestIndex = ages.indexOf(Collections.max(ages));
     expected[youngestIndex] = ErrorCode.DEADLOCK;
-    assertThat(fixture.awaitErrorCodes(members)).containsExactly(expected);
+    assertThat(fixture.awaitErrorCodes(members))
+        .as(
+            () ->
+                members.stream()
+                    .map(ScriptedTransaction::getFailure)
+                    .filter(Objects::nonNull)
+                    .toList()
+                    .toString())
+        .containsExactly(expected);
     assertThat(members.get(youngestIndex).getFailure().cycle().members())
         .extracting(DeadlockCycle.Member::key)
         .containsExactlyInAnyOrderElementsOf(keys);

@@ -89,6 +89,10 @@ final class OracleSimulation {
     clients.startClients(workload.clientCount());
     simulator.runForMs(LOAD_DURATION_MS);
     clients.stopClients();
+    if (isLarge) {
+      // On slow links, hundreds of retrying clients need many minutes to commit one after another.
+      clients.stopRetries();
+    }
     if (!tryDrainClients(clients)) {
       findings.recordViolation(
           "unfinished attempts at " + simulator.getNowMs() + " ms: " + clients.getOpenLabels());

@@ -39,12 +39,21 @@ final class OracleTest {
   }
 
   @Test
-  void longerShortcutsDoNotHideAQueueOrderCycleOnSlowLinks() {
+  void parallelRequestsOnSlowLinksLeaveNoLongCycle() {
     assertNoViolation(29);
   }
 
+  @Test
+  void hundredsOfUpgradingClientsOnSlowLinksAndCpusLeaveNoLongCycle() {
+    assertThat(assertNoViolation(new OracleSimulation(160, true)).getCount(Findings.Count.VICTIMS))
+        .isGreaterThan(100);
+  }
+
   private static Findings assertNoViolation(long seed) {
-    OracleSimulation simulation = new OracleSimulation(seed);
+    return assertNoViolation(new OracleSimulation(seed));
+  }
+
+  private static Findings assertNoViolation(OracleSimulation simulation) {
     Findings findings = simulation.runChecks();
     assertThat(findings.getViolations()).as("%s", simulation).isEmpty();
     return findings;

@@ -2,8 +2,10 @@ package io.probekv.oracle;
 
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.Shortcut;
 import io.probekv.sim.CpuModel;
 import io.probekv.sim.Simulator;
+import java.util.List;
 
 /**
  * A loop whose turns take time, also for each entry of a detector message. It reports no queueing
@@ -24,12 +26,19 @@ final class SlowCpu implements CpuModel {
 
   void recordMessage(PeerMessage message) {
     if (message instanceof DetectorMessage.Shortcuts batch) {
-      entryCount += batch.shortcuts().stream().mapToInt(path -> 1 + path.steps().size()).sum();
+      entryCount += countSteps(batch.shortcuts());
+    } else if (message instanceof DetectorMessage.KnotPart part) {
+      // A collector searches each shortcut twice.
+      entryCount += part.locks().size() + 3 * countSteps(part.shortcuts());
     } else if (message instanceof DetectorMessage.BlockingHolds batch) {
       entryCount += batch.holds().size();
     } else if (message instanceof DetectorMessage.BlockingWaits batch) {
       entryCount += batch.waits().stream().mapToInt(wait -> 1 + wait.holds().size()).sum();
     }
+  }
+
+  private static long countSteps(List<Shortcut> shortcuts) {
+    return shortcuts.stream().mapToLong(shortcut -> 1 + shortcut.steps().size()).sum();
   }
 
   @Override

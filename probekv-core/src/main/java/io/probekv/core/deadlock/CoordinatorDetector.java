@@ -5,6 +5,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.DeadlockReport;
+import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.DetectorMessage.BlockingHold;
@@ -166,16 +167,18 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
       if (txn != null) {
         txn.isBlocker = true;
         List<BlockingHold> holds = holdsByTxn.computeIfAbsent(txn, unused -> new ArrayList<>(1));
-        if (hold.lock() != null) {
-          holds.add(hold);
-        }
+        holds.add(hold);
       }
     }
     Map<Integer, List<BlockingWait>> waitsByShard = new LinkedHashMap<>();
     holdsByTxn.forEach(
         (txn, holds) -> {
-          for (PendingWait wait = txn.firstPendingWait; wait != null; wait = wait.next) {
-            if (wait.mayBeQueued) {
+          // The many holders of a counter usually wait only for replication.
+          boolean holdsOnlyCounters =
+              holds.stream().allMatch(hold -> hold.hold().mode() == LockMode.ADD);
+          holds.removeIf(hold -> hold.lock() == null);
+          for (PendingWait wait : txn.listPendingWaits()) {
+            if (wait.mayBeQueued || !holdsOnlyCounters) {
               waitsByShard
                   .computeIfAbsent(wait.shardId, unused -> new ArrayList<>())
                   .add(new BlockingWait(txn.getTxnId(), wait.waitId, holds));

@@ -12,10 +12,14 @@ final class CycleResolver {
   private CycleResolver() {}
 
   /**
-   * Asks that the youngest waiter with a soft edge be granted. If every edge is hard, it nominates
-   * the youngest member.
+   * Breaks the first cycle in {@code path}, if any: asks that the youngest waiter with a soft edge
+   * be granted or, if every edge is hard, nominates the youngest member.
    */
-  static void resolveCycle(Loop loop, List<WaitEdge> cycle) {
+  static void resolveCycle(Loop loop, List<WaitEdge> path) {
+    List<WaitEdge> cycle = WaitPaths.findCycle(path);
+    if (cycle == null) {
+      return;
+    }
     List<WaitEdge> softEdges =
         cycle.stream().filter(edge -> edge.kind() == WaitEdge.Kind.SOFT).toList();
     if (softEdges.isEmpty()) {

@@ -20,11 +20,8 @@ final class DetectorLimits {
   /** The limit for a probe older than one refresh interval, by which time shortcuts are faster. */
   static final int MAX_SLOW_PROBE_EDGES = 12;
 
-  /**
-   * Pairing every incoming path with every outgoing one is linear if either side has at most this
-   * many. Only larger products draw on a {@link MessageBudget}.
-   */
-  static final int MAX_LINEAR_FACTOR = 4;
+  /** What shortcuts have shown outlasts two lost rounds. */
+  static final int SHORTCUT_TTL_MS = 3 * (int) REFRESH_INTERVAL_MS;
 
   private DetectorLimits() {}
 }

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates between one lock table and the edges that messages carry. */
@@ -48,32 +50,43 @@ final class LocalWaitGraph {
         hold.getSerial());
   }
 
+  /** Returns an id with the table's rank, which names no lock. */
+  Shortcut.LockId getTableId() {
+    return new Shortcut.LockId(serverId, shardId, table.getEpoch(), 0, false);
+  }
+
   Shortcut.LockId getLockId(Lock lock) {
     return new Shortcut.LockId(
         serverId, shardId, table.getEpoch(), lock.getQueueSerial(), lock.hasManyHolders());
   }
 
-  /** Returns the cycle that each other upgrade of {@code lock} forms with the oldest. */
-  List<List<WaitEdge>> listUpgradeCycles(Lock lock) {
-    return lock.getWaiters().stream()
-        .takeWhile(Waiter::isUpgrade)
-        .skip(1)
-        .map(this::findUpgradeCycle)
-        .filter(Objects::nonNull)
+  /**
+   * Returns a cycle for each upgrade of {@code lock} but the oldest, with a random older one. So no
+   * unreachable coordinator delays all of their validations.
+   */
+  List<List<WaitEdge>> listUpgradeCycles(Lock lock, RandomGenerator random) {
+    List<Waiter> upgrades = lock.getWaiters().stream().takeWhile(Waiter::isUpgrade).toList();
+    return IntStream.range(1, upgrades.size())
+        .mapToObj(i -> createUpgradeCycle(upgrades.get(i), upgrades.get(random.nextInt(i))))
         .toList();
   }
 
-  /** Returns the cycle of {@code upgrade} and the oldest other upgrade of its lock, or null. */
-  @Nullable List<WaitEdge> findUpgradeCycle(Waiter upgrade) {
-    Lock lock = upgrade.getLock();
-    for (Waiter other : lock.listWaiters(next -> next.getOwner() != upgrade.getOwner(), 1)) {
-      if (other.isUpgrade()) {
-        return List.of(
-            createHolderEdge(upgrade, Objects.requireNonNull(lock.findHold(other.getOwner()))),
-            createHolderEdge(other, Objects.requireNonNull(lock.findHold(upgrade.getOwner()))));
-      }
-    }
-    return null;
+  /** Returns the cycle of {@code upgrade} and the oldest other upgrade of its lock, or nothing. */
+  List<WaitEdge> findUpgradeCycle(Waiter upgrade) {
+    List<Waiter> others =
+        upgrade.getLock().listWaiters(next -> next.getOwner() != upgrade.getOwner(), 1);
+    return others.isEmpty() || !others.get(0).isUpgrade()
+        ? List.of()
+        : createUpgradeCycle(upgrade, others.get(0));
+  }
+
+  private List<WaitEdge> createUpgradeCycle(Waiter first, Waiter second) {
+    Lock lock = first.getLock();
+    return first.getOwner() == second.getOwner()
+        ? List.of()
+        : List.of(
+            createHolderEdge(first, Objects.requireNonNull(lock.findHold(second.getOwner()))),
+            createHolderEdge(second, Objects.requireNonNull(lock.findHold(first.getOwner()))));
   }
 
   private @Nullable Hold findHold(Lock lock, TxnId txnId) {

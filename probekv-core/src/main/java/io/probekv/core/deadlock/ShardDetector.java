@@ -47,6 +47,7 @@ public final class ShardDetector {
   private final Host host;
   private final LockTable<?> table;
   private final LocalWaitGraph graph;
+  private final ShortcutJoiner joiner;
   private final StalledLockMonitor monitor;
   private final MessageBudget probeBudget;
   private final Counter reorderCounter;
@@ -58,7 +59,8 @@ public final class ShardDetector {
     this.table = table;
     this.graph = new LocalWaitGraph(loop.getServerId(), shardId, table, host::findOwner);
     this.probeBudget = MessageBudget.createForProbes(loop);
-    this.monitor = new StalledLockMonitor(loop, table, graph);
+    this.joiner = new ShortcutJoiner(loop, graph.getTableId());
+    this.monitor = new StalledLockMonitor(loop, table, graph, joiner);
     this.reorderCounter = loop.getMeters().counter("probekv.deadlock.reorders");
     table.setHandoverListener(this::recordHandover);
   }
@@ -73,8 +75,8 @@ public final class ShardDetector {
     }
     for (Waiter waiter : waiters) {
       Lock lock = waiter.getLock();
-      List<WaitEdge> upgradeCycle = waiter.isUpgrade() ? graph.findUpgradeCycle(waiter) : null;
-      if (upgradeCycle != null) {
+      List<WaitEdge> upgradeCycle = waiter.isUpgrade() ? graph.findUpgradeCycle(waiter) : List.of();
+      if (!upgradeCycle.isEmpty()) {
         CycleResolver.resolveCycle(loop, upgradeCycle);
       } else if (lock.getWaiterCount() <= 2 && mayNotifyHolders(waiter)) {
         // Holders that are granted after the first waiter arrived get a handover notice instead.
@@ -107,7 +109,9 @@ public final class ShardDetector {
         monitor.addBlockingWait(blocking.round(), wait);
       }
     } else if (message instanceof DetectorMessage.Shortcuts shortcuts) {
-      monitor.addShortcuts(shortcuts.shortcuts());
+      joiner.handleShortcuts(shortcuts);
+    } else if (message instanceof DetectorMessage.KnotPart part) {
+      joiner.handleKnotPart(part);
     } else if (message instanceof DetectorMessage.Reorder reorder) {
       reorderQueue(reorder.edge());
     }
@@ -117,6 +121,7 @@ public final class ShardDetector {
   public void tick() {
     table.tick();
     monitor.tick();
+    joiner.tick();
   }
 
   /** Drops unsent notices at the end of the leadership. */
@@ -181,8 +186,7 @@ public final class ShardDetector {
     for (Waiter waiter : waiters) {
       WaitEdge closingEdge = graph.findClosingEdge(waiter, path);
       if (closingEdge != null) {
-        List<WaitEdge> cycle = WaitPaths.concatenatePaths(path, List.of(closingEdge));
-        CycleResolver.resolveCycle(loop, Objects.requireNonNull(WaitPaths.findCycle(cycle)));
+        CycleResolver.resolveCycle(loop, WaitPaths.concatenatePaths(path, List.of(closingEdge)));
         return;
       }
     }

@@ -27,6 +27,9 @@ final class StalledLockMonitor {
   /** A hold is stalled after one to two such intervals. */
   private static final long STALL_INTERVAL_MS = 50;
 
+  /** A transaction with more stalled holds and also more waits than this draws on the budget. */
+  private static final int MAX_LINEAR_FACTOR = 8;
+
   private final Loop loop;
   private final LockTable<?> table;
   private final LocalWaitGraph graph;
@@ -40,12 +43,12 @@ final class StalledLockMonitor {
   private long nextRefreshMs;
   private long round;
 
-  StalledLockMonitor(Loop loop, LockTable<?> table, LocalWaitGraph graph) {
+  StalledLockMonitor(Loop loop, LockTable<?> table, LocalWaitGraph graph, ShortcutJoiner joiner) {
     this.loop = loop;
     this.table = table;
     this.graph = graph;
     this.budget = new MessageBudget(loop, "probekv.deadlock.shortcuts");
-    this.joiner = new ShortcutJoiner(loop, table.getEpoch(), budget);
+    this.joiner = joiner;
   }
 
   void tick() {
@@ -61,7 +64,6 @@ final class StalledLockMonitor {
       round =
           Math.max(
               round + 1, loop.getWallClockMicros() / 1000 / DetectorLimits.REFRESH_INTERVAL_MS);
-      joiner.removeExpiredShortcuts();
       sendStalledHolds();
     }
   }
@@ -72,9 +74,11 @@ final class StalledLockMonitor {
       if (!lock.isHeldSince(stalledSerial)) {
         continue;
       }
-      graph.listUpgradeCycles(lock).forEach(cycle -> CycleResolver.resolveCycle(loop, cycle));
+      graph
+          .listUpgradeCycles(lock, loop.getRandom())
+          .forEach(cycle -> CycleResolver.resolveCycle(loop, cycle));
       boolean mayBeOnCycle =
-          lock.getWaiters().stream().anyMatch(next -> next.getOwner().hasFlag(Flag.BLOCKS_OTHERS));
+          lock.getWaiters().stream().anyMatch(next -> next.getOwner().mayBlockOthers());
       LockId lockId = mayBeOnCycle ? graph.getLockId(lock) : null;
       for (Hold hold : lock.listHolds()) {
         if (hold.getSerial() <= stalledSerial) {
@@ -96,8 +100,7 @@ final class StalledLockMonitor {
   /** Links each hold of {@code wait} to each stalled lock for which its call is queued. */
   void addBlockingWait(long holdRound, DetectorMessage.BlockingWait wait) {
     List<Waiter> waiters = graph.listWaiters(wait.txnId(), wait.waitId());
-    boolean isLinear =
-        Math.min(waiters.size(), wait.holds().size()) <= DetectorLimits.MAX_LINEAR_FACTOR;
+    boolean isLinear = Math.min(waiters.size(), wait.holds().size()) <= MAX_LINEAR_FACTOR;
     for (Waiter waiter : waiters) {
       waiter.getOwner().setFlag(Flag.BLOCKS_OTHERS);
       if (waiter.getLock().isHeldSince(stalledSerial)
@@ -105,10 +108,6 @@ final class StalledLockMonitor {
         wait.holds().forEach(hold -> addStep(holdRound, hold, waiter));
       }
     }
-  }
-
-  void addShortcuts(List<Shortcut> shortcuts) {
-    shortcuts.forEach(joiner::receiveShortcut);
   }
 
   private void addStep(long holdRound, BlockingHold hold, Waiter waiter) {
@@ -126,6 +125,7 @@ final class StalledLockMonitor {
               waiter.getMode(),
               waiter.conflictsWithHolders(),
               target);
+      budget.recordSent(1);
       joiner.addShortcut(new Shortcut(holdRound, source, List.of(step)));
     }
   }

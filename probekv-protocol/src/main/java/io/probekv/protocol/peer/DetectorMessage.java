@@ -56,7 +56,7 @@ public sealed interface DetectorMessage extends PeerMessage {
   /**
    * A stalled hold on {@code lock}.
    *
-   * @param lock null if no waiter of the lock blocks another, so that it cannot be on a cycle
+   * @param lock null if no waiter of the lock can block another, so that it cannot be on a cycle
    */
   record BlockingHold(Shortcut.StalledHold hold, Shortcut.@Nullable LockId lock) {}
 
@@ -79,6 +79,29 @@ public sealed interface DetectorMessage extends PeerMessage {
   /** Paths whose lower-ranked end is a lock of the shard. */
   @Tag(128)
   record Shortcuts(int shardId, List<Shortcut> shortcuts) implements ToShard {}
+
+  /**
+   * A part of a knot: locks that have too many shortcuts to join each pair.
+   *
+   * @param receiver any lock of the receiving table
+   * @param collector any lock of the highest-ranked table that the sender knows in the knot
+   * @param collectorTtlMs how long that knowledge remains valid
+   * @param locks the receiver's locks at which shortcuts of the knot end
+   * @param shortcuts shortcuts for the collector
+   */
+  @Tag(127)
+  record KnotPart(
+      Shortcut.LockId receiver,
+      Shortcut.LockId collector,
+      int collectorTtlMs,
+      List<Shortcut.LockId> locks,
+      List<Shortcut> shortcuts)
+      implements ToShard {
+    @Override
+    public int shardId() {
+      return receiver.shardId();
+    }
+  }
 
   /** Asks that the waiter of {@code edge}, which is soft, join the holders. */
   @Tag(129)

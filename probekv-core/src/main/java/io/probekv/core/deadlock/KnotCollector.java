@@ -1,0 +1,163 @@
+package io.probekv.core.deadlock;
+
+import io.probekv.core.deadlock.Shortcuts.PathKey;
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.Shortcut;
+import io.probekv.protocol.peer.Shortcut.LockId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the shortcuts of a knot to the highest-ranked shard in it, where joins would have delivered
+ * every product of them, and searches them there.
+ *
+ * <p>The shards agree on that one as in a union-find structure: each points to the highest that it
+ * has heard of, and tells a lower one about it. The pointers expire, so a failed shard is
+ * forgotten.
+ */
+final class KnotCollector {
+  /** A longer time would base nominations on transactions that have ended. */
+  private static final long MAX_SHORTCUT_AGE_MS = DetectorLimits.REFRESH_INTERVAL_MS * 3 / 2;
+
+  /**
+   * Every second search takes only the shortcuts that have lasted this long. Cycles through
+   * transactions that soon end fail their validation, and could hide a lasting one indefinitely.
+   */
+  private static final long LASTING_MS = DetectorLimits.REFRESH_INTERVAL_MS * 3 / 2;
+
+  private static final long SEARCH_INTERVAL_MS = 50;
+
+  private record Collected(Shortcut shortcut, long firstTimeMs, long lastTimeMs) {}
+
+  private record Output(LockId receiver, Set<LockId> locks, List<Shortcut> shortcuts) {}
+
+  private final Loop loop;
+  private final LockId tableId;
+  private final Map<PathKey, Collected> shortcuts = new LinkedHashMap<>();
+  private final Map<Long, Output> outputByEpoch = new LinkedHashMap<>();
+  private LockId collector;
+  private long collectorUntilMs;
+  private @Nullable KnotSearch search;
+  private long nextSearchMs;
+  private boolean searchesLastingShortcuts;
+
+  KnotCollector(Loop loop, LockId tableId) {
+    this.loop = loop;
+    this.tableId = tableId;
+    this.collector = tableId;
+  }
+
+  /** Tells the shard of {@code lock} that the lock is part of the knot. */
+  void announceLock(LockId lock) {
+    getOutput(lock).locks().add(lock);
+  }
+
+  void addShortcut(Shortcut shortcut) {
+    LockId source = shortcut.source();
+    LockId target = shortcut.getTarget();
+    raiseCollector(
+        Shortcuts.BY_TABLE_RANK.compare(source, target) > 0 ? source : target,
+        DetectorLimits.SHORTCUT_TTL_MS);
+    long nowMs = loop.getMonotonicMs();
+    shortcuts.merge(
+        Shortcuts.getKey(shortcut),
+        new Collected(shortcut, nowMs, nowMs),
+        (previous, next) -> new Collected(shortcut, previous.firstTimeMs(), nowMs));
+  }
+
+  void handlePart(DetectorMessage.KnotPart part) {
+    // Time in transit is not counted, so without halving two shards could renew each other's TTL.
+    raiseCollector(part.collector(), part.collectorTtlMs() / 2);
+    part.shortcuts().forEach(this::addShortcut);
+    if (part.collector().epoch() != collector.epoch()) {
+      notifyTable(part.collector());
+    }
+  }
+
+  void flushParts() {
+    long nowMs = loop.getMonotonicMs();
+    expireCollector();
+    if (collector.epoch() != tableId.epoch() && !shortcuts.isEmpty()) {
+      shortcuts.values().forEach(next -> getOutput(collector).shortcuts().add(next.shortcut()));
+      shortcuts.clear();
+    }
+    for (Output output : outputByEpoch.values()) {
+      loop.send(
+          output.receiver().serverId(),
+          new DetectorMessage.KnotPart(
+              output.receiver(),
+              collector,
+              (int) (collectorUntilMs - nowMs),
+              List.copyOf(output.locks()),
+              output.shortcuts()));
+    }
+    outputByEpoch.clear();
+  }
+
+  void tick() {
+    long nowMs = loop.getMonotonicMs();
+    if (search == null && !shortcuts.isEmpty() && nowMs >= nextSearchMs) {
+      nextSearchMs = nowMs + SEARCH_INTERVAL_MS;
+      search = createSearch(nowMs);
+    }
+    if (search != null
+        && search.advanceSearch(
+            cycle -> CycleResolver.resolveCycle(loop, Shortcuts.listEdges(cycle)))) {
+      search = null;
+    }
+  }
+
+  private KnotSearch createSearch(long nowMs) {
+    shortcuts.values().removeIf(next -> nowMs - next.lastTimeMs() > DetectorLimits.SHORTCUT_TTL_MS);
+    long minDurationMs = searchesLastingShortcuts ? LASTING_MS : 0;
+    searchesLastingShortcuts = !searchesLastingShortcuts;
+    return new KnotSearch(
+        shortcuts.values().stream()
+            .filter(next -> nowMs - next.lastTimeMs() <= MAX_SHORTCUT_AGE_MS)
+            .filter(next -> next.lastTimeMs() - next.firstTimeMs() >= minDurationMs)
+            .map(Collected::shortcut)
+            .toList());
+  }
+
+  private void expireCollector() {
+    long nowMs = loop.getMonotonicMs();
+    if (collectorUntilMs <= nowMs || collector.epoch() == tableId.epoch()) {
+      collector = tableId;
+      collectorUntilMs = nowMs + DetectorLimits.SHORTCUT_TTL_MS;
+    }
+  }
+
+  private void raiseCollector(LockId candidate, int ttlMs) {
+    long nowMs = loop.getMonotonicMs();
+    expireCollector();
+    int order = Shortcuts.BY_TABLE_RANK.compare(candidate, collector);
+    if (order > 0 && ttlMs > 0) {
+      notifyTable(collector);
+      collector = candidate;
+      collectorUntilMs = nowMs + ttlMs;
+    } else if (order == 0) {
+      collectorUntilMs = Math.max(collectorUntilMs, nowMs + ttlMs);
+    }
+  }
+
+  /** Sends this shard's collector to {@code table} at the next flush. */
+  private void notifyTable(LockId table) {
+    if (table.epoch() != tableId.epoch()) {
+      outputByEpoch.computeIfAbsent(table.epoch(), unused -> createOutput(table));
+    }
+  }
+
+  private Output getOutput(LockId table) {
+    return outputByEpoch.computeIfAbsent(table.epoch(), unused -> createOutput(table));
+  }
+
+  private static Output createOutput(LockId table) {
+    return new Output(table, new LinkedHashSet<>(), new ArrayList<>());
+  }
+}
