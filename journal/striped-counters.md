@@ -59,3 +59,6 @@ The first version failed `SplitUnderLoadTest`: with decisions withheld, the plan
 doubt, and its exclusive lock timed out every add. Adds in doubt had blocked nothing. The same would have happened once a
 second to any hot counter while one shard lacked a quorum. The planner now pauses while its shard has a transaction in doubt,
 and a restripe first reads its stripes without locks, which needs every participant's quorum.
+
+Seeds 2170, 2173 and 2687 then failed the leak check: the planner asked for ever to stripe keys that were missing or too
+large. It now forgets a counter's usage after three requests without effect.

@@ -22,6 +22,9 @@ final class CounterUsage {
   /** The stripe count that the coordinators were last told to use. */
   int announcedCount;
 
+  /** The restripes that were requested since the stripe count last changed. */
+  int requestCount;
+
   private long sinceMs;
 
   CounterUsage(long nowMs, int stripeCount) {

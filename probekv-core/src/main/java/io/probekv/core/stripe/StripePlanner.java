@@ -31,6 +31,7 @@ public final class StripePlanner {
 
   private static final int MAX_TRACKED_KEY_COUNT = 2 * MAX_STRIPED_KEY_COUNT;
   private static final int MAX_KEY_BYTES = 256;
+  private static final int MAX_FAILED_REQUESTS = 3;
 
   /** One in this many adds starts tracking its key, or sends a hint. It is prime. */
   private static final int SAMPLE_PERIOD = 7;
@@ -120,6 +121,7 @@ public final class StripePlanner {
     boolean isWithdrawing = usableCount < usage.announcedCount;
     if (usableCount != usage.announcedCount) {
       usage.announcedCount = usableCount;
+      usage.requestCount = 0;
       broadcastHint(key, usableCount);
     }
     if (stripeCount == 0 && usage.isCold(settings, loop.getMonotonicMs())) {
@@ -128,6 +130,10 @@ public final class StripePlanner {
     if (usage.targetCount != stripeCount
         && !isWithdrawing
         && (stripeCount > 0 || stripeCounts.size() < MAX_STRIPED_KEY_COUNT)) {
+      // A key may have an expiry time or no integer. Only new adds justify further requests.
+      if (usage.targetCount > stripeCount && usage.requestCount++ == MAX_FAILED_REQUESTS) {
+        return false;
+      }
       int step =
           Math.max(
               -settings.maxStripesPerStep(),

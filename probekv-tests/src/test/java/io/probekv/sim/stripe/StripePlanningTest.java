@@ -3,6 +3,11 @@ package io.probekv.sim.stripe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.sim.Envelope;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** With default settings, the store stripes and merges a counter by itself and fails nothing. */
@@ -27,6 +32,21 @@ final class StripePlanningTest extends StripeFixture {
     runLoad(4000, true);
 
     assertThat(countStripes()).isZero();
+  }
+
+  @Test
+  void plannerStopsLockingKeyThatCannotBeStriped() {
+    assertThat(commit(new Write.Put(counter, Decimals.formatLong(0), 3_600_000))).isEqualTo(OK);
+    runLoad(4000, false);
+    simulator.runForMs(5000);
+    List<Envelope> requests =
+        cluster
+            .getNetwork()
+            .recordMessages(envelope -> envelope.message() instanceof CoordinatorMessage.Restripe);
+
+    simulator.runForMs(5000);
+
+    assertThat(requests).isEmpty();
   }
 
   private int runLoad(long durationMs, boolean reads) {
