@@ -12,10 +12,12 @@ import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -38,7 +40,7 @@ public class CodecFuzzTest {
       CODECS.forEach(codec -> decodedTypes.add(checkRoundTrip(codec, input)));
     }
     assertThat(decodedTypes)
-        .contains(TxnRequest.class.getPermittedSubclasses())
+        .contains(listRecords(TxnRequest.class).toArray(Class<?>[]::new))
         .contains(MalformedMessageException.class);
   }
 
@@ -49,7 +51,13 @@ public class CodecFuzzTest {
     output.writeVarInt(99);
     assertThatThrownBy(() -> Handshake.read(new WireReader(output.toByteArray())))
         .hasMessage(
-            "protocol version 99 is not supported; expected 1 from a client or 3 from a server");
+            "protocol version 99 is not supported; expected 2 from a client or 4 from a server");
+  }
+
+  private static Stream<Class<?>> listRecords(Class<?> type) {
+    return type.isRecord()
+        ? Stream.of(type)
+        : Arrays.stream(type.getPermittedSubclasses()).flatMap(CodecFuzzTest::listRecords);
   }
 
   public static void fuzzerTestOneInput(byte[] input) {

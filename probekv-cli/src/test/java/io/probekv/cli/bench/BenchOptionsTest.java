@@ -23,7 +23,7 @@ class BenchOptionsTest {
     "--fault 3:kill:1,--fault needs --rate",
     "--rate 10 --fault 3:kill:4,--fault server 4 is outside",
     "--target postgres,--postgres-url",
-    "--target postgres --workload cycles,does not run cycles"
+    "--target postgres --workload cycles,'does not run payments-one-shot, cycles'"
   })
   void rejectsInvalidOptionsBeforeStartingServers(String arguments, String expectedMessage) {
     StringWriter errors = new StringWriter();
