@@ -207,12 +207,11 @@ final class Attempt {
   }
 
   /** Makes the attempt expire by itself, for a transaction without a {@link Call}. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot fail.
   void startDeadlineTimer() {
     loop.execute(
         () -> {
           Runnable cancelTimer = loop.startDeadlineTimer(retries, this::expire);
-          outcome.whenComplete((committed, error) -> cancelTimer.run());
+          ClientThreads.runOnCompletion(outcome, (committed, error) -> cancelTimer.run());
         });
   }
 
@@ -316,9 +315,9 @@ final class Attempt {
       sendCommitIfReady();
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot fail.
     private void failWithAttempt() {
-      outcome.whenComplete(
+      ClientThreads.runOnCompletion(
+          outcome,
           (committed, error) ->
               result.completeExceptionally(
                   Objects.requireNonNullElseGet(error, () -> new ProbeKvException(ROLLED_BACK))));
@@ -384,7 +383,11 @@ final class Attempt {
       return factory.createRequest(
           handle,
           isFirst
-              ? options.toAttemptOptions(retries.getAge(), readsUncommitted, getRemainingMs())
+              ? options.toAttemptOptions(
+                  retries.getAge(),
+                  readsUncommitted,
+                  getRemainingMs(),
+                  retries.getRetryRemainingMs(loop.getNowMicros()))
               : null);
     }
     return null;

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * The retry loop: runs a function until an attempt commits, declines or cannot be retried. The
  * state changes only on the call's loop. Only the function may run elsewhere.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to the result future.
 final class Call<T extends @Nullable Object> {
   private static final Reply.Failure CANCELLED =
       Reply.Failure.of(ErrorCode.ERR, "the call was cancelled");
@@ -67,7 +66,7 @@ final class Call<T extends @Nullable Object> {
       Function<AsyncTransaction, CompletableFuture<T>> function,
       Runnable onEnded) {
     Call<T> call = new Call<>(loop, options, function, loop, loop.getRetryBudget(), onEnded);
-    call.result.whenComplete((value, failure) -> call.stop(CANCELLED));
+    ClientThreads.runOnCompletion(call.result, (value, failure) -> call.stop(CANCELLED));
     call.start();
     return call.result;
   }
@@ -127,7 +126,8 @@ final class Call<T extends @Nullable Object> {
     if (functionExecutor != loop && Thread.currentThread().isInterrupted()) {
       stop(ClientThreads.INTERRUPTED);
     }
-    returned.whenComplete(
+    ClientThreads.runOnCompletion(
+        returned,
         (returnedValue, e) ->
             loop.execute(
                 () ->
@@ -158,7 +158,8 @@ final class Call<T extends @Nullable Object> {
       functionFailure =
           new IllegalStateException("the function ended its transaction and then returned");
     }
-    attempt.getOutcome().whenComplete((committed, error) -> finishAttempt(attempt));
+    ClientThreads.runOnCompletion(
+        attempt.getOutcome(), (committed, error) -> finishAttempt(attempt));
   }
 
   private void finishAttempt(Attempt attempt) {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -107,5 +108,19 @@ final class ClientThreads {
     return failure instanceof CompletionException && failure.getCause() != null
         ? failure.getCause()
         : failure;
+  }
+
+  /**
+   * Like {@code whenComplete}, which would wrap each failure in a new exception with a stack trace.
+   * In overload that costs more than the refused attempt.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The actions report through other futures.
+  static <T extends @Nullable Object> void runOnCompletion(
+      CompletableFuture<T> future, BiConsumer<? super T, @Nullable Throwable> action) {
+    future.handle(
+        (value, failure) -> {
+          action.accept(value, failure);
+          return null;
+        });
   }
 }

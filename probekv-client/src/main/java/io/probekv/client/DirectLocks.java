@@ -24,6 +24,7 @@ final class DirectLocks {
   private final String label;
   private List<DirectGrant> unreportedGrants = List.of();
   private long reportedAtMicros;
+  private int stepCount = 1;
 
   DirectLocks(ClientLoop loop, AttemptIdentity attempt, String label) {
     this.loop = loop;
@@ -39,6 +40,7 @@ final class DirectLocks {
    */
   boolean trySend(
       TxnRequest.Read read, Connection coordinator, Consumer<TxnReply.@Nullable Values> onResult) {
+    stepCount++;
     List<Key> keys = read.keys();
     long nowMicros = loop.getNowMicros();
     if (keys.isEmpty()
@@ -61,7 +63,7 @@ final class DirectLocks {
       return false;
     }
     leader.send(
-        new TxnRequest.TryLock(shard.id(), attempt, label, read.exclusive(), keys),
+        new TxnRequest.TryLock(shard.id(), attempt, label, stepCount, read.exclusive(), keys),
         true,
         reply -> {
           if (reply instanceof TxnReply.Locked locked) {

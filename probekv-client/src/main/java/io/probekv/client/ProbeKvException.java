@@ -3,6 +3,7 @@ package io.probekv.client;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A failed request or attempt. Its code says whether the transaction may have committed. */
@@ -12,6 +13,7 @@ public final class ProbeKvException extends RuntimeException {
   private final ErrorCode code;
   private final String detail;
   private final long age;
+  private final int retryAfterMs;
   private final transient @Nullable DeadlockCycle cycle;
 
   public ProbeKvException(ErrorCode code, String detail) {
@@ -28,6 +30,7 @@ public final class ProbeKvException extends RuntimeException {
     this.code = failure.code();
     this.detail = failure.message();
     this.age = failure.age();
+    this.retryAfterMs = failure.retryAfterMs();
     this.cycle = failure.cycle();
   }
 
@@ -53,7 +56,12 @@ public final class ProbeKvException extends RuntimeException {
     return age;
   }
 
+  /** Returns the delay before which a retry of {@code OVERLOADED} is futile, otherwise zero. */
+  public Duration getRetryAfter() {
+    return Duration.ofMillis(retryAfterMs);
+  }
+
   public Reply.Failure toFailure() {
-    return new Reply.Failure(code, detail, age, cycle);
+    return new Reply.Failure(code, detail, age, cycle, retryAfterMs);
   }
 }

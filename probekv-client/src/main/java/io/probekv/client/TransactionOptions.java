@@ -78,7 +78,10 @@ public final class TransactionOptions {
     return copyWith(v -> v.age = value);
   }
 
-  /** Starts no retry later than {@code value} after the call. It does not end a running attempt. */
+  /**
+   * Starts no retry later than {@code value} after the call. If positive, it also shortens the lock
+   * timeout to the time that is left when an attempt starts. It ends no other work.
+   */
   public TransactionOptions withRetryTimeout(Duration value) {
     Arguments.requireRange("retryTimeout in ms", value.toMillis(), 0, Integer.MAX_VALUE);
     return copyWith(v -> v.retryTimeout = value);
@@ -187,15 +190,26 @@ public final class TransactionOptions {
         budget);
   }
 
-  TxnOptions toAttemptOptions(long attemptAge, boolean readsUncommitted, int remainingMs) {
+  TxnOptions toAttemptOptions(
+      long attemptAge, boolean readsUncommitted, int remainingMs, int retryRemainingMs) {
     return new TxnOptions(
         readOnly(),
         attemptAge,
-        (int) lockTimeout().toMillis(),
+        computeLockTimeoutMs(retryRemainingMs),
         label(),
         idempotent(),
         readsUncommitted,
         remainingMs);
+  }
+
+  private int computeLockTimeoutMs(int retryRemainingMs) {
+    int lockTimeoutMs = (int) lockTimeout().toMillis();
+    boolean isLimited =
+        values.retryTimeout != null
+            && !values.retryTimeout.isZero()
+            && retryRemainingMs
+                < (lockTimeoutMs > 0 ? lockTimeoutMs : TxnOptions.DEFAULT_LOCK_TIMEOUT_MS);
+    return isLimited ? retryRemainingMs : lockTimeoutMs;
   }
 
   private TransactionOptions copyWith(Consumer<Values> change) {

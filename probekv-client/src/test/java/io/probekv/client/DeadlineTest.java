@@ -42,6 +42,22 @@ class DeadlineTest extends FakeClusterFixture {
   }
 
   @Test
+  void explicitRetryTimeoutShortensOnlyALongerLockTimeout() {
+    for (int retryTimeoutMs : new int[] {0, 120_000, 5000}) {
+      client.runTransaction(
+          TransactionOptions.DEFAULT.withRetryTimeout(Duration.ofMillis(retryTimeoutMs)),
+          transaction -> transaction.get("k"));
+    }
+    assertThat(leader.findRequests(TxnRequest.Read.class))
+        .allMatch(read -> read.begin().timeoutMs() == 0)
+        .extracting(read -> read.begin().lockTimeoutMs())
+        .satisfiesExactly(
+            timeoutMs -> assertThat(timeoutMs).isZero(),
+            timeoutMs -> assertThat(timeoutMs).isZero(),
+            timeoutMs -> assertThat(timeoutMs).isBetween(1, 5000));
+  }
+
+  @Test
   void deadlineEndsTheRetries() {
     leader.handler = failWith(ErrorCode.OVERLOADED);
     assertThatThrownBy(() -> client.runTransaction(SHORT, FakeClusterFixture::incrementCounter))

@@ -5,9 +5,11 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.SimProcess;
+import io.probekv.sim.SimServer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -62,6 +64,9 @@ public final class ContentionSimulation implements Runnable {
       description = "If positive, replace admission by this global limit on concurrency.")
   int concurrencyCap;
 
+  @Option(names = "--transfer-rate", description = "Leadership transfers per second.")
+  int transferRate;
+
   @Option(names = "--seconds", description = "The first third is not measured.")
   int durationSeconds = 15;
 
@@ -82,6 +87,7 @@ public final class ContentionSimulation implements Runnable {
       long p50Ms,
       long p90Ms,
       long p99Ms,
+      long refusalP99Ms,
       Map<ErrorCode, Integer> abortCounts,
       List<Long> timeline) {}
 
@@ -101,11 +107,15 @@ public final class ContentionSimulation implements Runnable {
     if (settlementRate > 0) {
       scheduleSettlement(fixture);
     }
+    if (transferRate > 0) {
+      scheduleTransfer(fixture);
+    }
     delaySlowServers(fixture);
     List<Long> timeline = new ArrayList<>();
     for (int second = 0; second < durationSeconds; second++) {
       if (second == durationSeconds / 3) {
         load.latenciesMicros.clear();
+        load.refusalLatenciesMicros.clear();
       }
       long startMs = fixture.simulator.getNowMs();
       fixture.simulator.runForMs(1000);
@@ -117,6 +127,7 @@ public final class ContentionSimulation implements Runnable {
         getPercentileMs(sorted, 50),
         getPercentileMs(sorted, 90),
         getPercentileMs(sorted, 99),
+        getPercentileMs(load.refusalLatenciesMicros.longStream().sorted().toArray(), 99),
         load.abortCounts,
         timeline);
   }
@@ -148,6 +159,24 @@ public final class ContentionSimulation implements Runnable {
           var unused = fixture.beginTransaction().lockAndCommit(merchant);
         });
     fixture.simulator.scheduleMicros(1_000_000 / settlementRate, () -> scheduleSettlement(fixture));
+  }
+
+  private void scheduleTransfer(DeadlockFixture fixture) {
+    RandomGenerator random = fixture.simulator.getRandom();
+    int shardId = 1 + random.nextInt(shardCount);
+    var status = fixture.cluster.findLeaderStatus(shardId);
+    if (status != null) {
+      List<Integer> followerIds =
+          status.membership().voters().stream().filter(id -> id != status.serverId()).toList();
+      int targetId = followerIds.get(random.nextInt(followerIds.size()));
+      SimServer server = fixture.cluster.getServer(status.serverId());
+      server
+          .getProcess()
+          .getLoop(0)
+          .submitTask(
+              () -> server.getNode(shardId).getReplicaHost().transferLeadership(shardId, targetId));
+    }
+    fixture.simulator.scheduleMicros(1_000_000 / transferRate, () -> scheduleTransfer(fixture));
   }
 
   private void scheduleStall(DeadlockFixture fixture) {

@@ -25,6 +25,7 @@ final class LockingLoad {
   private final Supplier<List<Key[]>> drawSteps;
   final LongArrayList commitTimesMs = new LongArrayList();
   final LongArrayList latenciesMicros = new LongArrayList();
+  final LongArrayList refusalLatenciesMicros = new LongArrayList();
   final Map<ErrorCode, Integer> abortCounts = new EnumMap<>(ErrorCode.class);
 
   /** The failures that are not retried. */
@@ -218,6 +219,8 @@ final class LockingLoad {
           if (isCommitted) {
             commitTimesMs.add(simulator.getNowMs());
             latenciesMicros.add(simulator.getNowMicros() - startMicros);
+          } else {
+            refusalLatenciesMicros.add(simulator.getNowMicros() - startMicros);
           }
           onEnd.run();
         });

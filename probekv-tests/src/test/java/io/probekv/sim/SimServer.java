@@ -11,6 +11,7 @@ import io.probekv.sim.disk.SimDisk;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public final class SimServer {
   private ClusterMap map;
   private int loopCount;
   private long clockSkewMs;
+  private Supplier<CpuModel> cpuModels = () -> CpuModel.INFINITE;
   private SimProcess process;
   private List<Node> nodes = List.of();
 
@@ -92,6 +94,12 @@ public final class SimServer {
     return nodes.stream().flatMap(node -> node.getReplicaHost().getStatuses().stream()).toList();
   }
 
+  /** Gives each loop of this and every later process a model from {@code models}. */
+  public void setCpuModels(Supplier<CpuModel> models) {
+    cpuModels = models;
+    process.getLoops().forEach(loop -> loop.setCpuModel(models.get()));
+  }
+
   /** Sets the number of loops for the next start. */
   public void setLoopCount(int loopCount) {
     this.loopCount = loopCount;
@@ -135,6 +143,7 @@ public final class SimServer {
   public void startProcess(boolean isBootstrapping) {
     process = network.startProcess(getId(), loopCount);
     process.setClockSkewMs(clockSkewMs);
+    process.getLoops().forEach(loop -> loop.setCpuModel(cpuModels.get()));
     disk.open(process);
     ServerContext context =
         new ServerContext(settings, map, isBootstrapping, newMap -> map = newMap);

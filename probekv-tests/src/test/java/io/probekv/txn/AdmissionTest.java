@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
@@ -17,6 +18,7 @@ import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.sim.Simulator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.random.RandomGenerator;
@@ -79,18 +81,36 @@ class AdmissionTest {
     assertThat(startWaitsMs.getMax()).isLessThan(600);
   }
 
+  @Test
+  void callThatWouldMissItsDeadlineInTheQueueIsRefusedAtOnceWithARetryDelay() {
+    Coordinator coordinator = createCoordinator();
+    sessions = List.of(coordinator.openSession(this::recordReply));
+    offerLoad(3000, 1);
+    offerLoad(0, 99);
+    List<Reply> replies = new ArrayList<>();
+    TxnOptions options = new TxnOptions(false, 0, 0, "", false, false, 50);
+    coordinator
+        .openSession((requestId, reply) -> replies.add(reply))
+        .handleRequest(1, new TxnRequest.Commit(1, options, List.of()));
+    assertThat(replies)
+        .containsExactly(
+            Reply.Failure.ofOverload("the servers are too busy to start the transaction", 0, 100));
+  }
+
   private List<ClientSession> openSessions(int count) {
-    return Stream.generate(
-            () ->
-                new Coordinator(
-                        environment,
-                        environment,
-                        new HybridClock(environment::getWallClockMicros),
-                        TxnSettings.DEFAULT,
-                        (request, onReply) -> {})
-                    .openSession(this::recordReply))
+    return Stream.generate(() -> createCoordinator().openSession(this::recordReply))
         .limit(count)
         .toList();
+  }
+
+  private Coordinator createCoordinator() {
+    return new Coordinator(
+        environment,
+        environment,
+        new HybridClock(environment::getWallClockMicros),
+        TxnSettings.DEFAULT,
+        FlowSettings.DEFAULT,
+        (request, onReply) -> {});
   }
 
   /** A request's id is its arrival time. */

@@ -56,11 +56,6 @@ public class TrackedTransaction {
     return label;
   }
 
-  /** Returns whether a shard has reported a waiter for one of its locks. */
-  public final boolean isBlocker() {
-    return isBlocker;
-  }
-
   final List<PendingWait> listPendingWaits() {
     List<PendingWait> waits = new ArrayList<>(4);
     for (PendingWait wait = firstPendingWait; wait != null; wait = wait.next) {

@@ -104,9 +104,9 @@ public final class LockTable<O extends LockOwner> {
   }
 
   /** Returns whether a transaction that holds no lock yet may request {@code key}. */
-  public boolean admitsFirstLock(Key key) {
+  public boolean admitsFirstLock(Key key, int remainingMs) {
     Lock lock = scheduler.contendedLocks.isEmpty() ? null : findLock(key);
-    return lock == null || lock.queue == null || !lock.queue.isOverloaded();
+    return lock == null || lock.queue == null || !lock.queue.isOverloaded(remainingMs);
   }
 
   /** Lets compatible waiters pass a head that a stalled holder blocks. */

@@ -72,10 +72,12 @@ final class WaitQueue {
   }
 
   /**
-   * Returns whether a new waiter is expected to time out. Compatible waiters are granted together,
-   * so only exclusive ones count.
+   * Returns whether a new waiter is expected to time out, or to exceed {@code remainingMs} unless
+   * that is 0. Compatible waiters are granted together, so only exclusive ones count.
    */
-  boolean isOverloaded() {
-    return exclusiveCount * meanHandoverIntervalMicros > MAX_EXPECTED_WAIT_MICROS;
+  boolean isOverloaded(int remainingMs) {
+    long waitMicros = exclusiveCount * meanHandoverIntervalMicros;
+    return waitMicros > MAX_EXPECTED_WAIT_MICROS
+        || (remainingMs > 0 && waitMicros > remainingMs * 1000L);
   }
 }

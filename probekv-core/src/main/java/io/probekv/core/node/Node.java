@@ -63,6 +63,7 @@ public final class Node {
             placement.getRouter(),
             createHybridClock(),
             context.settings.txn(),
+            context.settings.flow(),
             this::tryLock);
     shardHost =
         new ShardHost(
@@ -72,7 +73,8 @@ public final class Node {
             store,
             logStore::isDiskFull,
             context.settings.cacheBytes(),
-            context.settings.stripes());
+            context.settings.stripes(),
+            context.settings.flow());
     replicaHost =
         new ReplicaHost(
             loop, logStore, store, context.localReplicas, this::openStateMachine, placement);

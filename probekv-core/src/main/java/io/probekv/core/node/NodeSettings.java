@@ -1,5 +1,6 @@
 package io.probekv.core.node;
 
+import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.placement.PlacementSettings;
 import io.probekv.core.stripe.StripeSettings;
 import io.probekv.core.txn.TxnSettings;
@@ -12,34 +13,44 @@ import io.probekv.core.txn.TxnSettings;
  */
 public record NodeSettings(
     TxnSettings txn,
+    FlowSettings flow,
     PlacementSettings placement,
     StripeSettings stripes,
     long cacheBytes,
     boolean synchronizesClocks) {
   public static final NodeSettings DEFAULT =
       new NodeSettings(
-          TxnSettings.DEFAULT, PlacementSettings.DEFAULT, StripeSettings.DEFAULT, 64L << 20, true);
+          TxnSettings.DEFAULT,
+          FlowSettings.DEFAULT,
+          PlacementSettings.DEFAULT,
+          StripeSettings.DEFAULT,
+          64L << 20,
+          true);
 
   public NodeSettings withTxn(TxnSettings newTxn) {
-    return new NodeSettings(newTxn, placement, stripes, cacheBytes, synchronizesClocks);
+    return new NodeSettings(newTxn, flow, placement, stripes, cacheBytes, synchronizesClocks);
+  }
+
+  public NodeSettings withFlow(FlowSettings newFlow) {
+    return new NodeSettings(txn, newFlow, placement, stripes, cacheBytes, synchronizesClocks);
   }
 
   public NodeSettings withPlacement(PlacementSettings newPlacement) {
-    return new NodeSettings(txn, newPlacement, stripes, cacheBytes, synchronizesClocks);
+    return new NodeSettings(txn, flow, newPlacement, stripes, cacheBytes, synchronizesClocks);
   }
 
   public NodeSettings withStripes(StripeSettings newStripes) {
-    return new NodeSettings(txn, placement, newStripes, cacheBytes, synchronizesClocks);
+    return new NodeSettings(txn, flow, placement, newStripes, cacheBytes, synchronizesClocks);
   }
 
   public NodeSettings withCacheBytes(long newCacheBytes) {
-    return new NodeSettings(txn, placement, stripes, newCacheBytes, synchronizesClocks);
+    return new NodeSettings(txn, flow, placement, stripes, newCacheBytes, synchronizesClocks);
   }
 
   /**
    * For simulations that check the commit protocol against any clock. No server option selects it.
    */
   public NodeSettings withUnsynchronizedClocks() {
-    return new NodeSettings(txn, placement, stripes, cacheBytes, false);
+    return new NodeSettings(txn, flow, placement, stripes, cacheBytes, false);
   }
 }

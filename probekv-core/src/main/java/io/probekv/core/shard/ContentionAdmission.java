@@ -1,7 +1,12 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.flow.CongestedKeys;
+import io.probekv.core.flow.FlowSettings;
+import io.probekv.core.flow.PermitPool;
+import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockTable;
+import io.probekv.core.lock.Waiter;
 import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
@@ -11,6 +16,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.ShardMessage.PermitMessage;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +32,12 @@ final class ContentionAdmission {
     void onCallAdmitted(ShardTransaction transaction, ShardMessage.Acquire call);
 
     void onCallRefused(ShardTransaction transaction, Key congestedKey);
+
+    void onWaitCancelled(ShardTransaction transaction, Key congestedKey);
   }
 
   private static final int SHARDS_PER_POOL = 128;
-  private static final long RESEND_INTERVAL_MS = 300;
+  private static final long RESEND_INTERVAL_MS = PermitPool.LEASE_MS * 3 / 10;
 
   /** Bounds how long stalled transactions keep others out. */
   private static final long MAX_RENEWAL_MS = 5000;
@@ -39,8 +47,6 @@ final class ContentionAdmission {
    * uses its own pool.
    */
   private static final int MAX_SILENT_ROUNDS = 7;
-
-  private static final long LEARNING_MS = 2000;
 
   /**
    * Shorter lock timeouts limit thrashing by themselves, and deferring such requests only makes
@@ -53,11 +59,8 @@ final class ContentionAdmission {
    */
   private static final int MAX_QUEUE_LENGTH_WITH_PERMIT = 4;
 
-  /**
-   * A queue without a handover for this long keeps its permits, or a stall would admit the whole
-   * backlog.
-   */
-  private static final long STALLED_QUEUE_MICROS = 200_000;
+  /** Bounds a lock holder's wait while the pool has a backlog. Any deadlock is broken sooner. */
+  private static final long MAX_HOLDER_WAIT_MS = 2000;
 
   /** Keeps the queues of a few stalled keys from lowering the limit for all. */
   private static final int MAX_CONFLICT_SAMPLE = 2;
@@ -91,6 +94,7 @@ final class ContentionAdmission {
 
   private final Leadership leadership;
   private final Loop loop;
+  private final FlowSettings settings;
   private final LockTable<?> table;
   private final Listener listener;
   private final PermitPool ownPool;
@@ -100,16 +104,24 @@ final class ContentionAdmission {
   private final Map<TxnId, Requester> admitted = new LinkedHashMap<>();
   private final long learnsUntilMs;
   private int silentRoundCount;
+  private long backlogUntilMs = Long.MIN_VALUE;
 
   ContentionAdmission(Leadership leadership, LockTable<?> table, Listener listener) {
     this.leadership = leadership;
     this.loop = leadership.loop;
+    this.settings = leadership.environment.flow;
     this.table = table;
     // A shard without commits has had no marks to lose.
     this.learnsUntilMs =
-        loop.getMonotonicMs() + (leadership.state.getCommitCount() > 0 ? LEARNING_MS : 0);
+        loop.getMonotonicMs()
+            + (leadership.state.getCommitCount() > 0 ? settings.burstWaitMs() : 0);
     this.listener = listener;
-    this.ownPool = new PermitPool(loop, leadership.shardId);
+    this.ownPool =
+        new PermitPool(
+            settings,
+            leadership.shardId,
+            (message, serverId) -> loop.send(serverId, message),
+            loop.getMonotonicMs());
   }
 
   /**
@@ -122,13 +134,10 @@ final class ContentionAdmission {
       return false;
     }
     for (Key key : call.keys()) {
-      boolean isMarked = congestedKeys.containsKey(key);
       // A repeated call may have its locks already.
-      if ((isMarked || isHeldAtNewLeader(key)) && !transaction.hasHolds()) {
+      if ((congestedKeys.containsKey(key) || isStalled(key)) && !transaction.hasHolds()) {
         Requester requester = new Requester(transaction, call, key, findPoolShardId());
-        if (isMarked) {
-          congestedKeys.recordFirstLock(key);
-        }
+        congestedKeys.recordFirstLock(key);
         deferred.put(call.txnId(), requester);
         sendRequest(requester);
         return true;
@@ -138,8 +147,15 @@ final class ContentionAdmission {
   }
 
   void recordRequest(ShardMessage.Acquire call, Key key, boolean isQueued) {
-    if (CongestedKeys.isDeepRequest(call)) {
-      congestedKeys.recordDeepRequest(key, isQueued, loop.getMonotonicMs());
+    if (!call.options().first() && call.mode() == LockMode.EXCLUSIVE) {
+      recordExclusiveRequest(key, call.waitId(), isQueued);
+    }
+  }
+
+  /** {@code stepCount} counts the transaction's lock requests, with this one. */
+  void recordExclusiveRequest(Key key, int stepCount, boolean isQueued) {
+    if (stepCount >= 3) {
+      congestedKeys.recordThirdLock(key, isQueued, loop.getMonotonicMs());
     }
   }
 
@@ -166,9 +182,9 @@ final class ContentionAdmission {
 
   void handleMessage(int senderId, PermitMessage message) {
     if (message instanceof PermitMessage.RequestPermit request) {
-      ownPool.requestPermit(senderId, request);
+      ownPool.requestPermit(senderId, request, loop.getMonotonicMs());
     } else if (message instanceof PermitMessage.ReleasePermit release) {
-      ownPool.releasePermit(release);
+      ownPool.releasePermit(release, loop.getMonotonicMs());
     } else {
       handleReply((PermitMessage.PermitReply) message);
     }
@@ -176,17 +192,19 @@ final class ContentionAdmission {
 
   void tick() {
     long nowMs = loop.getMonotonicMs();
-    congestedKeys.removeExpiredKeys(nowMs);
-    ownPool.tick();
+    ownPool.tick(nowMs);
     if (!resendInterval.tryStart(nowMs)) {
       return;
+    }
+    congestedKeys.removeExpiredKeys(nowMs);
+    if (nowMs < backlogUntilMs) {
+      congestedKeys.listFirstLockKeys().forEach(key -> cancelBlockedHolders(key, nowMs));
     }
     if (!deferred.isEmpty() && silentRoundCount < MAX_SILENT_ROUNDS) {
       silentRoundCount++;
     }
     for (Requester requester : deferred.values()) {
       if (nowMs - requester.sinceMs >= RESEND_INTERVAL_MS) {
-        congestedKeys.recordLongDeferral(requester.key, nowMs);
         sendRequest(requester);
       }
     }
@@ -199,48 +217,85 @@ final class ContentionAdmission {
     }
   }
 
+  /**
+   * Transactions that began before their keys were marked can hold most keys, and would thrash
+   * until their lock timeouts. Their retries need a permit.
+   */
+  private void cancelBlockedHolders(Key key, long nowMs) {
+    Lock lock = table.findLock(key);
+    if (lock == null) {
+      return;
+    }
+    for (Waiter waiter : List.copyOf(lock.getWaiters())) {
+      ShardTransaction transaction = (ShardTransaction) waiter.getOwner();
+      ShardTransaction.Wait wait = transaction.findWait(waiter.getWaitId());
+      if (wait != null
+          && wait.call instanceof ShardMessage.Acquire call
+          && !call.options().first()
+          && nowMs - (wait.deadlineMs - call.options().timeoutMs()) >= MAX_HOLDER_WAIT_MS) {
+        listener.onWaitCancelled(transaction, key);
+      }
+    }
+  }
+
   private PermitMessage.RequestPermit createRequest(Requester requester, boolean isRenewal) {
     return new PermitMessage.RequestPermit(
         requester.poolShardId,
         leadership.shardId,
         requester.call.txnId(),
-        requester.transaction.getAge(),
+        requester.call.options().remainingMs(),
         congestedKeys.getFirstLockKeyCount(),
         isRenewal,
         requester.takeConflictSample());
   }
 
-  /** A new leader has no marks, and gets the failover's whole backlog before any deep request. */
-  private boolean isHeldAtNewLeader(Key key) {
-    Lock lock = loop.getMonotonicMs() < learnsUntilMs ? table.findLock(key) : null;
-    return lock != null
-        && lock.getHoldCount() == 1
-        && lock.listHolds().get(0).getMode() == LockMode.EXCLUSIVE;
+  /**
+   * While locking thrashes, few transactions get far enough to mark a key, but most keys are held
+   * for long. A new leader gets the failover's whole backlog at once, so there any holder counts.
+   */
+  private boolean isStalled(Key key) {
+    Lock lock = table.findLock(key);
+    if (lock == null
+        || lock.getHoldCount() != 1
+        || lock.getWaiterCount() > MAX_QUEUE_LENGTH_WITH_PERMIT) {
+      return false;
+    }
+    Hold hold = lock.listHolds().get(0);
+    long nowMs = loop.getMonotonicMs();
+    long sinceMs = nowMs < learnsUntilMs ? nowMs : nowMs - settings.stallMs();
+    return hold.getMode() == LockMode.EXCLUSIVE
+        && ((ShardTransaction) hold.getOwner()).createdMs <= sinceMs
+        && (sinceMs == nowMs || !lock.hasHandoverSince(sinceMs * 1000));
   }
 
   private void handleReply(PermitMessage.PermitReply reply) {
     if (reply.senderShardId() != leadership.shardId) {
       silentRoundCount = 0;
     }
-    Requester requester =
-        reply.status() == PermitMessage.Status.QUEUED ? null : deferred.get(reply.txnId());
+    Requester requester = deferred.get(reply.txnId());
     if (requester == null) {
       return;
     }
-    if (reply.status() == PermitMessage.Status.REFUSED) {
-      congestedKeys.recordLongDeferral(requester.key, loop.getMonotonicMs());
-      listener.onCallRefused(requester.transaction, requester.key);
-      return;
+    if (reply.hasBacklog()) {
+      backlogUntilMs = loop.getMonotonicMs() + settings.maxBurstMs();
+      congestedKeys.recordBacklog(requester.key, loop.getMonotonicMs());
     }
-    deferred.remove(reply.txnId());
+    if (reply.status() == PermitMessage.Status.GRANTED) {
+      admitRequester(requester);
+    } else if (reply.status() == PermitMessage.Status.REFUSED) {
+      listener.onCallRefused(requester.transaction, requester.key);
+    }
+  }
+
+  private void admitRequester(Requester requester) {
+    TxnId txnId = requester.call.txnId();
+    deferred.remove(txnId);
     requester.sinceMs = loop.getMonotonicMs();
-    admitted.put(reply.txnId(), requester);
+    admitted.put(txnId, requester);
     listener.onCallAdmitted(requester.transaction, requester.call);
     Lock lock = table.findLock(requester.key);
-    if (lock != null
-        && lock.getWaiterCount() > MAX_QUEUE_LENGTH_WITH_PERMIT
-        && lock.hasHandoverSince(loop.getMonotonicMicros() - STALLED_QUEUE_MICROS)) {
-      releasePermit(reply.txnId());
+    if (lock != null && lock.getWaiterCount() > MAX_QUEUE_LENGTH_WITH_PERMIT) {
+      releasePermit(txnId);
     } else {
       requester.conflictSample =
           lock == null
@@ -255,7 +310,7 @@ final class ContentionAdmission {
     sendToPool(request);
 
     if (silentRoundCount == MAX_SILENT_ROUNDS && requester.poolShardId != leadership.shardId) {
-      ownPool.requestPermit(loop.getServerId(), request);
+      ownPool.requestPermit(loop.getServerId(), request, loop.getMonotonicMs());
     }
   }
 
@@ -268,7 +323,7 @@ final class ContentionAdmission {
               requester.call.txnId(),
               requester.takeConflictSample());
       sendToPool(release);
-      ownPool.releasePermit(release);
+      ownPool.releasePermit(release, loop.getMonotonicMs());
     }
   }
 

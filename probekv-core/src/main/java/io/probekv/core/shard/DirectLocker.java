@@ -103,6 +103,9 @@ final class DirectLocker {
     List<byte @Nullable []> values = new ArrayList<>(request.keys().size());
     for (Key key : request.keys()) {
       locks.getStripes().getPlanner().recordRead(key);
+      if (request.exclusive()) {
+        locks.getAdmission().recordExclusiveRequest(key, request.stepCount(), false);
+      }
       locks
           .getTable()
           .acquire(

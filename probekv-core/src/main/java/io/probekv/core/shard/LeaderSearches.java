@@ -1,6 +1,6 @@
 package io.probekv.core.shard;
 
-import io.probekv.core.runtime.ShardBroadcast;
+import io.probekv.core.flow.PeerHealth;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -11,7 +11,7 @@ import java.util.Set;
  */
 final class LeaderSearches {
   /** Exceeds the longest interval between the searches of one coordinator. */
-  private static final long RETENTION_MS = ShardBroadcast.MAX_BACKOFF_MS + 1000;
+  private static final long RETENTION_MS = PeerHealth.MAX_BACKOFF_MS + 1000;
 
   private static final int MAX_COORDINATORS = 4096;
 

@@ -154,13 +154,13 @@ final class LockService
   @Nullable Key findOverloadedKey(ShardMessage.LockingCall call) {
     if (call instanceof ShardMessage.Acquire acquire) {
       for (Key key : acquire.keys()) {
-        if (!table.admitsFirstLock(key)) {
+        if (!table.admitsFirstLock(key, call.options().remainingMs())) {
           return key;
         }
       }
     } else {
       for (Write write : ((ShardMessage.Prepare) call).writes()) {
-        if (!table.admitsFirstLock(write.key())) {
+        if (!table.admitsFirstLock(write.key(), call.options().remainingMs())) {
           return write.key();
         }
       }
@@ -190,6 +190,12 @@ final class LockService
   @Override
   public void onCallRefused(ShardTransaction transaction, Key congestedKey) {
     failTransaction(transaction, ErrorCode.OVERLOADED, describeOverloadedKey(congestedKey));
+  }
+
+  @Override
+  public void onWaitCancelled(ShardTransaction transaction, Key congestedKey) {
+    failTransaction(
+        transaction, ErrorCode.ABORTED, "ended a long wait for the overloaded key " + congestedKey);
   }
 
   private ShardTransaction.Wait addWait(

@@ -1,5 +1,6 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
@@ -26,6 +27,7 @@ final class ShardEnvironment {
   final BooleanSupplier isDiskFull;
   final HybridClock clock;
   final StripeSettings stripeSettings;
+  final FlowSettings flow;
   final ClockHistory clockHistory;
   final KeyLoader keyLoader;
   final SnapshotPins pins;
@@ -37,7 +39,9 @@ final class ShardEnvironment {
       HybridClock clock,
       KeyLoader keyLoader,
       BooleanSupplier isDiskFull,
-      StripeSettings stripeSettings) {
+      StripeSettings stripeSettings,
+      FlowSettings flow) {
+    this.flow = flow;
     this.stripeSettings = stripeSettings;
     this.loop = loop;
     this.router = router;

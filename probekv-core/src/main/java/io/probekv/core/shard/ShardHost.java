@@ -1,5 +1,6 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
 import io.probekv.core.runtime.HybridClock;
@@ -37,10 +38,11 @@ public final class ShardHost {
       Store store,
       BooleanSupplier isDiskFull,
       long cacheBytes,
-      StripeSettings stripeSettings) {
+      StripeSettings stripeSettings,
+      FlowSettings flow) {
     KeyLoader keyLoader = new KeyLoader(store, new VersionCache(cacheBytes), loop.getMeters());
     this.environment =
-        new ShardEnvironment(loop, router, clock, keyLoader, isDiskFull, stripeSettings);
+        new ShardEnvironment(loop, router, clock, keyLoader, isDiskFull, stripeSettings, flow);
     loop.schedule(TICK_MS, this::tick);
   }
 

@@ -1,5 +1,6 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.flow.PeerHealth;
 import io.probekv.core.runtime.ShardBroadcast;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.HashMap;
@@ -16,14 +17,10 @@ final class VoteQueries {
    */
   private static final long ANSWER_LIFETIME_MS = 400;
 
-  private static final long MIN_BACKOFF_MS = 200;
-  private static final long MIN_BACKOFF_LIMIT_MS = 1000;
-
   private static final class Target {
     int leaderId;
     long answerExpiryMs;
-    long nextSearchMs;
-    long backoffMs;
+    final PeerHealth health = new PeerHealth();
   }
 
   private final Leadership leadership;
@@ -38,13 +35,12 @@ final class VoteQueries {
     Target target = getTarget(query.shardId());
     if (nowMs < target.answerExpiryMs) {
       leadership.loop.send(target.leaderId, query);
-    } else if (nowMs >= target.nextSearchMs) {
-      long maxBackoffMs =
-          ShardBroadcast.computeBackoffLimitMs(
-              MIN_BACKOFF_LIMIT_MS, leadership.environment.router.getClusterMap().shards().size());
-      target.backoffMs =
-          Math.min(maxBackoffMs, target.backoffMs + Math.max(MIN_BACKOFF_MS, target.backoffMs / 2));
-      target.nextSearchMs = nowMs + target.backoffMs;
+      return;
+    }
+    target.health.recordRequest(0, nowMs);
+    target.health.expediteProbe(nowMs);
+    if (target.health.tryStartProbe(
+        leadership.environment.router.getClusterMap().shards().size(), nowMs)) {
       ShardBroadcast.sendToReplicas(leadership.loop, leadership.environment.router, query);
     }
   }
@@ -59,8 +55,7 @@ final class VoteQueries {
     boolean wasSilent = nowMs >= target.answerExpiryMs;
     target.leaderId = leaderId;
     target.answerExpiryMs = nowMs + ANSWER_LIFETIME_MS;
-    target.nextSearchMs = 0;
-    target.backoffMs = 0;
+    target.health.recordAnswer();
     return wasSilent;
   }
 

@@ -1,37 +1,16 @@
 package io.probekv.core.txn;
 
+import io.probekv.core.flow.FlowSettings;
+import io.probekv.core.flow.QueuePolicy;
+import io.probekv.core.flow.StartRateLimiter;
 import io.probekv.core.runtime.Loop;
-import io.probekv.core.runtime.OverloadDetector;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decides when a coordinator starts a transaction. One that has started is never delayed for load.
- *
- * <p>The start rate falls with the square of the longest queueing delay among the loops that this
- * coordinator uses. Whatever the number of coordinators, the busiest loop therefore settles at a
- * short delay, and excess transactions wait here, where they hold no lock. A burst, such as the
- * retries after a failover, is queued; lasting overload is refused quickly. See
- * journal/admission.md.
- */
+/** The queue in which a coordinator's transactions wait for their start, holding no lock. */
 final class Admission {
-  /** Starts per millisecond at a queueing delay of 1 ms. */
-  private static final double RATE_AT_ONE_MS = 128;
-
-  /** Bounds the starts in one turn. */
-  private static final int MAX_PERMITS = 96;
-
-  private static final long MAX_DELAY_MICROS = 50_000;
-  private static final long BURST_WAIT_MS = 1500;
-  private static final long OVERLOAD_WAIT_MS = 15;
-
-  /**
-   * A queue that has been slower than {@link #OVERLOAD_WAIT_MS} for this long is no longer a burst.
-   */
-  private static final long MAX_BURST_MS = 4000;
-
   /**
    * Except after a failover, a queue that exceeds both limits takes no more transactions. A longer
    * one lengthens the collector's pauses in servers and clients, which lowers throughput.
@@ -40,31 +19,25 @@ final class Admission {
 
   private static final long MAX_BACKLOG_MS = 250;
 
-  /** Overload ends after this long without a refusal. */
-  private static final long OVERLOAD_HOLD_MS = 250;
-
-  private static final Reply.Failure TOO_BUSY =
-      Reply.Failure.of(ErrorCode.OVERLOADED, "the servers are too busy to start the transaction");
+  private static final String TOO_BUSY = "the servers are too busy to start the transaction";
 
   private final Loop loop;
-  private final TxnSettings settings;
+  private final int maxOpenCount;
+  private final FlowSettings settings;
   private final ArrayDeque<Transaction> queue = new ArrayDeque<>();
-  private final ReportedDelay reportedDelay = new ReportedDelay(MAX_DELAY_MICROS);
-  private final OverloadDetector overload;
-  private double permits = MAX_PERMITS;
-  private long refilledAtMicros;
-
+  private final StartRateLimiter rateLimiter;
+  private final QueuePolicy policy;
   private long failoverUntilMs;
   private boolean retryScheduled;
   private boolean starting;
   private @Nullable String drainReason;
 
-  Admission(Loop loop, TxnSettings settings) {
+  Admission(Loop loop, int maxOpenCount, FlowSettings settings) {
     this.loop = loop;
+    this.maxOpenCount = maxOpenCount;
     this.settings = settings;
-    overload =
-        new OverloadDetector(
-            OVERLOAD_WAIT_MS, MAX_BURST_MS, OVERLOAD_HOLD_MS, loop.getMonotonicMs());
+    rateLimiter = new StartRateLimiter(settings);
+    policy = new QueuePolicy(settings, settings.startWaitMs(), loop.getMonotonicMs());
   }
 
   int getQueueLength() {
@@ -75,38 +48,41 @@ final class Admission {
     drainReason = reason;
   }
 
-  Reply.@Nullable Failure findRefusal(int openTransactionCount) {
+  /** Returns why a transaction with {@code timeoutMs}, or 0 for none, may not begin, or null. */
+  Reply.@Nullable Failure findRefusal(int openTransactionCount, int timeoutMs) {
     if (drainReason != null) {
       return Reply.Failure.of(
           ErrorCode.UNAVAILABLE, "server " + loop.getServerId() + " " + drainReason);
     }
-    if (openTransactionCount >= settings.maxOpenTransactions()) {
-      return Reply.Failure.of(
-          ErrorCode.OVERLOADED,
-          "server "
-              + loop.getServerId()
-              + " has reached maxOpenTransactions "
-              + settings.maxOpenTransactions());
+    if (openTransactionCount >= maxOpenCount) {
+      return Reply.Failure.ofOverload(
+          "server " + loop.getServerId() + " has reached maxOpenTransactions " + maxOpenCount,
+          0,
+          settings.retryDelayMs());
     }
-    // A refusal on arrival costs less than one from the queue.
-    if (overload.isOverloaded(loop.getMonotonicMs())) {
-      return queue.size() >= MAX_PERMITS ? recordRefusal() : null;
+    if (queue.isEmpty()) {
+      return null;
     }
-    boolean hasExcessBacklog =
-        queue.size() >= MAX_BACKLOG_COUNT
-            && queue.element().getElapsedMs() >= MAX_BACKLOG_MS
-            && loop.getMonotonicMs() >= failoverUntilMs;
-    return hasExcessBacklog ? TOO_BUSY : null;
+    long nowMs = loop.getMonotonicMs();
+    long waitMs = queue.element().getElapsedMs();
+    boolean isRefused =
+        policy.refusesArrival(waitMs, timeoutMs, queue.size() >= StartRateLimiter.CAPACITY, nowMs)
+            || (queue.size() >= MAX_BACKLOG_COUNT
+                && waitMs >= MAX_BACKLOG_MS
+                && nowMs >= failoverUntilMs);
+    return isRefused
+        ? Reply.Failure.ofOverload(TOO_BUSY, 0, (int) Math.max(settings.retryDelayMs(), waitMs))
+        : null;
   }
 
-  /** Notes that a shard was silent, which explains a large burst. */
+  /** Notes that a shard did not answer, which explains a large burst. */
   void recordFailover() {
-    failoverUntilMs = loop.getMonotonicMs() + MAX_BURST_MS;
+    failoverUntilMs = loop.getMonotonicMs() + settings.maxBurstMs();
   }
 
   /** Takes the queueing delay of a shard's loop. */
   void recordShardDelay(int serverId, long delayMicros) {
-    reportedDelay.recordReport(serverId, delayMicros, loop.getMonotonicMicros());
+    rateLimiter.recordReport(serverId, delayMicros, loop.getMonotonicMicros());
   }
 
   /** Starts {@code transaction} now or later, or aborts it with {@code OVERLOADED}. */
@@ -121,7 +97,7 @@ final class Admission {
       return;
     }
     starting = true;
-    refillPermits();
+    rateLimiter.refillTokens(loop.getQueueingDelayMicros(), loop.getMonotonicMicros());
     while (!queue.isEmpty() && tryDequeue(queue.element())) {
       queue.remove();
     }
@@ -143,43 +119,14 @@ final class Admission {
     }
     if (transaction.isPastDeadline(0)) {
       transaction.abortAsTimedOut();
-      return true;
-    }
-    long waitMs = transaction.getElapsedMs();
-    if (overload.recordWait(waitMs, loop.getMonotonicMs())) {
-      transaction.abort(ErrorCode.OVERLOADED, recordRefusal().message());
-      return true;
-    } else if (waitMs > BURST_WAIT_MS) {
-      transaction.abort(ErrorCode.OVERLOADED, TOO_BUSY.message());
-      return true;
-    }
-    if (permits < 1) {
+    } else if (policy.refusesHead(
+        transaction.getElapsedMs(), queue.size(), loop.getMonotonicMs())) {
+      transaction.abort(ErrorCode.OVERLOADED, TOO_BUSY);
+    } else if (rateLimiter.tryAcquireToken()) {
+      transaction.admit();
+    } else {
       return false;
     }
-    permits--;
-    transaction.admit();
     return true;
-  }
-
-  private Reply.Failure recordRefusal() {
-    overload.recordRefusal(loop.getMonotonicMs());
-    return TOO_BUSY;
-  }
-
-  private void refillPermits() {
-    long nowMicros = loop.getMonotonicMicros();
-    if (nowMicros != refilledAtMicros) {
-      long delayMicros =
-          Math.max(
-              Math.min(loop.getQueueingDelayMicros(), MAX_DELAY_MICROS),
-              reportedDelay.getDelayMicros(nowMicros));
-      double delayMs = Math.max(1, delayMicros) / 1000.0;
-      permits =
-          Math.min(
-              MAX_PERMITS,
-              permits
-                  + (nowMicros - refilledAtMicros) / 1000.0 * RATE_AT_ONE_MS / (delayMs * delayMs));
-      refilledAtMicros = nowMicros;
-    }
   }
 }

@@ -48,7 +48,7 @@ final class BulkQueue {
   private final Loop loop;
   private final TreeSet<Entry> queue =
       new TreeSet<>(Comparator.comparingLong(Entry::rankMs).thenComparingLong(Entry::sequence));
-  private final Map<Operation, Entry> entriesByOperation = new IdentityHashMap<>();
+  private final IdentityHashMap<Operation, Entry> entriesByOperation = new IdentityHashMap<>();
   private final Map<Operation, Run> runsByOperation = new LinkedHashMap<>();
   private long runningBytes;
   private long waitingBytes;

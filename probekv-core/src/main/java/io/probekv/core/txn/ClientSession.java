@@ -234,7 +234,8 @@ public final class ClientSession implements ReplySink {
     String problem = RequestChecks.checkOptions(options);
     Reply.Failure refusal =
         problem == null
-            ? coordinator.admission.findRefusal(coordinator.getOpenTransactionCount())
+            ? coordinator.admission.findRefusal(
+                coordinator.getOpenTransactionCount(), options.timeoutMs())
             : Reply.Failure.of(ErrorCode.ERR, problem);
     if (refusal == null) {
       Transaction transaction = coordinator.beginTransaction(this, options);
@@ -243,7 +244,9 @@ public final class ClientSession implements ReplySink {
     }
     coordinator.metrics.recordFailure(refusal.code());
     sink.sendReply(
-        requestId, new Reply.Failure(refusal.code(), refusal.message(), options.age(), null));
+        requestId,
+        new Reply.Failure(
+            refusal.code(), refusal.message(), options.age(), null, refusal.retryAfterMs()));
     return null;
   }
 }

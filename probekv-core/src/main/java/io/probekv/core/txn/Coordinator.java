@@ -1,6 +1,8 @@
 package io.probekv.core.txn;
 
 import io.probekv.core.deadlock.CoordinatorDetector;
+import io.probekv.core.flow.FlowSettings;
+import io.probekv.core.flow.LabelLimits;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
@@ -38,12 +40,12 @@ public final class Coordinator {
   final Loop loop;
   final ShardRouter router;
   final TxnSettings settings;
+  final FlowSettings flow;
   final HybridClock clock;
   final ShardLinks links;
   final Admission admission;
   final BulkQueue bulkQueue;
   final LabelLimits labelLimits;
-  final CounterWindows counterWindows;
   final TxnMetrics metrics;
   final StripeHints stripeHints;
 
@@ -65,17 +67,18 @@ public final class Coordinator {
       ShardRouter router,
       HybridClock clock,
       TxnSettings settings,
+      FlowSettings flow,
       BiConsumer<TxnRequest.TryLock, Consumer<Reply>> localShards) {
     this.localShards = localShards;
     this.loop = loop;
     this.router = router;
     this.settings = settings;
+    this.flow = flow;
     this.clock = clock;
-    links = new ShardLinks(loop, router, clock);
-    admission = new Admission(loop, settings);
+    links = new ShardLinks(loop, router, clock, flow);
+    admission = new Admission(loop, settings.maxOpenTransactions(), flow);
     bulkQueue = new BulkQueue(loop);
-    labelLimits = new LabelLimits(loop);
-    counterWindows = new CounterWindows(loop, router);
+    labelLimits = new LabelLimits(flow);
     metrics = new TxnMetrics(loop.getMeters());
     stripeHints = new StripeHints(loop, router);
     restriper = new Restriper(this);
@@ -106,7 +109,7 @@ public final class Coordinator {
 
   public void handleMessage(int senderId, CoordinatorMessage message) {
     if (message instanceof CoordinatorMessage.ShardLocation location) {
-      if (links.isSuspected(location.shardId())) {
+      if (links.getLink(location.shardId()).isSuspected()) {
         admission.recordFailover();
       }
       if (links.handleLocation(senderId, location)) {
@@ -139,7 +142,7 @@ public final class Coordinator {
 
   void removeTransaction(Transaction transaction) {
     if (transactionsBySequence.remove(transaction.getTxnId().sequence()) != null) {
-      labelLimits.recordEnd(transaction);
+      labelLimits.recordEnd(transaction.getLabel(), transaction.hasWaitedLong);
     }
   }
 
@@ -170,7 +173,9 @@ public final class Coordinator {
     detector.tick();
     restriper.startNext();
     bulkQueue.tick();
-    labelLimits.tick(transactionsBySequence.values());
+    labelLimits.tick(
+        () -> transactionsBySequence.values().stream().map(Transaction::getLabel),
+        loop.getMonotonicMs());
     checkOldTransactions();
   }
 

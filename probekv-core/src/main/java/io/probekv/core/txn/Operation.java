@@ -75,8 +75,6 @@ abstract class Operation {
   /** Called periodically on a commit. */
   void checkProgress() {}
 
-  void onTransactionEnded() {}
-
   private ShardCall startCall(ShardCall call) {
     pendingCallCount++;
     transaction.addCall(call);

@@ -1,5 +1,6 @@
 package io.probekv.core.txn;
 
+import io.probekv.core.flow.PeerHealth;
 import io.probekv.protocol.peer.ShardMessage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +12,6 @@ final class ShardCall {
 
   /** Replicas may name each other during an election; further redirects wait for the search. */
   private static final int MAX_IMMEDIATE_REDIRECTS = 2;
-
-  private static final long REDIRECT_DELAY_MS = 50;
 
   /**
    * The timeout of an idempotent transaction's call to a silent shard, if this server may be the
@@ -31,6 +30,7 @@ final class ShardCall {
   /** The positions, in the operation's request, of the keys that this call reads. */
   @Nullable IntArrayList keyIndexes;
 
+  final ShardLinks.Link link;
   private final Coordinator coordinator;
   private final ShardLinks links;
 
@@ -38,6 +38,7 @@ final class ShardCall {
   private final int fixedServerId;
 
   private ShardMessage.Call message;
+  private boolean isPendingPrepare;
   private int serverId;
   private int redirectCount;
   private long resendAtMs;
@@ -53,6 +54,11 @@ final class ShardCall {
     waitId = message.waitId();
     coordinator = operation.coordinator;
     links = coordinator.links;
+    link = links.getLink(shardId);
+    if (message instanceof ShardMessage.Prepare) {
+      isPendingPrepare = true;
+      link.prepareLimit.addPending(1);
+    }
     lastReportMs = links.getRunningMs();
   }
 
@@ -65,7 +71,7 @@ final class ShardCall {
     serverId = fixedServerId != 0 ? fixedServerId : coordinator.router.getLeader(shardId);
     resendAtMs = links.getRunningMs() + RESEND_AFTER_MS;
     if (fixedServerId == 0) {
-      links.recordCall(shardId);
+      link.recordCall();
     }
     if (serverId != 0) {
       coordinator.loop.send(serverId, message);
@@ -90,7 +96,16 @@ final class ShardCall {
 
   void recordAnswer() {
     if (fixedServerId == 0) {
-      links.recordAnswer(shardId);
+      link.recordAnswer();
+    }
+    releasePrepareLimit();
+  }
+
+  /** A prepare counts until it is answered, is in a lock queue, or its transaction ends. */
+  void releasePrepareLimit() {
+    if (isPendingPrepare) {
+      isPendingPrepare = false;
+      link.prepareLimit.addPending(-1);
     }
   }
 
@@ -113,8 +128,8 @@ final class ShardCall {
       coordinator.router.recordLeader(shardId, leaderId);
       resendMessage();
     } else {
-      resendAtMs = links.getRunningMs() + REDIRECT_DELAY_MS;
-      links.findLeader(shardId);
+      resendAtMs = links.getRunningMs() + PeerHealth.MIN_BACKOFF_MS;
+      link.findLeader();
     }
   }
 
@@ -123,11 +138,10 @@ final class ShardCall {
     boolean isDue = links.getRunningMs() >= resendAtMs;
     if (fixedServerId != 0
         ? isDue
-        : (coordinator.router.getLeader(shardId) != serverId
-            || (isDue && !links.isSuspected(shardId)))) {
+        : (coordinator.router.getLeader(shardId) != serverId || (isDue && !link.isSuspected()))) {
       resendMessage();
     }
-    return hasTimedOut() || (fixedServerId == 0 && links.isUnavailable(shardId));
+    return hasTimedOut() || (fixedServerId == 0 && link.isUnavailable());
   }
 
   long getQueuedMs() {
@@ -143,6 +157,6 @@ final class ShardCall {
     return silentMs >= coordinator.settings.commitTimeoutMs()
         || (silentMs >= IDEMPOTENT_TIMEOUT_MS
             && operation.transaction.options.idempotent()
-            && (links.mayBeCutOff() ? links.isSuspected(shardId) : links.isUnavailable(shardId)));
+            && (links.mayBeCutOff() ? link.isSuspected() : link.isUnavailable()));
   }
 }

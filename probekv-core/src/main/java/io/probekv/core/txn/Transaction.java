@@ -49,7 +49,7 @@ final class Transaction extends TrackedTransaction {
   /** Whether it has read from shards whose clocks this coordinator has not observed. */
   boolean hasDirectGrants;
 
-  /** Whether {@link LabelLimits} has counted it as slow. */
+  /** Whether its label's limit has counted it as slow. */
   boolean hasWaitedLong;
 
   long handle;
@@ -176,6 +176,7 @@ final class Transaction extends TrackedTransaction {
         getAge(),
         getLabel(),
         getLockTimeoutMs(),
+        options.timeoutMs() == 0 ? 0 : (int) Math.max(1, options.timeoutMs() - getElapsedMs()),
         first,
         coordinator.detector.onWaitStarted(this, waitId, shardId));
   }
@@ -220,7 +221,7 @@ final class Transaction extends TrackedTransaction {
   }
 
   void admit() {
-    if (!coordinator.labelLimits.admitsTransaction(this)) {
+    if (!coordinator.labelLimits.tryAdmit(getLabel(), coordinator.loop.getMonotonicMs())) {
       abort(ErrorCode.OVERLOADED, "most open transactions with this label wait long for locks");
       return;
     }
@@ -272,7 +273,7 @@ final class Transaction extends TrackedTransaction {
     call.recordAnswer();
     if (response instanceof CoordinatorMessage.LockResponse lockResponse) {
       coordinator.admission.recordShardDelay(senderId, lockResponse.queueingDelayMicros());
-      coordinator.links.recordDelay(call.shardId, lockResponse.queueingDelayMicros());
+      call.link.recordDelay(lockResponse.queueingDelayMicros());
       coordinator.detector.onWaitEnded(this, call.waitId, lockResponse.blocksOthers());
     }
     if (response instanceof CoordinatorMessage.Rejected rejected) {
@@ -287,12 +288,14 @@ final class Transaction extends TrackedTransaction {
     if (call != null) {
       call.recordQueued(senderId);
       coordinator.detector.onWaitQueued(this, waitId);
-      if (preparedCommit != null) {
-        preparedCommit.onPrepareQueued(call.shardId);
-      }
       // A shard can refuse a first request by itself.
-      if (waitId > 1) {
-        coordinator.labelLimits.recordQueued(this, call.getQueuedMs(), getLockTimeoutMs());
+      if (waitId > 1 && !hasWaitedLong) {
+        hasWaitedLong =
+            coordinator.labelLimits.recordWait(
+                getLabel(),
+                call.getQueuedMs(),
+                getLockTimeoutMs(),
+                coordinator.loop.getMonotonicMs());
       }
     }
   }
@@ -351,7 +354,9 @@ final class Transaction extends TrackedTransaction {
   }
 
   Reply.Failure createFailure(ErrorCode code, String message) {
-    return new Reply.Failure(code, message, getAge(), null);
+    return code == ErrorCode.OVERLOADED
+        ? Reply.Failure.ofOverload(message, getAge(), coordinator.flow.retryDelayMs())
+        : new Reply.Failure(code, message, getAge(), null);
   }
 
   void abortAsUnreachable(int shardId) {
@@ -394,6 +399,7 @@ final class Transaction extends TrackedTransaction {
   /** Forgets the transaction, and answers all of its pending requests with {@code reply}. */
   void end(Reply reply) {
     ended = true;
+    calls.forEach(ShardCall::releasePrepareLimit);
     calls.clear();
     charge.setBytes(0);
     coordinator.removeTransaction(this);
@@ -415,7 +421,6 @@ final class Transaction extends TrackedTransaction {
     }
     for (Operation operation : operations) {
       coordinator.bulkQueue.removeOperation(operation);
-      operation.onTransactionEnded();
       sink.sendReply(operation.requestId, reply);
     }
   }

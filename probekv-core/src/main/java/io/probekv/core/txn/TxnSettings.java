@@ -1,5 +1,7 @@
 package io.probekv.core.txn;
 
+import io.probekv.protocol.client.TxnOptions;
+
 /**
  * A coordinator's limits. All must be positive.
  *
@@ -17,7 +19,7 @@ public record TxnSettings(
     int commitTimeoutMs,
     int maxOpenTransactions) {
   public static final TxnSettings DEFAULT =
-      new TxnSettings(10_000, 30_000, 300_000, 10_000, 32_768);
+      new TxnSettings(TxnOptions.DEFAULT_LOCK_TIMEOUT_MS, 30_000, 300_000, 10_000, 32_768);
 
   public TxnSettings {
     requirePositive("lockTimeoutMs", lockTimeoutMs);

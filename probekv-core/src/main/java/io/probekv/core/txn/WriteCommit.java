@@ -12,7 +12,6 @@ import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,17 +22,8 @@ import org.jspecify.annotations.Nullable;
  * every shard that served a read has voted, which proves that the read's lock was never lost.
  */
 final class WriteCommit extends Operation {
-  /**
-   * Bounds the total wait for windows of a commit that holds locks. Its unsent prepares may close a
-   * deadlock, which must end within 2 s.
-   */
-  private static final long MAX_HOLDER_WAIT_MS = 1250;
-
-  private record Slot(int shardId, CounterWindows.Window window) {}
-
   private final List<Write> writes;
   private final List<Condition> conditions;
-  private final List<Slot> slots = new ArrayList<>(2);
   private final Int2ObjectOpenHashMap<List<Write>> writesByShard = new Int2ObjectOpenHashMap<>(4);
   private final Int2ObjectOpenHashMap<List<Condition>> conditionsByShard =
       new Int2ObjectOpenHashMap<>(0);
@@ -42,16 +32,9 @@ final class WriteCommit extends Operation {
   /** A participant's decline, whose report waits for the validation of the reads. */
   private Reply.@Nullable Failure decline;
 
-  /** The window that it waits for, which is that of the write at {@code awaitedWriteIndex}. */
-  private CounterWindows.@Nullable Window awaitedWindow;
-
-  private int awaitedWriteIndex;
-  private long firstQueuedMs = Long.MAX_VALUE;
-
   /** 0 until the prepares are sent. */
   private long startTimestamp;
 
-  private long preparesSentMs;
   private long maxPrepareTimestamp;
   private int forgottenShardId;
   private Reply.@Nullable Failure cancellation;
@@ -68,7 +51,6 @@ final class WriteCommit extends Operation {
 
   @Override
   void run() {
-
     ClusterMap map = coordinator.router.getClusterMap();
     transaction
         .lockTokens
@@ -91,55 +73,9 @@ final class WriteCommit extends Operation {
 
   @Override
   void checkProgress() {
-    if (startTimestamp != 0) {
-      return;
+    if (startTimestamp == 0 && checkParticipants()) {
+      sendPrepares();
     }
-    CounterWindows.Window window = awaitedWindow;
-    if (transaction.isBlocker()) {
-      // It may be part of a deadlock, and the detector cannot see a wait for a window.
-      leaveWindowQueue();
-      trySendPrepares(writes.size());
-    } else if (window == null) {
-      trySendPrepares(0);
-    } else if (checkParticipants()) {
-      checkWindowTimeouts(window);
-    }
-  }
-
-  private void checkWindowTimeouts(CounterWindows.Window window) {
-    long waitMs = coordinator.loop.getMonotonicMs() - firstQueuedMs;
-    if (waitMs >= MAX_HOLDER_WAIT_MS && !transaction.lockTokens.isEmpty()) {
-      transaction.abort(
-          window.isStalled() ? ErrorCode.ABORTED : ErrorCode.OVERLOADED,
-          "too many earlier adds to "
-              + window.getKey()
-              + " were still pending after "
-              + waitMs
-              + " ms");
-    } else if (waitMs >= transaction.getLockTimeoutMs()) {
-      transaction.abort(
-          ErrorCode.LOCK_TIMEOUT,
-          "earlier adds to "
-              + window.getKey()
-              + " did not finish within "
-              + transaction.getLockTimeoutMs()
-              + " ms");
-    }
-  }
-
-  /**
-   * A prepare with several writes may be queued for another key, which must not delay its counters'
-   * other adds.
-   */
-  void onPrepareQueued(int shardId) {
-    if (writesByShard.get(shardId).size() > 1) {
-      releaseSlots(shardId, CounterWindows.Window::addSlot);
-    }
-  }
-
-  void onSlotFree() {
-    leaveWindowQueue();
-    trySendPrepares(awaitedWriteIndex + 1);
   }
 
   /**
@@ -169,7 +105,6 @@ final class WriteCommit extends Operation {
 
   @Override
   void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
-    recordVote(call.shardId);
     Vote vote = ((CoordinatorMessage.Voted) response).vote();
     if (vote instanceof Vote.Prepared prepared) {
       maxPrepareTimestamp = Math.max(maxPrepareTimestamp, prepared.timestamp());
@@ -222,89 +157,39 @@ final class WriteCommit extends Operation {
     }
   }
 
-  @Override
-  void onTransactionEnded() {
-    leaveWindowQueue();
-    slots.forEach(slot -> slot.window().releaseSlot());
-    slots.clear();
-  }
-
   /**
-   * Sends the prepares, unless it must wait for a participant, or for the window of a write from
-   * {@code firstWriteIndex} on.
-   */
-  private void trySendPrepares(int firstWriteIndex) {
-    if (!checkParticipants()) {
-      return;
-    }
-    for (int index = firstWriteIndex; index < writes.size(); index++) {
-      if (needsSlot(writes.get(index))) {
-        awaitedWindow = coordinator.counterWindows.enqueueIfFull(writes.get(index).key(), this);
-        if (awaitedWindow != null) {
-          awaitedWriteIndex = index;
-          firstQueuedMs = Math.min(firstQueuedMs, coordinator.loop.getMonotonicMs());
-          return;
-        }
-      }
-    }
-    sendPrepares();
-  }
-
-  /**
-   * Returns whether every participant answers. One that does not would leave the others in doubt.
+   * Returns whether every participant can take a prepare. One that does not answer would leave the
+   * others in doubt.
    */
   private boolean checkParticipants() {
     for (int shardId : participants) {
-      if (coordinator.links.isDiskFull(shardId)) {
+      ShardLinks.Link link = coordinator.links.getLink(shardId);
+      if (link.isDiskFull()) {
         transaction.abort(
             ErrorCode.UNAVAILABLE,
             "shard " + shardId + " refuses writes because its leader's disk is full");
         return false;
       }
-      if (coordinator.links.isSuspected(shardId)) {
-        if (coordinator.links.isUnavailable(shardId)) {
+      if (link.isSuspected()) {
+        if (link.isUnavailable()) {
           transaction.abortAsUnreachable(shardId);
         }
         return false;
       }
+      if (link.refusesPrepare()) {
+        transaction.abort(
+            ErrorCode.OVERLOADED, "shard " + shardId + " has too many unanswered commits");
+        return false;
+      }
     }
     if (!coordinator.links.isClockCurrent()) {
-      coordinator.links.findLeader(participants[0]);
+      coordinator.links.getLink(participants[0]).findLeader();
       return false;
     }
     return true;
   }
 
-  /** A commit on one shard is normally coordinated there, so {@link Admission} limits it. */
-  private boolean needsSlot(Write write) {
-    return participants.length > 1 && write instanceof Write.Add;
-  }
-
-  private void leaveWindowQueue() {
-    if (awaitedWindow != null) {
-      awaitedWindow.removeFromQueue(this);
-      awaitedWindow = null;
-    }
-  }
-
-  private void recordVote(int votedShardId) {
-    long latencyMs = coordinator.loop.getMonotonicMs() - preparesSentMs;
-    coordinator.counterWindows.recordVoteLatency(latencyMs);
-    releaseSlots(votedShardId, window -> window.recordVote(latencyMs));
-  }
-
-  private void releaseSlots(int shardId, Consumer<CounterWindows.Window> beforeRelease) {
-    for (int index = slots.size() - 1; index >= 0; index--) {
-      if (slots.get(index).shardId() == shardId) {
-        CounterWindows.Window window = slots.remove(index).window();
-        beforeRelease.accept(window);
-        window.releaseSlot();
-      }
-    }
-  }
-
   private void sendPrepares() {
-    preparesSentMs = coordinator.loop.getMonotonicMs();
     startTimestamp = coordinator.clock.nextTimestamp();
     transaction.markPreparesSent(this);
     // After a split, a locked key's write may go to a shard that granted no lock.
@@ -313,11 +198,6 @@ final class WriteCommit extends Operation {
             && participants.length == transaction.lockTokens.size()
             && transaction.lockedKeys.coversWrites(writes);
     for (int shardId : participants) {
-      for (Write write : writesByShard.get(shardId)) {
-        if (needsSlot(write)) {
-          slots.add(new Slot(shardId, coordinator.counterWindows.acquireSlot(write.key())));
-        }
-      }
       int waitId = transaction.allocateWaitId();
       ShardMessage.LockOptions options =
           transaction.startLockWait(waitId, shardId, transaction.lockTokens.isEmpty());

@@ -20,10 +20,22 @@ public sealed interface Reply
    *
    * @param age what a retry passes in {@link TxnOptions#age()}; 0 outside a transaction
    * @param cycle present exactly when the code is {@code DEADLOCK}
+   * @param retryAfterMs the least delay before a retry, or 0
    */
   @Tag(1)
-  record Failure(ErrorCode code, String message, long age, @Nullable DeadlockCycle cycle)
+  record Failure(
+      ErrorCode code, String message, long age, @Nullable DeadlockCycle cycle, int retryAfterMs)
       implements Reply {
+    public Failure(ErrorCode code, String message, long age, @Nullable DeadlockCycle cycle) {
+      this(code, message, age, cycle, 0);
+    }
+
+    /** Returns an {@code OVERLOADED} whose message names the delay too, for RESP clients. */
+    public static Failure ofOverload(String reason, long age, int retryAfterMs) {
+      String message = reason + "; retry after " + retryAfterMs + " ms";
+      return new Failure(ErrorCode.OVERLOADED, message, age, null, retryAfterMs);
+    }
+
     public static Failure of(ErrorCode code, String message) {
       return new Failure(code, message, 0, null);
     }

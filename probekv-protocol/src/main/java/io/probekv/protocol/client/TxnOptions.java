@@ -24,6 +24,9 @@ public record TxnOptions(
     boolean idempotent,
     boolean readsUncommitted,
     int timeoutMs) {
+  /** The lock timeout of a server whose settings name no other. */
+  public static final int DEFAULT_LOCK_TIMEOUT_MS = 10_000;
+
   public static final TxnOptions DEFAULT = new TxnOptions(false, 0, 0, "");
   public static final TxnOptions READ_ONLY = new TxnOptions(true, 0, 0, "");
 

@@ -51,10 +51,17 @@ public sealed interface TxnRequest extends Request {
    * Locks and reads {@code keys} for an attempt that another server coordinates, if the receiving
    * loop leads their shard and no lock exists on any of them. The reply is {@link TxnReply.Locked},
    * or a failure that leaves the attempt unchanged.
+   *
+   * @param stepCount the attempt's lock requests so far, with this one; a hint for load control
    */
   @Tag(7)
   record TryLock(
-      int shardId, AttemptIdentity attempt, String label, boolean exclusive, List<Key> keys)
+      int shardId,
+      AttemptIdentity attempt,
+      String label,
+      int stepCount,
+      boolean exclusive,
+      List<Key> keys)
       implements TxnRequest {
     public static final int MAX_KEY_COUNT = 8;
   }

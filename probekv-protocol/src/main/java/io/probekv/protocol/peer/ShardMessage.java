@@ -39,12 +39,14 @@ public sealed interface ShardMessage extends PeerMessage {
   /**
    * How a call waits for locks.
    *
+   * @param remainingMs the time until the transaction's deadline, or 0 without one
    * @param first whether the transaction holds no lock yet, so admission control may refuse it
    */
   record LockOptions(
       @Fixed long age,
       String label,
       int timeoutMs,
+      int remainingMs,
       boolean first,
       @Nullable ProbeAttachment probes) {}
 
@@ -229,7 +231,7 @@ public sealed interface ShardMessage extends PeerMessage {
         int shardId,
         int senderShardId,
         TxnId txnId,
-        @Fixed long age,
+        int remainingMs,
         int congestedKeyCount,
         boolean isRenewal,
         int conflictSample)
@@ -237,7 +239,8 @@ public sealed interface ShardMessage extends PeerMessage {
 
     /** Answers {@link RequestPermit}. */
     @Tag(71)
-    record PermitReply(int shardId, int senderShardId, TxnId txnId, Status status)
+    record PermitReply(
+        int shardId, int senderShardId, TxnId txnId, Status status, boolean hasBacklog)
         implements PermitMessage {}
 
     /** Returns a permit, or cancels a request. */

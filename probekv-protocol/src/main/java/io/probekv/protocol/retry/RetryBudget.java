@@ -13,7 +13,7 @@ import java.util.Map;
 public final class RetryBudget {
   private static final double CAPACITY = 200;
   private static final double TOKENS_PER_COMMIT = 0.1;
-  private static final double TOKENS_PER_MICROSECOND = 50e-6;
+  private static final double TOKENS_PER_MICROSECOND = 10e-6;
   private static final long CREDIT_LIFETIME_MICROS = 5_000_000;
   private static final int MAX_LABELS = 1_024;
 

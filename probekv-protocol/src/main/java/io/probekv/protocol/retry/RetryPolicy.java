@@ -78,6 +78,11 @@ public final class RetryPolicy {
         : (int) Math.max(1, settings.timeoutMs - (nowMicros - startMicros) / 1000);
   }
 
+  /** Returns the time until the retry timeout, and at least 1. */
+  public int getRetryRemainingMs(long nowMicros) {
+    return (int) Math.max(1, settings.retryTimeoutMs - (nowMicros - startMicros) / 1000);
+  }
+
   public boolean isPastDeadline(long nowMicros) {
     return settings.timeoutMs > 0 && nowMicros - startMicros >= settings.timeoutMs * 1000L;
   }
@@ -114,7 +119,7 @@ public final class RetryPolicy {
             ? settings.retryTimeoutMs
             : Math.min(settings.timeoutMs, settings.retryTimeoutMs);
     long remainingMicros = startMicros + limitMs * 1000 - nowMicros;
-    long retryAfterMicros = 0;
+    long retryAfterMicros = failure.retryAfterMs() * 1000L;
     if (!retryable || !allowsRetry() || remainingMicros <= retryAfterMicros) {
       return NO_RETRY;
     }
@@ -140,6 +145,9 @@ public final class RetryPolicy {
    */
   public Reply.Failure getFinalFailure(Reply.Failure lastFailure, long nowMicros) {
     ErrorCode code = lastFailure.code();
+    if (!outcomeUnknown && !isPastDeadline(nowMicros)) {
+      return lastFailure;
+    }
     String last = "; the last attempt failed with " + code + " " + lastFailure.message();
     if (outcomeUnknown && code != ErrorCode.OUTCOME_UNKNOWN) {
       return Reply.Failure.of(

@@ -36,7 +36,7 @@ class RetryPolicyTest {
     IntStream.range(0, 305).forEach(i -> startCall("a", 0).recordCommit());
     assertThat(countOverloadRetries("a", 1_000)).isEqualTo(30);
     nowMicros += 1_000_000;
-    assertThat(countOverloadRetries("a", 1_000)).isEqualTo(50);
+    assertThat(countOverloadRetries("a", 1_000)).isEqualTo(10);
   }
 
   @Test
@@ -50,6 +50,14 @@ class RetryPolicyTest {
     assertThat(countOverloadRetries("a", 400)).isEqualTo(400);
     nowMicros += 60_000_000;
     assertThat(countOverloadRetries("a", 1_000)).isEqualTo(200);
+  }
+
+  @Test
+  void retryWaitsForTheServersDelayOrFailsAtOnceIfThatPassesTheDeadline() {
+    Reply.Failure refusal = Reply.Failure.ofOverload("busy", 0, 300);
+    assertThat(startCall("a", 0).recordFailure(refusal, nowMicros, random))
+        .isBetween(300_000L, 320_000L);
+    assertThat(startCall("a", 300).recordFailure(refusal, nowMicros, random)).isEqualTo(NO_RETRY);
   }
 
   @Test

@@ -103,7 +103,7 @@ final class DirectLockTest extends TwoShardFixture {
     return cluster.awaitReply(
         getLeader(1)
             .openConnection(0)
-            .sendRequest(new TxnRequest.TryLock(1, identity, "", true, List.of(firstKey))));
+            .sendRequest(new TxnRequest.TryLock(1, identity, "", 2, true, List.of(firstKey))));
   }
 
   private DirectGrant lockFirstKey() {

@@ -10,6 +10,7 @@ import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One seed: draws a cluster, runs load under faults, heals the cluster and runs every check. */
 final class FaultSimulation {
@@ -22,7 +23,12 @@ final class FaultSimulation {
 
   /** Throws if a check fails or production code throws. */
   static void runSeed(Simulator simulator, Coverage coverage) {
-    SimCluster cluster = new SimCluster(simulator, drawSettings(simulator));
+    OverloadProfile overload =
+        OverloadProfile.isSelectedBy(simulator.getSeed()) ? new OverloadProfile(simulator) : null;
+    SimCluster cluster = new SimCluster(simulator, drawSettings(simulator, overload));
+    if (overload != null) {
+      cluster.getServers().forEach(server -> server.setCpuModels(overload::drawCpu));
+    }
     cluster
         .getNetwork()
         .setConditions(
@@ -73,7 +79,8 @@ final class FaultSimulation {
     coverage.addCount("virtual seconds", simulator.getNowMs() / 1000);
   }
 
-  private static SimCluster.Settings drawSettings(Simulator simulator) {
+  private static SimCluster.Settings drawSettings(
+      Simulator simulator, @Nullable OverloadProfile overload) {
     RandomGenerator random = simulator.getRandom();
     PlacementSettings placement =
         random.nextBoolean()
@@ -88,6 +95,9 @@ final class FaultSimulation {
             : NodeSettings.DEFAULT.withUnsynchronizedClocks();
     if (StripeChurn.isSelectedBy(simulator.getSeed()) && random.nextBoolean()) {
       node = node.withStripes(StripeChurn.EAGER_SETTINGS);
+    }
+    if (overload != null) {
+      node = node.withFlow(overload.drawSettings());
     }
     return new SimCluster.Settings(
         simulator.drawElement(List.of(3, 3, 3, 4, 5, 6)),

@@ -116,12 +116,13 @@ final class FleetClient implements Target {
                         writtenAccountIds)))
         .whenComplete(
             (value, error) -> {
+              long latencyMicros = simulator.getNowMicros() - startMicros;
               if (error == null) {
-                long latencyMicros = simulator.getNowMicros() - startMicros;
                 results.getLatencies(ClientResults.PAYMENT).recordValue(latencyMicros);
                 results.getLatencies(options.label()).recordValue(latencyMicros);
               } else if (TargetErrors.findCode(error) != ErrorCode.CONDITION_FAILED) {
                 results.countEvent(ClientResults.FAILED);
+                results.getLatencies("failed " + options.label()).recordValue(latencyMicros);
               }
             });
   }

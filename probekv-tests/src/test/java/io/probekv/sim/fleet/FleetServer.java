@@ -32,7 +32,11 @@ final class FleetServer {
   private RelayRouter relays;
 
   FleetServer(
-      Machine machine, ServerInfo info, ClusterMap map, IntFunction<FleetServer> peerLookup) {
+      Machine machine,
+      ServerInfo info,
+      ClusterMap map,
+      NodeSettings settings,
+      IntFunction<FleetServer> peerLookup) {
     this.machine = machine;
     this.peerLookup = peerLookup;
     SimNetwork network = new SimNetwork(machine.simulator);
@@ -41,7 +45,7 @@ final class FleetServer {
             network,
             info,
             map,
-            NodeSettings.DEFAULT.withCacheBytes(1 << 20),
+            settings.withCacheBytes(1 << 20),
             1,
             new SimDisk(machine.simulator, LOG_SETTINGS));
     network.addFilter(

@@ -9,6 +9,7 @@ import io.probekv.bench.payments.Ledger;
 import io.probekv.bench.payments.PaymentFactory;
 import io.probekv.bench.payments.PaymentMix;
 import io.probekv.bench.payments.PaymentWorkload;
+import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.InitialMap;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
@@ -47,6 +48,11 @@ final class SimFleet {
    * maxSlowdown} times slower.
    */
   SimFleet(long seed, int serverCount, double maxSlowdown, Accounts accounts) {
+    this(seed, serverCount, maxSlowdown, accounts, NodeSettings.DEFAULT);
+  }
+
+  SimFleet(
+      long seed, int serverCount, double maxSlowdown, Accounts accounts, NodeSettings settings) {
     this.accounts = accounts;
     SplittableRandom random = new SplittableRandom(seed);
     network = new MachineNetwork(random.split());
@@ -61,7 +67,8 @@ final class SimFleet {
     for (ServerInfo info : map.servers()) {
       double slowdown = 1 + (maxSlowdown - 1) * StrictMath.pow(random.nextDouble(), 4);
       FleetServer server =
-          new FleetServer(network.addMachine(info.zone(), slowdown), info, map, this::getServer);
+          new FleetServer(
+              network.addMachine(info.zone(), slowdown), info, map, settings, this::getServer);
       servers.add(server);
       serversByAddress.put(info.address(), server);
       server.startProcess(true);

@@ -112,7 +112,7 @@ final class TimelineReport {
     for (String name : results.getLatencyNames()) {
       System.out.printf(
           Locale.ROOT,
-          "  %-15s %7d/s, p50 %.1f, p99 %.1f, p99.9 %.1f, slowest %.1f ms%n",
+          "  %-21s %7d/s, p50 %.1f, p99 %.1f, p99.9 %.1f, slowest %.1f ms%n",
           name,
           results.getLatencies(name).getTotalCount() / seconds,
           results.getPercentileMs(name, 50),

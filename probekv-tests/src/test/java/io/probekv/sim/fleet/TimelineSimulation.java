@@ -1,6 +1,8 @@
 package io.probekv.sim.fleet;
 
 import io.probekv.bench.driver.Accounts;
+import io.probekv.core.node.NodeSettings;
+import io.probekv.core.stripe.StripeSettings;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -16,6 +18,9 @@ import picocli.CommandLine.Option;
 public final class TimelineSimulation implements Runnable {
   /** The cluster size for which the data set and the lock scenarios have their full size. */
   private static final int FULL_SERVER_COUNT = 400;
+
+  private static final StripeSettings NO_STRIPES =
+      new StripeSettings(Integer.MAX_VALUE, 4, 4, 64, 2000, 100, 256);
 
   @Option(names = "--servers")
   int serverCount = FULL_SERVER_COUNT;
@@ -59,6 +64,12 @@ public final class TimelineSimulation implements Runnable {
           "The number of fee accounts, or 0 for 64 per 400 servers. With 1, 39 servers at 14600/s have as hot a counter as 400 at 150000/s.")
   int feeAccountCount;
 
+  @Option(names = "--wallets", description = "The number of wallets, or 0 for 5 per server.")
+  int walletCount;
+
+  @Option(names = "--no-stripes", description = "Stripe no counter.")
+  boolean disablesStripes;
+
   @Option(names = "--seed")
   long seed = 1;
 
@@ -73,7 +84,9 @@ public final class TimelineSimulation implements Runnable {
                 scaleCount(40_000_000),
                 10_000,
                 feeAccountCount > 0 ? feeAccountCount : scaleCount(64),
-                scaleCount(2_000)));
+                walletCount > 0 ? walletCount : scaleCount(2_000)),
+            NodeSettings.DEFAULT.withStripes(
+                disablesStripes ? NO_STRIPES : StripeSettings.DEFAULT));
     fleet.setCycleRate(scaleCount(100));
     fleet.startHotKeyWaiters(scaleCount(500));
     List<FleetServer> targets = targetIds.stream().map(fleet::getServer).toList();

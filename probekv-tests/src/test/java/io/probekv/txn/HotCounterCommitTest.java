@@ -2,6 +2,7 @@ package io.probekv.txn;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.PlacementSettings;
 import io.probekv.protocol.ErrorCode;
@@ -13,6 +14,7 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.sim.CpuModel;
 import io.probekv.sim.NetworkConditions;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimConnection;
@@ -26,9 +28,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One of 96 coordinators pays into a hot counter, so its window has at least 21 slots. */
-class CounterWindowTest {
-  private static final int MIN_WINDOW_SIZE = 21;
+/** One of 96 coordinators pays into a hot counter, so its least prepare limit is 22. */
+class HotCounterCommitTest {
+  private static final int MIN_PREPARE_LIMIT = 22;
+
+  /** The start rate never binds, as when the hot shard is one among hundreds. */
+  private static final FlowSettings FLOW =
+      new FlowSettings(1e9, 15, 100, 1500, 4000, 96, 20, 2048, 0.18, 200, 1000, 20);
+
   private static final int HOT_SHARD_ID = 1;
   private static final int COLD_SHARD_ID = 2;
   private static final Reply OK = new Reply.Ok();
@@ -40,7 +47,9 @@ class CounterWindowTest {
               12,
               2,
               8,
-              NodeSettings.DEFAULT.withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
+              NodeSettings.DEFAULT
+                  .withFlow(FLOW)
+                  .withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
   private final Simulator simulator = cluster.getSimulator();
   private final SimConnection connection =
       cluster.openConnection(cluster.getLeaderId(COLD_SHARD_ID));
@@ -48,12 +57,11 @@ class CounterWindowTest {
   private int paymentCount;
 
   @Test
-  void addsBehindAnExclusiveHolderWaitAtTheCoordinatorAndAllCommit() {
+  void addsBehindAnExclusiveHolderWaitAtTheShardAndAllCommit() {
     SimTransaction settlement = lockHotKey();
     List<CompletableFuture<Reply>> replies = startPayments(500);
     simulator.runForMs(6000);
-    assertThat(getLockOwnerCount(HOT_SHARD_ID)).isEqualTo(1 + MIN_WINDOW_SIZE);
-    assertThat(getLockOwnerCount(COLD_SHARD_ID)).isEqualTo(MIN_WINDOW_SIZE);
+    assertThat(getLockOwnerCount(HOT_SHARD_ID)).isGreaterThan(500);
     assertThat(
             cluster.awaitReply(
                 commitPayment(
@@ -66,8 +74,8 @@ class CounterWindowTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2 * MIN_WINDOW_SIZE, 500})
-  void preparesThatWaitForAnotherKeyDoNotKeepTheWindowFull(int stalledCommitCount) {
+  @ValueSource(ints = {2 * MIN_PREPARE_LIMIT, 500})
+  void preparesThatWaitForAnotherKeyDoNotDelayAnAdd(int stalledCommitCount) {
     Key lockedKey = cluster.findKey(HOT_SHARD_ID, "locked");
     cluster.awaitReply(connection.beginTransaction().readForUpdate(lockedKey));
     for (int i = 0; i < stalledCommitCount; i++) {
@@ -80,12 +88,12 @@ class CounterWindowTest {
                   new Write.Add(hotKey, 1, Write.NO_FLOOR));
     }
     CompletableFuture<Reply> payment = startPayments(1).get(0);
-    simulator.runUntil("the payment", 1000, payment::isDone);
+    simulator.runUntil("the payment", 100, payment::isDone);
     assertThat(payment.join()).isEqualTo(OK);
   }
 
   @Test
-  void deadlockThroughAFullWindowIsDetected() {
+  void deadlockThroughALongQueueIsDetected() {
     Key customerKey = cluster.findKey(COLD_SHARD_ID, "customer");
     SimTransaction settlement = lockHotKey();
     startPayments(100);
@@ -102,8 +110,8 @@ class CounterWindowTest {
   }
 
   @Test
-  void deadlockBetweenTwoCommitsThatBothWaitForTheWindowEndsWithinTwoSeconds() {
-    lockHotKey();
+  void deadlockBetweenTwoCommitsThatBothWaitForTheCounterHasOneVictim() {
+    SimTransaction settlement = lockHotKey();
     startPayments(100);
     List<Key> keys =
         List.of(cluster.findKey(COLD_SHARD_ID, "first"), cluster.findKey(COLD_SHARD_ID, "second"));
@@ -121,15 +129,11 @@ class CounterWindowTest {
                   SimTransaction.createPut(keys.get(1 - i), ""),
                   new Write.Add(hotKey, 1, Write.NO_FLOOR)));
     }
-    simulator.runForMs(2000);
-    assertThat(commits)
-        .allMatch(CompletableFuture::isDone)
-        .map(commit -> SimTransaction.getErrorCode(commit.join()))
-        .containsOnly(ErrorCode.ABORTED);
+    assertOneVictimAndOneCommit(commits, settlement);
   }
 
   @Test
-  void waitForAWindowEndsAtTheLockTimeout() {
+  void waitForTheCounterEndsAtTheLockTimeout() {
     SimTransaction settlement = lockHotKey();
     List<CompletableFuture<Reply>> replies = startPayments(100);
     CompletableFuture<Reply> commit =
@@ -143,37 +147,41 @@ class CounterWindowTest {
   }
 
   @Test
-  void slowShardRefusesOnlyTheExcessOfItsCounterAndRecovers() {
+  void overloadedShardRefusesOnlyItsExcessAtOnceAndRecovers() {
+    setHotShardDelayMs(50);
     setHotShardDiskLatencyMs(150);
-    List<CompletableFuture<Reply>> hotReplies = new ArrayList<>();
+    List<CompletableFuture<Reply>> hotReplies = new ArrayList<>(startPayments(1));
+    cluster.awaitReply(hotReplies.get(0));
     List<CompletableFuture<Reply>> otherReplies = new ArrayList<>();
     for (int step = 0; step < 80; step++) {
       hotReplies.addAll(startPayments(30));
-      otherReplies.add(
-          commitPayment(connection.beginTransaction(), cluster.findKey(HOT_SHARD_ID, "other")));
       for (int i = 0; i < 30; i++) {
         otherReplies.add(
             commitPayment(connection.beginTransaction(), cluster.findKey(COLD_SHARD_ID, "other")));
       }
-      simulator.runForMs(100);
-      assertThat(getLockOwnerCount(HOT_SHARD_ID)).isLessThan(2 * MIN_WINDOW_SIZE);
+      simulator.runForMs(10);
+      assertThat(hotReplies)
+          .filteredOn(reply -> !reply.isDone())
+          .hasSizeLessThan(2 * MIN_PREPARE_LIMIT);
+      simulator.runForMs(90);
+      assertThat(getLockOwnerCount(HOT_SHARD_ID)).isLessThan(2 * MIN_PREPARE_LIMIT);
     }
-    assertThat(hotReplies).filteredOn(reply -> !reply.isDone()).hasSizeLessThan(200);
     assertThat(otherReplies).map(cluster::awaitReply).containsOnly(OK);
     assertThat(hotReplies)
         .map(cluster::awaitReply)
         .map(SimTransaction::getErrorCode)
         .containsOnly(null, ErrorCode.OVERLOADED);
 
+    setHotShardDelayMs(0);
     setHotShardDiskLatencyMs(0);
-    simulator.runForMs(1000);
+    simulator.runForMs(2000);
     assertThat(startPayments(2000)).map(cluster::awaitReply).containsOnly(OK);
     assertThat(readHotKey())
         .isEqualTo(2000 + hotReplies.stream().filter(reply -> reply.join().equals(OK)).count());
   }
 
   @Test
-  void windowGrowsWhenEveryLinkIsSlow() {
+  void slowLinksCauseNoRefusal() {
     cluster.getNetwork().setConditions(NetworkConditions.createReliable(30_000));
     SimConnection remote = cluster.openConnection(12);
     List<CompletableFuture<Reply>> replies = new ArrayList<>();
@@ -203,10 +211,10 @@ class CounterWindowTest {
     simulator.runForMs(100);
     List<CompletableFuture<Reply>> replies = startPayments(100);
     simulator.runForMs(100);
-    assertThat(getLockOwnerCount(HOT_SHARD_ID)).isEqualTo(1 + MIN_WINDOW_SIZE);
+    assertThat(getLockOwnerCount(HOT_SHARD_ID)).isEqualTo(1 + 200);
     closing.close();
     simulator.runForMs(1000);
-    assertThat(getLockOwnerCount(HOT_SHARD_ID)).isEqualTo(1 + MIN_WINDOW_SIZE);
+    assertThat(getLockOwnerCount(HOT_SHARD_ID)).isEqualTo(1 + 100);
 
     cluster.awaitReply(settlement.rollback());
     assertThat(replies).map(cluster::awaitReply).containsOnly(OK);
@@ -214,7 +222,7 @@ class CounterWindowTest {
   }
 
   @Test
-  void holderPassesTheWindowOfItsOwnWaitersAlthoughNoticesAreLost() {
+  void holderPassesItsOwnWaitersAlthoughNoticesAreLost() {
     cluster
         .getNetwork()
         .withholdMessages(
@@ -243,31 +251,56 @@ class CounterWindowTest {
   }
 
   @Test
-  void deadlockThatWaitsForTwoWindowsInTurnEndsWithinTwoSeconds() {
+  void deadlockThatWaitsForTwoCountersHasOneVictim() {
     Key secondCounter = cluster.findKey(HOT_SHARD_ID, "second");
     SimTransaction settlement = lockHotKey();
-    cluster.awaitReply(connection.beginTransaction().readForUpdate(secondCounter));
+    cluster.awaitReply(settlement.readForUpdate(secondCounter));
     startPayments(100);
     for (int i = 0; i < 100; i++) {
       var unused = commitPayment(connection.beginTransaction(), secondCounter);
     }
     List<CompletableFuture<Reply>> commits = new ArrayList<>();
+    List<SimTransaction> members =
+        List.of(connection.beginTransaction(), connection.beginTransaction());
     for (int i = 0; i < 2; i++) {
-      SimTransaction member = connection.beginTransaction();
-      cluster.awaitReply(member.readForUpdate(cluster.findKey(COLD_SHARD_ID, "member" + i)));
-      commits.add(
-          member.commit(
-              SimTransaction.createPut(cluster.findKey(COLD_SHARD_ID, "member" + (1 - i)), ""),
-              new Write.Add(hotKey, 1, Write.NO_FLOOR),
-              new Write.Add(secondCounter, 1, Write.NO_FLOOR)));
+      cluster.awaitReply(
+          members.get(i).readForUpdate(cluster.findKey(COLD_SHARD_ID, "member" + i)));
     }
-    simulator.runForMs(1150);
-    var unused = settlement.rollback();
-    simulator.runForMs(850);
+    for (int i = 0; i < 2; i++) {
+      commits.add(
+          members
+              .get(i)
+              .commit(
+                  SimTransaction.createPut(cluster.findKey(COLD_SHARD_ID, "member" + (1 - i)), ""),
+                  new Write.Add(hotKey, 1, Write.NO_FLOOR),
+                  new Write.Add(secondCounter, 1, Write.NO_FLOOR)));
+    }
+    assertOneVictimAndOneCommit(commits, settlement);
+  }
+
+  private void assertOneVictimAndOneCommit(
+      List<CompletableFuture<Reply>> commits, SimTransaction settlement) {
+    simulator.runUntil("a victim", 500, () -> commits.stream().anyMatch(CompletableFuture::isDone));
+    cluster.awaitReply(settlement.rollback());
     assertThat(commits)
-        .allMatch(CompletableFuture::isDone)
-        .map(commit -> SimTransaction.getErrorCode(commit.join()))
-        .containsOnly(ErrorCode.ABORTED);
+        .map(cluster::awaitReply)
+        .map(SimTransaction::getErrorCode)
+        .containsExactlyInAnyOrder(null, ErrorCode.DEADLOCK);
+  }
+
+  /** Makes the loop of the hot shard's leader report a queueing delay. */
+  private void setHotShardDelayMs(int delayMs) {
+    cluster
+        .getServer(cluster.getLeaderId(HOT_SHARD_ID))
+        .getProcess()
+        .getLoop(HOT_SHARD_ID)
+        .setCpuModel(
+            new CpuModel() {
+              @Override
+              public int getQueueingDelayMicros() {
+                return delayMs * 1000;
+              }
+            });
   }
 
   private SimTransaction lockHotKey() {

@@ -1,13 +1,12 @@
-package io.probekv.core.txn;
+package io.probekv.core.flow;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 
 /**
  * The longest queueing delay that shards have recently reported to one coordinator.
  *
- * <p>A delay counts in proportion to the square root of its server's share of the reports. Delaying
- * every start hardly relieves a server that few transactions use, and among hundreds of servers
- * some are always slow.
+ * <p>A delay counts in proportion to its server's share of the reports. Delaying every start hardly
+ * relieves a server that few transactions use, and among hundreds of servers some are always slow.
  */
 final class ReportedDelay {
   /** A delay counts for this multiple of itself. */
@@ -34,7 +33,7 @@ final class ReportedDelay {
   }
 
   void recordReport(int serverId, long reportedMicros, long nowMicros) {
-    double weight = Math.sqrt(Math.min(1, countReport(serverId) / FULL_SHARE));
+    double weight = Math.min(1, countReport(serverId) / FULL_SHARE);
     long weightedMicros = (long) (Math.min(reportedMicros, 2 * maxDelayMicros) * weight);
     if (weightedMicros >= getDelayMicros(nowMicros)) {
       delayMicros = Math.min(weightedMicros, maxDelayMicros);

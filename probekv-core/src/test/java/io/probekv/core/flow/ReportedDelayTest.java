@@ -1,4 +1,4 @@
-package io.probekv.core.txn;
+package io.probekv.core.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,83 @@
+package io.probekv.core.flow;
+
+import io.probekv.protocol.Key;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The keys of one shard on which locking may thrash. */
+public final class CongestedKeys {
+  static final long TTL_MS = 30_000;
+
+  private static final int MAX_KEY_COUNT = 2048;
+
+  /**
+   * Above this share of queued late requests, each marks its key. Thrashing starts before every key
+   * has had a conflict.
+   */
+  private static final double MIN_CONFLICT_RATE = 0.02;
+
+  private static final int CONFLICT_RATE_WINDOW = 64;
+
+  private final Map<Key, Long> expiryMsByKey = new HashMap<>();
+
+  /** The marked keys on which transactions start. Others add no permits. */
+  private final Set<Key> firstLockKeys = new LinkedHashSet<>();
+
+  private long lastThirdLockMs;
+  private double conflictRate = 2 * MIN_CONFLICT_RATE;
+
+  /**
+   * Notes a transaction's third or later exclusive request. Transactions with two do not thrash.
+   */
+  public void recordThirdLock(Key key, boolean isQueued, long nowMs) {
+    lastThirdLockMs = nowMs;
+    conflictRate += ((isQueued ? 1 : 0) - conflictRate) / CONFLICT_RATE_WINDOW;
+    if (isQueued || conflictRate > MIN_CONFLICT_RATE) {
+      markKey(key, nowMs);
+    }
+  }
+
+  /**
+   * Notes that a first lock on {@code key} met a pool with a backlog. The pool hides conflicts, so
+   * this renews the mark for as long as transactions take three locks.
+   */
+  public void recordBacklog(Key key, long nowMs) {
+    if (!containsKey(key) || nowMs - lastThirdLockMs < TTL_MS) {
+      markKey(key, nowMs);
+      recordFirstLock(key);
+    }
+  }
+
+  public void recordFirstLock(Key key) {
+    if (containsKey(key)) {
+      firstLockKeys.add(key);
+    }
+  }
+
+  public boolean containsKey(Key key) {
+    return expiryMsByKey.containsKey(key);
+  }
+
+  public List<Key> listFirstLockKeys() {
+    return List.copyOf(firstLockKeys);
+  }
+
+  public int getFirstLockKeyCount() {
+    return firstLockKeys.size();
+  }
+
+  public void removeExpiredKeys(long nowMs) {
+    if (expiryMsByKey.values().removeIf(expiryMs -> expiryMs <= nowMs)) {
+      firstLockKeys.retainAll(expiryMsByKey.keySet());
+    }
+  }
+
+  private void markKey(Key key, long nowMs) {
+    if (expiryMsByKey.size() < MAX_KEY_COUNT || containsKey(key)) {
+      expiryMsByKey.put(key, nowMs + TTL_MS);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.probekv.core.flow;
+
+/**
+ * Limits one coordinator's unanswered prepares to one shard while that shard's loop is overloaded.
+ * Hundreds of coordinators can overload it although each sends little, and its reports then come
+ * too late to control a rate. A count needs no report. The excess is refused, never queued, since
+ * it may hold locks. See journal/load-control.md.
+ */
+public final class PrepareLimit {
+  /** The limit is lifted after this long without a report of overload. */
+  private static final long LIFETIME_MS = 2000;
+
+  /** Reports lag by about two round trips, so faster growth overshoots. */
+  private static final double GROWTH_PER_REPORT = 0.125;
+
+  private final FlowSettings settings;
+  private int pendingCount;
+  private double limit;
+  private long expiryMs = Long.MIN_VALUE;
+
+  public PrepareLimit(FlowSettings settings) {
+    this.settings = settings;
+  }
+
+  public void addPending(int delta) {
+    pendingCount += delta;
+  }
+
+  /** Takes the queueing delay in one of the shard's answers. */
+  public void recordDelay(long delayMicros, long nowMs) {
+    if (delayMicros > settings.overloadedDelayMs() * 1000L) {
+      limit = nowMs < expiryMs ? Math.max(0, Math.min(limit - 1, pendingCount)) : 0;
+      expiryMs = nowMs + LIFETIME_MS;
+    } else {
+      limit += GROWTH_PER_REPORT;
+    }
+  }
+
+  /** Returns whether another prepare would exceed the limit. */
+  public boolean isReached(int coordinatorCount, long nowMs) {
+    return nowMs < expiryMs
+        && pendingCount >= limit + (double) settings.minClusterPrepares() / coordinatorCount;
+  }
+}

@@ -1,0 +1,42 @@
+package io.probekv.core.flow;
+
+/**
+ * One coordinator's token bucket for starts. Its rate falls with the square of the queueing delay,
+ * so the busiest loop settles at a short delay whatever the number of coordinators. See
+ * journal/admission.md.
+ */
+public final class StartRateLimiter {
+  /** Bounds the starts in one turn. */
+  public static final int CAPACITY = 96;
+
+  private static final long MAX_DELAY_MICROS = 50_000;
+
+  private final FlowSettings settings;
+  private final ReportedDelay reportedDelay = new ReportedDelay(MAX_DELAY_MICROS);
+  private double tokens = CAPACITY;
+  private long refilledAtMicros;
+
+  public StartRateLimiter(FlowSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Takes the queueing delay that a shard on {@code serverId} has reported. */
+  public void recordReport(int serverId, long delayMicros, long nowMicros) {
+    reportedDelay.recordReport(serverId, delayMicros, nowMicros);
+  }
+
+  /** Adds the tokens since the previous call. {@code ownDelayMicros} is that of this loop. */
+  public void refillTokens(long ownDelayMicros, long nowMicros) {
+    long delayMicros = Math.max(ownDelayMicros, reportedDelay.getDelayMicros(nowMicros));
+    double delayMs = Math.max(1, Math.min(delayMicros, MAX_DELAY_MICROS)) / 1000.0;
+    double elapsedMs = (nowMicros - refilledAtMicros) / 1000.0;
+    tokens = Math.min(CAPACITY, tokens + elapsedMs * settings.startsPerMs() / (delayMs * delayMs));
+    refilledAtMicros = nowMicros;
+  }
+
+  public boolean tryAcquireToken() {
+    boolean isAvailable = tokens >= 1;
+    tokens -= isAvailable ? 1 : 0;
+    return isAvailable;
+  }
+}
