@@ -113,12 +113,10 @@ public final class ClientSession implements ReplySink {
     return transactionsByHandle.containsKey(handle);
   }
 
-  /** Restarts the idle timeout of the transaction {@code handle}, if it is still open. */
-  public void recordActivity(long handle) {
+  /** Returns whether a shard has reported a pending call of {@code handle} in a lock queue. */
+  public boolean isQueuedForLock(long handle) {
     Transaction transaction = transactionsByHandle.get(handle);
-    if (transaction != null) {
-      transaction.recordActivity();
-    }
+    return transaction != null && transaction.getCalls().stream().anyMatch(ShardCall::isQueued);
   }
 
   /** Rolls back the open transactions, and cancels the commits that are not prepared everywhere. */

@@ -148,6 +148,10 @@ final class ShardCall {
     return Math.max(0, lastReportMs - firstQueuedReportMs);
   }
 
+  boolean isQueued() {
+    return firstQueuedReportMs != Long.MAX_VALUE;
+  }
+
   long getSilentMs() {
     return links.getRunningMs() - lastReportMs;
   }
