@@ -40,6 +40,9 @@ waits for T1's lock while T1's commit waits behind it: a deadlock that the detec
 | Then abort the holder whose reply is stuck | Rejected on paper for reads: the next waiter becomes a stuck holder, so nobody commits. |
 | Then abort the waiting reads ahead of it, after 200 ms | Chosen. The holder is aborted only behind commands that finish without their client. |
 
+At first any unfinished command counted as a waiter. On cold, overloaded servers that aborted 16,921 transactions for
+52,914 commits. Now it must be in a lock queue, as far as the origin can tell.
+
 Reply coalescing, which held a reply up to 20 ms for the rest of its pipeline, would have held locks that long. It
 was removed: a payment is now two commands, not five.
 

@@ -24,4 +24,7 @@ interface CoordinatorAccess {
 
   /** Returns whether the attempt has begun and not ended. */
   boolean isOpen();
+
+  /** Returns whether the pending request is in a lock queue. That is known up to 350 ms late. */
+  boolean isQueuedForLock();
 }

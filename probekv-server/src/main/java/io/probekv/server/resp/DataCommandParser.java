@@ -116,7 +116,7 @@ final class DataCommandParser {
         List.of(put.key()),
         List.of(put),
         (states, buffer) -> {
-          if ((states.get(0).exists()) != mustExist) {
+          if (states.get(0).exists() != mustExist) {
             return skippedReply;
           }
           buffer.append(put);

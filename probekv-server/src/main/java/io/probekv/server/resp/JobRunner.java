@@ -48,6 +48,7 @@ final class JobRunner {
     List<DataCommand> commands = new ArrayList<>(slots.size());
     slots.forEach(slot -> commands.add(((Job.Plain) slot.job).command()));
     slots.get(slots.size() - 1).cancelTask = executor::cancel;
+    slots.forEach(slot -> slot.lockWaitCheck = () -> true);
     executor.executeBatch(
         commands,
         () -> {
@@ -58,6 +59,7 @@ final class JobRunner {
 
   void startJob(ReplySlot slot) {
     Consumer<Reply> callback = reply -> onReply.accept(slot, RespValue.encodeReply(reply));
+    slot.lockWaitCheck = () -> slot.token == null || service.tokenTable.mayWaitForLock(slot.token);
     if (slot.failedBatch != null) {
       slot.failedBatch.executeAlone(((Job.Plain) slot.job).command());
     } else if (slot.job instanceof Job.Block block) {
@@ -74,7 +76,7 @@ final class JobRunner {
                   onReply.accept(
                       slot, encodeBeginReply(Objects.requireNonNull(slot.token), reply)));
     } else if (slot.job instanceof Job.Execute execute) {
-      slot.cancelTask = startExecute(execute, callback)::cancel;
+      slot.cancelTask = startExecute(slot, execute, callback)::cancel;
     } else {
       Job.Step step = (Job.Step) slot.job;
       service.tokenRouter.executeStep(
@@ -121,23 +123,24 @@ final class JobRunner {
     return new RespValue.Aggregate(elements);
   }
 
-  private RetryLoop startExecute(Job.Execute execute, Consumer<Reply> callback) {
+  private RetryLoop startExecute(ReplySlot slot, Job.Execute execute, Consumer<Reply> callback) {
     RetryLoop retries =
         new RetryLoop(
             service.loop,
             service.createRetryPolicy(
                 execute.client(), EXECUTE_TIMEOUT_MS, EXECUTE_TIMEOUT_MS, true),
-            call -> startExecuteAttempt(execute, call, callback),
+            call -> startExecuteAttempt(slot, execute, call, callback),
             (failure, lastAbort) -> callback.accept(allowForResend(failure)));
     retries.startAttempt();
     return retries;
   }
 
   private Runnable startExecuteAttempt(
-      Job.Execute execute, RetryLoop call, Consumer<Reply> onOutcome) {
+      ReplySlot slot, Job.Execute execute, RetryLoop call, Consumer<Reply> onOutcome) {
     RetryPolicy policy = call.getPolicy();
     int timeoutMs = policy.getRemainingMs(service.loop.getMonotonicMicros());
     CoordinatorAccess attempt = service.attempts.createAttempt(execute.client());
+    slot.lockWaitCheck = attempt::isQueuedForLock;
     attempt.sendRequest(
         new TxnRequest.Execute(
             CoordinatorAccess.HANDLE,

@@ -21,7 +21,7 @@ import java.util.Map;
  *   <li>{@code TXN.BEGIN} and {@code TXN.EXEC}, which hold no locks yet, start in order, after
  *       earlier plain commands and after {@code TXN.} commands with a conflicting key.
  *   <li>A plain command starts after all earlier commands have finished.
- *   <li>The reply to a lock holder waits a bounded time for earlier replies.
+ *   <li>The reply to a lock holder waits a bounded time for the replies of lock waiters.
  * </ul>
  */
 final class JobScheduler {
@@ -262,7 +262,7 @@ final class JobScheduler {
     pendingKeys.removeJob(slot.job);
     slot.reply = reply;
     slot.completedAtMs = loop.getMonotonicMs();
-    slot.replyBytes = reply.getPayloadBytes();
+    slot.replyBytes = RespValue.countPayloadBytes(reply);
     heldReplyBytes += slot.replyBytes;
     if (slot.successor != null) {
       markReady(slot.successor);
@@ -284,6 +284,7 @@ final class JobScheduler {
    * Ends the waits that delay a lock holder's reply. Earlier lock waits of open transactions are
    * aborted, since aborting the holder would only make the next waiter a delayed holder. Other jobs
    * finish without their client once they have their locks, so behind those the holder is aborted.
+   * A job that is only slow causes no abort, which would add work to an overload.
    */
   private void checkLockHolders() {
     checkScheduled = false;
@@ -294,13 +295,15 @@ final class JobScheduler {
     advancing = true;
     for (ReplySlot slot : closed ? List.<ReplySlot>of() : List.copyOf(slots)) {
       if (slot.reply == null) {
-        isBlocked = true;
-        if (slot.isLockingRead()) {
+        boolean mayWait =
+            slot.lockWaitCheck == null ? isBlocked : slot.lockWaitCheck.getAsBoolean();
+        isBlocked |= mayWait;
+        if (mayWait && slot.isLockingRead()) {
           lockWaiters.add(slot);
         }
-      } else if (isBlocked && slot.isAwaitedByLockHolder()) {
+      } else if (slot.isAwaitedByLockHolder()) {
         scheduleCheck();
-        if (loop.getMonotonicMs() - slot.completedAtMs < LOCK_HOLDER_WAIT_MS) {
+        if (!isBlocked || loop.getMonotonicMs() - slot.completedAtMs < LOCK_HOLDER_WAIT_MS) {
           continue;
         }
         if (lockWaiters.isEmpty()) {

@@ -92,7 +92,7 @@ final class ReadWindow {
     if (keyCount > 0 && reply == null) {
       budget.recordUnderestimate();
     } else if (keyCount > 0 && reply != null && !(reply instanceof RespValue.SimpleError)) {
-      recordValues(slot, reply.getPayloadBytes(), keyCount);
+      recordValues(slot, RespValue.countPayloadBytes(reply), keyCount);
     }
     slot.isBulkRead = false;
     slot.prepaidBytes = 0;

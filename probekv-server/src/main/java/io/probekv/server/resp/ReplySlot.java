@@ -2,6 +2,7 @@ package io.probekv.server.resp;
 
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.protocol.peer.TxnToken;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One job, from the arrival of its command until its reply is written. */
@@ -18,6 +19,9 @@ final class ReplySlot {
 
   /** Drops the job's waiting writes. The token's owner does that for commands with a token. */
   Runnable cancelTask = () -> {};
+
+  /** Tells whether the job may be waiting for a lock. Null until it starts. */
+  @Nullable BooleanSupplier lockWaitCheck;
 
   /** Known from the start of {@code TXN.BEGIN}. */
   @Nullable TxnToken token;

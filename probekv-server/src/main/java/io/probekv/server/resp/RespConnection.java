@@ -127,7 +127,8 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public void writeReply(RespValue reply, boolean resp3) {
     if (output == null) {
-      output = channel.alloc().ioBuffer(INITIAL_OUTPUT_BYTES + (int) reply.getPayloadBytes());
+      output =
+          channel.alloc().ioBuffer(INITIAL_OUTPUT_BYTES + (int) RespValue.countPayloadBytes(reply));
     }
     reply.writeTo(output, resp3);
     progressCount++;

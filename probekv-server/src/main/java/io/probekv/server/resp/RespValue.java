@@ -23,9 +23,16 @@ sealed interface RespValue {
    */
   String NO_CURSOR = "0";
 
-  /** Returns the length of the bulk strings in this value. */
-  default long getPayloadBytes() {
-    return 0;
+  /** Returns the length of the bulk strings in {@code value}. */
+  static long countPayloadBytes(RespValue value) {
+    long sizeBytes =
+        value instanceof BulkString bulk && bulk.bytes() != null ? bulk.bytes().length : 0;
+    if (value instanceof Aggregate aggregate) {
+      for (RespValue element : aggregate.elements()) {
+        sizeBytes += countPayloadBytes(element);
+      }
+    }
+    return sizeBytes;
   }
 
   void writeTo(ByteBuf output, boolean resp3);
@@ -96,11 +103,6 @@ sealed interface RespValue {
   /** A binary string, or null. */
   record BulkString(byte @Nullable [] bytes) implements RespValue {
     @Override
-    public long getPayloadBytes() {
-      return bytes == null ? 0 : bytes.length;
-    }
-
-    @Override
     public void writeTo(ByteBuf output, boolean resp3) {
       if (bytes == null) {
         writeLine(output, resp3 ? '_' : '$', resp3 ? "" : "-1");
@@ -115,15 +117,6 @@ sealed interface RespValue {
   record Aggregate(List<RespValue> elements, boolean isMap) implements RespValue {
     Aggregate(List<RespValue> elements) {
       this(elements, false);
-    }
-
-    @Override
-    public long getPayloadBytes() {
-      long sizeBytes = 0;
-      for (RespValue element : elements) {
-        sizeBytes += element.getPayloadBytes();
-      }
-      return sizeBytes;
     }
 
     @Override

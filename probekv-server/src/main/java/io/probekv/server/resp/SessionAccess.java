@@ -53,6 +53,11 @@ final class SessionAccess implements CoordinatorAccess {
     return session != null && session.isOpen(HANDLE);
   }
 
+  @Override
+  public boolean isQueuedForLock() {
+    return session != null && session.isQueuedForLock(HANDLE);
+  }
+
   private void handleReply(long requestId, Reply reply) {
     if (requestId == AWAITED_REQUEST_ID) {
       Consumer<Reply> callback = Objects.requireNonNull(pendingCallback);

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -104,6 +105,12 @@ final class TokenTable {
     transactions.values().forEach(TokenTransaction::checkOpen);
   }
 
+  /** Returns false if this loop owns {@code token}, and its transaction is in no lock queue. */
+  boolean mayWaitForLock(TxnToken token) {
+    TokenTransaction transaction = transactions.get(token);
+    return transaction == null || transaction.isQueuedForLock();
+  }
+
   int getOpenCount() {
     return transactions.size();
   }
@@ -124,7 +131,7 @@ final class TokenTable {
   }
 
   private void recordOutcome(TxnToken token, TokenOutcome outcome) {
-    detachTransaction(transactions.remove(token));
+    detachTransaction(Objects.requireNonNull(transactions.remove(token)));
     outcomes.put(token, outcome);
     outcomeBytes += outcome.estimateHeapBytes();
     while (outcomeBytes > MAX_OUTCOME_BYTES) {

@@ -108,6 +108,10 @@ final class TokenTransaction {
     }
   }
 
+  boolean isQueuedForLock() {
+    return coordinator.isQueuedForLock();
+  }
+
   private void runStep(TokenMessage.Step step) {
     if (step instanceof TokenMessage.Read read) {
       sendRead(null, read);

@@ -95,6 +95,11 @@ final class FakeCoordinator implements CoordinatorAccess.Factory {
     }
 
     @Override
+    public boolean isQueuedForLock() {
+      return false;
+    }
+
+    @Override
     public boolean isOpen() {
       return !rolledBack;
     }

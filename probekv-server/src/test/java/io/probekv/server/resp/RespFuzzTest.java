@@ -222,6 +222,11 @@ public class RespFuzzTest {
       }
 
       @Override
+      public boolean isQueuedForLock() {
+        return random.nextBoolean();
+      }
+
+      @Override
       public boolean isOpen() {
         return open;
       }

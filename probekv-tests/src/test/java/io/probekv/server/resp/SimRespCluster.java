@@ -200,7 +200,7 @@ final class SimRespCluster {
 
     @Override
     public void writeReply(RespValue reply, boolean resp3) {
-      writtenBytes += reply.getPayloadBytes();
+      writtenBytes += RespValue.countPayloadBytes(reply);
       CompletableFuture<String> pending = pendingReplies.poll();
       if (pending != null) {
         simulator.scheduleMicros(50, () -> pending.complete(formatReply(reply)));

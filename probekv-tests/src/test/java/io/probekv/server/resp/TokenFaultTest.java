@@ -3,6 +3,7 @@ package io.probekv.server.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.server.resp.SimRespCluster.Client;
 import java.util.ArrayList;
@@ -238,7 +239,7 @@ class TokenFaultTest {
             "TXN.BEGIN GETFORUPDATE a",
             "TXN.BEGIN GETFORUPDATE a",
             "TXN.GETFORUPDATE " + holder + " b");
-    resp.simulator.runForMs(350);
+    resp.simulator.runForMs(500);
     assertThat(replies)
         .map(reply -> reply.getNow("").split(" ", -1)[0])
         .containsExactly("-ABORTED", "-ABORTED", "[nil]");
@@ -250,11 +251,29 @@ class TokenFaultTest {
     String holder = owner.beginTransaction("GETFORUPDATE a");
     List<CompletableFuture<String>> replies =
         owner.sendPipeline("INCR a", "TXN.GETFORUPDATE " + holder + " b");
-    resp.simulator.runForMs(350);
+    resp.simulator.runForMs(500);
     assertThat(replies)
         .map(reply -> reply.getNow("").split(" ", -1)[0])
         .containsExactly(":1", "-ABORTED");
     assertThat(owner.runCommand("TXN.COMMIT " + holder + " SET a 9")).startsWith("-ABORTED");
+  }
+
+  @Test
+  void slowCommandThatWaitsForNoLockAbortsNoLockHolder() {
+    int slot = Key.of("a").getSlot();
+    int slowShardId = resp.cluster.getMap().findShard(slot).id() % 4 + 1;
+    int leaderId = resp.cluster.getLeaderId(slowShardId);
+    Client client = resp.connect(leaderId % SimRespCluster.SERVER_COUNT + 1, 0);
+    Runnable stopLoss = dropMessages(ShardMessage.Prepare.class);
+    List<CompletableFuture<String>> replies =
+        client.sendPipeline(
+            "TXN.COMMIT %s SET %s 1"
+                .formatted(client.beginTransaction(""), resp.cluster.findKey(slowShardId, "slow")),
+            "TXN.BEGIN GETFORUPDATE a");
+    resp.simulator.runForMs(600);
+    assertThat(replies.get(0)).isNotDone();
+    stopLoss.run();
+    assertThat(resp.awaitReply(replies.get(1))).endsWith(", nil]");
   }
 
   @Test
