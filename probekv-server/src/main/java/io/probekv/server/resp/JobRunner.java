@@ -60,7 +60,9 @@ final class JobRunner {
   void startJob(ReplySlot slot) {
     Consumer<Reply> callback = reply -> onReply.accept(slot, RespValue.encodeReply(reply));
     slot.lockWaitCheck = () -> slot.token == null || service.tokenTable.mayWaitForLock(slot.token);
-    if (slot.failedBatch != null) {
+    if (slot.refusal != null) {
+      callback.accept(slot.refusal);
+    } else if (slot.failedBatch != null) {
       slot.failedBatch.executeAlone(((Job.Plain) slot.job).command());
     } else if (slot.job instanceof Job.Block block) {
       createExecutor(slot, block.client()).executeBlock(block.commands());

@@ -18,8 +18,8 @@ import java.util.Map;
  *
  * <ul>
  *   <li>A command with a token waits only for earlier commands with that token.
- *   <li>{@code TXN.BEGIN} and {@code TXN.EXEC}, which hold no locks yet, start in order, after
- *       earlier plain commands and after {@code TXN.} commands with a conflicting key.
+ *   <li>{@code TXN.BEGIN} and {@code TXN.EXEC}, which hold no locks yet, wait for earlier plain
+ *       commands, and for earlier {@code TXN.} commands with a conflicting key.
  *   <li>A plain command starts after all earlier commands have finished.
  *   <li>The reply to a lock holder waits a bounded time for the replies of lock waiters.
  * </ul>
@@ -40,7 +40,20 @@ final class JobScheduler {
   }
 
   private static final int MAX_BATCH_BYTES = 128 << 10;
-  private static final int MAX_RUNNING_JOBS = 256;
+
+  /** Bounds the {@code TXN.BEGIN} and {@code TXN.EXEC} commands that run or wait for a key. */
+  private static final int MAX_ACTIVE_JOBS = 256;
+
+  /**
+   * A longer backlog would fill the queue and stop the socket's reads, with the commits of lock
+   * holders behind it. So new lock holders are refused.
+   */
+  private static final long MAX_BACKLOG_MS = 250;
+
+  private static final Reply.Failure BACKLOGGED =
+      Reply.Failure.of(
+          ErrorCode.OVERLOADED,
+          "this connection's commands have waited " + MAX_BACKLOG_MS + " ms to start");
 
   /** Beyond this many bytes of replies that wait for earlier ones, only the first job may read. */
   private static final long MAX_HELD_REPLY_BYTES = 8 << 20;
@@ -61,18 +74,18 @@ final class JobScheduler {
   /** Every slot whose reply is not yet written, in command order. */
   private final ArrayDeque<ReplySlot> slots = new ArrayDeque<>();
 
-  /** The jobs without a token that have not started, in command order. */
+  /** The jobs without a token that have neither started nor become active, in command order. */
   private final ArrayDeque<ReplySlot> waitingSlots = new ArrayDeque<>();
 
-  /** The jobs with a token that have no unfinished predecessor, and have not started. */
-  private final ArrayDeque<ReplySlot> readySteps = new ArrayDeque<>();
+  /** The {@code TXN.} commands that wait for no other, and have not started. */
+  private final ArrayDeque<ReplySlot> readyJobs = new ArrayDeque<>();
 
-  /** Ready reads, apart from {@link #readySteps} so that a refused one delays no commit. */
+  /** Ready reads, apart from {@link #readyJobs} so that a refused one delays no commit. */
   private final ArrayDeque<ReplySlot> readyReads = new ArrayDeque<>();
 
   private final Map<TxnToken, ReplySlot> lastStepByToken = new HashMap<>();
-  private final PendingKeys pendingKeys = new PendingKeys();
-  private int runningCount;
+  private final KeyQueues keyQueues = new KeyQueues(this::handleUnblocked);
+  private int activeCount;
   private int runningPlainCount;
   private long bufferedBytes;
   private long runningBytes;
@@ -90,14 +103,14 @@ final class JobScheduler {
 
   /** Adds a job, which starts in a later {@link #advance}. */
   void enqueueJob(Job job, long sizeBytes, boolean resp3) {
-    ReplySlot slot = new ReplySlot(job, sizeBytes, resp3);
+    ReplySlot slot = new ReplySlot(job, sizeBytes, resp3, loop.getMonotonicMs());
     slots.add(slot);
     bufferedBytes += sizeBytes;
+    keyQueues.addSlot(slot);
     if (job instanceof Job.Immediate immediate) {
       slot.reply = immediate.reply();
     } else if (job instanceof Job.Step step) {
       slot.token = step.token();
-      pendingKeys.addJob(job);
       ReplySlot predecessor = lastStepByToken.put(step.token(), slot);
       if (predecessor != null) {
         predecessor.successor = slot;
@@ -118,7 +131,7 @@ final class JobScheduler {
     advancing = true;
     boolean hasProgressed = true;
     while (hasProgressed && !closed && output.isWritable()) {
-      hasProgressed = tryWriteReply() || tryStartStep() || tryStartWaitingJob();
+      hasProgressed = tryWriteReply() || tryStartReadyJob() || tryStartWaitingJob();
     }
     advancing = false;
     output.onAdvanced();
@@ -161,12 +174,12 @@ final class JobScheduler {
     return true;
   }
 
-  private void markReady(ReplySlot step) {
-    (step.getReadKeyCount() > 0 ? readyReads : readySteps).add(step);
+  private void markReady(ReplySlot slot) {
+    (slot.getReadKeyCount() > 0 ? readyReads : readyJobs).add(slot);
   }
 
-  private boolean tryStartStep() {
-    ReplySlot slot = readySteps.poll();
+  private boolean tryStartReadyJob() {
+    ReplySlot slot = readyJobs.poll();
     if (slot == null) {
       slot = heldReplyBytes > MAX_HELD_REPLY_BYTES ? slots.peek() : readyReads.peek();
       if (slot == null || !readyReads.contains(slot) || !tryAdmit(List.of(slot), false)) {
@@ -180,7 +193,13 @@ final class JobScheduler {
 
   private boolean tryStartWaitingJob() {
     ReplySlot slot = waitingSlots.peek();
-    if (slot == null || !(slot.equals(slots.peek()) || mayOvertake(slot.job))) {
+    if (slot == null) {
+      return false;
+    }
+    if (!isPlain(slot.job)) {
+      return tryActivate(slot);
+    }
+    if (!slot.equals(slots.peek())) {
       return false;
     }
     if (slot.job instanceof Job.Plain plain && slot.failedBatch == null) {
@@ -189,7 +208,6 @@ final class JobScheduler {
     if (!tryAdmit(List.of(slot), false)) {
       return false;
     }
-    pendingKeys.addJob(slot.job);
     runner.startJob(markStarted(waitingSlots.remove()));
     return true;
   }
@@ -198,12 +216,29 @@ final class JobScheduler {
     return readWindow.tryAdmit(starting, isPipelined, output.getUnsentBytes());
   }
 
-  private boolean mayOvertake(Job job) {
-    return !isPlain(job)
-        && runningPlainCount == 0
-        && runningCount < MAX_RUNNING_JOBS
-        && heldReplyBytes <= MAX_HELD_REPLY_BYTES
-        && !pendingKeys.hasConflict(job);
+  /** Lets a {@code TXN.BEGIN} or {@code TXN.EXEC} start once its keys are free. */
+  private boolean tryActivate(ReplySlot slot) {
+    if (runningPlainCount > 0 || activeCount >= MAX_ACTIVE_JOBS) {
+      return false;
+    }
+    waitingSlots.remove();
+    activeCount++;
+    if (slot.isLockingRead()
+        && waitingSlots.size() >= MAX_ACTIVE_JOBS
+        && loop.getMonotonicMs() - slot.arrivedAtMs >= MAX_BACKLOG_MS) {
+      slot.refusal = BACKLOGGED;
+    }
+    slot.awaitsKeys = slot.refusal == null && slot.blockedKeyCount > 0;
+    if (!slot.awaitsKeys) {
+      markReady(slot);
+    }
+    return true;
+  }
+
+  private void handleUnblocked(ReplySlot slot) {
+    if (slot.awaitsKeys) {
+      markReady(slot);
+    }
   }
 
   /** Starts the first job, with as many of the next as can share its transaction. */
@@ -251,7 +286,6 @@ final class JobScheduler {
   }
 
   private void changeRunningCounts(ReplySlot slot, int delta) {
-    runningCount += delta;
     runningPlainCount += isPlain(slot.job) ? delta : 0;
     runningBytes += delta * slot.sizeBytes;
   }
@@ -259,7 +293,8 @@ final class JobScheduler {
   private void completeJob(ReplySlot slot, RespValue reply) {
     changeRunningCounts(slot, -1);
     readWindow.recordEnd(slot, reply);
-    pendingKeys.removeJob(slot.job);
+    activeCount -= slot.job instanceof Job.Begin || slot.job instanceof Job.Execute ? 1 : 0;
+    keyQueues.removeSlot(slot);
     slot.reply = reply;
     slot.completedAtMs = loop.getMonotonicMs();
     slot.replyBytes = RespValue.countPayloadBytes(reply);
@@ -298,7 +333,7 @@ final class JobScheduler {
         boolean mayWait =
             slot.lockWaitCheck == null ? isBlocked : slot.lockWaitCheck.getAsBoolean();
         isBlocked |= mayWait;
-        if (mayWait && slot.isLockingRead()) {
+        if (mayWait && slot.isLockingRead() && slot.refusal == null) {
           lockWaiters.add(slot);
         }
       } else if (slot.isAwaitedByLockHolder()) {
@@ -323,8 +358,7 @@ final class JobScheduler {
     if (slot.token != null) {
       runner.abortTransaction(slot, BLOCKED_CONNECTION);
     } else {
-      waitingSlots.remove(slot);
-      slot.reply = RespValue.encodeReply(BLOCKED_CONNECTION);
+      slot.refusal = BLOCKED_CONNECTION;
     }
   }
 

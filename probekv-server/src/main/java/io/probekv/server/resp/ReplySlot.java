@@ -1,5 +1,6 @@
 package io.probekv.server.resp;
 
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.protocol.peer.TxnToken;
 import java.util.function.BooleanSupplier;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplySlot {
   final Job job;
   final boolean resp3;
+  final long arrivedAtMs;
 
   /** The heap that the command retains. */
   final long sizeBytes;
@@ -16,6 +18,15 @@ final class ReplySlot {
   @Nullable RespValue reply;
   long replyBytes;
   long completedAtMs;
+
+  /** The keys on which an earlier command comes first; see {@link KeyQueues}. */
+  int blockedKeyCount;
+
+  /** Whether only those keys keep it from starting. */
+  boolean awaitsKeys;
+
+  /** The reply that a {@code TXN.BEGIN} gets instead of starting. */
+  Reply.@Nullable Failure refusal;
 
   /** Drops the job's waiting writes. The token's owner does that for commands with a token. */
   Runnable cancelTask = () -> {};
@@ -37,7 +48,8 @@ final class ReplySlot {
 
   long prepaidBytes;
 
-  ReplySlot(Job job, long sizeBytes, boolean resp3) {
+  ReplySlot(Job job, long sizeBytes, boolean resp3, long arrivedAtMs) {
+    this.arrivedAtMs = arrivedAtMs;
     this.job = job;
     this.sizeBytes = sizeBytes;
     this.resp3 = resp3;

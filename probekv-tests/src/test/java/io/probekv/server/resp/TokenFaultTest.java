@@ -8,7 +8,9 @@ import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.server.resp.SimRespCluster.Client;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -282,13 +284,49 @@ class TokenFaultTest {
     List<CompletableFuture<String>> replies =
         owner.sendPipeline(
             "TXN.EXEC id1 ADD locked 1 ADD a 5 ADD merchant 1",
-            "TXN.EXEC id2 ADD b 1 ADD merchant 1",
-            "TXN.EXEC id3 ADDMIN a -5 0",
+            "TXN.EXEC id2 ADDMIN a -5 0 IFEXISTS a",
+            "TXN.EXEC id3 ADD b 1 ADD merchant 1",
             "GET a");
     resp.simulator.runForMs(100);
     assertThat(otherServer.runCommand("GET b")).isEqualTo("1");
     observer.runCommand("TXN.ROLLBACK " + holder);
     assertThat(replies).map(resp::awaitReply).containsExactly("+OK", "+OK", "+OK", "0");
+  }
+
+  @Test
+  void pipelinedExecutionsOnFewKeysHaveTheResultsOfTheirOrder() {
+    Random random = new Random(1);
+    long[] balances = new long[4];
+    List<String> commands = new ArrayList<>();
+    List<String> expected = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      int credited = random.nextInt(balances.length);
+      int debited = random.nextInt(balances.length);
+      int debit = random.nextInt(3) == 0 ? 4 : 0;
+      commands.add(
+          "TXN.EXEC id%d ADD k%d 1".formatted(i, credited)
+              + (debit == 0 ? "" : " ADDMIN k%d -%d 0".formatted(debited, debit)));
+      boolean isCovered = balances[debited] + (debited == credited ? 1 : 0) >= debit;
+      expected.add(isCovered ? "+OK" : "-CONDITION_FAILED");
+      balances[credited] += isCovered ? 1 : 0;
+      balances[debited] -= isCovered ? debit : 0;
+    }
+    assertThat(owner.sendPipeline(commands.toArray(String[]::new)))
+        .map(reply -> resp.awaitReply(reply).split(" ", -1)[0])
+        .isEqualTo(expected)
+        .contains("-CONDITION_FAILED");
+  }
+
+  @Test
+  void longBacklogOfAConnectionRefusesNewLockHolders() {
+    String holder = observer.beginTransaction("GETFORUPDATE a");
+    List<String> commands = new ArrayList<>(List.of("INCR a"));
+    IntStream.range(0, 300).forEach(i -> commands.add("TXN.BEGIN GETFORUPDATE key" + i));
+    List<CompletableFuture<String>> replies = owner.sendPipeline(commands.toArray(String[]::new));
+    resp.simulator.runForMs(300);
+    observer.runCommand("TXN.ROLLBACK " + holder);
+    assertThat(resp.awaitReply(replies.get(1))).startsWith("-OVERLOADED");
+    assertThat(resp.awaitReply(replies.get(300))).endsWith(", nil]");
   }
 
   /** Sets {@code a} to {@code text}, isolates its leader, and returns a client of that server. */
