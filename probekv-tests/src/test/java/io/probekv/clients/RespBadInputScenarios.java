@@ -2,10 +2,12 @@ package io.probekv.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.protocol.Limits;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -110,7 +112,13 @@ abstract class RespBadInputScenarios extends ClusterScenarios {
       assertThat(neighbour.beginTransaction("LOCKTIMEOUT 25000 GETFORUPDATE unread")).hasSize(1);
       assertThat(neighbour.runCommand("TXN.COMMIT TOKEN DEL unread")).isEqualTo("+OK");
     }
-    assertThatThrownBy(() -> first.readReplies(100)).isInstanceOf(IOException.class);
+    // A leader change releases the lock too, so the disconnection may still be due.
+    await()
+        .atMost(Duration.ofSeconds(25))
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> first.sendCommands("PING"))
+                    .isInstanceOf(IOException.class));
   }
 
   private static String createMultiSet(int keyCount, String value) {
