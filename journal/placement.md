@@ -57,6 +57,8 @@ that difference was not isolated.
 
 ## Shedding leaderships
 
+[One planner](placement-planner.md) has since replaced these rules.
+
 After a failover, the successor of a very hot shard's leader also led seven cold shards, and lost one every 2 s.
 With one fee account, 39 simulated servers have as hot a counter as 400:
 
