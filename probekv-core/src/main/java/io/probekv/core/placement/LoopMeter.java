@@ -14,6 +14,9 @@ import java.util.List;
 final class LoopMeter {
   private static final long WINDOW_MS = 1000;
 
+  /** Fewer appends in a window say more about chance than about a follower. */
+  private static final int MIN_SAMPLE_COUNT = 8;
+
   private static final class Samples {
     int count;
     double sumOfSquares;
@@ -43,6 +46,7 @@ final class LoopMeter {
       busyPercent = (int) Math.min(100, 100 * (loop.getBusyMs() - windowStartBusyMs) / elapsedMs);
       latencies =
           samplesByPeer.int2ObjectEntrySet().stream()
+              .filter(entry -> entry.getValue().count >= MIN_SAMPLE_COUNT)
               .map(
                   entry ->
                       new PeerLatency(

@@ -54,10 +54,13 @@ public record PlacementSettings(
   /**
    * When a server counts as slow.
    *
-   * @param latencyFactor how many times the typical latency makes a server a suspect
-   * @param recoveryLatencyFactor a slow server must stay below this many times the typical latency.
-   *     It must not exceed {@code latencyFactor}.
+   * @param latencyFactor how many times the latency of the slowest healthy servers makes a server a
+   *     suspect
+   * @param recoveryLatencyFactor a slow server must stay below this many times that latency. It
+   *     must not exceed {@code latencyFactor}.
    * @param overloadAllowance multiplies both factors for a server that its load saturates
+   * @param maxSlowShare both factors apply to the latency that only this share of the servers, or
+   *     one server, exceeds
    * @param detectionMs how long a suspect has before it counts as slow. A single pause affects the
    *     reports for up to two measurement windows, so it must be longer than those.
    * @param maxProbationMs bounds the time for which a slow server must be normal again, which
@@ -67,9 +70,10 @@ public record PlacementSettings(
       double latencyFactor,
       double recoveryLatencyFactor,
       double overloadAllowance,
+      double maxSlowShare,
       long detectionMs,
       long maxProbationMs) {
-    public static final Detection DEFAULT = new Detection(2.5, 1.75, 8, 3_000, 600_000);
+    public static final Detection DEFAULT = new Detection(2.5, 1.75, 8, 0.1, 3_000, 600_000);
   }
 
   public PlacementSettings {

@@ -64,11 +64,11 @@ final class SlowServerDetector {
     boolean isOutlier;
     boolean isSlow;
 
-    /** Rises while the server is an outlier, and otherwise falls at half that rate. */
-    long suspicionMs;
+    /** Rises while the server is an outlier, and otherwise falls by half of the elapsed time. */
+    double suspicionMs;
 
     /** The limit of {@link #suspicionMs} while the server is slow. */
-    long maxSuspicionMs;
+    double maxSuspicionMs;
 
     /** Until then, another slow period is a relapse. */
     long relapseUntilMs;
@@ -119,6 +119,7 @@ final class SlowServerDetector {
     // A report stays current for one interval, which is long in a large cluster.
     long detectionMs =
         Math.max(settings.detectionMs(), PlacementClient.getReportIntervalMs(map) * 2);
+    double spread = measureSpread();
     for (Server server : judgingOrder) {
       List<Link> links = selectEvidence(server);
       server.latencyMicros = computeGeometricMean(links, link -> link.latencyMicros);
@@ -128,15 +129,37 @@ final class SlowServerDetector {
       double loadAllowance =
           reports.isOverloaded(server.info.id())
               ? settings.overloadAllowance()
-              : Math.sqrt(Math.max(1, load.getLoadRatio(server.info.id())));
-      server.isOutlier = server.latencyMicros > factor * loadAllowance * server.referenceMicros;
-      updateVerdict(server, elapsedMs, detectionMs);
+              : Math.max(1, load.getLoadRatio(server.info.id()));
+      double excess =
+          server.latencyMicros / (factor * spread * loadAllowance * server.referenceMicros);
+      server.isOutlier = excess > 1;
+      // Twice the limit counts in full, and a marginal excess must last much longer.
+      double suspicionRate = server.isOutlier ? Math.min(1, excess - 1) : -0.5;
+      updateVerdict(server, suspicionRate * elapsedMs, detectionMs);
     }
     slowServers =
         servers.values().stream()
             .filter(server -> server.isSlow)
             .map(SlowServerDetector::describeServer)
             .toList();
+  }
+
+  /**
+   * Returns how many times the typical latency the slowest healthy servers have. On shared hosts
+   * they differ severalfold. Each counts with a lower median, because a slow observer is not yet
+   * excluded.
+   */
+  private double measureSpread() {
+    return Math.max(
+        1,
+        Statistics.computeQuantile(
+            servers.values().stream()
+                .filter(server -> !server.incomingLinks.isEmpty())
+                .mapToDouble(
+                    server ->
+                        Statistics.computeMedian(
+                            server.incomingLinks.stream().mapToDouble(Link::getRatio))),
+            1 - settings.maxSlowShare()));
   }
 
   private List<Link> collectLinks(ClusterMap map) {
@@ -205,17 +228,15 @@ final class SlowServerDetector {
         links.stream().mapToDouble(getValue).map(StrictMath::log).average().orElse(0));
   }
 
-  private void updateVerdict(Server server, long elapsedMs, long detectionMs) {
+  private void updateVerdict(Server server, double addedSuspicionMs, long detectionMs) {
     long nowMs = loop.getMonotonicMs();
-    server.suspicionMs =
-        Math.max(
-            0, server.suspicionMs + (server.isOutlier ? elapsedMs : -Math.max(1, elapsedMs / 2)));
+    server.suspicionMs = Math.max(0, server.suspicionMs + addedSuspicionMs);
     if (!server.isSlow && server.suspicionMs >= detectionMs) {
       server.isSlow = true;
       server.maxSuspicionMs =
           nowMs < server.relapseUntilMs
-              ? Math.min(settings.maxProbationMs() / 2, 2 * server.maxSuspicionMs)
-              : detectionMs;
+              ? Math.min(settings.maxProbationMs() / 2.0, 2 * server.maxSuspicionMs)
+              : (double) detectionMs;
       server.suspicionMs = server.maxSuspicionMs;
       LOG.warn("Server {} is slow: {}", server.info.id(), describeServer(server).describeLatency());
     } else if (server.isSlow && server.suspicionMs == 0) {

@@ -4,7 +4,9 @@ import static io.probekv.core.placement.PlannerFixture.NORMAL_BUSY_PERCENT;
 import static io.probekv.core.placement.PlannerFixture.NORMAL_LATENCY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class SlowServerPlanningTest {
@@ -44,6 +46,23 @@ class SlowServerPlanningTest {
     fixture.runForSeconds(300);
     assertThat(fixture.listSlowServerIds()).isEmpty();
     assertThat(fixture.directives).isEmpty();
+  }
+
+  @Test
+  void sharedHostsThatDifferSeveralfoldStayButADelayedServerIsEvacuated() {
+    PlannerFixture fixture = startFixture(48);
+    SplittableRandom random = new SplittableRandom(1);
+    int[] latenciesMs = new int[49];
+    fixture.latencyMsByLink = (leaderId, followerId) -> latenciesMs[followerId];
+    for (int period = 0; period < 60; period++) {
+      // A tenth of the servers are 3 to 5 times slower than the lower quartile, for 10 s.
+      Arrays.setAll(latenciesMs, id -> (int) (4 + 16 * Math.pow(random.nextDouble(), 5)));
+      fixture.runForSeconds(10);
+    }
+    assertThat(fixture.directives).isEmpty();
+    latenciesMs[2] += 60;
+    fixture.runForSeconds(8);
+    assertThat(fixture.listSlowServerIds()).containsExactly(2);
   }
 
   @Test
