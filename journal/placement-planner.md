@@ -97,8 +97,6 @@ and from 10 to 18 s after it. The goal is a ratio of 1.25.
 The simulation does not reproduce the real churn, which had noisier machines and a loading phase. A steady minute on 400
 servers was not run. In their first 26 s the two builds made 279 and 284 leadership changes.
 
-RESULT400
-
 ## The warm-up cluster stays
 
 Gradual return was meant to replace it, so a returning server now gets its lightest leadership first. On three servers even
