@@ -41,6 +41,8 @@ tests:
         values: 0+3000x20 63000+3000x20
       - series: 'probekv_loop_busy_seconds_total{job="probekv",loop="0"}'
         values: 0+24x20 538+58x20
+      - series: 'probekv_lock_oldest_blocker_seconds{job="probekv"}'
+        values: 1x20 60x20
     promql_expr_test:
       - expr: ALERTS
         eval_time: 20m
@@ -55,6 +57,7 @@ tests:
           - {labels: '{alertname="ProbeKvReplicationLag"}', value: 1}
           - {labels: '{alertname="ProbeKvTransactionsInDoubt"}', value: 1}
           - {labels: '{alertname="ProbeKvLongLockQueues"}', value: 1}
+          - {labels: '{alertname="ProbeKvLongBlocker"}', value: 1}
           - {labels: '{alertname="ProbeKvHighLatency"}', value: 1}
           - {labels: '{alertname="ProbeKvHighAbortRate"}', value: 1}
           - {labels: '{alertname="ProbeKvLoopSaturated"}', value: 1}

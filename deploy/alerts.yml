@@ -45,6 +45,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has over 1,000 lock waiters; run probekv locks."
+      - alert: ProbeKvLongBlocker
+        expr: probekv_lock_oldest_blocker_seconds >= 5
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: "A transaction on {{ $labels.instance }} blocks others. 'probekv status' names it."
       - alert: ProbeKvHighLatency
         expr: histogram_quantile(0.99, rate(probekv_transaction_duration_seconds_bucket[2m])) > 0.05
         for: 5m

@@ -14,7 +14,9 @@ import io.probekv.cli.bench.DemoCommand;
 import io.probekv.cli.check.CheckCommand;
 import io.probekv.cli.cluster.ClusterCommand;
 import io.probekv.cli.locks.DeadlocksCommand;
+import io.probekv.cli.locks.KillCommand;
 import io.probekv.cli.locks.LocksCommand;
+import io.probekv.cli.locks.TransactionsCommand;
 import io.probekv.cli.status.StatusCommand;
 import io.probekv.protocol.Printable;
 import java.nio.file.FileSystemException;
@@ -47,6 +49,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CheckCommand.class,
       StatusCommand.class,
       LocksCommand.class,
+      TransactionsCommand.class,
+      KillCommand.class,
       DeadlocksCommand.class,
       CertificatesCommand.class,
       InitCommand.class,

@@ -26,7 +26,9 @@ public enum ErrorCode {
   /** Contention without a deadlock. Not committed. */
   ABORTED(true),
   /** The idempotency key holds another request's record, or no record. Not committed. */
-  IDEMPOTENCY_MISMATCH(false);
+  IDEMPOTENCY_MISMATCH(false),
+  /** An operator ended the transaction. Not committed. */
+  KILLED(false);
 
   private final boolean retryable;
 

@@ -2,6 +2,8 @@ package io.probekv.protocol;
 
 import io.probekv.protocol.wire.Fixed;
 import java.util.Comparator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,25 @@ public record TxnId(int serverId, int loopIndex, @Fixed long incarnation, long s
           .thenComparingLong(TxnId::sequence)
           .thenComparingInt(TxnId::serverId)
           .thenComparingInt(TxnId::loopIndex);
+
+  private static final Pattern TEXT_FORM =
+      Pattern.compile("(\\d{1,9})\\.(\\d{1,9})-(\\p{XDigit}{1,16})-(\\d{1,18})");
+
+  /** Parses the form of {@link #toString}, or throws {@link IllegalArgumentException}. */
+  public static TxnId parseText(String text) {
+    Matcher parts = TEXT_FORM.matcher(text);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(
+          "'"
+              + Printable.escapeText(text)
+              + "' is not a transaction id such as 2.0-5f3a9c1e7b2d4068-17");
+    }
+    return new TxnId(
+        Integer.parseInt(parts.group(1)),
+        Integer.parseInt(parts.group(2)),
+        Long.parseUnsignedLong(parts.group(3), 16),
+        Long.parseLong(parts.group(4)));
+  }
 
   @Override
   public int compareTo(TxnId other) {

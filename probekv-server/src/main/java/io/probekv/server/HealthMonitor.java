@@ -15,6 +15,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -64,6 +65,15 @@ final class HealthMonitor {
                 .filter(follower -> !follower.isCaughtUp())
                 .count());
     registerSum("probekv.lock.waiters", Replica::lockWaiterCount);
+    registerGauge(
+        "probekv.lock.oldest.blocker.seconds",
+        current ->
+            current.replicas().stream()
+                .map(Replica::findOldestBlocker)
+                .filter(Objects::nonNull)
+                .mapToLong(blocker -> blocker.ageMs() / 1000)
+                .max()
+                .orElse(0));
     registerSum(
         "probekv.lock.owners",
         replica -> replica.stats() == null ? 0 : replica.stats().lockOwnerCount());

@@ -10,6 +10,7 @@ import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.LockReport;
+import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
@@ -22,6 +23,7 @@ import io.probekv.server.net.LoopContext.Member;
 import io.probekv.server.net.PeerTransport;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +39,9 @@ final class Inspector {
   private static final int MAX_DEADLOCK_COUNT = 256;
   private static final Codec<LockReport> LOCK_CODEC = Codec.of(LockReport.class);
   private static final Codec<DeadlockReport> DEADLOCK_CODEC = Codec.of(DeadlockReport.class);
+
+  private static final Codec<TransactionReport> TRANSACTION_CODEC =
+      Codec.of(TransactionReport.class);
 
   private record LoopStatus(
       List<InspectReply.MessageCount> messageCounts,
@@ -57,6 +62,14 @@ final class Inspector {
   CompletableFuture<? extends Reply> handleRequest(InspectRequest request) {
     if (request instanceof InspectRequest.GetLocks getLocks) {
       return collectLocks(getLocks.limit());
+    }
+    if (request instanceof InspectRequest.GetTransactions) {
+      return collectTransactions();
+    }
+    if (request instanceof InspectRequest.Kill kill) {
+      return queryLoops(
+              (loop, member) -> List.of(member.coordinator().killTransaction(kill.txnId())))
+          .thenApply(results -> new InspectReply.Killed(Collections.min(results)));
     }
     return request instanceof InspectRequest.GetDeadlocks ? collectDeadlocks() : collectStatus();
   }
@@ -154,6 +167,19 @@ final class Inspector {
       }
     }
     return reports;
+  }
+
+  private CompletableFuture<Reply> collectTransactions() {
+    int limit = InspectRequest.GetTransactions.MAX_COUNT;
+    return queryLoops((loop, member) -> member.coordinator().listOldestTransactions(limit))
+        .thenApply(
+            reports ->
+                new InspectReply.Transactions(
+                    selectLargest(
+                        reports,
+                        Comparator.comparingLong(TransactionReport::ageMs),
+                        limit,
+                        TRANSACTION_CODEC)));
   }
 
   private CompletableFuture<Reply> collectDeadlocks() {

@@ -28,7 +28,11 @@ public record ClusterReport(
     boolean healthy,
     List<ServerRow> servers,
     List<ShardHealth> shards,
-    List<HotKeyRow> hotKeys) {
+    List<HotKeyRow> hotKeys,
+    List<BlockerRow> longBlockers) {
+  /** A transaction that blocks others at this age makes the cluster unhealthy. */
+  private static final long LONG_BLOCKER_MS = 5000;
+
   private static final int HOT_KEY_COUNT = 10;
   private static final int MAX_QUERY_COUNT = 3;
 
@@ -54,6 +58,9 @@ public record ClusterReport(
 
   /** One of the keys with the most lock requests. */
   public record HotKeyRow(Key key, int shardId, long requestsPerS) {}
+
+  /** The oldest transaction that blocks others on one shard. */
+  public record BlockerRow(String id, String label, Key key, long ageMs, int waiterCount) {}
 
   public static ClusterReport fetchReport(List<String> addresses, ClientOptions options)
       throws IOException {
@@ -102,11 +109,19 @@ public record ClusterReport(
         shards.stream()
             .map(shard -> shard.isHealthy() ? shard : healthyById.getOrDefault(shard.id(), shard))
             .toList();
-    return new ClusterReport(clusterId, isHealthy(servers, merged), servers, merged, hotKeys);
+    return new ClusterReport(
+        clusterId,
+        isHealthy(servers, merged, longBlockers),
+        servers,
+        merged,
+        hotKeys,
+        longBlockers);
   }
 
-  private static boolean isHealthy(List<ServerRow> servers, List<ShardHealth> shards) {
-    return servers.stream().allMatch(server -> server.problem().isEmpty())
+  private static boolean isHealthy(
+      List<ServerRow> servers, List<ShardHealth> shards, List<BlockerRow> longBlockers) {
+    return longBlockers.isEmpty()
+        && servers.stream().allMatch(server -> server.problem().isEmpty())
         && shards.stream().allMatch(ShardHealth::isHealthy);
   }
 
@@ -126,13 +141,26 @@ public record ClusterReport(
                     ShardHealth.diagnoseGroup(
                         group, replicasByGroup.getOrDefault(group.id(), List.of()), causesByServer))
             .toList();
-
+    List<BlockerRow> longBlockers =
+        replicas.stream()
+            .map(InspectReply.Replica::findOldestBlocker)
+            .filter(blocker -> blocker != null && blocker.ageMs() >= LONG_BLOCKER_MS)
+            .map(
+                blocker ->
+                    new BlockerRow(
+                        blocker.txnId().toString(),
+                        blocker.label(),
+                        blocker.key(),
+                        blocker.ageMs(),
+                        blocker.waiterCount()))
+            .toList();
     return new ClusterReport(
         ClusterMap.formatClusterId(result.map().clusterId()),
-        isHealthy(servers, shards),
+        isHealthy(servers, shards, longBlockers),
         servers,
         shards,
-        findHotKeys(replicas));
+        findHotKeys(replicas),
+        longBlockers);
   }
 
   /** Turns the reply of a member that runs at another member's address into an error. */

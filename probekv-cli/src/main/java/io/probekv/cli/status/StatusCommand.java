@@ -42,6 +42,7 @@ public final class StatusCommand implements Callable<Integer> {
     } else {
       printServers(report);
       printShards(report);
+      printLongBlockers(report);
       printHotKeys(report);
     }
     boolean areShardsHealthy = report.shards().stream().allMatch(ShardHealth::isHealthy);
@@ -99,6 +100,21 @@ public final class StatusCommand implements Callable<Integer> {
           shard.leaderId() == 0 ? "-" : shard.leaderId(),
           shard.replicas(),
           String.join("; ", shard.causes()));
+    }
+  }
+
+  private static void printLongBlockers(ClusterReport report) {
+    if (!report.longBlockers().isEmpty()) {
+      System.out.println();
+    }
+    for (ClusterReport.BlockerRow blocker : report.longBlockers()) {
+      printLine(
+          "Transaction %s%s is %d s old and blocks %d on %s; see 'probekv transactions' and 'probekv kill'",
+          blocker.id(),
+          blocker.label().isEmpty() ? "" : " (" + blocker.label() + ")",
+          blocker.ageMs() / 1000,
+          blocker.waiterCount(),
+          blocker.key());
     }
   }
 

@@ -1,7 +1,9 @@
 package io.probekv.client.transport;
 
+import io.netty.util.NetUtil;
 import io.probekv.protocol.Printable;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,5 +26,12 @@ public final class Addresses {
     }
     return InetSocketAddress.createUnresolved(
         matcher.group(matcher.group(1) != null ? 1 : 2), port);
+  }
+
+  /** Returns the numeric HOST:PORT of a connection's end, without a name lookup. */
+  public static String formatAddress(SocketAddress address) {
+    return address instanceof InetSocketAddress inet
+        ? NetUtil.toSocketAddressString(inet)
+        : String.valueOf(address);
   }
 }

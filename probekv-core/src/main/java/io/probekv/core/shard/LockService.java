@@ -4,6 +4,8 @@ import io.probekv.core.deadlock.ShardDetector;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.lock.AcquireResult;
+import io.probekv.core.lock.Hold;
+import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.stripe.StripePlanner;
@@ -124,6 +126,26 @@ final class LockService
 
   List<ShardStats.HotKey> getHotKeys() {
     return hotKeys.getHotKeys();
+  }
+
+  ShardStats.@Nullable Blocker findOldestBlocker() {
+    ShardStats.Blocker oldest = null;
+    for (Lock lock : table.getContendedLocks()) {
+      for (Hold hold : lock.listHolds()) {
+        ShardTransaction holder = (ShardTransaction) hold.getOwner();
+        long ageMs = leadership.loop.getMonotonicMs() - holder.createdMs;
+        if (oldest == null || ageMs > oldest.ageMs()) {
+          oldest =
+              new ShardStats.Blocker(
+                  holder.getTxnId(),
+                  holder.getLabel(),
+                  lock.getKey().getHomeKey(),
+                  ageMs,
+                  lock.getWaiterCount());
+        }
+      }
+    }
+    return oldest;
   }
 
   Collection<ShardTransaction> getTransactions() {

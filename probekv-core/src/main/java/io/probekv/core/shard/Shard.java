@@ -107,7 +107,8 @@ public final class Shard implements StateMachine {
         leader == null ? 0 : leader.getInDoubtCount(),
         leader == null ? 0 : leader.getLocks().getTransactions().size(),
         state.countRetainedOutcomes(),
-        leader == null ? List.of() : leader.getLocks().getHotKeys());
+        leader == null ? List.of() : leader.getLocks().getHotKeys(),
+        leader == null ? null : leader.getLocks().findOldestBlocker());
   }
 
   @Override

@@ -9,13 +9,18 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The transactions of one client connection. It validates each request and starts its operation.
  */
 public final class ClientSession implements ReplySink {
+  private static final Reply.Failure KILLED =
+      Reply.Failure.of(ErrorCode.KILLED, "an operator ended the transaction");
+
   private final Coordinator coordinator;
   private final ReplySink connection;
   private final Long2ObjectOpenHashMap<Transaction> transactionsByHandle =
@@ -24,9 +29,16 @@ public final class ClientSession implements ReplySink {
   /** Whether its requests read and write the parts of striped counters, instead of their sums. */
   final boolean accessesStripes;
 
+  final ClientOrigin origin;
+
+  /** The killed transactions whose next request is yet to learn of it. */
+  private Set<Long> killedHandles = Set.of();
+
   private boolean closed;
 
-  ClientSession(Coordinator coordinator, ReplySink connection, boolean accessesStripes) {
+  ClientSession(
+      Coordinator coordinator, ReplySink connection, ClientOrigin origin, boolean accessesStripes) {
+    this.origin = origin;
     this.accessesStripes = accessesStripes;
     this.coordinator = coordinator;
     this.connection = connection;
@@ -109,8 +121,19 @@ public final class ClientSession implements ReplySink {
     }
   }
 
+  /**
+   * Returns whether the transaction {@code handle} is open, or has an unreported {@code KILLED}.
+   */
   public boolean isOpen(long handle) {
-    return transactionsByHandle.containsKey(handle);
+    return transactionsByHandle.containsKey(handle) || killedHandles.contains(handle);
+  }
+
+  void killTransaction(Transaction transaction) {
+    if (!transaction.hasOperations()) {
+      killedHandles = new HashSet<>(killedHandles);
+      killedHandles.add(transaction.handle);
+    }
+    transaction.abort(KILLED);
   }
 
   /** Returns whether a shard has reported a pending call of {@code handle} in a lock queue. */
@@ -203,6 +226,9 @@ public final class ClientSession implements ReplySink {
         transaction.handle = handle;
         transactionsByHandle.put(handle, transaction);
       }
+    } else if (transaction == null && killedHandles.contains(handle)) {
+      killedHandles.remove(handle);
+      sink.sendReply(requestId, KILLED);
     } else if (transaction == null) {
       TxnSettings settings = coordinator.settings;
       sink.sendReply(

@@ -10,7 +10,9 @@ import io.probekv.core.stripe.StripeHints;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.OperationDigest;
+import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
@@ -88,7 +90,30 @@ public final class Coordinator {
   }
 
   public ClientSession openSession(ReplySink sink) {
-    return new ClientSession(this, sink, false);
+    return openSession(sink, ClientOrigin.SERVER);
+  }
+
+  public ClientSession openSession(ReplySink sink, ClientOrigin origin) {
+    return new ClientSession(this, sink, origin, false);
+  }
+
+  public List<TransactionReport> listOldestTransactions(int limit) {
+    return transactionsBySequence.values().stream()
+        .limit(limit)
+        .map(Transaction::createReport)
+        .toList();
+  }
+
+  public InspectReply.Killed.Result killTransaction(TxnId txnId) {
+    Transaction transaction = findOwnTransaction(txnId);
+    if (transaction == null) {
+      return InspectReply.Killed.Result.NOT_OPEN;
+    }
+    if (transaction.isCommitting()) {
+      return InspectReply.Killed.Result.COMMITTING;
+    }
+    transaction.session.killTransaction(transaction);
+    return InspectReply.Killed.Result.KILLED;
   }
 
   public CoordinatorDetector<?> getDetector() {

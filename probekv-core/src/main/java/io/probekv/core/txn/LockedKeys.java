@@ -44,6 +44,10 @@ final class LockedKeys {
     return Costs.estimateKeys(keys.size(), totalBytes);
   }
 
+  List<Key> listDistinctKeys() {
+    return keys.stream().distinct().toList();
+  }
+
   void addExclusiveKeys(List<Key> newKeys) {
     for (int i = 0; i < newKeys.size() && exclusiveKeys.size() < MAX_EXCLUSIVE_KEYS; i++) {
       exclusiveKeys.add(newKeys.get(i));

@@ -49,7 +49,7 @@ final class Restriper {
   private long handle;
 
   Restriper(Coordinator coordinator) {
-    session = new ClientSession(coordinator, (requestId, reply) -> {}, true);
+    session = new ClientSession(coordinator, (requestId, reply) -> {}, ClientOrigin.SERVER, true);
     stepCounter = coordinator.loop.getMeters().counter("probekv.counters.restripes");
   }
 

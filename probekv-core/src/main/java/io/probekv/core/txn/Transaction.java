@@ -6,6 +6,7 @@ import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.stripe.GatheredCounter;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.AttemptIdentity;
 import io.probekv.protocol.client.DirectGrant;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class Transaction extends TrackedTransaction {
   /** How long after the deadline a commit waits for the answers to its cancellation. */
   private static final long CANCELLATION_TIMEOUT_MS = 250;
+
+  private static final int MAX_REPORTED_KEYS = 8;
 
   final Coordinator coordinator;
   final ClientSession session;
@@ -163,6 +166,19 @@ final class Transaction extends TrackedTransaction {
         ? null
         : createFailure(
             ErrorCode.UNAVAILABLE, "shard " + shardId + " lost the transaction's earlier locks");
+  }
+
+  TransactionReport createReport() {
+    List<Key> keys = lockedKeys.listDistinctKeys();
+    return new TransactionReport(
+        getTxnId(),
+        getElapsedMs(),
+        session.origin.user(),
+        session.origin.address(),
+        getLabel(),
+        committing,
+        keys.size(),
+        List.copyOf(keys.subList(0, Math.min(keys.size(), MAX_REPORTED_KEYS))));
   }
 
   int allocateWaitId() {

@@ -2,6 +2,7 @@ package io.probekv.protocol.client;
 
 import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.LockReport;
+import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.cluster.SlowServer;
@@ -32,11 +33,33 @@ public sealed interface InspectReply extends Reply {
   @Tag(66)
   record Deadlocks(List<DeadlockReport> deadlocks) implements InspectReply {}
 
+  /** Transactions that the server coordinates, oldest first. */
+  @Tag(67)
+  record Transactions(List<TransactionReport> transactions) implements InspectReply {}
+
+  /** Answers {@link InspectRequest.Kill}. */
+  @Tag(68)
+  record Killed(Result result) implements InspectReply {
+    /**
+     * What became of the transaction. Of the answers of several loops, the first in this order
+     * counts.
+     */
+    public enum Result {
+      KILLED,
+      COMMITTING,
+      NOT_OPEN
+    }
+  }
+
   /**
    * Messages sent to other servers. The family is raft, shard, coordinator, detector or placement.
    */
   record MessageCount(String family, long count) {}
 
   /** One replica. {@code stats} is null for the placement group. */
-  record Replica(ReplicaStatus status, @Nullable ShardStats stats, int lockWaiterCount) {}
+  record Replica(ReplicaStatus status, @Nullable ShardStats stats, int lockWaiterCount) {
+    public ShardStats.@Nullable Blocker findOldestBlocker() {
+      return stats == null ? null : stats.oldestBlocker();
+    }
+  }
 }

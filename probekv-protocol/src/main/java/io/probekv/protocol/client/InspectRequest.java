@@ -1,8 +1,9 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.wire.Tag;
 
-/** A request for a report on one server. Tags 64 to 95. */
+/** A request for a report on one server, or about one of its transactions. Tags 64 to 95. */
 public sealed interface InspectRequest extends Request {
   /** The reply is {@link InspectReply.Status}. */
   @Tag(64)
@@ -20,4 +21,16 @@ public sealed interface InspectRequest extends Request {
   /** The reply is {@link InspectReply.Deadlocks}. */
   @Tag(66)
   record GetDeadlocks() implements InspectRequest {}
+
+  /** Asks for the oldest open transactions. The reply is {@link InspectReply.Transactions}. */
+  @Tag(67)
+  record GetTransactions() implements InspectRequest {
+    public static final int MAX_COUNT = 1000;
+  }
+
+  /**
+   * Aborts a transaction that this server coordinates. The reply is {@link InspectReply.Killed}.
+   */
+  @Tag(68)
+  record Kill(TxnId txnId) implements InspectRequest {}
 }

@@ -1,7 +1,9 @@
 package io.probekv.protocol.cluster;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.TxnId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The load of one replica. Counts of commits and bytes start at 0 when the replica opens. */
 public record ShardStats(
@@ -11,7 +13,13 @@ public record ShardStats(
     int inDoubtCount,
     int lockOwnerCount,
     long retainedOutcomeCount,
-    List<HotKey> hotKeys) {
+    List<HotKey> hotKeys,
+    @Nullable Blocker oldestBlocker) {
+  /**
+   * A transaction that came to the shard {@code ageMs} ago, and holds a key that others wait for.
+   */
+  public record Blocker(TxnId txnId, String label, Key key, long ageMs, int waiterCount) {}
+
   /** A key with its sampled rate of lock requests. */
   public record HotKey(Key key, long requestsPerSecond) {}
 }

@@ -4,8 +4,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
+import io.probekv.client.transport.Addresses;
 import io.probekv.client.transport.FrameWriter;
 import io.probekv.core.flow.Costs;
+import io.probekv.core.txn.ClientOrigin;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
@@ -18,6 +20,7 @@ import io.probekv.protocol.wire.WireWriter;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.security.Role;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,7 +192,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     // The handshake could not check the cluster id if it arrived before the server had one.
     return member == null || (expectedClusterId != 0 && expectedClusterId != member.clusterId())
         ? null
-        : member.coordinator().openSession(this::sendReply);
+        : member
+            .coordinator()
+            .openSession(
+                this::sendReply,
+                new ClientOrigin(
+                    Objects.requireNonNullElse(context.getAuthenticator().findUser(channel), ""),
+                    Addresses.formatAddress(channel.remoteAddress())));
   }
 
   private void refuseInput(MalformedMessageException error) {

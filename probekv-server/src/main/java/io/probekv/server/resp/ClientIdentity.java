@@ -7,4 +7,4 @@ import io.probekv.server.security.Role;
  *
  * @param name set by {@code CLIENT SETNAME}; the default label of transactions
  */
-record ClientIdentity(String user, Role role, String name) {}
+record ClientIdentity(String user, Role role, String name, String address) {}

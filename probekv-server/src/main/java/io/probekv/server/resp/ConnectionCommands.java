@@ -27,11 +27,13 @@ final class ConnectionCommands {
 
   private final Authenticator authenticator;
   private final long connectionId;
+  private final String address;
   private @Nullable ClientIdentity client;
   private String clientName = "";
   private boolean resp3;
 
-  ConnectionCommands(Authenticator authenticator, long connectionId) {
+  ConnectionCommands(Authenticator authenticator, long connectionId, String address) {
+    this.address = address;
     this.authenticator = authenticator;
     this.connectionId = connectionId;
   }
@@ -42,7 +44,7 @@ final class ConnectionCommands {
   }
 
   void setUser(String user, Role role) {
-    client = new ClientIdentity(user, role, clientName);
+    client = new ClientIdentity(user, role, clientName, address);
   }
 
   boolean isResp3() {

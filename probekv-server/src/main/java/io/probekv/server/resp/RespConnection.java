@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
+import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.net.ChannelErrors;
@@ -56,7 +57,11 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     this.context = context;
     this.channel = channel;
     long connectionId = context.getLoop().getRandom().nextLong(1, 1L << 52);
-    this.connectionCommands = new ConnectionCommands(context.getAuthenticator(), connectionId);
+    this.connectionCommands =
+        new ConnectionCommands(
+            context.getAuthenticator(),
+            connectionId,
+            Addresses.formatAddress(channel.remoteAddress()));
     this.scheduler = new JobScheduler(service, connectionId, this);
     this.interpreter = new CommandInterpreter(connectionCommands, service.ageClock, scheduler);
     channel.config().setWriteBufferWaterMark(UNSENT_BYTES);

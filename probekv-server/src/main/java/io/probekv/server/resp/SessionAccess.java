@@ -1,6 +1,7 @@
 package io.probekv.server.resp;
 
 import io.probekv.core.runtime.Loop;
+import io.probekv.core.txn.ClientOrigin;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.ErrorCode;
@@ -25,7 +26,11 @@ final class SessionAccess implements CoordinatorAccess {
   SessionAccess(Loop loop, @Nullable Coordinator coordinator, ClientIdentity client) {
     this.loop = loop;
     this.client = client;
-    this.session = coordinator == null ? null : coordinator.openSession(this::handleReply);
+    this.session =
+        coordinator == null
+            ? null
+            : coordinator.openSession(
+                this::handleReply, new ClientOrigin(client.user(), client.address()));
   }
 
   @Override

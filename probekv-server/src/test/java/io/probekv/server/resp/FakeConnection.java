@@ -17,7 +17,7 @@ final class FakeConnection implements JobScheduler.Output {
 
   FakeConnection(RespService service, Role role) {
     long connectionId = service.loop.getRandom().nextLong();
-    ConnectionCommands commands = new ConnectionCommands(Authenticator.INSECURE, connectionId);
+    ConnectionCommands commands = new ConnectionCommands(Authenticator.INSECURE, connectionId, "");
     commands.setUser("default", role);
     scheduler = new JobScheduler(service, connectionId, this);
     interpreter = new CommandInterpreter(commands, service.ageClock, scheduler);

@@ -137,7 +137,8 @@ final class SimRespCluster {
       loop = process.getLoop(loopIndex);
       RespService service = servicesByServerId.get(process.getServerId()).get(loopIndex);
       long connectionId = simulator.getRandom().nextLong();
-      ConnectionCommands commands = new ConnectionCommands(Authenticator.INSECURE, connectionId);
+      ConnectionCommands commands =
+          new ConnectionCommands(Authenticator.INSECURE, connectionId, "");
       commands.setUser("default", Role.READ_WRITE);
       scheduler = new JobScheduler(service, connectionId, this);
       interpreter = new CommandInterpreter(commands, service.ageClock, scheduler);

@@ -1,0 +1,128 @@
+package io.probekv.cli.locks;
+
+import io.probekv.cli.ConnectOptions;
+import io.probekv.cli.JsonOutput;
+import io.probekv.cli.OptionChecks;
+import io.probekv.cli.ServerReplies;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockReport;
+import io.probekv.protocol.Printable;
+import io.probekv.protocol.TransactionReport;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.client.InspectRequest;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code probekv transactions}. */
+@Command(
+    name = "transactions",
+    description = "Show open transactions, those that block most first.")
+public final class TransactionsCommand implements Callable<Integer> {
+  private static final String ROW = "%-34s  %8s  %7s  %-10s  %-12s  %-21s  %-16s  %s";
+
+  record Row(
+      String id,
+      long ageMs,
+      int blockedCount,
+      String state,
+      String user,
+      String clientAddress,
+      String label,
+      int lockCount,
+      List<Key> locks) {}
+
+  record Listing(List<Row> transactions, Map<Integer, String> serverErrors) {}
+
+  @Mixin ConnectOptions connect = new ConnectOptions();
+
+  @Option(names = "--json", description = "Print one JSON object.")
+  boolean isJson;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Show at most N transactions (default: ${DEFAULT-VALUE}).")
+  int limit = 100;
+
+  @Override
+  public Integer call() throws IOException {
+    OptionChecks.requireRange("--limit", limit, 1, InspectRequest.GetTransactions.MAX_COUNT);
+    Map<TxnId, Integer> blockedCounts = fetchBlockedCounts();
+    ServerReplies<InspectReply.Transactions> result =
+        ServerReplies.queryServers(
+            connect, new InspectRequest.GetTransactions(), InspectReply.Transactions.class);
+    List<Row> rows =
+        result.replies().values().stream()
+            .flatMap(reply -> reply.transactions().stream())
+            .map(report -> createRow(report, blockedCounts.getOrDefault(report.txnId(), 0)))
+            .sorted(
+                Comparator.comparingInt(Row::blockedCount).thenComparingLong(Row::ageMs).reversed())
+            .limit(limit)
+            .toList();
+    if (isJson) {
+      JsonOutput.printValue(new Listing(rows, result.errors()));
+    } else if (rows.isEmpty()) {
+      System.out.println("No transaction is open.");
+    } else {
+      System.out.println(
+          String.format(
+              ROW, "ID", "AGE MS", "BLOCKS", "STATE", "USER", "CLIENT", "LABEL", "LOCKS"));
+      rows.forEach(TransactionsCommand::printRow);
+    }
+    result.printErrors();
+    return 0;
+  }
+
+  /** Returns how many requests wait for each transaction's locks. */
+  private Map<TxnId, Integer> fetchBlockedCounts() throws IOException {
+    Map<TxnId, Integer> counts = new HashMap<>();
+    InspectRequest request = new InspectRequest.GetLocks(InspectRequest.GetLocks.MAX_LIMIT);
+    for (InspectReply.Locks reply :
+        ServerReplies.queryServers(connect, request, InspectReply.Locks.class).replies().values()) {
+      for (LockReport lock : reply.locks()) {
+        lock.holders()
+            .forEach(holder -> counts.merge(holder.txnId(), lock.waiterCount(), Integer::sum));
+      }
+    }
+    return counts;
+  }
+
+  private static Row createRow(TransactionReport report, int blockedCount) {
+    return new Row(
+        report.txnId().toString(),
+        report.ageMs(),
+        blockedCount,
+        report.isCommitting() ? "committing" : "open",
+        report.user(),
+        report.clientAddress(),
+        report.label(),
+        report.keyCount(),
+        report.keys());
+  }
+
+  private static void printRow(Row row) {
+    String locks =
+        row.locks().stream().map(Key::toString).collect(Collectors.joining(" "))
+            + (row.lockCount() > row.locks().size() ? " ... " + row.lockCount() + " in total" : "");
+    System.out.println(
+        String.format(
+            ROW,
+            row.id(),
+            row.ageMs(),
+            row.blockedCount(),
+            row.state(),
+            Printable.escapeText(row.user()),
+            row.clientAddress(),
+            Printable.escapeText(row.label()),
+            locks));
+  }
+}

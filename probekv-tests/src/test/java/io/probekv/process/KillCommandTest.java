@@ -1,0 +1,76 @@
+package io.probekv.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.probekv.cli.cluster.ClusterSettings;
+import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.Transaction;
+import io.probekv.client.TransactionOptions;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** An operator finds the transaction that blocks payments, and ends it. */
+@Timeout(120)
+final class KillCommandTest {
+  @Test
+  void longBlockerIsNamedListedFirstAndKilled() throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.startTemporary(
+                ClusterSettings.createSmall(1, 2)
+                    .withServerArguments("--lock-timeout-ms=100000", "--idle-timeout-ms=100000"));
+        ProbeKvClient client = ProbeKvClient.connect(cluster.getConnectString())) {
+      String connect = "--connect=" + cluster.getConnectString();
+      client.beginTransaction().getLong("older but harmless");
+      Transaction blocker = client.beginTransaction(TransactionOptions.DEFAULT.withLabel("report"));
+      blocker.putLong("merchant", blocker.getLongForUpdate("merchant") + 100);
+      CompletableFuture<Long> payment =
+          CompletableFuture.supplyAsync(
+              () -> client.runTransaction(txn -> txn.getLongForUpdate("merchant")));
+
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .until(() -> CommandResult.runCommand("status", "--check", connect).exitCode() == 1);
+      JsonNode first =
+          new ObjectMapper()
+              .readTree(captureOutput("transactions", "--json", connect))
+              .at("/transactions/0");
+      String id = first.get("id").asText();
+      assertThat(first.get("label").asText()).isEqualTo("report");
+      assertThat(first.get("client_address").asText()).startsWith("127.0.0.1:");
+      assertThat(first.at("/locks/0").asText()).isEqualTo("merchant");
+      assertThat(captureOutput("status", connect)).contains(id, "merchant");
+
+      assertThat(CommandResult.runCommand("kill", "--transaction", id, connect).exitCode())
+          .isZero();
+
+      assertThat(payment.get()).isZero();
+      assertThatThrownBy(blocker::commit).hasMessageStartingWith("KILLED");
+      assertThat(CommandResult.runCommand("kill", "--transaction", id, connect).exitCode())
+          .isEqualTo(1);
+      assertThat(CommandResult.runCommand("kill", "--transaction", "7", connect).errors())
+          .contains("is not a transaction id");
+    }
+  }
+
+  private static String captureOutput(String... arguments) {
+    PrintStream original = System.out;
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(output, true, StandardCharsets.UTF_8));
+    try {
+      CommandResult.runCommand(arguments).assertExitCode(0);
+    } finally {
+      System.setOut(original);
+    }
+    return output.toString(StandardCharsets.UTF_8);
+  }
+}
