@@ -170,16 +170,16 @@ class LockTableTest {
   }
 
   @Test
-  void waitersThatBlockOthersPassTheHeadAtMostEightTimes() {
+  void waitersThatBlockOthersPassTheHeadAtMost16Times() {
     LockOwner holder = requestLock("holder", EXCLUSIVE, GRANTED);
     requestLock("head", EXCLUSIVE, QUEUED);
-    for (int i = 0; i < 9; i++) {
+    for (int i = 0; i < 17; i++) {
       LockOwner blocker = requestLock("blocker", EXCLUSIVE, QUEUED);
       blocker.setFlag(LockOwner.Flag.BLOCKS_OTHERS);
       table.releaseAll(holder);
       holder = blocker;
     }
-    assertThat(fixture.endedWaits.indexOf("head GRANTED")).isEqualTo(8);
+    assertThat(fixture.endedWaits.indexOf("head GRANTED")).isEqualTo(16);
   }
 
   @Test

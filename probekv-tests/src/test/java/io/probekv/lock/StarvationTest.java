@@ -10,6 +10,7 @@ import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +42,20 @@ class StarvationTest {
                   next.setFlag(LockOwner.Flag.BLOCKS_OTHERS);
                   table.releaseAll(holder);
                 }))
-        .isEqualTo(8);
+        .isEqualTo(16);
+  }
+
+  @Test
+  void retriesOfOlderTransactionsDoNotStarveAYoungerWriter() {
+    LockOwner holder = requestLock(EXCLUSIVE);
+    LockOwner younger = requestLock(EXCLUSIVE);
+    for (int sequence = 1; !younger.hasHolds(); sequence++) {
+      assertThat(sequence).isLessThan(40);
+      LockOwner retry = new LockOwner(new TxnId(2, 0, 2, sequence), oldest.getAge(), "retry");
+      table.acquire(retry, 1, KEY, EXCLUSIVE);
+      table.releaseAll(holder);
+      holder = retry;
+    }
   }
 
   @Test

@@ -5,7 +5,6 @@ import io.probekv.protocol.LockMode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Objects;
 
 /**
@@ -13,8 +12,8 @@ import java.util.Objects;
  * first and is otherwise sorted by age, so all queues agree on their order. Four rules pass its
  * head: blockers first, convoys, floor batches and cycles. journal/grant-order.md has their gains.
  *
- * <p>No request starves: finitely many transactions are older, and each rule passes one head a
- * bounded number of times.
+ * <p>Whatever the ages, a lock's earliest waiter is passed by a bounded number of handovers, and
+ * its head by two generations of younger holders.
  */
 final class GrantPolicy {
   /** The part of the order that precedes age. */
@@ -29,7 +28,6 @@ final class GrantPolicy {
   static final class HeadState {
     private final long sinceMs;
     private final long sinceSerial;
-    private int handoverCount;
 
     /** The last serial of the second generation of holders, or 0 until a cycle has needed it. */
     private long secondGenerationSerial;
@@ -43,7 +41,7 @@ final class GrantPolicy {
   static final Comparator<Waiter> QUEUE_ORDER = GrantPolicy::compareWaiters;
   static final Comparator<Waiter> URGENCY_ORDER =
       Comparator.comparingInt((Waiter waiter) -> -waiter.urgency).thenComparing(QUEUE_ORDER);
-  private static final int MAX_PASSING_HANDOVERS = 8;
+  private static final int MAX_PASSING_HANDOVERS = 16;
   private static final int BLOCKER_URGENCY = 1 << 30;
 
   private final Loop loop;
@@ -117,11 +115,14 @@ final class GrantPolicy {
     if (head == null) {
       return;
     }
-    NavigableSet<Waiter> urgentWaiters = lock.requireQueue().urgentWaiters;
-    if (!urgentWaiters.isEmpty()
-        && urgentWaiters.first().urgency > head.urgency
-        && getState(head).handoverCount++ < MAX_PASSING_HANDOVERS) {
-      scheduler.tryEndWait(urgentWaiters.first());
+    WaitQueue queue = lock.requireQueue();
+    Waiter earliest = queue.getEarliest();
+    Waiter urgent = queue.urgentWaiters.isEmpty() ? head : queue.urgentWaiters.first();
+    // Older transactions that are refused elsewhere keep returning, so age alone could starve it.
+    if (earliest.handoverCount++ >= MAX_PASSING_HANDOVERS && earliest != head) {
+      scheduler.tryEndWait(earliest);
+    } else if (urgent.urgency > head.urgency && earliest.handoverCount <= MAX_PASSING_HANDOVERS) {
+      scheduler.tryEndWait(urgent);
     } else if (head.isAdd() && scheduler.hasCounter(lock)) {
       grantFloorBatch(lock, head);
     }

@@ -1,6 +1,8 @@
 package io.probekv.core.lock;
 
+import java.util.LinkedHashSet;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ final class WaitQueue {
   /** The exclusive requests whose urgency is positive, most urgent first. */
   final NavigableSet<Waiter> urgentWaiters = new TreeSet<>(GrantPolicy.URGENCY_ORDER);
 
+  private final Set<Waiter> arrivalOrder = new LinkedHashSet<>();
   long lastHandoverMicros;
   private long meanHandoverIntervalMicros;
   private int exclusiveCount;
@@ -31,8 +34,13 @@ final class WaitQueue {
     return waiters.isEmpty() ? null : waiters.first();
   }
 
+  Waiter getEarliest() {
+    return arrivalOrder.iterator().next();
+  }
+
   void addWaiter(Waiter waiter) {
     waiters.add(waiter);
+    arrivalOrder.add(waiter);
     exclusiveCount += waiter.isExclusiveRequest ? 1 : 0;
     updateUrgency(waiter);
   }
@@ -48,14 +56,17 @@ final class WaitQueue {
 
   void removeWaiter(Waiter waiter) {
     waiters.remove(waiter);
+    arrivalOrder.remove(waiter);
     urgentWaiters.remove(waiter);
     exclusiveCount -= waiter.isExclusiveRequest ? 1 : 0;
   }
 
   void changePriority(Waiter waiter, GrantPolicy.Priority priority) {
-    removeWaiter(waiter);
+    waiters.remove(waiter);
+    urgentWaiters.remove(waiter);
     waiter.priority = priority;
-    addWaiter(waiter);
+    waiters.add(waiter);
+    updateUrgency(waiter);
   }
 
   boolean hasNonExclusiveWaiters() {

@@ -21,6 +21,10 @@ public final class Waiter {
   long floor;
   GrantPolicy.Priority priority = GrantPolicy.Priority.NORMAL;
   int urgency;
+
+  /** The handovers of its lock since it became the earliest waiter. */
+  int handoverCount;
+
   GrantPolicy.@Nullable HeadState headState;
   @Nullable Waiter previousOfOwner;
   @Nullable Waiter nextOfOwner;
