@@ -39,6 +39,12 @@ Wrong guesses, each found by a run or a test:
 6. **1.5 report intervals prove a lasting fault.** One of 400 healthy servers was evacuated in 16 s, probably after two
    unlucky windows. It is now two intervals.
    The placement leader itself was still judged slow from second 3 to 24, while all servers started and balanced.
+7. **Healthy servers are alike, as in the simulation.** On 48 real two-core machines they differed by a factor of 2 to 4,
+   through steal time and compilation. With no fault, three minutes had 28 verdicts and 269 transfers, and each evacuation
+   loaded two neighbours until they were slow too. Most verdicts were at 2.6 to 4.3 times the reference. The limit now
+   scales with the 90th percentile of servers and with a server's load, and a marginal excess must last longer. These were
+   changed together, and checked here only on scripted reports and in the simulation. Loss on 18 servers is now found after 8 s.
+8. **Any append is evidence.** With almost no load, random delays on all links moved a leadership. A link now needs eight.
 
 ## Hysteresis
 
@@ -69,7 +75,7 @@ bin/simulate timeline --servers 24 --rate 9000:12,70000:12,9000:6
 ```
 
 `eea03ff` ran with today's fault models. "First" is `74e3cc4`, without striped counters, guesses 5 and 6, or the hot shards'
-discount, so it shows the planner's own gain. "Final" is `18740a8`, with striped counters. Cells are p99 in ms before the fault,
+discount, so it shows the planner's own gain. "Final" is `18740a8`, before guesses 7 and 8, with striped counters. Cells are p99 in ms before the fault,
 and from 10 to 18 s after it. The goal is a ratio of 1.25.
 
 | Fault | 3 servers, `eea03ff` | 3 servers, final | 48 servers, `eea03ff` | 48 servers, first |
@@ -96,6 +102,18 @@ and from 10 to 18 s after it. The goal is a ratio of 1.25.
 
 The simulation does not reproduce the real churn, which had noisier machines and a loading phase. A steady minute on 400
 servers was not run. In their first 26 s the two builds made 279 and 284 leadership changes.
+
+```sh
+bin/simulate timeline --seed 11 --targets 20,100,183,260,345 --fault 35=DELAY \
+  --rate 70000:26,150000:3,150000:6,150000:10,150000:4
+```
+
+On 400 servers, `18740a8` named all five delayed servers after 4 to 5 s, and they led nothing after 7 s. No payment failed. p99 was
+96 ms before, and 72 ms from 10 to 14 s. Counters were being striped meanwhile, which raised the first figure and lowered the
+second. The run was stopped before its audit, and that of `eea03ff` before its fault.
+
+After guesses 7 and 8, `5e1379c` has a p99 of 45 ms on three servers, and 53, 46, 41 and 44 ms under the four faults. Single
+transfers and group transfers that began around the evacuation took up to 18 s; the cause was not isolated.
 
 ## The warm-up cluster stays
 
