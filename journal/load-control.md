@@ -14,8 +14,8 @@ the load of the top merchant on 400 servers, and then twice that.
 |---|---|---|---|---|
 | Windows | 20,600 to 24,100 | 222, 1,401 | 356 | 14,700/s, p99 65 ms |
 | Nothing | 22,900, falling to 2,500 | 795, 2,425 | | 1,200/s, 29,000 unknown outcomes a second |
-| Prepare limit (chosen) | 22,200 to 24,600 | 105, 569 | 9 | 14,600/s, p99 57 ms |
-| The same, without reported delays in the start rate | 22,400 to 24,500 | 113, 220 | 9 | 14,600/s, p99 54 ms |
+| Prepare limit | 22,200 to 24,600 | 105, 569 | 9 | 14,600/s, p99 57 ms |
+| The same, without reported delays in the start rate (chosen) | 22,400 to 24,500 | 113, 220 | 9 | 14,600/s, p99 54 ms |
 
 The wrong guess was that the start rate would suffice at 39 servers, where the hot shard sends a third of all reports. Its
 turns grow by the overload factor each time, and a report is about six turns old, so no rate that follows reports is
@@ -27,9 +27,7 @@ stable. A count of unanswered prepares needs no report. These were rejected with
 | A window that refuses when it is full | It refuses every burst, also on an idle shard. |
 | Refuse behind a late prepare | A lock wait, a slow disk and a failover look the same. |
 
-The limit is by shard, since the overloaded resource is its loop. It therefore also refuses the shard's other keys. Reported
-delays stay in the start rate: on a few servers they turn a burst into a wait instead of refusals. Their weight is now linear
-in the server's share, so one slow server of 48 counts 0.17 instead of 0.41.
+The limit is by shard, since the overloaded resource is its loop. It therefore also refuses the shard's other keys.
 
 ## Group transfers
 
@@ -39,10 +37,11 @@ in the server's share, so one slow server of 48 counts 0.17 instead of 0.41.
 |---|---|---|---|
 | Before | 98 | 595 | 310, 245, 323 |
 | Stalled keys ask the pool; one queue policy | 918 | 214, 650 | 415, 359, 399 |
-| And a lock holder's wait ends after 2 s while the pool has a backlog | | 654, 722 | The same: no wait lasted that long |
+| And the limit is divided by the blocked holders per permit | | 519, not run | |
+| Instead, a lock holder's wait ends after 2 s while the pool refuses requests (chosen) | | 681, 722 | The same: no wait lasted that long |
 
-Thrashing is bistable, so single seeds differ widely: 214 and 654 are one seed on two builds whose timing differs in more than
-that rule. In the one exact pair, it ended thrashing 2 s sooner (650 and 722).
+The last rule first applied whenever the pool had a backlog; 722 is from that version. It then aborted 17 of 100 closed-loop
+transactions in `ResolutionTimeTest`, which was no overload. Fixed global limits of 130 and 170 commit 321 and 176 in the last column.
 
 - A first lock on a stalled key asks the pool, and marks the key only if the pool has a backlog. Marking it outright would
   put any key with a slow holder under the wallets' limit.
@@ -55,6 +54,12 @@ that rule. In the one exact pair, it ended thrashing 2 s sooner (650 and 722).
 | Removed | Effect | Decision |
 |---|---|---|
 | Label limits (`--checkouts --fee-accounts 16 --servers 12 --shards 24 --hop-ms 25 --seconds 30`) | 329 to 342 commits/s, but p50 4.0 to 10.3 s and 2,969 to 19,170 lock timeouts | Kept |
+| Shards' reported delays in the start rate (`timeline --servers 6 --clients 8 --wallets 2000 --rate 6000:3,20000:7,6000:3,100000:6,6000:4`) | Of 20,000/s, 11,300 to 14,600/s commit, and p50 falls from 404 to 117 ms. Of 100,000/s, 8,500 to 10,100/s. The busiest server had throttled all others. | Removed |
+| Outage credits (`timeline --servers 12 --wallets 400 --rate 12500:3,12500:8,12500:2 --fault 3=CUT_ZONE,11=HEAL`) | 0 to 457 failed payments in the first four seconds of the cut | Kept |
+| The deferred follower (the same servers at 11,000/s) | 108,000 to 142,000 messages/s; the median loop 77 to 82% busy; p99 50 to 44 ms | Kept |
+
+That zone cut is at about 65% of the peak. From its fifth second it fails 2 to 10% of the payments in all variants, because one
+server inherits eight or more leaderships. At 11,000/s it fails none.
 
 ## Clients
 

@@ -2,6 +2,7 @@ package io.probekv.deadlock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.ShardMessage;
@@ -82,6 +83,37 @@ class ContentionAdmissionTest {
     deferred.rollBack();
     assertThat(fixture.awaitFirstGrant(List.of(beginTransaction().lockExclusive(keys.get(4)))))
         .isLessThan(10);
+  }
+
+  @Test
+  void stalledKeyWaitsForThePoolOnlyAfterItHasBeenHeldFor200Ms() {
+    Key customer = fixture.cluster.findKey(2, "customer");
+    ScriptedTransaction holder = fixture.beginHolder(customer);
+    ScriptedTransaction early = beginTransaction();
+    CompletableFuture<Reply> earlyRead = early.lockExclusive(customer);
+    fixture.simulator.runForMs(250);
+    CompletableFuture<Reply> lateRead = beginTransaction().lockExclusive(customer);
+    fixture.simulator.runForMs(10);
+    holder.rollBack();
+    assertThat(fixture.awaitFirstGrant(List.of(earlyRead))).isLessThan(20);
+    early.rollBack();
+    fixture.simulator.runForMs(100);
+    assertThat(lateRead).isNotDone();
+    holders.forEach(ScriptedTransaction::rollBack);
+    assertThat(fixture.awaitFirstGrant(List.of(lateRead))).isLessThan(20);
+  }
+
+  @Test
+  void holderIsAbortedAfterTwoSecondsOnlyWhileThePoolRefusesRequests() {
+    ScriptedTransaction blocked = fixture.beginHolder(plainKey);
+    CompletableFuture<Reply> read = blocked.lockExclusive(keys.get(0));
+    fixture.simulator.runForMs(2400);
+    assertThat(read).isNotDone();
+    for (int i = 0; i < 200; i++) {
+      beginTransaction().lockExclusive(keys.get(5));
+    }
+    fixture.simulator.runUntil("the abort", 1000, read::isDone);
+    assertThat(blocked.getFailure().code()).isEqualTo(ErrorCode.ABORTED);
   }
 
   @Test

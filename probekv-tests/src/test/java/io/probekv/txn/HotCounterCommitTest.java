@@ -2,7 +2,6 @@ package io.probekv.txn;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.PlacementSettings;
 import io.probekv.protocol.ErrorCode;
@@ -31,11 +30,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One of 96 coordinators pays into a hot counter, so its least prepare limit is 22. */
 class HotCounterCommitTest {
   private static final int MIN_PREPARE_LIMIT = 22;
-
-  /** The start rate never binds, as when the hot shard is one among hundreds. */
-  private static final FlowSettings FLOW =
-      new FlowSettings(1e9, 15, 100, 1500, 4000, 96, 20, 2048, 0.18, 200, 1000, 20);
-
   private static final int HOT_SHARD_ID = 1;
   private static final int COLD_SHARD_ID = 2;
   private static final Reply OK = new Reply.Ok();
@@ -47,9 +41,8 @@ class HotCounterCommitTest {
               12,
               2,
               8,
-              NodeSettings.DEFAULT
-                  .withFlow(FLOW)
-                  .withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
+              NodeSettings.DEFAULT.withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
+
   private final Simulator simulator = cluster.getSimulator();
   private final SimConnection connection =
       cluster.openConnection(cluster.getLeaderId(COLD_SHARD_ID));

@@ -1,9 +1,8 @@
 package io.probekv.core.flow;
 
 /**
- * One coordinator's token bucket for starts. Its rate falls with the square of the queueing delay,
- * so the busiest loop settles at a short delay whatever the number of coordinators. See
- * journal/admission.md.
+ * One coordinator's token bucket for starts. Its rate falls with the square of its own loop's
+ * queueing delay, so that loop settles at a short delay. See journal/admission.md.
  */
 public final class StartRateLimiter {
   /** Bounds the starts in one turn. */
@@ -12,7 +11,6 @@ public final class StartRateLimiter {
   private static final long MAX_DELAY_MICROS = 50_000;
 
   private final FlowSettings settings;
-  private final ReportedDelay reportedDelay = new ReportedDelay(MAX_DELAY_MICROS);
   private double tokens = CAPACITY;
   private long refilledAtMicros;
 
@@ -20,14 +18,8 @@ public final class StartRateLimiter {
     this.settings = settings;
   }
 
-  /** Takes the queueing delay that a shard on {@code serverId} has reported. */
-  public void recordReport(int serverId, long delayMicros, long nowMicros) {
-    reportedDelay.recordReport(serverId, delayMicros, nowMicros);
-  }
-
-  /** Adds the tokens since the previous call. {@code ownDelayMicros} is that of this loop. */
-  public void refillTokens(long ownDelayMicros, long nowMicros) {
-    long delayMicros = Math.max(ownDelayMicros, reportedDelay.getDelayMicros(nowMicros));
+  /** Adds the tokens since the previous call. {@code delayMicros} is that of this loop. */
+  public void refillTokens(long delayMicros, long nowMicros) {
     double delayMs = Math.max(1, Math.min(delayMicros, MAX_DELAY_MICROS)) / 1000.0;
     double elapsedMs = (nowMicros - refilledAtMicros) / 1000.0;
     tokens = Math.min(CAPACITY, tokens + elapsedMs * settings.startsPerMs() / (delayMs * delayMs));

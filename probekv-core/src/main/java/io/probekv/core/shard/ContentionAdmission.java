@@ -59,7 +59,7 @@ final class ContentionAdmission {
    */
   private static final int MAX_QUEUE_LENGTH_WITH_PERMIT = 4;
 
-  /** Bounds a lock holder's wait while the pool has a backlog. Any deadlock is broken sooner. */
+  /** Bounds a lock holder's wait while the pool refuses requests. Any deadlock is broken sooner. */
   private static final long MAX_HOLDER_WAIT_MS = 2000;
 
   /** Keeps the queues of a few stalled keys from lowering the limit for all. */
@@ -104,7 +104,7 @@ final class ContentionAdmission {
   private final Map<TxnId, Requester> admitted = new LinkedHashMap<>();
   private final long learnsUntilMs;
   private int silentRoundCount;
-  private long backlogUntilMs = Long.MIN_VALUE;
+  private long overloadedUntilMs = Long.MIN_VALUE;
 
   ContentionAdmission(Leadership leadership, LockTable<?> table, Listener listener) {
     this.leadership = leadership;
@@ -197,7 +197,7 @@ final class ContentionAdmission {
       return;
     }
     congestedKeys.removeExpiredKeys(nowMs);
-    if (nowMs < backlogUntilMs) {
+    if (nowMs < overloadedUntilMs) {
       congestedKeys.listFirstLockKeys().forEach(key -> cancelBlockedHolders(key, nowMs));
     }
     if (!deferred.isEmpty() && silentRoundCount < MAX_SILENT_ROUNDS) {
@@ -277,12 +277,12 @@ final class ContentionAdmission {
       return;
     }
     if (reply.hasBacklog()) {
-      backlogUntilMs = loop.getMonotonicMs() + settings.maxBurstMs();
       congestedKeys.recordBacklog(requester.key, loop.getMonotonicMs());
     }
     if (reply.status() == PermitMessage.Status.GRANTED) {
       admitRequester(requester);
     } else if (reply.status() == PermitMessage.Status.REFUSED) {
+      overloadedUntilMs = loop.getMonotonicMs() + settings.maxBurstMs();
       listener.onCallRefused(requester.transaction, requester.key);
     }
   }

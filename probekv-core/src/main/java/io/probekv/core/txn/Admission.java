@@ -80,11 +80,6 @@ final class Admission {
     failoverUntilMs = loop.getMonotonicMs() + settings.maxBurstMs();
   }
 
-  /** Takes the queueing delay of a shard's loop. */
-  void recordShardDelay(int serverId, long delayMicros) {
-    rateLimiter.recordReport(serverId, delayMicros, loop.getMonotonicMicros());
-  }
-
   /** Starts {@code transaction} now or later, or aborts it with {@code OVERLOADED}. */
   void submitTransaction(Transaction transaction) {
     queue.add(transaction);

@@ -79,11 +79,12 @@ final class ShardLinks {
       return health.isUnavailable(runningMs);
     }
 
-    /** The start rate protects this server's own shards, whose clients mostly come here. */
+    /** The start rate protects this loop's own shards, whose clients mostly come here. */
     boolean refusesPrepare() {
       int coordinatorCount = router.getClusterMap().servers().size() * loop.getLoopCount();
       return prepareLimit.isReached(coordinatorCount, runningMs)
-          && router.getLeader(shardId) != loop.getServerId();
+          && (router.getLeader(shardId) != loop.getServerId()
+              || shardId % loop.getLoopCount() != loop.getLoopIndex());
     }
 
     private void sendDueSearch() {

@@ -288,7 +288,6 @@ final class Transaction extends TrackedTransaction {
     calls.remove(call);
     call.recordAnswer();
     if (response instanceof CoordinatorMessage.LockResponse lockResponse) {
-      coordinator.admission.recordShardDelay(senderId, lockResponse.queueingDelayMicros());
       call.link.recordDelay(lockResponse.queueingDelayMicros());
       coordinator.detector.onWaitEnded(this, call.waitId, lockResponse.blocksOthers());
     }

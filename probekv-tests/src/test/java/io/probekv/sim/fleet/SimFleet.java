@@ -48,11 +48,16 @@ final class SimFleet {
    * maxSlowdown} times slower.
    */
   SimFleet(long seed, int serverCount, double maxSlowdown, Accounts accounts) {
-    this(seed, serverCount, maxSlowdown, accounts, NodeSettings.DEFAULT);
+    this(seed, serverCount, maxSlowdown, accounts, NodeSettings.DEFAULT, 0);
   }
 
   SimFleet(
-      long seed, int serverCount, double maxSlowdown, Accounts accounts, NodeSettings settings) {
+      long seed,
+      int serverCount,
+      double maxSlowdown,
+      Accounts accounts,
+      NodeSettings settings,
+      int clientCount) {
     this.accounts = accounts;
     SplittableRandom random = new SplittableRandom(seed);
     network = new MachineNetwork(random.split());
@@ -73,7 +78,8 @@ final class SimFleet {
       serversByAddress.put(info.address(), server);
       server.startProcess(true);
     }
-    for (int index = 0; index < Math.max(1, serverCount / SERVERS_PER_CLIENT); index++) {
+    int defaultClientCount = Math.max(1, serverCount / SERVERS_PER_CLIENT);
+    for (int index = 0; index < (clientCount > 0 ? clientCount : defaultClientCount); index++) {
       addClient(
           new FleetClient(
               network.addMachine(CLIENT_ZONE, CLIENT_SLOWDOWN),

@@ -67,6 +67,9 @@ public final class TimelineSimulation implements Runnable {
   @Option(names = "--wallets", description = "The number of wallets, or 0 for 5 per server.")
   int walletCount;
 
+  @Option(names = "--clients", description = "Client machines, or 0 for one per 6 servers.")
+  int clientCount;
+
   @Option(names = "--no-stripes", description = "Stripe no counter.")
   boolean disablesStripes;
 
@@ -85,8 +88,8 @@ public final class TimelineSimulation implements Runnable {
                 10_000,
                 feeAccountCount > 0 ? feeAccountCount : scaleCount(64),
                 walletCount > 0 ? walletCount : scaleCount(2_000)),
-            NodeSettings.DEFAULT.withStripes(
-                disablesStripes ? NO_STRIPES : StripeSettings.DEFAULT));
+            NodeSettings.DEFAULT.withStripes(disablesStripes ? NO_STRIPES : StripeSettings.DEFAULT),
+            clientCount);
     fleet.setCycleRate(scaleCount(100));
     fleet.startHotKeyWaiters(scaleCount(500));
     List<FleetServer> targets = targetIds.stream().map(fleet::getServer).toList();
