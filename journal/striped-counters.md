@@ -62,3 +62,9 @@ and a restripe first reads its stripes without locks, which needs every particip
 
 Seeds 2170, 2173 and 2687 then failed the leak check: the planner asked for ever to stripe keys that were missing or too
 large. It now forgets a counter's usage after three requests without effect.
+
+## The restripe's age
+
+A restripe first had the youngest possible age, to be the victim of any cycle. The scheduler lets older adds pass a younger
+waiter, so on 48 real servers it starved on exactly the hottest keys: the fee accounts were striped only when the load fell.
+The simulated tests had one add at a time, and missed it. It now has an ordinary age.

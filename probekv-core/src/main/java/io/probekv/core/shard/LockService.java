@@ -291,7 +291,7 @@ final class LockService
       transaction.readsUncommitted = acquire.readsUncommitted();
       for (Key key : acquire.keys()) {
         hotKeys.recordRequest(key);
-        if (call.options().age() != StripePlanner.RESTRIPE_AGE) {
+        if (!call.options().label().equals(StripePlanner.RESTRIPE_LABEL)) {
           stripes.getPlanner().recordRead(key);
         }
         if (acquire.readsUncommitted()) {

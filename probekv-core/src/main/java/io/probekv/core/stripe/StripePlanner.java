@@ -20,11 +20,8 @@ import java.util.Map;
  * merge.
  */
 public final class StripePlanner {
-  /**
-   * The age of the transactions that create and merge stripes. They are younger than every
-   * client's, so they are the victim of any cycle.
-   */
-  public static final long RESTRIPE_AGE = Long.MAX_VALUE / 2;
+  /** The label of the transactions that create and merge stripes. Their reads do not count. */
+  public static final String RESTRIPE_LABEL = "probekv-restripe";
 
   /** Bounds the shard's index of striped keys, which every checkpoint and scan includes. */
   private static final int MAX_STRIPED_KEY_COUNT = 1024;

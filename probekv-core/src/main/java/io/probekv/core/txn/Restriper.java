@@ -33,13 +33,13 @@ final class Restriper {
   private static final int MAX_QUEUED_REQUESTS = 1024;
 
   /** Its lock on a home key delays that counter's adds, so it must not wait long. */
-  private static final int LOCK_TIMEOUT_MS = 200;
+  private static final int LOCK_TIMEOUT_MS = 500;
 
-  private static final int TIMEOUT_MS = 1000;
+  private static final int TIMEOUT_MS = 1500;
 
   private static final TxnOptions OPTIONS =
       new TxnOptions(
-          false, StripePlanner.RESTRIPE_AGE, LOCK_TIMEOUT_MS, "restripe", false, false, TIMEOUT_MS);
+          false, 0, LOCK_TIMEOUT_MS, StripePlanner.RESTRIPE_LABEL, false, false, TIMEOUT_MS);
   private static final byte[] ZERO = Decimals.formatLong(0);
 
   private final ClientSession session;

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.sim.Envelope;
+import io.probekv.sim.SimConnection;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** With default settings, the store stripes and merges a counter by itself and fails nothing. */
@@ -47,6 +51,19 @@ final class StripePlanningTest extends StripeFixture {
     simulator.runForMs(5000);
 
     assertThat(requests).isEmpty();
+  }
+
+  @Test
+  void counterThatAlwaysHasAddHoldersIsStriped() {
+    SimConnection connection = cluster.openConnection(1);
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (int i = 0; i < 4000; i++) {
+      replies.add(connection.beginTransaction().commit(createAdd(1)));
+      simulator.runForMs(1);
+    }
+
+    assertThat(countStripes()).isEqualTo(7);
+    assertThat(replies).map(cluster::awaitReply).containsOnly(OK);
   }
 
   private int runLoad(long durationMs, boolean reads) {
