@@ -355,6 +355,8 @@ final class LockService
    * Refuses {@code prepare}, whose add to {@code key} crosses its floor whichever others commit.
    */
   private void declineAdd(ShardTransaction transaction, ShardMessage.Prepare prepare, Key key) {
+    // A decline needs the whole value, so an account at its floor must not be striped.
+    stripes.getPlanner().recordRead(key);
     for (Write write : prepare.writes()) {
       if (write instanceof Write.Add add && add.key().equals(key)) {
         Vote.Refused decline =
