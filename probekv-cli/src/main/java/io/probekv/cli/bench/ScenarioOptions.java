@@ -216,7 +216,7 @@ final class ScenarioOptions {
 
   private CycleScenario.Settings createCycleSettings() {
     OptionChecks.requireRange("--cycle-length value count", cycleLengths.size(), 1, 2);
-    cycleLengths.forEach(length -> OptionChecks.requireRange("--cycle-length", length, 2, 1_000));
+    cycleLengths.forEach(length -> OptionChecks.requireRange("--cycle-length", length, 2, 30_000));
     OptionChecks.requireRange("--cycle-settle-ms", cycleSettleMs, 0, 5_000);
     return new CycleScenario.Settings(
         Collections.min(cycleLengths), Collections.max(cycleLengths), cycleSettleMs);
