@@ -46,6 +46,37 @@ At first any unfinished command counted as a waiter. On cold, overloaded servers
 Reply coalescing, which held a reply up to 20 ms for the rest of its pipeline, would have held locks that long. It
 was removed: a payment is now two commands, not five.
 
+### Order and overload on a shared connection
+
+Three servers with one loop each ran 15,000 payments a second over 24 shared connections. The machine's load average
+was 55 to 90 on 32 cores, so the counts mean more than the latencies, and the runs did not alternate.
+
+| Version | `payments`: `ABORTED`, failed, p50 | `payments-one-shot`: p50 |
+|---|---|---|
+| `TXN.BEGIN` and `TXN.EXEC` start in one FIFO; any unfinished command counts as a waiter | 36,636 to 52,081; 14,408 to 59,983; 12 to 19 s | 631 to 2,617 ms |
+| A queue per key; only lock waiters count; a backlog refuses new lock holders | 330; 0; 338 ms | 19 ms |
+| The same on servers that had just started and could not keep up | 26,658; 39,694; 17 s | |
+
+In the FIFO, a command whose key had pending commits stopped all later ones. And once the queue was full, the commits of
+lock holders stayed unread in the socket. The three changes were measured only together. The last row shows that shared
+connections still degrade badly above capacity.
+
+## Cost
+
+| Per payment, from the same runs | Java client | RESP |
+|---|---|---|
+| Coordinator and shard messages, `payments` | 1.3 | 5.0 |
+| The same, `payments-one-shot` | 1.1 | 2.8 |
+
+In a CPU profile, the adapter's own code and its socket writes were 10% of a server's samples, and the writes 4 of those.
+
+Coordinating at the first key's leader was not built. On three servers, forwarding costs 1.3 messages per command on top of
+the Java client's count: 4.0 instead of 5.0, and 2.5 instead of 2.8. It saves no sequential hop, and adds two to a commit
+on several shards.
+
+`GroupCommitter` stays. In the simulator, 48 connections on six loops with 2 ms round trips commit 1,834 `INCR`s a second
+on one key with it and 230 without; pipelines on eight keys commit 8,117 and 480.
+
 ## Declines
 
 An application that reads a balance from a deposed leader and rolls back has declined on a stale value.

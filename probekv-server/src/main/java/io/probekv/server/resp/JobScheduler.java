@@ -21,7 +21,7 @@ import java.util.Map;
  *   <li>{@code TXN.BEGIN} and {@code TXN.EXEC}, which hold no locks yet, wait for earlier plain
  *       commands, and for earlier {@code TXN.} commands with a conflicting key.
  *   <li>A plain command starts after all earlier commands have finished.
- *   <li>The reply to a lock holder waits a bounded time for the replies of lock waiters.
+ *   <li>A {@link LockHolderMonitor} bounds the delay of a lock holder's reply.
  * </ul>
  */
 final class JobScheduler {
@@ -58,18 +58,11 @@ final class JobScheduler {
   /** Beyond this many bytes of replies that wait for earlier ones, only the first job may read. */
   private static final long MAX_HELD_REPLY_BYTES = 8 << 20;
 
-  private static final long LOCK_HOLDER_WAIT_MS = 200;
-  private static final Reply.Failure BLOCKED_CONNECTION =
-      Reply.Failure.of(
-          ErrorCode.ABORTED,
-          "transactions that share this connection delayed the reply to a lock holder for "
-              + LOCK_HOLDER_WAIT_MS
-              + " ms");
-
   private final Loop loop;
   private final Output output;
   private final JobRunner runner;
   private final ReadWindow readWindow;
+  private final LockHolderMonitor lockHolderMonitor;
 
   /** Every slot whose reply is not yet written, in command order. */
   private final ArrayDeque<ReplySlot> slots = new ArrayDeque<>();
@@ -91,7 +84,6 @@ final class JobScheduler {
   private long runningBytes;
   private long heldReplyBytes;
   private boolean advancing;
-  private boolean checkScheduled;
   private boolean closed;
 
   JobScheduler(RespService service, long connectionId, Output output) {
@@ -99,6 +91,7 @@ final class JobScheduler {
     this.output = output;
     this.runner = new JobRunner(service, connectionId, this::completeJob, this::splitBatch);
     this.readWindow = new ReadWindow(service.replyBudget, this::advance);
+    this.lockHolderMonitor = new LockHolderMonitor(loop, runner, slots);
   }
 
   /** Adds a job, which starts in a later {@link #advance}. */
@@ -155,6 +148,7 @@ final class JobScheduler {
     if (!closed) {
       closed = true;
       slots.stream().filter(slot -> slot.reply == null).forEach(slot -> slot.cancelTask.run());
+      slots.clear();
       runner.closeConnection();
     }
   }
@@ -303,63 +297,9 @@ final class JobScheduler {
       markReady(slot.successor);
     }
     if (!slot.equals(slots.peek()) && slot.isAwaitedByLockHolder()) {
-      scheduleCheck();
+      lockHolderMonitor.scheduleCheck();
     }
     advance();
-  }
-
-  private void scheduleCheck() {
-    if (!checkScheduled) {
-      checkScheduled = true;
-      loop.schedule(LOCK_HOLDER_WAIT_MS / 2, this::checkLockHolders);
-    }
-  }
-
-  /**
-   * Ends the waits that delay a lock holder's reply. Earlier lock waits of open transactions are
-   * aborted, since aborting the holder would only make the next waiter a delayed holder. Other jobs
-   * finish without their client once they have their locks, so behind those the holder is aborted.
-   * A job that is only slow causes no abort, which would add work to an overload.
-   */
-  private void checkLockHolders() {
-    checkScheduled = false;
-    List<ReplySlot> lockWaiters = new ArrayList<>();
-    int abortedCount = 0;
-    boolean isBlocked = false;
-    // No reply may be written while this method still decides whether to replace it.
-    advancing = true;
-    for (ReplySlot slot : closed ? List.<ReplySlot>of() : List.copyOf(slots)) {
-      if (slot.reply == null) {
-        boolean mayWait =
-            slot.lockWaitCheck == null ? isBlocked : slot.lockWaitCheck.getAsBoolean();
-        isBlocked |= mayWait;
-        if (mayWait && slot.isLockingRead() && slot.refusal == null) {
-          lockWaiters.add(slot);
-        }
-      } else if (slot.isAwaitedByLockHolder()) {
-        scheduleCheck();
-        if (!isBlocked || loop.getMonotonicMs() - slot.completedAtMs < LOCK_HOLDER_WAIT_MS) {
-          continue;
-        }
-        if (lockWaiters.isEmpty()) {
-          slot.reply = RespValue.encodeReply(BLOCKED_CONNECTION);
-          runner.abortTransaction(slot, BLOCKED_CONNECTION);
-        }
-        for (; abortedCount < lockWaiters.size(); abortedCount++) {
-          abortLockWaiter(lockWaiters.get(abortedCount));
-        }
-      }
-    }
-    advancing = false;
-    advance();
-  }
-
-  private void abortLockWaiter(ReplySlot slot) {
-    if (slot.token != null) {
-      runner.abortTransaction(slot, BLOCKED_CONNECTION);
-    } else {
-      slot.refusal = BLOCKED_CONNECTION;
-    }
   }
 
   private static boolean isPlain(Job job) {
