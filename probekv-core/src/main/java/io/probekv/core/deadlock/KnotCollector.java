@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * every product of them, and searches them there.
  *
  * <p>The shards agree on that one as in a union-find structure: each points to the highest that it
- * has heard of, and tells a lower one about it. The pointers expire, so a failed shard is
- * forgotten.
+ * has heard of, and tells a lower one about it. The pointers expire, and a collector that does not
+ * reply is ignored for a while.
  */
 final class KnotCollector {
   /** A longer time would base nominations on transactions that have ended. */
@@ -32,6 +32,10 @@ final class KnotCollector {
   private static final long LASTING_MS = DetectorLimits.REFRESH_INTERVAL_MS * 3 / 2;
 
   private static final long SEARCH_INTERVAL_MS = 50;
+  private static final long REPLY_TIMEOUT_MS = 250;
+
+  /** Longer than the shortcuts that name a failed table remain. */
+  private static final long EXCLUSION_MS = 2L * DetectorLimits.SHORTCUT_TTL_MS;
 
   private record Collected(Shortcut shortcut, long firstTimeMs, long lastTimeMs) {}
 
@@ -43,6 +47,9 @@ final class KnotCollector {
   private final Map<Long, Output> outputByEpoch = new LinkedHashMap<>();
   private LockId collector;
   private long collectorUntilMs;
+  private long replyDeadlineMs = Long.MAX_VALUE;
+  private long excludedEpoch;
+  private long excludedUntilMs;
   private @Nullable KnotSearch search;
   private long nextSearchMs;
   private boolean searchesLastingShortcuts;
@@ -59,11 +66,8 @@ final class KnotCollector {
   }
 
   void addShortcut(Shortcut shortcut) {
-    LockId source = shortcut.source();
-    LockId target = shortcut.getTarget();
-    raiseCollector(
-        Shortcuts.BY_TABLE_RANK.compare(source, target) > 0 ? source : target,
-        DetectorLimits.SHORTCUT_TTL_MS);
+    raiseCollector(shortcut.source(), DetectorLimits.SHORTCUT_TTL_MS);
+    raiseCollector(shortcut.getTarget(), DetectorLimits.SHORTCUT_TTL_MS);
     long nowMs = loop.getMonotonicMs();
     shortcuts.merge(
         Shortcuts.getKey(shortcut),
@@ -72,10 +76,18 @@ final class KnotCollector {
   }
 
   void handlePart(DetectorMessage.KnotPart part) {
+    if (part.sender().epoch() == collector.epoch()) {
+      replyDeadlineMs = Long.MAX_VALUE;
+    } else if (part.sender().epoch() == excludedEpoch) {
+      excludedUntilMs = 0;
+    }
+    if (!part.shortcuts().isEmpty()) {
+      notifyTable(part.sender());
+    }
     // Time in transit is not counted, so without halving two shards could renew each other's TTL.
     raiseCollector(part.collector(), part.collectorTtlMs() / 2);
     part.shortcuts().forEach(this::addShortcut);
-    if (part.collector().epoch() != collector.epoch()) {
+    if (Shortcuts.BY_TABLE_RANK.compare(part.collector(), collector) < 0) {
       notifyTable(part.collector());
     }
   }
@@ -86,11 +98,13 @@ final class KnotCollector {
     if (collector.epoch() != tableId.epoch() && !shortcuts.isEmpty()) {
       shortcuts.values().forEach(next -> getOutput(collector).shortcuts().add(next.shortcut()));
       shortcuts.clear();
+      replyDeadlineMs = Math.min(replyDeadlineMs, nowMs + REPLY_TIMEOUT_MS);
     }
     for (Output output : outputByEpoch.values()) {
       loop.send(
           output.receiver().serverId(),
           new DetectorMessage.KnotPart(
+              tableId,
               output.receiver(),
               collector,
               (int) (collectorUntilMs - nowMs),
@@ -127,7 +141,13 @@ final class KnotCollector {
 
   private void expireCollector() {
     long nowMs = loop.getMonotonicMs();
-    if (collectorUntilMs <= nowMs || collector.epoch() == tableId.epoch()) {
+    if (nowMs >= replyDeadlineMs) {
+      excludedEpoch = collector.epoch();
+      excludedUntilMs = nowMs + EXCLUSION_MS;
+    }
+    if (nowMs >= Math.min(replyDeadlineMs, collectorUntilMs)
+        || collector.epoch() == tableId.epoch()) {
+      replyDeadlineMs = Long.MAX_VALUE;
       collector = tableId;
       collectorUntilMs = nowMs + DetectorLimits.SHORTCUT_TTL_MS;
     }
@@ -136,10 +156,14 @@ final class KnotCollector {
   private void raiseCollector(LockId candidate, int ttlMs) {
     long nowMs = loop.getMonotonicMs();
     expireCollector();
+    if (candidate.epoch() == excludedEpoch && nowMs < excludedUntilMs) {
+      return;
+    }
     int order = Shortcuts.BY_TABLE_RANK.compare(candidate, collector);
     if (order > 0 && ttlMs > 0) {
       notifyTable(collector);
       collector = candidate;
+      replyDeadlineMs = Long.MAX_VALUE;
       collectorUntilMs = nowMs + ttlMs;
     } else if (order == 0) {
       collectorUntilMs = Math.max(collectorUntilMs, nowMs + ttlMs);

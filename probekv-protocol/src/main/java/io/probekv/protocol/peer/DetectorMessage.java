@@ -83,14 +83,16 @@ public sealed interface DetectorMessage extends PeerMessage {
   /**
    * A part of a knot: locks that have too many shortcuts to join each pair.
    *
+   * @param sender any lock of the sending table
    * @param receiver any lock of the receiving table
    * @param collector any lock of the highest-ranked table that the sender knows in the knot
    * @param collectorTtlMs how long that knowledge remains valid
    * @param locks the receiver's locks at which shortcuts of the knot end
-   * @param shortcuts shortcuts for the collector
+   * @param shortcuts shortcuts for the collector, which replies with an empty part
    */
   @Tag(127)
   record KnotPart(
+      Shortcut.LockId sender,
       Shortcut.LockId receiver,
       Shortcut.LockId collector,
       int collectorTtlMs,
