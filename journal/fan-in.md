@@ -47,3 +47,9 @@ load. Single runs of 20 to 30 s, with the JIT compiler still active.
   and detector notices from 400 peers arrived unbatched. All but Raft and placement messages are relayed now.
 
 [Fleet runs](fleet-runs.md) has the results on 400 servers.
+
+## Removed
+
+Striped counters remove the hot server, so the relays, their leases and their six thresholds are deleted. Only forwarding
+through a third server remains, for a broken link. A counter that cannot be striped, such as one with floors, has lost the
+relays' gain; its counter windows still bound its load. [Packets](packets.md) has what replaces the batching.

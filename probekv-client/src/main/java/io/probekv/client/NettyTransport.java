@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -22,16 +23,22 @@ import io.probekv.protocol.wire.WireWriter;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import javax.net.ssl.SSLParameters;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Transport} over TCP, with optional TLS. */
 final class NettyTransport extends SimpleChannelInboundHandler<WireReader> implements Transport {
+  private static final long ACKNOWLEDGEMENT_DELAY_MICROS = 40_000;
+  private static final ChannelOption<Boolean> QUICK_ACKNOWLEDGEMENTS =
+      NioChannelOption.of(ExtendedSocketOptions.TCP_QUICKACK);
+
   private final NettyRuntime runtime;
   private final InetSocketAddress address;
   private final Handshake handshake;
   private final Listener listener;
   private @Nullable Channel channel;
   private @Nullable FrameWriter writer;
+  private long lastFlushMicros;
   private boolean closed;
   private boolean flushScheduled;
   private boolean hasReceivedReply;
@@ -88,9 +95,22 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
       runtime.execute(
           () -> {
             flushScheduled = false;
+            delayAcknowledgements();
             frames.flush();
           });
     }
+  }
+
+  /**
+   * Linux acknowledges a reply in a packet of its own once an earlier acknowledgement has waited in
+   * vain for a request to carry it. That is after every transaction on a seldom used connection.
+   */
+  private void delayAcknowledgements() {
+    long nowMicros = runtime.getMonotonicMicros();
+    if (channel != null && nowMicros - lastFlushMicros >= ACKNOWLEDGEMENT_DELAY_MICROS) {
+      channel.config().setOption(QUICK_ACKNOWLEDGEMENTS, false);
+    }
+    lastFlushMicros = nowMicros;
   }
 
   /** Appends a whole request or nothing, so that a bad one cannot corrupt its batch. */

@@ -10,12 +10,17 @@ import io.probekv.protocol.Write;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BrokenLinkTest {
-  @Test
-  void transactionsOverAllShardsCommitWhileTwoLeadersCannotReachEachOther() throws Exception {
-    try (LocalCluster cluster = LocalCluster.startTemporary(ClusterSettings.createSmall(3, 3));
+  /** The two loops of each of five servers share their connections. Those of three do not. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void transactionsOverAllShardsCommitWhileTwoLeadersCannotReachEachOther(int serverCount)
+      throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.startTemporary(ClusterSettings.createSmall(serverCount, serverCount));
         ProbeKvClient client = ProbeKvClient.connect(cluster.getConnectString())) {
       cluster.blockPeers(1, List.of(2));
       cluster.blockPeers(2, List.of(1));

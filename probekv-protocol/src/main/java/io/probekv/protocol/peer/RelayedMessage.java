@@ -5,8 +5,7 @@ import io.probekv.protocol.wire.Tag;
 /**
  * A message from {@code sourceId} to {@code targetId} on its way through a third server.
  *
- * @param payload an encoded {@link PeerMessage}; if empty, it asks the target to send to the source
- *     through the same server
+ * @param payload an encoded {@link PeerMessage}
  */
 @Tag(200)
 public record RelayedMessage(int sourceId, int targetId, byte[] payload) implements PeerMessage {

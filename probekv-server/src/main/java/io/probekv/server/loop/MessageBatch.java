@@ -13,6 +13,7 @@ final class MessageBatch {
   /** The cost of the messages, in a batch for another loop. */
   long sizeBytes;
 
+  /** A negative {@code senderId} is the negated id of the server to send {@code message} to. */
   void addMessage(int senderId, PeerMessage message) {
     items.add(message);
     senderIds.add(senderId);
@@ -28,14 +29,16 @@ final class MessageBatch {
   }
 
   /** Delivers the current items and removes them. Items added meanwhile stay for the next call. */
-  void deliverTo(ServerLoop.MessageHandler handler) {
+  void deliverTo(ServerLoop.MessageHandler receiver, ServerLoop.MessageHandler network) {
     int itemCount = items.size();
     for (int i = 0; i < itemCount; i++) {
       int senderId = senderIds.getInt(i);
       if (senderId == 0) {
         ((Runnable) items.get(i)).run();
+      } else if (senderId < 0) {
+        network.handleMessage(-senderId, (PeerMessage) items.get(i));
       } else {
-        handler.handleMessage(senderId, (PeerMessage) items.get(i));
+        receiver.handleMessage(senderId, (PeerMessage) items.get(i));
       }
     }
     items.subList(0, itemCount).clear();

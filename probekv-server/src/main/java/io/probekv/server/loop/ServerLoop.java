@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -188,6 +189,11 @@ public final class ServerLoop implements Loop, Executor {
             recentTurns.getShortestMicros(), networkDelay.getDelayMicros(getMonotonicMicros()));
   }
 
+  /** Returns how long a connection should wait between packets. */
+  public long getPacketGapMicros() {
+    return networkDelay.getPacketGapMicros(getMonotonicMicros());
+  }
+
   @Override
   public void recordNetworkDelay(long delayMicros) {
     networkDelay.recordSample(delayMicros, getMonotonicMicros());
@@ -229,11 +235,11 @@ public final class ServerLoop implements Loop, Executor {
 
   @Override
   public void schedule(long delayMs, Runnable task) {
-    scheduleNanos(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
+    var unused = scheduleNanos(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
   }
 
-  public void scheduleNanos(long delayNanos, Runnable task) {
-    var unused = eventLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+  public Future<?> scheduleNanos(long delayNanos, Runnable task) {
+    return eventLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
   }
 
   @Override
@@ -276,6 +282,11 @@ public final class ServerLoop implements Loop, Executor {
   /** Passes a message from the network to the loop that it belongs to. */
   public void deliverMessage(int senderId, PeerMessage message) {
     enqueueMessage(getTargetLoopIndex(message), senderId, message);
+  }
+
+  /** Passes {@code message} to the loop that has the connection to {@code targetId}. */
+  public void sendFromLoop(int targetIndex, int targetId, PeerMessage message) {
+    enqueueMessage(targetIndex, -targetId, message);
   }
 
   private int getTargetLoopIndex(PeerMessage message) {
@@ -324,13 +335,13 @@ public final class ServerLoop implements Loop, Executor {
         batch = receivedBatches.poll()) {
       queuedBytes.addAndGet(-batch.sizeBytes);
       memory.releaseBytes(batch.sizeBytes);
-      batch.deliverTo(receiver);
+      batch.deliverTo(receiver, network);
     }
     MessageBatch localMessages = batches[loopIndex];
     for (int round = 1; round <= MAX_ROUNDS_PER_TURN; round++) {
       // Local messages go first, so that their effects share the turn's one log entry.
       if (!localMessages.isEmpty() && round < MAX_ROUNDS_PER_TURN) {
-        localMessages.deliverTo(receiver);
+        localMessages.deliverTo(receiver, network);
       } else if (!turnEndTasks.isEmpty()) {
         runQueuedTasks(turnEndTasks);
       } else {

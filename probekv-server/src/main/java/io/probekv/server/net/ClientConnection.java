@@ -49,10 +49,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final Role role;
   private final long expectedClusterId;
   private final FrameWriter writer;
+  private final FlushScheduler flusher;
   private final ArrayDeque<WireReader> frames = new ArrayDeque<>();
-  private final Runnable flushTask = this::flushTurn;
+  private final Runnable turnEndTask = this::finishTurn;
   private @Nullable ClientSession session;
-  private boolean isFlushScheduled;
+  private boolean isTurnEndScheduled;
   private boolean isStallCheckScheduled;
   private int turnRequestCount;
   private boolean isOverloaded;
@@ -65,6 +66,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.role = role;
     this.expectedClusterId = expectedClusterId;
     writer = new FrameWriter(channel);
+    flusher = new FlushScheduler(context.getLoop(), this::flushReplies);
   }
 
   static void writeReply(FrameWriter writer, long requestId, Reply reply) {
@@ -82,7 +84,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         .setListener(
             byteCount -> {
               incompleteFrameBytes += byteCount;
-              scheduleFlush();
+              scheduleTurnEnd();
             });
   }
 
@@ -95,7 +97,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext unused) {
-    scheduleFlush();
+    scheduleTurnEnd();
   }
 
   @Override
@@ -118,7 +120,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private void processFrames() {
     context.beginTurn();
-    scheduleFlush();
+    scheduleTurnEnd();
     while (!frames.isEmpty()
         && !isPaused
         && channel.isActive()
@@ -213,26 +215,30 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     isOverloaded = reply instanceof Reply.Failure failure && failure.code() == ErrorCode.OVERLOADED;
     if (channel.isActive()) {
       writeReply(writer, requestId, reply);
-      scheduleFlush();
+      flusher.flushAfterGap();
       if (!channel.isWritable()) {
         recordBufferUsage();
       }
     }
   }
 
-  private void scheduleFlush() {
-    if (!isFlushScheduled) {
-      isFlushScheduled = true;
-      context.runAtFlush(flushTask);
+  private void scheduleTurnEnd() {
+    if (!isTurnEndScheduled) {
+      isTurnEndScheduled = true;
+      context.runAtFlush(turnEndTask);
     }
   }
 
-  private void flushTurn() {
-    isFlushScheduled = false;
-    turnRequestCount = 0;
+  private void flushReplies() {
     writer.flush();
     recordBufferUsage();
     scheduleStallCheck();
+  }
+
+  private void finishTurn() {
+    isTurnEndScheduled = false;
+    turnRequestCount = 0;
+    recordBufferUsage();
     if (!frames.isEmpty() && !isPaused && channel.isWritable()) {
       context.getLoop().runAtTurnEnd(this::processFrames);
     }

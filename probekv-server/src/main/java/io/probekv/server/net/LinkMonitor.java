@@ -3,6 +3,7 @@ package io.probekv.server.net;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.RelayedMessage;
 import io.probekv.protocol.peer.ShardMessage;
 
 /**
@@ -13,9 +14,9 @@ final class LinkMonitor {
   private static final long REPLY_TIMEOUT_MS = 200;
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
-  private long firstPingMs = NOT_WAITING;
+  private volatile long firstPingMs = NOT_WAITING;
   private long nextPingMs;
-  private long lastInputMs;
+  private volatile long lastInputMs;
 
   /** Returns whether a ping must accompany {@code message}, and if so records it as sent. */
   boolean tryStartPing(PeerMessage message, long nowMs) {
@@ -32,7 +33,9 @@ final class LinkMonitor {
   }
 
   void recordInput(long nowMs) {
-    lastInputMs = nowMs;
+    if (nowMs != lastInputMs) {
+      lastInputMs = nowMs;
+    }
   }
 
   long getLastInputMs() {
@@ -49,6 +52,7 @@ final class LinkMonitor {
 
   private static boolean indicatesDelay(PeerMessage message) {
     return message instanceof DetectorMessage
+        || message instanceof RelayedMessage
         || message instanceof ShardMessage.FindLeader
         || message instanceof CoordinatorMessage.ShardLocation
         || message instanceof CoordinatorMessage.CheckOwners

@@ -17,4 +17,22 @@ public record NetworkSettings(
     long zoneDelayNanos,
     BlockedPeers blockedPeers,
     Authenticator authenticator,
-    @Nullable SslContext dialSslContext) {}
+    @Nullable SslContext dialSslContext,
+    PeerDirectory directory) {
+  public NetworkSettings(
+      String zone,
+      String address,
+      long zoneDelayNanos,
+      BlockedPeers blockedPeers,
+      Authenticator authenticator,
+      @Nullable SslContext dialSslContext) {
+    this(
+        zone,
+        address,
+        zoneDelayNanos,
+        blockedPeers,
+        authenticator,
+        dialSslContext,
+        new PeerDirectory());
+  }
+}

@@ -11,8 +11,10 @@ import io.probekv.client.transport.FrameWriter;
 import io.probekv.core.flow.DropPolicy;
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.LinkPing;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
@@ -38,6 +40,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
    */
   private static final int UNACKNOWLEDGED_TIMEOUT_MS = 3000;
 
+  /** Outcome collection waits this long for another packet. Two such waits fit in its timeout. */
+  private static final long BACKGROUND_DELAY_MICROS = 400_000;
+
   private static final int KEEPALIVE_IDLE_SECONDS = 120;
 
   private final ServerLoop loop;
@@ -47,12 +52,12 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final long delayNanos;
   private final FrameWriter writer;
   private final Counter droppedMessages;
-  private final Runnable flushTask = this::flushTurn;
-  private List<PeerMessage> turnMessages = new ArrayList<>();
+  private final FlushScheduler flusher;
+  private List<PeerMessage> pendingMessages = new ArrayList<>();
   private final BulkBacklog backlog = new BulkBacklog();
   private final MemoryCharge charge;
   private boolean hasReadFrame;
-  private @Nullable String versionMismatch;
+  private volatile @Nullable String versionMismatch;
 
   PeerConnection(
       ServerLoop loop,
@@ -66,6 +71,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     this.peerId = peerId;
     this.delayNanos = delayNanos;
     writer = new FrameWriter(channel);
+    flusher = new FlushScheduler(loop, this::flushMessages);
     charge = new MemoryCharge(loop.getMemory());
     droppedMessages = loop.getMeters().counter("probekv.messages.dropped");
     channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
@@ -94,20 +100,25 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   void sendMessage(PeerMessage message) {
-    if (turnMessages.isEmpty()) {
-      loop.runAtFlush(flushTask);
+    pendingMessages.add(message);
+    if (message instanceof ShardMessage.QueryUnresolved
+        || message instanceof ShardMessage.UnresolvedReport) {
+      flusher.flushWithin(BACKGROUND_DELAY_MICROS);
+    } else if (message instanceof DetectorMessage || message instanceof LinkPing) {
+      flusher.flushAtTurnEnd();
+    } else {
+      flusher.flushAfterGap();
     }
-    turnMessages.add(message);
   }
 
-  private void flushTurn() {
+  private void flushMessages() {
     if (delayNanos == 0) {
-      writeMessages(turnMessages);
-      turnMessages.clear();
+      writeMessages(pendingMessages);
+      pendingMessages.clear();
     } else {
-      List<PeerMessage> delayed = turnMessages;
-      turnMessages = new ArrayList<>();
-      loop.scheduleNanos(delayNanos, () -> writeMessages(delayed));
+      List<PeerMessage> delayed = pendingMessages;
+      pendingMessages = new ArrayList<>();
+      var unused = loop.scheduleNanos(delayNanos, () -> writeMessages(delayed));
     }
   }
 

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * One loop's path to one peer. It sends on the newest connection, whichever side opened it: TCP
  * acknowledgements then travel with replies, and a restarted peer replaces its dead connection at
  * once.
+ *
+ * <p>Other loops may call {@link #isOpen}, {@link #isSilent}, {@link #hasDialFailed} and {@link
+ * #findVersionMismatch}.
  */
 final class PeerLink {
   private static final long REDIAL_DELAY_MS = 100;
@@ -32,20 +35,20 @@ final class PeerLink {
   private final Supplier<ClusterMap> clusterMap;
   private final List<PeerMessage> waitingMessages = new ArrayList<>();
   private final List<PeerConnection> openConnections = new ArrayList<>();
-  private @Nullable PeerConnection connection;
+  private volatile @Nullable PeerConnection connection;
   private final LinkMonitor monitor = new LinkMonitor();
   private final MemoryCharge waitingCharge;
   private int connectionDialerId;
   private long connectedAtMs;
   private boolean isDialing;
-  private boolean hasDialFailed;
+  private volatile boolean hasDialFailed;
   private long nextDialMs;
 
   /**
    * The mismatch of the connection that the current one replaced, until the current one delivers a
    * message.
    */
-  private @Nullable String previousVersionMismatch;
+  private volatile @Nullable String previousVersionMismatch;
 
   PeerLink(
       ServerLoop loop,
@@ -104,7 +107,9 @@ final class PeerLink {
 
   private void receiveMessage(int senderId, PeerMessage message) {
     monitor.recordInput(loop.getMonotonicMs());
-    previousVersionMismatch = null;
+    if (previousVersionMismatch != null) {
+      previousVersionMismatch = null;
+    }
     if (message instanceof LinkPing) {
       monitor.recordReply();
     } else {
@@ -112,14 +117,12 @@ final class PeerLink {
     }
   }
 
-  /**
-   * Like {@link #checkUnreachable}, but also starts the first attempt after a connection has ended.
-   */
-  boolean checkDisconnected() {
-    if (!isOpen()) {
-      startDialing();
-    }
+  boolean hasDialFailed() {
     return hasDialFailed;
+  }
+
+  boolean isSilent(long nowMs) {
+    return monitor.isSilent(nowMs);
   }
 
   boolean isOpen() {
@@ -138,7 +141,7 @@ final class PeerLink {
     return mismatch != null ? mismatch : previousVersionMismatch;
   }
 
-  private void startDialing() {
+  void startDialing() {
     if (!isDialing) {
       isDialing = true;
       loop.schedule(Math.max(0, nextDialMs - loop.getMonotonicMs()), this::dialPeer);

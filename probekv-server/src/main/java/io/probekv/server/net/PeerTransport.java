@@ -1,10 +1,13 @@
 package io.probekv.server.net;
 
+import io.micrometer.core.instrument.Counter;
 import io.netty.channel.Channel;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.PlacementMessage;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.RelayedMessage;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.server.loop.ServerLoop;
@@ -13,43 +16,61 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One loop's links to the other servers, created on demand. */
+/**
+ * One loop's links to the other servers, created on demand.
+ *
+ * <p>With many peers, all loops of two servers share one connection, so that their messages and TCP
+ * acknowledgements share packets. With few, each loop has its own, so that all loops share the
+ * work.
+ */
 public final class PeerTransport {
   private static final long ACKNOWLEDGEMENT_MODE_PERIOD_MS = 50;
+  private static final int MIN_PEERS_PER_LOOP_TO_SHARE = 2;
 
   private final ServerLoop loop;
   private final NetworkSettings settings;
+  private final PeerDirectory directory;
   private final Supplier<ClusterMap> clusterMap;
   private final MessageCounters counters;
-  private final RelayRouter relays;
+  private final Counter relayedMessages;
   private final Int2ObjectOpenHashMap<PeerLink> linksByServerId = new Int2ObjectOpenHashMap<>();
 
   public PeerTransport(ServerLoop loop, NetworkSettings settings, Supplier<ClusterMap> clusterMap) {
     this.loop = loop;
     this.settings = settings;
+    this.directory = settings.directory();
     this.clusterMap = clusterMap;
     this.counters = new MessageCounters(loop);
-    relays = new RelayRouter(loop, this::findZone, this::sendOnLink, loop::deliverMessage);
+    relayedMessages = loop.getMeters().counter("probekv.messages.relayed");
     loop.schedule(ACKNOWLEDGEMENT_MODE_PERIOD_MS, this::delayAcknowledgements);
   }
 
-  /** Sends {@code message} at the end of the turn, or drops it if the peer is unreachable. */
+  /** Sends {@code message} soon, or drops it if the peer is unreachable. */
   public void sendMessage(int serverId, PeerMessage message) {
-    if (serverId > 0) {
-      counters.countMessage(message);
-      relays.sendMessage(serverId, message);
+    if (serverId <= 0) {
+      return;
+    }
+    int linkLoopIndex = getLinkLoopIndex(serverId);
+    if (linkLoopIndex != loop.getLoopIndex()) {
+      loop.sendFromLoop(linkLoopIndex, serverId, message);
+    } else {
+      sendOnLink(serverId, message);
     }
   }
 
   /** Returns whether a link that was used before has failed to connect again. */
   public boolean checkUnreachable(int serverId) {
-    PeerLink link = linksByServerId.get(serverId);
-    return link != null && link.checkDisconnected();
+    int linkLoopIndex = getLinkLoopIndex(serverId);
+    PeerLink link = findLink(serverId);
+    if (link != null && !link.isOpen()) {
+      loop.runOnLoop(linkLoopIndex, link::startDialing);
+    }
+    return link != null && link.hasDialFailed();
   }
 
   /** Describes the refusal of this protocol version by {@code serverId}, or returns null. */
   public @Nullable String findVersionMismatch(int serverId) {
-    PeerLink link = linksByServerId.get(serverId);
+    PeerLink link = findLink(serverId);
     return link == null ? null : link.findVersionMismatch();
   }
 
@@ -62,16 +83,34 @@ public final class PeerTransport {
     getLink(handshake.serverId()).attachChannel(channel, handshake.zone(), handshake.serverId());
   }
 
+  private int getLinkLoopIndex(int serverId) {
+    int loopCount = loop.getLoopCount();
+    return clusterMap.get().servers().size() > MIN_PEERS_PER_LOOP_TO_SHARE * loopCount
+        ? (loop.getServerId() + serverId) % loopCount
+        : loop.getLoopIndex();
+  }
+
+  /** Returns the link that this loop's messages take, which may belong to another loop. */
+  private @Nullable PeerLink findLink(int serverId) {
+    return directory.findLink(getLinkLoopIndex(serverId), serverId);
+  }
+
   private void sendOnLink(int serverId, PeerMessage message) {
+    counters.countMessage(message);
     PeerLink link = getLink(serverId);
     boolean isBroken = settings.blockedPeers().isBlocked(serverId) || link.checkUnreachable();
-    boolean needsThirdServer =
-        RelayRouter.isRelayable(message)
-            && !(message instanceof RelayedMessage)
-            && (isBroken || link.checkSilent(message));
+    boolean isSilent = !isBroken && link.checkSilent(message);
+    boolean needsThirdServer = (isBroken || isSilent) && isRelayable(message);
     if (!(needsThirdServer && trySendThroughThirdServer(serverId, message)) && !isBroken) {
       link.sendMessage(message);
     }
+  }
+
+  /** Elections and placement never depend on a third server, and no message takes two. */
+  private static boolean isRelayable(PeerMessage message) {
+    return !(message instanceof RaftMessage
+        || message instanceof PlacementMessage
+        || message instanceof RelayedMessage);
   }
 
   /**
@@ -83,21 +122,28 @@ public final class PeerTransport {
     int offset = loop.getRandom().nextInt(servers.size());
     for (int i = 0; i < servers.size(); i++) {
       int serverId = servers.get((offset + i) % servers.size()).id();
-      PeerLink link = linksByServerId.get(serverId);
+      PeerLink link = serverId == targetId ? null : findLink(serverId);
       if (link != null
           && link.isOpen()
           && !settings.blockedPeers().isBlocked(serverId)
-          && !link.checkSilent(message)) {
-        link.sendMessage(relays.wrapMessage(targetId, message));
+          && !link.isSilent(loop.getMonotonicMs())) {
+        byte[] payload = PeerConnection.CODEC.encode(message);
+        sendMessage(serverId, new RelayedMessage(loop.getServerId(), targetId, payload));
         return true;
       }
     }
     return false;
   }
 
-  private String findZone(int serverId) {
-    ServerInfo server = clusterMap.get().findServer(serverId);
-    return server == null ? "" : server.zone();
+  private void receiveMessage(int peerId, PeerMessage message) {
+    if (!(message instanceof RelayedMessage relayed)) {
+      loop.deliverMessage(peerId, message);
+    } else if (relayed.targetId() == loop.getServerId()) {
+      loop.deliverMessage(relayed.sourceId(), PeerConnection.CODEC.decode(relayed.payload()));
+    } else {
+      relayedMessages.increment();
+      sendMessage(relayed.targetId(), relayed);
+    }
   }
 
   private void delayAcknowledgements() {
@@ -110,7 +156,8 @@ public final class PeerTransport {
   private PeerLink getLink(int serverId) {
     PeerLink link = linksByServerId.get(serverId);
     if (link == null) {
-      link = new PeerLink(loop, settings, serverId, clusterMap, relays::receiveMessage);
+      link = new PeerLink(loop, settings, serverId, clusterMap, this::receiveMessage);
+      directory.addLink(loop.getLoopIndex(), serverId, link);
       linksByServerId.put(serverId, link);
     }
     return link;

@@ -77,6 +77,39 @@ final class PeerConnectionTest {
     assertThat(CompletableFuture.supplyAsync(loop.getMemory()::getUsedBytes, loop).join()).isZero();
   }
 
+  @Test
+  void messagesOfLaterTurnsShareAFrameWhileTheNetworkQueues() throws IOException {
+    loop.execute(() -> link.sendMessage(RELEASE));
+    try (Socket socket = listener.accept()) {
+      DataInputStream input = skipHandshake(socket);
+      assertThat(readFrame(input)).containsExactly(RELEASE);
+      int messageCount = 200;
+      loop.execute(() -> sendInSeparateTurns(messageCount));
+      int frameCount = 0;
+      for (int receivedCount = 0; receivedCount < messageCount; frameCount++) {
+        receivedCount += readFrame(input).size();
+      }
+      assertThat(frameCount).isLessThan(messageCount / 2);
+    }
+  }
+
+  @Test
+  void outcomeCollectionIsSentEvenIfNoOtherPacketCarriesIt() throws IOException {
+    PeerMessage query = new ShardMessage.QueryUnresolved(1, 2, 3);
+    loop.execute(() -> link.sendMessage(query));
+    assertThat(readMessages(1)).containsExactly(query);
+  }
+
+  private void sendInSeparateTurns(int messageCount) {
+    for (int i = 0; i < 500; i++) {
+      loop.recordNetworkDelay(20_000);
+    }
+    link.sendMessage(RELEASE);
+    if (messageCount > 1) {
+      loop.runAtFlush(() -> loop.runAtTurnEnd(() -> sendInSeparateTurns(messageCount - 1)));
+    }
+  }
+
   private static PeerMessage createAppend(int groupId, long sequence, int payloadBytes) {
     return new RaftMessage.Append(
         groupId,
@@ -93,15 +126,25 @@ final class PeerConnectionTest {
   private List<PeerMessage> readMessages(int messageCount) throws IOException {
     List<PeerMessage> messages = new ArrayList<>();
     try (Socket socket = listener.accept()) {
-      DataInputStream input = new DataInputStream(socket.getInputStream());
-      // The first frame is the handshake.
-      input.skipNBytes(input.readInt());
+      DataInputStream input = skipHandshake(socket);
       while (messages.size() < messageCount) {
-        WireReader frame = new WireReader(input.readNBytes(input.readInt()));
-        while (frame.hasRemaining()) {
-          messages.add(PeerConnection.CODEC.read(frame));
-        }
+        messages.addAll(readFrame(input));
       }
+    }
+    return messages;
+  }
+
+  private static DataInputStream skipHandshake(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    input.skipNBytes(input.readInt());
+    return input;
+  }
+
+  private static List<PeerMessage> readFrame(DataInputStream input) throws IOException {
+    List<PeerMessage> messages = new ArrayList<>();
+    for (WireReader frame = new WireReader(input.readNBytes(input.readInt()));
+        frame.hasRemaining(); ) {
+      messages.add(PeerConnection.CODEC.read(frame));
     }
     return messages;
   }

@@ -6,7 +6,6 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.RaftMessage;
-import io.probekv.server.net.RelayRouter;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.SimServer;
@@ -15,10 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
 
-/**
- * A one-loop {@link SimServer} on its own {@link Machine}, with the production relays between it
- * and its peers.
- */
+/** A one-loop {@link SimServer} on its own {@link Machine}. */
 final class FleetServer {
   private static final LogSettings LOG_SETTINGS = new LogSettings(256 << 10, 16 << 20, 1_000_000);
 
@@ -29,7 +25,6 @@ final class FleetServer {
   final SimServer server;
   private final IntFunction<FleetServer> peerLookup;
   private final Map<Class<?>, long[]> sentCountsByType = new HashMap<>();
-  private RelayRouter relays;
 
   FleetServer(
       Machine machine,
@@ -54,7 +49,7 @@ final class FleetServer {
           if (!isLocal && envelope.to() > 0) {
             sentCountsByType
                 .computeIfAbsent(envelope.message().getClass(), type -> new long[1])[0]++;
-            relays.sendMessage(envelope.to(), envelope.message());
+            sendToPeer(envelope.to(), envelope.message());
           }
           return isLocal;
         });
@@ -63,12 +58,6 @@ final class FleetServer {
   void startProcess(boolean isBootstrapping) {
     server.startProcess(isBootstrapping);
     getLoop().setCpuModel(machine);
-    relays =
-        new RelayRouter(
-            getLoop(),
-            serverId -> peerLookup.apply(serverId).machine.zone,
-            this::sendToPeer,
-            server.getNode(0)::handleMessage);
   }
 
   int countLeaderships() {
@@ -100,6 +89,6 @@ final class FleetServer {
           .entries()
           .forEach(entry -> machine.addWork(entry.payload().length * MICROS_PER_ENTRY_BYTE));
     }
-    relays.receiveMessage(senderId, message);
+    server.getNode(0).handleMessage(senderId, message);
   }
 }

@@ -1,0 +1,72 @@
+package io.probekv.server.net;
+
+import io.probekv.server.loop.ServerLoop;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when one connection writes its next packet.
+ *
+ * <p>While packets queue, each further one delays all others. A connection therefore keeps a gap
+ * between its packets, in proportion to that queue, and what is due within the gap shares one. An
+ * idle network has no gap, and neither has the first packet of an idle connection. See
+ * journal/packets.md.
+ */
+final class FlushScheduler {
+  /** Setting and serving a timer costs about as much as waiting this long saves. */
+  private static final long MIN_DELAY_MICROS = 200;
+
+  private static final long NOT_DUE = Long.MAX_VALUE;
+
+  private final ServerLoop loop;
+  private final Runnable flush;
+  private final Runnable flushTask = this::runFlush;
+  private final Runnable timerTask = this::flushAtTurnEnd;
+  private @Nullable Future<?> timer;
+  private long dueMicros = NOT_DUE;
+  private long lastFlushMicros;
+
+  FlushScheduler(ServerLoop loop, Runnable flush) {
+    this.loop = loop;
+    this.flush = flush;
+  }
+
+  void flushAtTurnEnd() {
+    if (dueMicros != 0) {
+      dueMicros = 0;
+      cancelTimer();
+      loop.runAtFlush(flushTask);
+    }
+  }
+
+  /** Flushes once the gap after the previous packet has passed. */
+  void flushAfterGap() {
+    if (dueMicros != 0) {
+      flushWithin(lastFlushMicros + loop.getPacketGapMicros() - loop.getMonotonicMicros());
+    }
+  }
+
+  /** Flushes with the next packet, or else after {@code delayMicros}. */
+  void flushWithin(long delayMicros) {
+    if (delayMicros < MIN_DELAY_MICROS) {
+      flushAtTurnEnd();
+    } else if (loop.getMonotonicMicros() + delayMicros + MIN_DELAY_MICROS < dueMicros) {
+      dueMicros = loop.getMonotonicMicros() + delayMicros;
+      cancelTimer();
+      timer = loop.scheduleNanos(delayMicros * 1000, timerTask);
+    }
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+      timer = null;
+    }
+  }
+
+  private void runFlush() {
+    dueMicros = NOT_DUE;
+    lastFlushMicros = loop.getMonotonicMicros();
+    flush.run();
+  }
+}
