@@ -61,3 +61,10 @@ On three simulated servers at 2,000/s, the chosen gap cut 10.9 packets to 4.6 an
 
 A shared connection costs each message one more hand-off between threads, and puts a peer's traffic on one loop. Small clusters
 therefore keep a connection per loop. No variant has run on separate machines.
+
+## CPU of the network path
+
+A flight recording of one of three servers at 4,000 payments a second has no dominant entry. Socket calls take 13% of the loop's
+samples, and no method of the codec more than about 1%. `strace` shows no failed or repeated call: 1.5 reads and 1.2 polls for each
+write. Copying frames out of the socket's buffer is about 5% of the allocation. Fewer packets are what lowers this cost, so nothing
+else was changed.

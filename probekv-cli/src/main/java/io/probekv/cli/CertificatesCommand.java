@@ -82,7 +82,9 @@ final class CertificatesCommand {
     CredentialDirectory credentials = CredentialDirectory.open(directory);
     credentials.issueServerCredential(hosts);
     System.out.println(
-        "Copy " + credentials.getServerDirectory() + " to the servers and restart them in turn.");
+        "Copy "
+            + credentials.getServerDirectory()
+            + " to the servers, which reload it within 2 s.");
   }
 
   private static void issueUser(CredentialDirectory credentials, String name, Role role)

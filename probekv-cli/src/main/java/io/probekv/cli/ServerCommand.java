@@ -9,6 +9,7 @@ import io.probekv.core.txn.TxnSettings;
 import io.probekv.server.Server;
 import io.probekv.server.ServerSettings;
 import io.probekv.server.loop.FatalErrors;
+import io.probekv.server.net.Listener;
 import io.probekv.server.storage.StorageSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -245,7 +246,7 @@ final class ServerCommand implements Callable<Integer> {
     if (address.getAddress().isAnyLocalAddress() && advertise == null) {
       throw new IllegalArgumentException("--listen " + listen + " needs --advertise HOST:PORT");
     }
-    return address;
+    return tlsDirectory != null || isInsecure ? Listener.widenOwnHostName(address) : address;
   }
 
   private NodeSettings createNodeSettings() {

@@ -1,5 +1,6 @@
 package io.probekv.server;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -7,12 +8,14 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectReply.Replica;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +50,20 @@ final class HealthMonitor {
 
   HealthMonitor() {
     meters.config().meterFilter(new MetricDescriptions());
+    // Prometheus's naming rules refuse these two of ProcessorMetrics.
+    meters
+        .config()
+        .meterFilter(
+            MeterFilter.deny(
+                id -> List.of("process.cpu.time", "system.cpu.count").contains(id.getName())));
+    Gauge.builder("system.cpus", Runtime.getRuntime()::availableProcessors).register(meters);
+    FunctionCounter.builder(
+            "process.cpu.seconds",
+            Runtime.getRuntime(),
+            unused ->
+                ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis()
+                    / 1e3)
+        .register(meters);
     List.of(
             new JvmMemoryMetrics(),
             new JvmGcMetrics(),

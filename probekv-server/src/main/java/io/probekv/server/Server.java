@@ -91,8 +91,7 @@ public final class Server {
             settings.advertisedAddress(),
             Math.round(settings.zoneRttMs() * 1e6 / 2),
             new BlockedPeers(),
-            authenticator,
-            dialOptions.sslContext());
+            authenticator);
     directory = DataDirectory.open(settings.dataDirectory());
     bootstrapper =
         new Bootstrapper(
@@ -112,6 +111,7 @@ public final class Server {
 
   /** Listens, waits until the server is a member of a cluster, and starts its replicas. */
   public void start() throws IOException {
+    network.authenticator().watchFiles(httpGroup);
     if (settings.blockedPeersFile() != null) {
       network.blockedPeers().watchFile(settings.blockedPeersFile(), acceptorGroup);
     }

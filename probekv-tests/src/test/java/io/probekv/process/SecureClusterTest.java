@@ -1,6 +1,7 @@
 package io.probekv.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -13,7 +14,10 @@ import io.probekv.cli.cluster.LocalServer;
 import io.probekv.cli.status.ClusterReport;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ServerConnection;
 import io.probekv.client.transport.Addresses;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.server.security.CredentialDirectory;
 import io.probekv.server.security.Role;
@@ -36,6 +40,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocketFactory;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -95,6 +100,37 @@ final class SecureClusterTest {
         foreign.resolve("ca.crt"), Files.readString(directory.resolve("server/ca.crt")));
     assertThatThrownBy(() -> fetchReport(ClientOptions.DEFAULT.withCredentials(foreign)))
         .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void addedUserIsAcceptedAndRemovedUserIsDisconnectedWithoutARestart() throws IOException {
+    Path userFile = directory.resolve("server/users.txt");
+    String users = Files.readString(userFile);
+    CredentialDirectory.open(directory).addUser("temporary", Role.READ_WRITE);
+    SslContext certificate = createOptions("temporary").sslContext();
+    SslContext anonymous =
+        SslContextBuilder.forClient()
+            .trustManager(directory.resolve("server/ca.crt").toFile())
+            .build();
+    try (Jedis byPassword = connectResp(anonymous);
+        Jedis otherUser = connectResp(createOptions("read-write").sslContext())) {
+      await()
+          .ignoreExceptions()
+          .until(() -> byPassword.auth("temporary", readPassword("temporary")).equals("OK"));
+      try (Jedis byCertificate = connectResp(certificate);
+          ServerConnection binary =
+              ServerConnection.open(cluster.getServer(1).address(), createOptions("temporary"))) {
+        List<ThrowingCallable> requests =
+            List.of(
+                byPassword::ping,
+                byCertificate::ping,
+                () -> binary.call(new TxnRequest.Ping(), TxnReply.Pong.class));
+        requests.forEach(request -> assertThatCode(request).doesNotThrowAnyException());
+        Files.writeString(userFile, users);
+        requests.forEach(request -> await().untilAsserted(() -> assertThatThrownBy(request)));
+      }
+      assertThat(otherUser.ping()).isEqualTo("PONG");
+    }
   }
 
   @Test

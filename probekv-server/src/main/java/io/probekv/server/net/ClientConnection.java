@@ -10,6 +10,8 @@ import io.probekv.core.flow.Costs;
 import io.probekv.core.txn.ClientOrigin;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Printable;
+import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnRequest;
@@ -22,6 +24,8 @@ import io.probekv.server.security.Role;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves one authenticated client of the binary protocol.
@@ -30,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * open transactions.
  */
 final class ClientConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+  private static final int MAX_LOGGED_LENGTH = 200;
   private static final int MAX_REQUESTS_PER_TURN = 2048;
 
   /**
@@ -47,6 +53,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final LoopContext context;
   private final Channel channel;
   private final Role role;
+  private final String user;
   private final long expectedClusterId;
   private final FrameWriter writer;
   private final FlushScheduler flusher;
@@ -64,6 +71,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.context = context;
     this.channel = channel;
     this.role = role;
+    user = Objects.requireNonNullElse(context.getAuthenticator().findUser(channel), "");
+    context.getAuthenticator().trackUser(channel, user, role);
     this.expectedClusterId = expectedClusterId;
     writer = new FrameWriter(channel);
     flusher = new FlushScheduler(context.getLoop(), this::flushReplies);
@@ -185,7 +194,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         session.handleRequest(requestId, txnRequest);
       }
     } else {
+      logAdministration(request);
       context.handleAdminRequest(request, reply -> sendReply(requestId, reply));
+    }
+  }
+
+  /** Logs a request that changes the cluster. */
+  private void logAdministration(Request request) {
+    if (request instanceof ClusterRequest
+        && !(request instanceof ClusterRequest.GetMap
+            || request instanceof ClusterRequest.GetIdentity)) {
+      String text = request.toString();
+      LOG.info(
+          "User {} at {} requests {}",
+          Printable.escapeText(user),
+          channel.remoteAddress(),
+          Printable.escapeText(text.substring(0, Math.min(text.length(), MAX_LOGGED_LENGTH))));
     }
   }
 

@@ -120,6 +120,7 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     LoopContext.Member member = target.findMember();
     Role role = target.getAuthenticator().findRole(channel);
     if (role == null) {
+      target.getAuthenticator().logRefusedCertificate(channel);
       refuseClient(
           "authentication failed: the client needs the certificate of a user in users.txt");
     } else if (member != null

@@ -3,6 +3,7 @@ package io.probekv.server.net;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.RelayedMessage;
 import io.probekv.protocol.peer.ShardMessage;
 
@@ -12,6 +13,7 @@ import io.probekv.protocol.peer.ShardMessage;
  */
 final class LinkMonitor {
   private static final long REPLY_TIMEOUT_MS = 200;
+  private static final long RAFT_SILENCE_MS = 1000;
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
   private volatile long firstPingMs = NOT_WAITING;
@@ -20,7 +22,10 @@ final class LinkMonitor {
 
   /** Returns whether a ping must accompany {@code message}, and if so records it as sent. */
   boolean tryStartPing(PeerMessage message, long nowMs) {
-    if (nowMs < nextPingMs || (firstPingMs == NOT_WAITING && !indicatesDelay(message))) {
+    if (nowMs < nextPingMs
+        || (firstPingMs == NOT_WAITING
+            && !indicatesDelay(message)
+            && !isUnansweredRaft(message, nowMs))) {
       return false;
     }
     firstPingMs = Math.min(firstPingMs, nowMs);
@@ -47,7 +52,17 @@ final class LinkMonitor {
    * cut.
    */
   boolean isSilent(long nowMs) {
-    return nowMs - Math.max(firstPingMs, lastInputMs) >= REPLY_TIMEOUT_MS;
+    return getSilentMs(nowMs) >= REPLY_TIMEOUT_MS;
+  }
+
+  /** Returns how long a ping has waited without any input, or a negative value if none waits. */
+  long getSilentMs(long nowMs) {
+    return nowMs - Math.max(firstPingMs, lastInputMs);
+  }
+
+  /** Replicas answer each other several times a second. */
+  private boolean isUnansweredRaft(PeerMessage message, long nowMs) {
+    return message instanceof RaftMessage && nowMs - lastInputMs >= RAFT_SILENCE_MS;
   }
 
   private static boolean indicatesDelay(PeerMessage message) {

@@ -16,8 +16,20 @@ import java.util.function.Consumer;
 /** Accepts a bounded number of connections on one port. */
 public final class Listener {
   private static final int MAX_CONNECTIONS = 20_000;
+  private static final String OWN_HOST_ADDRESS = "127.0.1.1";
 
   private Listener() {}
+
+  /**
+   * Returns the wildcard address if {@code address} is a name that maps to 127.0.1.1. Debian maps a
+   * machine's own name there, while other machines resolve it to one of its interfaces.
+   */
+  public static InetSocketAddress widenOwnHostName(InetSocketAddress address) {
+    return address.getAddress().getHostAddress().equals(OWN_HOST_ADDRESS)
+            && !address.getHostString().equals(OWN_HOST_ADDRESS)
+        ? new InetSocketAddress(address.getPort())
+        : address;
+  }
 
   /**
    * Listens on {@code address} until {@code acceptor} shuts down. {@code onAccepted} runs on the

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.probekv.client.transport.FrameWriter;
 import io.probekv.core.flow.DropPolicy;
 import io.probekv.core.flow.MemoryCharge;
@@ -22,6 +23,7 @@ import io.probekv.protocol.wire.WireReader;
 import io.probekv.server.loop.ServerLoop;
 import java.util.ArrayList;
 import java.util.List;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /** Outcome collection waits this long for another packet. Two such waits fit in its timeout. */
   private static final long BACKGROUND_DELAY_MICROS = 400_000;
 
+  private static final ChannelOption<Boolean> PORTABLE_QUICKACK =
+      NioChannelOption.of(ExtendedSocketOptions.TCP_QUICKACK);
+
   private static final int KEEPALIVE_IDLE_SECONDS = 120;
 
   private final ServerLoop loop;
@@ -56,6 +61,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private List<PeerMessage> pendingMessages = new ArrayList<>();
   private final BulkBacklog backlog = new BulkBacklog();
   private final MemoryCharge charge;
+  private final boolean hasKernelTimeout;
   private boolean hasReadFrame;
   private volatile @Nullable String versionMismatch;
 
@@ -79,7 +85,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) UNSENT_BYTES.low());
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
-    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
+    hasKernelTimeout =
+        channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
   }
 
   /** Describes the peer's refusal of this protocol version, or returns null if there was none. */
@@ -96,7 +103,18 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
    * waited in vain.
    */
   void delayAcknowledgements() {
-    channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
+    if (!channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false)) {
+      channel.config().setOption(PORTABLE_QUICKACK, false);
+    }
+  }
+
+  /** Only the epoll transport can give the kernel a timeout, so the others use their pings. */
+  void closeIfUnacknowledged(long silentMs) {
+    if (!hasKernelTimeout && silentMs >= UNACKNOWLEDGED_TIMEOUT_MS && isOpen()) {
+      // A reset discards the unsent data, which the kernel would otherwise keep retransmitting.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      ChannelErrors.closeChannel(channel);
+    }
   }
 
   void sendMessage(PeerMessage message) {

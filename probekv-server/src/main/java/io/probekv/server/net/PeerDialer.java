@@ -72,7 +72,7 @@ final class PeerDialer {
   }
 
   private void secureChannel(Channel channel, InetSocketAddress address) {
-    SslContext sslContext = settings.dialSslContext();
+    SslContext sslContext = settings.authenticator().getDialContext();
     if (!channel.isActive()) {
       onFailed.run();
       return;

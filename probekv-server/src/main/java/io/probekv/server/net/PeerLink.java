@@ -99,6 +99,9 @@ final class PeerLink {
     if (isOpen() && monitor.tryStartPing(message, nowMs)) {
       sendMessage(new LinkPing(false));
     }
+    if (connection != null) {
+      connection.closeIfUnacknowledged(monitor.getSilentMs(nowMs));
+    }
     if (monitor.isSilent(nowMs) && !isOpen()) {
       startDialing();
     }

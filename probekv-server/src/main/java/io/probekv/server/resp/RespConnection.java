@@ -52,6 +52,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   private boolean flushScheduled;
   private boolean writeTimerScheduled;
   private boolean inputEnded;
+  private @Nullable ClientIdentity trackedClient;
 
   RespConnection(LoopContext context, RespService service, Channel channel) {
     this.context = context;
@@ -139,6 +140,11 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     progressCount++;
     if (output.readableBytes() >= OUTPUT_CHUNK_BYTES) {
       writeOutput();
+    }
+    ClientIdentity client = connectionCommands.getClient();
+    if (client != null && !client.equals(trackedClient)) {
+      trackedClient = client;
+      context.getAuthenticator().trackUser(channel, client.user(), client.role());
     }
     scheduleFlush();
   }

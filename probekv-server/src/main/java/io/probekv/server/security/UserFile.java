@@ -55,6 +55,12 @@ final class UserFile {
     return user == null ? null : user.role();
   }
 
+  /** Returns the digest of the user's password, or the empty string if there is no such user. */
+  String formatDigest(String name) {
+    User user = usersByName.get(name);
+    return user == null ? "" : HexFormat.of().formatHex(user.passwordDigest());
+  }
+
   @Nullable Role authenticate(String name, byte[] password) {
     byte[] digest = computeDigest(password);
     User user = usersByName.get(name);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,15 @@ class LinkMonitorTest {
     monitor.recordInput(1150);
     assertThat(monitor.isSilent(1349)).isFalse();
     assertThat(monitor.isSilent(1350)).isTrue();
+  }
+
+  @Test
+  void raftMessagesStartPingsOnlyAfterASecondWithoutInput() {
+    PeerMessage message = new RaftMessage.MembershipCheck(1);
+    monitor.recordInput(1000);
+    assertThat(monitor.tryStartPing(message, 1999)).isFalse();
+    assertThat(monitor.tryStartPing(message, 2000)).isTrue();
+    assertThat(monitor.getSilentMs(5000)).isEqualTo(3000);
   }
 
   @Test

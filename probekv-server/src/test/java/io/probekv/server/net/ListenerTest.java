@@ -12,11 +12,26 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class ListenerTest {
+  @Test
+  void onlyAHostNameThatMapsToDebiansOwnAddressListensEverywhere() throws IOException {
+    assertThat(isWidened("db1", 1)).isTrue();
+    assertThat(isWidened(null, 1)).isFalse();
+    assertThat(isWidened("localhost", 0)).isFalse();
+  }
+
+  private static boolean isWidened(@Nullable String name, int thirdByte) throws IOException {
+    InetAddress host = InetAddress.getByAddress(name, new byte[] {127, 0, (byte) thirdByte, 1});
+    return Listener.widenOwnHostName(new InetSocketAddress(host, 7400))
+        .getAddress()
+        .isAnyLocalAddress();
+  }
+
   @Test
   void connectionBeyondTheLimitIsClosedUntilAnotherEnds() throws Exception {
     EventLoopGroup acceptor = Sockets.createAuxiliaryGroup("acceptor");

@@ -42,7 +42,7 @@ final class PeerConnectionTest {
   private final PeerLink link =
       new PeerLink(
           loop,
-          new NetworkSettings("a", "b:1", 0, new BlockedPeers(), Authenticator.INSECURE, null),
+          new NetworkSettings("a", "b:1", 0, new BlockedPeers(), Authenticator.INSECURE),
           1,
           () -> map,
           (senderId, message) -> {});

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(30)
 class PeerLinkTest {
   private static final NetworkSettings SETTINGS =
-      new NetworkSettings("a", "server2:7400", 0, new BlockedPeers(), Authenticator.INSECURE, null);
+      new NetworkSettings("a", "server2:7400", 0, new BlockedPeers(), Authenticator.INSECURE);
 
   private final CompletableFuture<Boolean> reset = new CompletableFuture<>();
 
