@@ -22,8 +22,8 @@ final class RocksOptions implements AutoCloseable {
   private static final long TOMBSTONE_WINDOW_KEYS = 50_000;
   private final List<AbstractNativeReference> resources = new ArrayList<>();
   final DBOptions database = addResource(new DBOptions());
-  final ColumnFamilyOptions metadata = createDataOptions();
-  final ColumnFamilyOptions data = addResource(new ColumnFamilyOptions());
+  final ColumnFamilyOptions metadata = addResource(new ColumnFamilyOptions());
+  final ColumnFamilyOptions data = createDataOptions();
   final WriteOptions write = addResource(new WriteOptions());
   final RateLimiter rateLimiter = addResource(BackgroundWriteLimiter.createRateLimiter());
   final BlockBasedTableConfig table = new BlockBasedTableConfig();

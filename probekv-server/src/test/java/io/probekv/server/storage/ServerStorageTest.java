@@ -10,6 +10,7 @@ import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.LogEntry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -119,6 +120,31 @@ class ServerStorageTest {
                   }));
       assertThat(slots).containsExactly(8, 3, 1);
       assertThat(fixture.store.get(METADATA_KEY)).containsExactly(7);
+    }
+  }
+
+  @Test
+  void runOfDeletesIsCompactedWithoutFurtherWrites() throws Exception {
+    try (StorageFixture fixture = openFixture()) {
+      for (boolean isDelete : List.of(false, true)) {
+        fixture.store.write(
+            writer -> {
+              for (int i = 0; i < 100_000; i++) {
+                byte[] key = StoreKeys.encodeDataKey(5, ByteBuffer.allocate(4).putInt(i).array());
+                if (isDelete) {
+                  writer.delete(key);
+                } else {
+                  writer.put(key, new byte[1]);
+                }
+              }
+            },
+            () -> {});
+        fixture.awaitCallback(fixture.store::flush);
+      }
+      for (int i = 0; i < 600 && !findFiles("store/.*\\.sst").isEmpty(); i++) {
+        Thread.sleep(50);
+      }
+      assertThat(findFiles("store/.*\\.sst")).isEmpty();
     }
   }
 
