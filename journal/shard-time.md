@@ -25,7 +25,8 @@ keys)` expires values. Only the kept option was built; the others were rejected 
 | A cutoff that lists the locked keys | Kept. |
 
 - A follower sets its clock back to each logged reading. Taking the maximum looks natural and is wrong: a restarted
-  leader is behind its followers, and a key that it wrote would lose the difference at the next leader change.
+  leader is behind its followers, and a key that it wrote would lose the difference at the next leader change. That
+  mutation passed 100 seeds of the fault simulation, so `ExpiryTest` has a case for it.
 - The loop caches its monotonic time for a turn. A pause inside a turn would have shortened a TTL, so these readings
   bypass the cache.
 - A TTL starts at the prepare, not the outcome. Leaders apply outcomes ahead of the log, so replicas would disagree.
