@@ -7,6 +7,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.RequestException;
+import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteBuffer;
 import io.probekv.protocol.client.Reply;
@@ -138,11 +139,18 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
    * @param cursor empty for the first page, then the previous page's {@code nextCursor}
    */
   public CompletableFuture<TxnReply.Page> scanPage(Key prefix, byte[] cursor, int limit) {
+    return scanPage(prefix, ScanBounds.NONE, cursor, limit);
+  }
+
+  /** Reads one page within {@code bounds}, which need a prefix with a hash tag. */
+  public CompletableFuture<TxnReply.Page> scanPage(
+      Key prefix, ScanBounds bounds, byte[] cursor, int limit) {
+    Objects.requireNonNull(bounds, "bounds is null; use ScanBounds.NONE");
     byte[] copiedCursor =
         Objects.requireNonNull(cursor, "cursor is null; the first is empty").clone();
     return sendRead(
         List.of(prefix),
-        (handle, begin) -> new TxnRequest.Scan(handle, begin, prefix, copiedCursor, limit),
+        (handle, begin) -> new TxnRequest.Scan(handle, begin, prefix, copiedCursor, limit, bounds),
         TxnReply.Page.class::cast);
   }
 

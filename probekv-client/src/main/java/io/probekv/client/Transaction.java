@@ -1,10 +1,12 @@
 package io.probekv.client;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.TxnReply;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -102,6 +104,24 @@ public final class Transaction implements TransactionWriter, AutoCloseable {
       page.entries().forEach(consumer);
       cursor = page.nextCursor();
     }
+  }
+
+  /**
+   * Returns the first {@code limit} keys that start with {@code prefix} and are within {@code
+   * bounds}, in a read-only transaction. Bounds need a prefix with a hash tag.
+   */
+  public List<ScanEntry> scan(String prefix, ScanBounds bounds, int limit) {
+    List<ScanEntry> entries = new ArrayList<>();
+    byte[] nextCursor = {};
+    do {
+      byte[] cursor = nextCursor;
+      int pageLimit = Math.min(SCAN_PAGE_KEYS, limit - entries.size());
+      TxnReply.Page page =
+          awaitResult(() -> delegate.scanPage(Key.of(prefix), bounds, cursor, pageLimit));
+      entries.addAll(page.entries());
+      nextCursor = page.nextCursor();
+    } while (nextCursor != null && entries.size() < limit);
+    return entries;
   }
 
   @Override

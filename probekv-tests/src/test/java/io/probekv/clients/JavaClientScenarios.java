@@ -12,6 +12,7 @@ import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -105,6 +107,26 @@ abstract class JavaClientScenarios extends ClusterScenarios {
             .toList();
     workers.forEach(CompletableFuture::join);
     assertThat(client.getLong("upgraded")).isEqualTo(60);
+  }
+
+  @Test
+  void boundedReverseScanReturnsTheLastPayments() {
+    List<Key> keys =
+        IntStream.range(10_000, 12_500).mapToObj(i -> Key.of("{statement}:" + i)).toList();
+    client.write(keys.stream().<Write>map(key -> new Write.Add(key, 1, Write.NO_FLOOR)).toList());
+    List<Key> expected = new ArrayList<>(keys.subList(1000, 2400));
+    Collections.reverse(expected);
+
+    try (Transaction transaction = client.beginTransaction(TransactionOptions.READ_ONLY)) {
+      ScanBounds bounds = new ScanBounds(keys.get(1000), keys.get(2400), true);
+
+      assertThat(transaction.scan("{statement}:", bounds, 50))
+          .map(ScanEntry::key)
+          .isEqualTo(expected.subList(0, 50));
+      assertThat(transaction.scan("{statement}:", bounds, 5000))
+          .map(ScanEntry::key)
+          .isEqualTo(expected);
+    }
   }
 
   @Test
