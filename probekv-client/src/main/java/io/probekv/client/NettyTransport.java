@@ -107,7 +107,9 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
    */
   private void delayAcknowledgements() {
     long nowMicros = runtime.getMonotonicMicros();
-    if (channel != null && nowMicros - lastFlushMicros >= ACKNOWLEDGEMENT_DELAY_MICROS) {
+    if (channel != null
+        && channel.isActive()
+        && nowMicros - lastFlushMicros >= ACKNOWLEDGEMENT_DELAY_MICROS) {
       channel.config().setOption(QUICK_ACKNOWLEDGEMENTS, false);
     }
     lastFlushMicros = nowMicros;
