@@ -41,3 +41,19 @@ of 15 to 25, so the figures show only large differences. Cells are the payments'
   quarter of the budget.
 - **Pausing a connection while its bulk requests wait** was not built. It also holds back that client's payments, its pings,
   and the commit whose locks the bulk request needs. A connection pauses only after a refusal, for a bounded time.
+
+## Result
+
+The final design ran every load at its size and at ten times that, twice, with 500 payments a second. No server died, no election
+happened and no payment failed. **The latency target is not shown.** The machine's load was 45 to 70, and payments alone had a p99 of
+25 and 45 ms.
+
+| Load | Payment p99 in the two runs, ms |
+|---|---|
+| 64 puts of 1 MiB (one run) | 246 |
+| 128, and 1,280 | 356 and 86; 81 and 59 |
+| 32 puts of 10,000 keys, and 320 | 109 and 89; 992 and 178 |
+| 220 transactions that lock 8 MB, and 2,200 (about 450 were sent in the time) | 154 and 258; 229 and 183 |
+
+The first load after a start was the slowest of the large puts in both runs. An operation is never split, so a payment that meets
+one waits for all of it; so does one that arrives while a refused request of 8 MB is decoded.
