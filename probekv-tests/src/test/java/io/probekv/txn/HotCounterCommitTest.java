@@ -174,6 +174,22 @@ class HotCounterCommitTest {
   }
 
   @Test
+  void overloadedNewLeaderRefusesWithUnavailableSoThatClientsKeepRetrying() {
+    cluster.awaitReply(startPayments(1).get(0));
+    cluster.getServer(cluster.getLeaderId(HOT_SHARD_ID)).cutPower();
+    assertThat(cluster.awaitReply(startPayments(1).get(0))).isEqualTo(OK);
+    setHotShardDelayMs(50);
+    for (ErrorCode expected : List.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED)) {
+      cluster.awaitReply(startPayments(1).get(0));
+      assertThat(startPayments(100))
+          .map(cluster::awaitReply)
+          .map(SimTransaction::getErrorCode)
+          .containsOnly(null, expected);
+      simulator.runForMs(4000);
+    }
+  }
+
+  @Test
   void slowLinksCauseNoRefusal() {
     cluster.getNetwork().setConditions(NetworkConditions.createReliable(30_000));
     SimConnection remote = cluster.openConnection(12);

@@ -37,6 +37,8 @@ final class ShardLinks {
     private long delayMicros;
     private long answeredMs = NEVER;
     private long diskFullUntilMs;
+    private int reporterId;
+    private long newLeaderUntilMs;
 
     private Link(int shardId) {
       this.shardId = shardId;
@@ -54,8 +56,12 @@ final class ShardLinks {
       answeredMs = runningMs;
     }
 
-    /** Takes the queueing delay of the shard's loop. */
-    void recordDelay(long reportedMicros) {
+    /** Takes the queueing delay of the shard's loop on {@code serverId}. */
+    void recordDelay(int serverId, long reportedMicros) {
+      if (reporterId != serverId && reporterId != 0) {
+        newLeaderUntilMs = runningMs + settings.maxBurstMs();
+      }
+      reporterId = serverId;
       delayMicros = reportedMicros;
       prepareLimit.recordDelay(reportedMicros, runningMs);
     }
@@ -85,6 +91,11 @@ final class ShardLinks {
       return prepareLimit.isReached(coordinatorCount, runningMs)
           && (router.getLeader(shardId) != loop.getServerId()
               || shardId % loop.getLoopCount() != loop.getLoopIndex());
+    }
+
+    /** Returns whether a recent leader change explains a backlog. */
+    boolean hasNewLeader() {
+      return runningMs < newLeaderUntilMs;
     }
 
     private void sendDueSearch() {

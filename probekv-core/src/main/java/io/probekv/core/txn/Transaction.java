@@ -288,7 +288,7 @@ final class Transaction extends TrackedTransaction {
     calls.remove(call);
     call.recordAnswer();
     if (response instanceof CoordinatorMessage.LockResponse lockResponse) {
-      call.link.recordDelay(lockResponse.queueingDelayMicros());
+      call.link.recordDelay(senderId, lockResponse.queueingDelayMicros());
       coordinator.detector.onWaitEnded(this, call.waitId, lockResponse.blocksOthers());
     }
     if (response instanceof CoordinatorMessage.Rejected rejected) {

@@ -177,8 +177,10 @@ final class WriteCommit extends Operation {
         return false;
       }
       if (link.refusesPrepare()) {
+        // Clients retry through a failover, but give up in overload.
         transaction.abort(
-            ErrorCode.OVERLOADED, "shard " + shardId + " has too many unanswered commits");
+            link.hasNewLeader() ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED,
+            "shard " + shardId + " has too many unanswered commits");
         return false;
       }
     }
