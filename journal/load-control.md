@@ -29,6 +29,10 @@ stable. A count of unanswered prepares needs no report. These were rejected with
 
 The limit is by shard, since the overloaded resource is its loop. It therefore also refuses the shard's other keys.
 
+After a power loss of that counter's leader (`--rate 7000:3,14600:9 --fault 4=POWER_LOSS --max-slowdown 1`), windows failed no payment.
+The limit first failed 1,525, because it refused the failover's backlog with `OVERLOADED`. With `UNAVAILABLE` for 4 s after a
+leader change it fails none, and p99 is back at 55 ms in the fourth second.
+
 ## Group transfers
 
 `bin/simulate deadlocks contention --hop-ms 20`, from a cold start at about twice the wallets' capacity. Commits a second:
@@ -48,6 +52,12 @@ transactions in `ResolutionTimeTest`, which was no overload. Fixed global limits
 - Marking keys before they conflict is still needed. Without it the first column fell from 918 to 215. Direct lock steps had
   silently removed it for the Java client, so they now carry their step count.
 - Permits no longer go to the oldest request, which had shown no gain and let retries form a queue of their own.
+
+With the Java client (`timeline --servers 12 --wallets 24 --rate 10000:6,10000:10`, last 10 s), 71 to 74 transfers commit a second,
+their p50 falls from 326 to 112 ms, and the p99 of a failed call from 1,622 to 204 ms.
+
+Still open: an overload's first 4 s count as a burst, so its refusals take up to 1.5 s each. On 48 real servers just above the
+wallets' capacity their median was 807 ms.
 
 ## Mechanisms that were removed in turn
 
