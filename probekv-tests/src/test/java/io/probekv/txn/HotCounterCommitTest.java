@@ -172,7 +172,7 @@ class HotCounterCommitTest {
 
     setHotShardDelayMs(0);
     setHotShardDiskLatencyMs(0);
-    simulator.runForMs(2000);
+    simulator.runForMs(1000);
     assertThat(startPayments(2000)).map(cluster::awaitReply).containsOnly(OK);
     assertThat(readHotKey())
         .isEqualTo(2000 + hotReplies.stream().filter(reply -> reply.join().equals(OK)).count());

@@ -8,7 +8,7 @@ package io.probekv.core.flow;
  */
 public final class PrepareLimit {
   /** The limit is lifted after this long without a report of overload. */
-  private static final long LIFETIME_MS = 2000;
+  private static final long LIFETIME_MS = 750;
 
   /** Reports lag by about two round trips, so faster growth overshoots. */
   private static final double GROWTH_PER_REPORT = 0.125;
