@@ -1,4 +1,4 @@
-"""Takes backups under load, restores each into a temporary server and records its ledgers."""
+"""Takes backups under load, restores each into a temporary server and records its contents."""
 
 import asyncio
 import sys
@@ -55,5 +55,7 @@ async def record_backup(
         await run_command(launcher, "restore", "--connect", address, str(backup_file))
         async with recorder.open_session("backup", address, backup_started_s=started_s) as session:
             await scan_prefix(session, prefix, page_size=500)
+        async with recorder.open_session("counter_backup", address) as session:
+            await scan_prefix(session, f"{recorder.prefix}counter:", page_size=500)
     finally:
         await run_command(launcher, "cluster", "stop", "--dir", str(directory))

@@ -19,7 +19,8 @@ GENERAL_CODES = (
 COMMAND_CODES: dict[str, tuple[str, ...]] = {
     "TXN.BEGIN": ("DUPLICATE",),
     "TXN.COMMIT": ("CONDITION_FAILED", "OUTCOME_UNKNOWN"),
-    **dict.fromkeys(["SET", "MSET", "INCRBY", "ADD"], ("OUTCOME_UNKNOWN",)),
+    "TXN.EXEC": ("CONDITION_FAILED", "OUTCOME_UNKNOWN", "IDEMPOTENCY_MISMATCH"),
+    **dict.fromkeys(["SET", "MSET", "DEL", "INCRBY", "ADD"], ("OUTCOME_UNKNOWN",)),
 }
 DEFAULT_LOCK_TIMEOUT_MS = 10_000
 PLAIN_COMMAND_TIMEOUT_MS = 1_800
@@ -32,6 +33,11 @@ MEMBER_PATTERN = re.compile(
 
 def check_errors(history: list[Attempt], report: Report) -> None:
     attempts_by_label = {attempt.label: attempt for attempt in history}
+    rollback_times_s = {
+        attempt.steps[0].command[1]: attempt.started_s
+        for attempt in history
+        if attempt.steps[0].name == "TXN.ROLLBACK"
+    }
     for attempt in history:
         if attempt.kind in ACYCLIC_KINDS:
             report.add_case(Rule.NO_FALSE_DEADLOCK, attempt.code != "DEADLOCK", attempt.label)
@@ -39,8 +45,8 @@ def check_errors(history: list[Attempt], report: Report) -> None:
             if rollback.name == "TXN.ROLLBACK" and rollback.code != DISCONNECTED:
                 is_ok = rollback.reply == "OK" and not rollback.error
                 report.add_case(Rule.ERROR_CODE, is_ok, f"{attempt.label}: {rollback}")
-        if "hot_key" in attempt.parameters:
-            # Plain commands fail independently, and their cycles name no attempt.
+        if "hot_key" in attempt.parameters or attempt.steps[0].name == "TXN.EXEC":
+            # These commands fail independently, and their cycles name no attempt.
             for command in attempt.steps:
                 if command.error:
                     check_error(attempt, command, [], report)
@@ -48,6 +54,10 @@ def check_errors(history: list[Attempt], report: Report) -> None:
         step = attempt.failed_step
         if not step:
             continue
+        # A commit after the client's own rollback on another connection is a malformed request.
+        if step.name == "TXN.COMMIT" and step.code == "ERR":
+            if rollback_times_s.get(step.command[1], math.inf) < step.received_s:
+                continue
         check_error(attempt, step, attempt.steps[attempt.steps.index(step) + 1 :], report)
         # A cycle through a key of another application has members that are not in the history.
         if step.code == "DEADLOCK" and not attempt.parameters.get("is_shared_key"):

@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter, defaultdict
 
 from .backups import run_backups
+from .counters import COUNTER_COUNT, CounterWorkload, check_counters
 from .dirty_reads import (
     check_dirty_reads,
     run_aborting_writes,
@@ -24,6 +25,7 @@ from .plain_commands import (
 )
 from .recorder import Recorder
 from .report import Report
+from .resends import ResendWorkload, check_resends
 from .rings import check_rings, run_rings
 
 CLIENTS_PER_WORKLOAD = 8
@@ -34,16 +36,20 @@ async def record_history(
 ) -> None:
     """With `launcher`, also takes backups and restores them on `restore_port`."""
     ledger = LedgerWorkload(recorder)
+    resends = ResendWorkload(recorder)
     contended_key = f"{recorder.prefix}contended"
     async with asyncio.TaskGroup() as tasks:
         for _ in range(CLIENTS_PER_WORKLOAD):
             tasks.create_task(ledger.run_payments())
             tasks.create_task(ledger.run_snapshots())
+            tasks.create_task(resends.run_requests())
             tasks.create_task(run_rings(recorder))
             tasks.create_task(run_ordered_locking(recorder))
             tasks.create_task(run_expiry(recorder))
             tasks.create_task(run_locked_writes(recorder, contended_key))
         tasks.create_task(ledger.run_scans())
+        for index in range(COUNTER_COUNT):
+            tasks.create_task(CounterWorkload(recorder, index).run_rounds())
         for client_index in range(PLAIN_CLIENT_COUNT):
             tasks.create_task(run_plain_commands(recorder, client_index))
         for key in [contended_key, *shared_keys]:
@@ -53,6 +59,7 @@ async def record_history(
         if launcher:
             tasks.create_task(run_backups(recorder, launcher, restore_port, ledger.prefix))
     await ledger.read_final_state()
+    await resends.read_final_state()
     await read_final_hot_keys(recorder, recorder.duration_s)
 
 
@@ -65,6 +72,8 @@ def check_history(history: list[Attempt]) -> Report:
     report.notes += [f"{kind}: {dict(codes)}" for kind, codes in sorted(codes_by_kind.items())]
     check_ledgers(history, report)
     check_plain_commands(history, report)
+    check_counters(history, report)
+    check_resends(history, report)
     check_rings(history, report)
     check_errors(history, report)
     check_dirty_reads(history, report)

@@ -2,7 +2,6 @@
 
 import argparse
 import asyncio
-import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -10,7 +9,7 @@ from pathlib import Path
 from ..history import Attempt, read_history
 from ..report import Report
 from ..suite import check_history
-from .cluster import PORTS_PER_SERVER
+from .cluster import PORTS_PER_SERVER, prepare_run
 from .events import EventsByKind, read_events
 from .idle import UNUSED_CLUSTER_SIZES, check_idle_usage
 from .payments import check_private_payments, check_throughput
@@ -59,13 +58,9 @@ def main() -> int:
     arguments = parse_arguments()
     directory = arguments.output_directory.resolve()
     if not arguments.verify_only:
-        # If a port were in use, the commands would reach a server of another cluster.
-        for port in range(arguments.base_port, arguments.base_port + PORT_COUNT):
-            socket.create_server(("127.0.0.1", port)).close()
-        directory.mkdir(parents=True)
         launcher = arguments.launcher.resolve()
-        # The launcher of a checkout builds on its first call.
-        subprocess.run([launcher, "--version"], check=True)
+        ports = range(arguments.base_port, arguments.base_port + PORT_COUNT)
+        prepare_run(launcher, directory, ports)
         asyncio.run(record_run(launcher, directory, arguments.base_port))
     history = read_history(directory / HISTORY_FILE)
     reports = [

@@ -6,11 +6,12 @@ import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import urllib.request
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from .events import EventLog, JsonObject
@@ -25,6 +26,15 @@ JVM_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2"
 SERVER_HEAP_MB = 512
 COMMAND_HEAP_MB = 1536
 HTTP_CLIENT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def prepare_run(launcher: Path, output_directory: Path, ports: range) -> None:
+    # If a port were in use, the commands would reach a server of another cluster.
+    for port in ports:
+        socket.create_server(("127.0.0.1", port)).close()
+    output_directory.mkdir(parents=True)
+    # The launcher of a checkout builds on its first call.
+    subprocess.run([launcher, "--version"], check=True)
 
 
 async def wait_until(description: str, condition: Callable[[], Awaitable[object]]) -> None:
@@ -45,6 +55,7 @@ class Server:
     process: subprocess.Popen[bytes] | None = None
     # False from the start of a fault until the server is ready again.
     is_available: bool = False
+    environment: dict[str, str] = field(default_factory=dict)
 
     @property
     def address(self) -> str:
@@ -133,8 +144,10 @@ class Cluster:
         return server
 
     async def initialize_servers(self, server_count: int) -> None:
-        for _ in range(server_count):
-            self.start_server(self.create_server())
+        while len(self.servers) < server_count:
+            self.create_server()
+        for server in self.servers:
+            self.start_server(server)
         result = await self.run_command("init", servers=self.servers)
         if result["exit_code"]:
             raise OSError(f"init failed: {result}")
@@ -154,7 +167,9 @@ class Cluster:
         if seeds := self.list_available():
             arguments += ["--seeds", self.random.choice(seeds).address]
         log_file = server.data_directory.with_suffix(".log")
-        server.process = self._start_process(arguments, SERVER_HEAP_MB, log_file, log_file)
+        server.process = self._start_process(
+            arguments, SERVER_HEAP_MB, log_file, log_file, **server.environment
+        )
 
     async def stop_servers(
         self, servers: list[Server], recovery_s: float, signal_number: int = signal.SIGKILL
@@ -225,9 +240,16 @@ class Cluster:
             self.log.add_event("liveness", address=server.address, exit_code=server.process.poll())
 
     def _start_process(
-        self, arguments: list[object], heap_mb: int, output_file: Path, error_file: Path
+        self,
+        arguments: list[object],
+        heap_mb: int,
+        output_file: Path,
+        error_file: Path,
+        **variables: str,
     ) -> subprocess.Popen[bytes]:
-        environment = {**os.environ, "PROBEKV_JAVA_OPTS": f"{JVM_OPTIONS} -Xmx{heap_mb}m"}
+        environment = (
+            os.environ | variables | {"PROBEKV_JAVA_OPTS": f"{JVM_OPTIONS} -Xmx{heap_mb}m"}
+        )
         environment.pop("PROBEKV_TLS_DIR", None)
         with output_file.open("ab") as output, error_file.open("ab") as error:
             process = subprocess.Popen(

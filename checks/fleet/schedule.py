@@ -5,6 +5,7 @@ import gzip
 import random
 import subprocess
 import sys
+from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -23,7 +24,8 @@ INITIAL_SERVER_COUNT = 3
 LOAD_S = 600
 STATUS_INTERVAL_S = 3
 # A phase starts at its second of the recording, or when the previous one ends if that is later.
-PHASES = (
+Phase = tuple[int, Callable[[Cluster, Recorder], Awaitable[None]]]
+PHASES: tuple[Phase, ...] = (
     (5, membership_phases.request_unsafe_removals),
     (12, membership_phases.grow_cluster),
     (143, membership_phases.load_colocated_shards),
@@ -44,8 +46,8 @@ AUDITED_COMMANDS = (
 )
 
 
-async def run_phases(cluster: Cluster, recorder: Recorder) -> None:
-    for start_s, run_phase in PHASES:
+async def run_phases(cluster: Cluster, recorder: Recorder, phases: tuple[Phase, ...]) -> None:
+    for start_s, run_phase in phases:
         await asyncio.sleep(start_s - recorder.get_time_s())
         started_s, error = recorder.get_time_s(), ""
         try:
@@ -82,7 +84,7 @@ async def run_load(cluster: Cluster, history_file: Path) -> None:
             tasks.create_task(record_history(recorder, shared_keys=[]))
             tasks.create_task(run_private_payments(recorder, cluster))
             tasks.create_task(sample_statuses(cluster, recorder))
-            tasks.create_task(run_phases(cluster, recorder))
+            tasks.create_task(run_phases(cluster, recorder, PHASES))
     for connections in recorder.idle_connections.values():
         for _, writer in connections:
             writer.close()

@@ -1,0 +1,113 @@
+"""Sends each commit several times, to any servers, and compares all replies with the final state.
+
+A request adds 1 to two private keys, so their final values count its applications.
+"""
+
+import asyncio
+import random
+
+from .history import UNKNOWN_CODES, Attempt, Step, group_attempts
+from .recorder import FINAL_READ_TIMEOUT_S, REPLY_TIMEOUT_S, Recorder
+from .report import Report, Rule
+
+FINAL_READ_REQUEST_COUNT = 50
+
+
+class ResendWorkload:
+    def __init__(self, recorder: Recorder) -> None:
+        self._recorder = recorder
+        self._request_ids: list[int] = []
+
+    async def run_requests(self) -> None:
+        while self._recorder.is_running():
+            request_id = self._recorder.allocate_id()
+            self._request_ids.append(request_id)
+            await random.choice([self._resend_commit, self._resend_exec])(request_id)
+            await asyncio.sleep(0.05)
+
+    async def read_final_state(self) -> None:
+        deadline_s = self._recorder.get_time_s() + FINAL_READ_TIMEOUT_S
+        for start in range(0, len(self._request_ids), FINAL_READ_REQUEST_COUNT):
+            request_ids = self._request_ids[start : start + FINAL_READ_REQUEST_COUNT]
+            keys = [key for request_id in request_ids for key in self._list_keys(request_id)]
+            while self._recorder.get_time_s() < deadline_s:
+                async with self._recorder.open_session("resend_final") as session:
+                    await session.begin_transaction()
+                    await session.send_with_token("TXN.GETFORUPDATE", *keys)
+                    await session.send_with_token("TXN.COMMIT")
+                if session.attempt.is_acknowledged:
+                    break
+                await asyncio.sleep(0.1)
+
+    def _list_keys(self, request_id: int) -> list[str]:
+        return [f"{self._recorder.prefix}resend:{request_id}:{index}" for index in range(2)]
+
+    def _list_adds(self, request_id: int) -> list[str]:
+        return [word for key in self._list_keys(request_id) for word in ("ADD", key, "1")]
+
+    async def _resend_commit(self, request_id: int) -> None:
+        """A rollback or the deadline sometimes races with the commits."""
+        first_key, second_key = self._list_keys(request_id)
+        options = ["TIMEOUT", str(random.randint(5, 60))] if random.random() < 0.3 else []
+        async with self._recorder.open_session("resend_begin") as session:
+            begin = await session.begin_transaction(*options, "GETFORUPDATE", first_key)
+        if begin.error:
+            return
+        token = begin.reply[0]
+        async with self._recorder.open_session("resend_read") as session:
+            await session.send_commands(["TXN.GETFORUPDATE", token, second_key])
+        commit = ["TXN.COMMIT", token, *self._list_adds(request_id)]
+        commands = [commit, commit] + [["TXN.ROLLBACK", token]] * (random.random() < 0.3)
+        await asyncio.gather(*(self._send_copy(request_id, command) for command in commands))
+        await asyncio.sleep(random.choice([0, 0, 0, 1]))
+        await self._send_copy(request_id, commit)
+
+    async def _resend_exec(self, request_id: int) -> None:
+        """The condition becomes false while the copies run, and true again before the last one."""
+        key = f"{self._recorder.prefix}resend:{request_id}"
+        gate = f"{key}:gate"
+        execute = ["TXN.EXEC", key, "IFABSENT", gate, *self._list_adds(request_id)]
+        commands = [execute, execute, ["SET", gate, "closed"]]
+        await asyncio.gather(*(self._send_copy(request_id, command) for command in commands))
+        await self._send_copy(request_id, ["DEL", gate])
+        if (await self._send_copy(request_id, execute)).code in ("", "CONDITION_FAILED"):
+            async with self._recorder.open_session("mismatch") as session:
+                await session.send_commands([*execute[:-1], "2"])
+
+    async def _send_copy(self, request_id: int, command: list[str]) -> Step:
+        await asyncio.sleep(random.uniform(0, 0.005))
+        timeout_s = random.uniform(0, 0.01) if random.random() < 0.3 else REPLY_TIMEOUT_S
+        key = self._list_keys(request_id)[0]
+        async with self._recorder.open_session("resend", resent_key=key) as session:
+            return await session.send_commands(command, timeout_s=timeout_s)
+
+
+def list_claimed_values(step: Step) -> set[str | None]:
+    """Returns the final values of the request's keys that the reply of `step` allows."""
+    if step.name not in ("TXN.COMMIT", "TXN.EXEC") or step.code in UNKNOWN_CODES:
+        return {None, "1"}
+    if not step.error:
+        return {"1"}
+    # An abort of TXN.EXEC says nothing about its other copies.
+    return {None} if step.name == "TXN.COMMIT" or step.code == "CONDITION_FAILED" else {None, "1"}
+
+
+def check_resends(history: list[Attempt], report: Report) -> None:
+    final_values: dict[str, str | None] = {}
+    for attempt in history:
+        if attempt.kind == "resend_final" and attempt.is_acknowledged:
+            final_values.update(attempt.steps[1].list_reads())
+        elif attempt.kind == "mismatch" and attempt.code in (
+            "",
+            "CONDITION_FAILED",
+            "IDEMPOTENCY_MISMATCH",
+        ):
+            is_refused = attempt.code == "IDEMPOTENCY_MISMATCH"
+            report.add_case(Rule.MISMATCH, is_refused, f"{attempt.label}: {attempt.steps[0]}")
+    for key, copies in group_attempts(history, "resent_key").items():
+        steps = [copy.steps[0] for copy in copies]
+        values = [final_values.get(key[:-1] + index, "unread") for index in "01"]
+        is_truthful = all(values[0] in list_claimed_values(step) for step in steps)
+        replies = [(step.name, step.sent_s, step.error[:80] or "OK") for step in steps]
+        description = f"{key} ends as {values} after {replies}"
+        report.add_case(Rule.RESEND, is_truthful and values[0] == values[1], description)
