@@ -8,6 +8,13 @@ class CycleLimitTest {
   private final DeadlockFixture fixture = new DeadlockFixture(1, DeadlockFixture.FAST_LINK_MS);
 
   @Test
+  void ringOf2048LosesOnlyItsYoungestMemberAndLeaksNothing() {
+    assertThat(new Ring(fixture, 2048, DeadlockFixture.SERVER_COUNT).measureResolutionMs(0))
+        .isLessThan(2000);
+    fixture.assertNoLeaks();
+  }
+
+  @Test
   void ringOf10000LosesItsYoungestMember() {
     Ring ring = new Ring(fixture, 10_000, DeadlockFixture.SERVER_COUNT);
     ring.startChain();
