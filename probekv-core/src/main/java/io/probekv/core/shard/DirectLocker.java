@@ -11,7 +11,9 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,9 @@ final class DirectLocker {
   private final ShardData data;
   private final BooleanSupplier isDraining;
 
+  /** Each refuses one request whose keys are being loaded. Clients do not resend these requests. */
+  private final Set<Runnable> loadRefusals = new LinkedHashSet<>();
+
   /** {@code isDraining} tells whether a split or a transfer waits for the locks to end. */
   DirectLocker(Leadership leadership, LockService locks, BooleanSupplier isDraining) {
     this.isDraining = isDraining;
@@ -58,14 +63,25 @@ final class DirectLocker {
     } else if (leadership.environment.keyLoader.isOverloaded(uncachedKeys.size())) {
       onReply.accept(REFUSED);
     } else {
+      Runnable refusal = () -> onReply.accept(REFUSED);
+      loadRefusals.add(refusal);
       data.loadKeys(
           uncachedKeys,
-          isComplete ->
+          isComplete -> {
+            if (loadRefusals.remove(refusal)) {
               onReply.accept(
                   servesKeys(request.keys()) && data.findUncachedKeys(request.keys()).isEmpty()
                       ? lockCachedKeys(request)
-                      : REFUSED));
+                      : REFUSED);
+            }
+          });
     }
+  }
+
+  /** Refuses the requests that wait for a load. A closed replica never ends its loads. */
+  void close() {
+    loadRefusals.forEach(Runnable::run);
+    loadRefusals.clear();
   }
 
   private boolean servesKeys(List<Key> keys) {

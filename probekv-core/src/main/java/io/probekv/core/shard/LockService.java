@@ -197,6 +197,11 @@ final class LockService
         Math.min(transaction.charge.getBytes(), Costs.MAX_LOCK_BYTES)
             + Costs.estimateMessage(call));
     transaction.setFirstRequest(call.options().first());
+    if (call instanceof ShardMessage.Prepare) {
+      // Every read is answered by now, so a waiting one is a resent copy. Its timeout would release
+      // the prepared transaction.
+      removeWaits(transaction);
+    }
     if (call instanceof ShardMessage.Acquire acquire && admission.deferCall(transaction, acquire)) {
       addWait(transaction, call);
     } else {
@@ -233,6 +238,13 @@ final class LockService
   private void removeWait(ShardTransaction.Wait wait) {
     wait.transaction.waits.remove(wait);
     waitsByDeadline.remove(wait);
+  }
+
+  private void removeWaits(ShardTransaction transaction) {
+    if (!transaction.waits.isEmpty()) {
+      transaction.waits.forEach(waitsByDeadline::remove);
+      transaction.waits.clear();
+    }
   }
 
   private void loadAndRequestLocks(
@@ -382,10 +394,7 @@ final class LockService
     transaction.released = true;
     transaction.charge.setBytes(0);
     transactions.remove(transaction.getTxnId());
-    if (!transaction.waits.isEmpty()) {
-      transaction.waits.forEach(waitsByDeadline::remove);
-      transaction.waits.clear();
-    }
+    removeWaits(transaction);
     admission.releasePermit(transaction.getTxnId());
     leadership.expiry.releaseKeys(transaction.getTxnId());
     table.releaseAll(transaction);

@@ -127,5 +127,6 @@ final class ShardLeader {
   void close() {
     leadership.log.close();
     locks.close();
+    directLocker.close();
   }
 }

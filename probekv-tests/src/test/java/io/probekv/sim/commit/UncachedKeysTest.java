@@ -10,10 +10,13 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.client.AttemptIdentity;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.Envelope;
 import io.probekv.sim.SimConnection;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.SimTransaction;
@@ -78,14 +81,58 @@ class UncachedKeysTest extends TwoShardFixture {
     SimTransaction holder = beginTransaction(coordinator);
     awaitValues(holder.readForUpdate(keys.get(0)));
     CompletableFuture<Reply> read = beginTransaction(observer).readKeys(keys.get(0), keys.get(1));
-    for (int i = 0; i < 7 * CACHE_BYTES / FILLER_BYTES; i++) {
-      awaitValues(sendGet(List.of(fillers.get(i % fillers.size()))));
-    }
+    evictOtherKeys(fillers);
     double loadCount = sumCounter("probekv.cache.loads");
     holder.rollback();
 
     assertThat(awaitValues(read)).containsExactly("5", "5");
     assertThat(sumCounter("probekv.cache.loads")).isGreaterThan(loadCount);
+  }
+
+  @Test
+  void resentReadThatTimesOutInItsLoadDoesNotReleaseThePreparedTransaction() {
+    List<Key> fillers = writeLargeValues(200, FILLER_BYTES);
+    Key readKey = writeUncachedKeys(1).get(0);
+    List<Envelope> reads =
+        network.recordMessages(envelope -> envelope.message() instanceof ShardMessage.Acquire);
+    int lockTimeoutMs = 100;
+    SimTransaction transaction =
+        coordinator.openConnection(0).beginTransaction(new TxnOptions(false, 0, lockTimeoutMs, ""));
+    awaitValues(transaction.readKeys(readKey));
+    evictOtherKeys(fillers);
+    getLeader(1).getDisk().setExtraLatencyMicros(2_000L * lockTimeoutMs);
+
+    network.deliverMessage(reads.get(reads.size() - 1));
+    simulator.runForMs(5);
+    Runnable resumeDecisions = holdMessages(ShardMessage.Decide.class::isInstance);
+    CompletableFuture<Reply> commit =
+        transaction.commit(createPut(firstKey, "1"), createPut(secondKey, "1"));
+    simulator.runForMs(2 * lockTimeoutMs);
+    resumeDecisions.run();
+
+    assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
+    assertThat(readBothKeys()).containsExactly("1", "1");
+  }
+
+  @Test
+  void directLockThatWaitsForALoadIsRefusedWhenTheLeadershipEnds() {
+    List<Key> keys = writeUncachedKeys(2);
+    AttemptIdentity attempt =
+        ((TxnReply.Values) cluster.awaitReply(beginTransaction(coordinator).readKeys(keys.get(0))))
+            .attempt();
+    SimServer leader = getLeader(1);
+    leader.getDisk().setExtraLatencyMicros(60_000_000);
+    CompletableFuture<Reply> lock =
+        leader
+            .openConnection(0)
+            .sendRequest(new TxnRequest.TryLock(1, attempt, "", 2, true, keys.subList(1, 2)));
+    simulator.runForMs(10);
+
+    // A replica that closes next would never report the end of the load.
+    network.isolateServer(leader.getId());
+
+    simulator.runUntil("the refusal", 5000, lock::isDone);
+    assertThat(awaitErrorCode(lock)).isEqualTo(ErrorCode.ABORTED);
   }
 
   @Test
@@ -140,6 +187,12 @@ class UncachedKeysTest extends TwoShardFixture {
                     new TxnRequest.Scan(
                         2, TxnOptions.READ_ONLY, Key.of("a"), new byte[0], 2, bounds))))
         .isEqualTo(ErrorCode.ERR);
+  }
+
+  private void evictOtherKeys(List<Key> fillers) {
+    for (int i = 0; i < 7 * CACHE_BYTES / FILLER_BYTES; i++) {
+      awaitValues(sendGet(List.of(fillers.get(i % fillers.size()))));
+    }
   }
 
   private List<Key> createKeys(int keyCount) {
