@@ -1,6 +1,7 @@
 package io.probekv.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.probekv.core.shard.data.ExpiryCutoff;
@@ -18,6 +19,7 @@ import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanBounds;
+import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.ValueKind;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
@@ -259,6 +261,27 @@ class ShardDataTest {
     data = new ShardData(loader, now, ExpiryCutoff.INITIAL);
     insertKeys(250);
     assertThat(data.readLatest(key)).isNull();
+  }
+
+  /** A resent pin lists the keys again, long after the first one checked the history. */
+  @Test
+  void stripedKeysAreNotListedOnceTheirMergeIsEvicted() throws Exception {
+    Key key = Key.of("counter");
+    byte[] striped = new StripedCounter(1, 4).encodeValue();
+    data.putValue(
+        key,
+        StoredValues.encodeValue(striped, StoredValues.NO_EXPIRY, ValueKind.STRIPED),
+        ++now,
+        true);
+    long pinTimestamp = now;
+    data.putValue(key, null, ++now, true);
+    int slot = key.getSlot();
+    assertThat(data.listStripedKeys(pinTimestamp, slot, slot + 1)).hasSize(1);
+
+    insertKeys(2000);
+
+    assertThatThrownBy(() -> data.listStripedKeys(pinTimestamp, slot, slot + 1))
+        .isInstanceOf(SnapshotTooOldException.class);
   }
 
   private void insertKeys(int keyCount) {

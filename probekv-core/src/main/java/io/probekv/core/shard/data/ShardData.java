@@ -256,6 +256,7 @@ public final class ShardData {
   /** Lists at least the stripes that the keys in a range of slots had at {@code timestamp}. */
   public List<StripedKey> listStripedKeys(long timestamp, int firstSlot, int endSlot)
       throws SnapshotTooOldException {
+    requireHistory(timestamp);
     List<StripedKey> keys = new ArrayList<>(stripeIndex.listKeys(firstSlot, endSlot));
     if (stripeIndex.hasMergeAfter(timestamp)) {
       for (Key key : listChangedKeys(timestamp, firstSlot, endSlot)) {
