@@ -195,6 +195,27 @@ class HotCounterCommitTest {
   }
 
   @Test
+  void hotCounterOnASlowDiskFailsNoCommitToAnotherKeyOfItsShard() {
+    setHotShardDiskLatencyMs(150);
+    List<CompletableFuture<Reply>> hotReplies = new ArrayList<>();
+    List<CompletableFuture<Reply>> otherReplies = new ArrayList<>();
+    for (int step = 0; step < 80; step++) {
+      hotReplies.addAll(startPayments(30));
+      otherReplies.add(
+          commitPayment(connection.beginTransaction(), cluster.findKey(HOT_SHARD_ID, "other")));
+      simulator.runForMs(100);
+    }
+    assertThat(hotReplies).filteredOn(reply -> !reply.isDone()).hasSizeLessThan(200);
+    assertThat(otherReplies).map(cluster::awaitReply).containsOnly(OK);
+    assertThat(hotReplies)
+        .map(cluster::awaitReply)
+        .map(SimTransaction::getErrorCode)
+        .isSubsetOf(null, ErrorCode.OVERLOADED);
+    assertThat(readHotKey())
+        .isEqualTo(hotReplies.stream().filter(reply -> reply.join().equals(OK)).count());
+  }
+
+  @Test
   void slowLinksCauseNoRefusal() {
     cluster.getNetwork().setConditions(NetworkConditions.createReliable(30_000));
     SimConnection remote = cluster.openConnection(12);

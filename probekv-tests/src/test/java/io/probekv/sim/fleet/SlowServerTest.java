@@ -59,6 +59,22 @@ class SlowServerTest {
     FleetAudit.stopAndAudit(fleet);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 3000, 7000, 1", "6, 0, 16000, 2"})
+  void serverWithSlowLoopsLosesLeadershipsAndRegainsNone(
+      int loopSlowdown, int startMs, int timeoutMs, int maxLeadershipCount) {
+    SimFleet fleet = startFleet(6, UNIFORM_ACCOUNTS, 1200);
+    fleet.runForMs(startMs);
+    FleetServer slowServer = fleet.getServer(2);
+    slowServer.machine.loopSlowdown = loopSlowdown;
+    fleet.runForMs(timeoutMs);
+    int leadershipCount = slowServer.countLeaderships();
+    assertThat(leadershipCount).isLessThanOrEqualTo(maxLeadershipCount);
+    fleet.runForMs(12_000);
+    assertThat(slowServer.countLeaderships()).isLessThanOrEqualTo(leadershipCount);
+    FleetAudit.stopAndAudit(fleet);
+  }
+
   @Test
   void hotLeadershipLeavesASlowMachineAndNeverReturns() {
     SimFleet fleet = startFleet(6, ONE_FEE_ACCOUNT, 1200);
