@@ -17,6 +17,7 @@ public final class DetectorMeasurements {
     for (String name : arguments) {
       switch (name) {
         case "rings" -> measureRings();
+        case "long-rings" -> measureLongRings();
         case "dense" -> measureDenseCycles();
         case "hot-key" -> measureHotKey();
         case "thrash" -> measureThrashing();
@@ -28,7 +29,7 @@ public final class DetectorMeasurements {
             throw new IllegalArgumentException(
                 "measurement "
                     + name
-                    + " is not rings, dense, hot-key, hot-counter, counter-cycles, thrash, bursts or transfers");
+                    + " is not rings, long-rings, dense, hot-key, hot-counter, counter-cycles, thrash, bursts or transfers");
       }
     }
   }
@@ -42,6 +43,24 @@ public final class DetectorMeasurements {
             seed ->
                 new Ring(new DeadlockFixture(seed, delayMs), length, DeadlockFixture.SERVER_COUNT)
                     .measureResolutionMs(seed % 2 * 1500L));
+      }
+    }
+  }
+
+  private static void measureLongRings() {
+    for (int serverCount : new int[] {6, 99}) {
+      for (int delayMs : new int[] {1, 10, 50}) {
+        printRange(
+            "ring of 10,000, " + serverCount + " servers, " + delayMs + " ms links, ms",
+            2,
+            seed -> {
+              DeadlockFixture fixture =
+                  DeadlockFixture.createWithClientDefaults(
+                      seed, delayMs, serverCount, 2 * serverCount);
+              Ring ring = new Ring(fixture, 10_000, serverCount);
+              ring.startChain();
+              return ring.closeCycle();
+            });
       }
     }
   }

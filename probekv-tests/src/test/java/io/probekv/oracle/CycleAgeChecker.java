@@ -5,7 +5,7 @@ import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.Waiter;
 import io.probekv.sim.Simulator;
 import java.util.EnumMap;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -54,8 +54,8 @@ final class CycleAgeChecker {
   void sampleGraph() {
     simulator.scheduleMs(SAMPLE_INTERVAL_MS, this::sampleGraph);
     long nowMs = simulator.getNowMs();
-    Map<Object, Long> nextSinceMs = new IdentityHashMap<>(sinceMs.size());
-    Map<Object, Long> nextConflictSinceMs = new IdentityHashMap<>(conflictSinceMs.size());
+    Map<Object, Long> nextSinceMs = new HashMap<>();
+    Map<Object, Long> nextConflictSinceMs = new HashMap<>();
     List<Lock> locks =
         observer.listTables().stream()
             .filter(table -> isReachable.test(table.serverId()))

@@ -5,17 +5,11 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.DeadlockReport;
-import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.DetectorMessage;
-import io.probekv.protocol.peer.DetectorMessage.BlockingHold;
-import io.probekv.protocol.peer.DetectorMessage.BlockingWait;
 import io.probekv.protocol.peer.ProbeAttachment;
 import io.probekv.protocol.peer.WaitEdge;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +34,14 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   private final Host<T> host;
   private final MessageBudget probeBudget;
   private final CycleValidator validator;
+  private final HoldForwarder forwarder;
 
   public CoordinatorDetector(Loop loop, ShardRouter router, Host<T> host) {
     this.loop = loop;
     this.router = router;
     this.host = host;
     this.probeBudget = MessageBudget.createForProbes(loop);
+    this.forwarder = new HoldForwarder(loop, host::findTransaction, this::sendToShard);
     this.validator = new CycleValidator(loop, this::abortIfWaiting);
   }
 
@@ -70,7 +66,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   public void onWaitQueued(TrackedTransaction txn, int waitId) {
     PendingWait wait = txn.findPendingWait(waitId);
     if (wait != null) {
-      wait.mayBeQueued = true;
+      wait.isReportedQueued = true;
     }
   }
 
@@ -106,7 +102,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
     } else if (message instanceof DetectorMessage.CheckResult result) {
       validator.handleResult(result);
     } else if (message instanceof DetectorMessage.BlockingHolds blocking) {
-      forwardHolds(blocking);
+      forwarder.handleHolds(blocking);
     } else if (txn != null) {
       handleTransactionMessage(txn, message);
     }
@@ -115,6 +111,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   /** Resends unanswered messages. The coordinator calls it every 25 ms. */
   public void tick() {
     validator.tick();
+    forwarder.tick();
   }
 
   /** Returns the last deadlocks whose victims this coordinator aborted, newest first. */
@@ -124,7 +121,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
 
   /** Returns the number of per-transaction entries, which is 0 when no transaction waits. */
   public int getRetainedEntryCount() {
-    return validator.getVictimCount();
+    return validator.getVictimCount() + forwarder.getTransactionCount();
   }
 
   private void handleTransactionMessage(
@@ -159,37 +156,6 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
     forwardProbe(txn, probe.header(), probe.path());
   }
 
-  /** Passes each stalled hold to the shards on which its transaction may be in a lock queue. */
-  private void forwardHolds(DetectorMessage.BlockingHolds blocking) {
-    Map<TrackedTransaction, List<BlockingHold>> holdsByTxn = new LinkedHashMap<>();
-    for (BlockingHold hold : blocking.holds()) {
-      TrackedTransaction txn = host.findTransaction(hold.hold().txnId());
-      if (txn != null) {
-        txn.isBlocker = true;
-        List<BlockingHold> holds = holdsByTxn.computeIfAbsent(txn, unused -> new ArrayList<>(1));
-        holds.add(hold);
-      }
-    }
-    Map<Integer, List<BlockingWait>> waitsByShard = new LinkedHashMap<>();
-    holdsByTxn.forEach(
-        (txn, holds) -> {
-          // The many holders of a counter usually wait only for replication.
-          boolean holdsOnlyCounters =
-              holds.stream().allMatch(hold -> hold.hold().mode() == LockMode.ADD);
-          holds.removeIf(hold -> hold.lock() == null);
-          for (PendingWait wait : txn.listPendingWaits()) {
-            if (wait.mayBeQueued || !holdsOnlyCounters) {
-              waitsByShard
-                  .computeIfAbsent(wait.shardId, unused -> new ArrayList<>())
-                  .add(new BlockingWait(txn.getTxnId(), wait.waitId, holds));
-            }
-          }
-        });
-    waitsByShard.forEach(
-        (shardId, waits) ->
-            sendToShard(new DetectorMessage.BlockingWaits(shardId, blocking.round(), waits)));
-  }
-
   /** Records that {@code txn} blocks another transaction, and returns whether that is new. */
   private static boolean markBlocker(TrackedTransaction txn) {
     boolean isNew = !txn.isBlocker;
@@ -209,6 +175,10 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   }
 
   private void forwardProbe(TrackedTransaction txn, ProbeAttachment header, List<WaitEdge> path) {
+    if (txn.hasMorePendingWaits(DetectorLimits.PROBE_WIDTH)) {
+      // Each of its grants would start another probe, for a small part of its waits.
+      return;
+    }
     List<PendingWait> waits = txn.listPendingWaits();
     int pathCount = Math.min(waits.size(), header.width());
     if (pathCount == 0 || !probeBudget.tryAcquire(pathCount, path.size())) {

@@ -18,11 +18,15 @@ final class MessageBudget {
   private long tokenCount = CAPACITY;
   private long refilledAtMs;
 
-  MessageBudget(Loop loop, String meterName) {
+  private MessageBudget(Loop loop, String meterName) {
     this.loop = loop;
     this.sentCounter = loop.getMeters().counter(meterName, "result", "sent");
     this.droppedCounter = loop.getMeters().counter(meterName, "result", "dropped");
     this.refilledAtMs = loop.getMonotonicMs();
+  }
+
+  static MessageBudget createForShortcuts(Loop loop) {
+    return new MessageBudget(loop, "probekv.deadlock.shortcuts");
   }
 
   static MessageBudget createForProbes(Loop loop) {
@@ -35,7 +39,9 @@ final class MessageBudget {
    */
   boolean tryAcquire(int count, int edgeCount) {
     long nowMs = loop.getMonotonicMs();
-    tokenCount = Math.min(CAPACITY, tokenCount + (nowMs - refilledAtMs) * TOKENS_PER_MS);
+    // On a congested loop most waits are long without any cycle, and messages make them longer.
+    long tokensPerMs = Math.max(1, TOKENS_PER_MS / (1 + loop.getQueueingDelayMicros() / 1000));
+    tokenCount = Math.min(CAPACITY, tokenCount + (nowMs - refilledAtMs) * tokensPerMs);
     refilledAtMs = nowMs;
     long remaining = tokenCount - (long) count * (1 + edgeCount / EDGES_PER_TOKEN);
     if (remaining < CAPACITY / 2 && loop.getRandom().nextInt(CAPACITY / 2) >= remaining) {

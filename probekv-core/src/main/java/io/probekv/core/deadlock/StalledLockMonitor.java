@@ -24,11 +24,8 @@ import java.util.Map;
  * the number of waiters of its lock.
  */
 final class StalledLockMonitor {
-  /** A hold is stalled after one to two such intervals. */
+  /** A hold is stalled after one to two such intervals, which grow on a congested loop. */
   private static final long STALL_INTERVAL_MS = 50;
-
-  /** A transaction with more stalled holds and also more waits than this draws on the budget. */
-  private static final int MAX_LINEAR_FACTOR = 8;
 
   private final Loop loop;
   private final LockTable<?> table;
@@ -47,14 +44,14 @@ final class StalledLockMonitor {
     this.loop = loop;
     this.table = table;
     this.graph = graph;
-    this.budget = new MessageBudget(loop, "probekv.deadlock.shortcuts");
+    this.budget = MessageBudget.createForShortcuts(loop);
     this.joiner = joiner;
   }
 
   void tick() {
     long nowMs = loop.getMonotonicMs();
     if (nowMs >= nextSampleMs) {
-      nextSampleMs = nowMs + STALL_INTERVAL_MS;
+      nextSampleMs = nowMs + STALL_INTERVAL_MS + loop.getCongestionAllowanceMs() / 2;
       stalledSerial = sampledSerial;
       sampledSerial = table.getLastSerial();
     }
@@ -100,7 +97,8 @@ final class StalledLockMonitor {
   /** Links each hold of {@code wait} to each stalled lock for which its call is queued. */
   void addBlockingWait(long holdRound, DetectorMessage.BlockingWait wait) {
     List<Waiter> waiters = graph.listWaiters(wait.txnId(), wait.waitId());
-    boolean isLinear = Math.min(waiters.size(), wait.holds().size()) <= MAX_LINEAR_FACTOR;
+    boolean isLinear =
+        Math.min(waiters.size(), wait.holds().size()) <= DetectorLimits.MAX_LINEAR_FACTOR;
     for (Waiter waiter : waiters) {
       waiter.getOwner().setFlag(Flag.BLOCKS_OTHERS);
       if (waiter.getLock().isHeldSince(stalledSerial)

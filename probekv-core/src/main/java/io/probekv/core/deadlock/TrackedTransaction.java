@@ -12,11 +12,8 @@ public class TrackedTransaction {
     final int waitId;
     int shardId;
 
-    /**
-     * False for a prepare, which usually waits only for replication, until its shard reports it
-     * queued.
-     */
-    boolean mayBeQueued;
+    /** Whether an owner check of its shard has listed it in a lock queue. */
+    boolean isReportedQueued;
 
     @Nullable PendingWait next;
 
@@ -56,6 +53,14 @@ public class TrackedTransaction {
     return label;
   }
 
+  final boolean hasMorePendingWaits(int count) {
+    PendingWait wait = firstPendingWait;
+    for (int i = 0; i < count && wait != null; i++) {
+      wait = wait.next;
+    }
+    return wait != null;
+  }
+
   final List<PendingWait> listPendingWaits() {
     List<PendingWait> waits = new ArrayList<>(4);
     for (PendingWait wait = firstPendingWait; wait != null; wait = wait.next) {
@@ -80,7 +85,6 @@ public class TrackedTransaction {
       firstPendingWait = wait;
     }
     wait.shardId = shardId;
-    wait.mayBeQueued |= !hasSentPrepares;
   }
 
   final void removePendingWait(int waitId) {
