@@ -45,3 +45,61 @@ Simulated checkouts at 6,000/s with one second at twice that rate, two seeds:
 
 On real processes, 14,000/s offered then gave 13,695 to 14,029/s in three runs. Other changes landed
 between the two real-process builds.
+
+# One GrantPolicy
+
+Nine rules were spread over two packages, and some existed only to bound others. `GrantPolicyMeasurements` prints the mean commits a
+second of three seeds. The two patches beside this entry add the switches; the one for the old rules applies to `eea03ff`.
+
+| The old code without | 2 of 10 | 2 of 100 | Zipf | Groups | Checkouts | Parallel | 500 upgraders | 64 shared retries | Settlements |
+|---|---|---|---|---|---|---|---|---|---|
+| Nothing | 373 | 3,311 | 226 | 1,029 | 814 | 146 | 77 | 26 | 10,258 |
+| The victim's successor | 369 | 3,301 | 229 | 884 | 814 | 111 | 59 | 27 | 10,258 |
+| The exclusion after a victim | 373 | 3,311 | 226 | 1,029 | 814 | 146 | 77 | 7 | 10,258 |
+| Blockers first | 85 | 131 | 154 | 50 | 582 | 132 | 75 | 26 | 10,258 |
+| Convoys | 373 | 3,311 | 226 | 1,029 | 814 | 146 | 80 | 26 | 2,372 |
+| The sort of parallel waiters | 373 | 3,311 | 226 | 1,029 | 814 | 146 | 113 | 33 | 10,258 |
+| The reorder of blocking adds | 373 | 3,311 | 226 | 1,029 | 814 | 146 | 77 | 26 | 10,258 |
+| Queue-order edges | 373 | 3,311 | 226 | 1,029 | 814 | 150 | 85 | 22 | 10,258 |
+
+Upgrades must go first, and the bypass limit is what prevents starvation, so neither was removed. No workload here reaches the reorder of
+blocking adds; `LinkedConvoyTest` now runs the load for which it was added.
+
+Age order then replaced the successor, the exclusion and the sort. With it, the successor changed no workload by more than 12%, and lost in most.
+
+| The new code without | 2 of 10 | 2 of 100 | Zipf | Groups | Checkouts | Parallel | 500 upgraders | 64 shared retries | Settlements |
+|---|---|---|---|---|---|---|---|---|---|
+| Nothing | 343 | 2,912 | 279 | 1,237 | 832 | 301 | 158 | 41 | 10,261 |
+| Age order | 366 | 3,244 | 277 | 1,186 | 805 | 296 | 97 | 37 | 6,760 |
+| Blockers first | 167 | 290 | 163 | 720 | 646 | 301 | 158 | 41 | 10,261 |
+| Convoys | 343 | 2,912 | 279 | 1,237 | 832 | 301 | 174 | 41 | 2,376 |
+| Cycles: the waiter always gets `ABORTED` | 343 | 2,912 | 279 | 1,237 | 832 | 301 | 158 | 86 | 10,261 |
+
+Four upgraders commit 134 a second. Load control changed between the tables, so they are not exactly comparable; "Groups" was 867 just
+before that change. Age order loses 6 to 10% on two-key transfers. The cycle rule halves the throughput of clients that retry
+with shared locks, and is kept because it spares an abort in the ordinary case.
+
+Passing only for transactions that block others gave 2,435 and 717 on "2 of 100" and "Groups". Counting requests as well gave 2,895 and 1,000.
+Leaving out first requests raised "Parallel" from 214 to 291, because their queues then agree.
+
+## Age order alone starves
+
+The wrong guess was that finitely many transactions are older. In seed 62 of the large oracle, older ones were refused on one shard and
+retried for ever, each time at the front of another shard's queue. So the earliest waiter is passed by at most 16 handovers. A limit of 8
+cost 500 upgraders 14%, and 16 nothing.
+
+## Floor batches
+
+An add that escrow could not decide became exclusive, so an account at its floor committed one add for each replication. The figures are
+p50 and p99 in ms, for 3,000 debits and 1,500 credits a second in `FloorLatencyTest`.
+
+| Case | p50 | p99 |
+|---|---|---|
+| Far from the floor | 5.7 | 6.5 |
+| At the floor, granted in `ADD` mode but in queue order | 4,323 | 8,499 |
+| At the floor, with batches | 8.5 | 15.8 |
+
+Two options were rejected without being built. If credits never wait, some are always pending, so no debit ever fails under every outcome.
+Declining a debit while ignoring later credits is wrong: such a credit can precede a committed debit through another shard.
+
+The account was at first striped because of its credits, after which a third of its adds were refused. A declined add now counts as a read.
