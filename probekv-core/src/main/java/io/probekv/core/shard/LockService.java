@@ -389,8 +389,19 @@ final class LockService
     }
   }
 
-  /** Forgets {@code transaction} and frees its locks. */
+  /** Forgets the unprepared {@code transaction} and frees its locks. */
   void releaseTransaction(ShardTransaction transaction) {
+    if (transaction.prepare != null) {
+      throw new IllegalStateException(
+          "transaction "
+              + transaction.getTxnId()
+              + " is prepared, so only its outcome may release it");
+    }
+    releaseDecidedTransaction(transaction);
+  }
+
+  /** Forgets {@code transaction}, whose outcome is known, and frees its locks. */
+  void releaseDecidedTransaction(ShardTransaction transaction) {
     transaction.released = true;
     transaction.charge.setBytes(0);
     transactions.remove(transaction.getTxnId());

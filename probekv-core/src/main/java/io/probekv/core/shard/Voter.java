@@ -262,7 +262,7 @@ final class Voter {
 
   private void finishTransaction(ShardTransaction transaction, boolean committed) {
     earlyRelease.removeWrites(transaction, committed);
-    locks.releaseTransaction(transaction);
+    locks.releaseDecidedTransaction(transaction);
     notifyDependents(transaction, committed);
   }
 
