@@ -75,8 +75,11 @@ def check_error(attempt: Attempt, step: Step, later_steps: list[Step], report: R
     documented_codes = GENERAL_CODES + COMMAND_CODES.get(step.name, ())
     if "MIN" in step.command:
         documented_codes += ("CONDITION_FAILED",)
+    # The token's owner repeats the code. A server that cannot reach the owner does not know it.
+    unreachable_codes = ("UNAVAILABLE", *UNKNOWN_CODES)
+    later_codes = GENERAL_CODES if step.code in unreachable_codes else (step.code,)
     has_ended = all(
-        later.code in (*GENERAL_CODES, *UNKNOWN_CODES)
+        later.code in (*later_codes, *unreachable_codes)
         for later in later_steps
         if later.name != "TXN.ROLLBACK"
     )

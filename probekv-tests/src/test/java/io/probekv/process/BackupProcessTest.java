@@ -39,9 +39,11 @@ class BackupProcessTest {
     Path file = directory.resolve("cluster.backup");
     Map<String, ScanEntry> expected;
     int transfersBeforeBackup;
+    long firstScanNanos;
     try (LocalCluster source = LocalCluster.startTemporary(ClusterSettings.createSmall(3, 6));
         ProbeKvClient client = ProbeKvClient.connect(source.getConnectString())) {
       writeStaticKeys(client);
+      firstScanNanos = System.nanoTime();
       expected = scanEntries(client, "static:");
       CompletableFuture<Void> load = CompletableFuture.runAsync(() -> runTransfers(client));
       try {
@@ -69,7 +71,8 @@ class BackupProcessTest {
           .contains("checksum mismatch");
       assertThat(scanEntries(client, "")).isEmpty();
       runCommand(0, "restore", "--connect", target.getConnectString(), file.toString());
-      assertEntriesEqual(scanEntries(client, "static:"), expected);
+      Map<String, ScanEntry> restored = scanEntries(client, "static:");
+      assertEntriesEqual(restored, expected, (System.nanoTime() - firstScanNanos) / 1_000_000);
       assertBalancesMatchRecords(client, transfersBeforeBackup);
       assertThat(runCommand(1, "restore", "--connect", target.getConnectString(), file.toString()))
           .contains("not empty");
@@ -126,13 +129,14 @@ class BackupProcessTest {
   }
 
   private static void assertEntriesEqual(
-      Map<String, ScanEntry> actual, Map<String, ScanEntry> expected) {
+      Map<String, ScanEntry> actual, Map<String, ScanEntry> expected, long elapsedMs) {
     assertThat(actual.size()).isEqualTo(STATIC_KEY_COUNT).isEqualTo(expected.size());
     expected.forEach(
         (key, entry) -> {
           assertThat(actual.get(key).value()).isEqualTo(entry.value());
           assertThat(actual.get(key).kind()).isEqualTo(entry.kind());
-          assertThat(actual.get(key).ttlMs() - entry.ttlMs()).isBetween(-60_000L, 60_000L);
+          assertThat(actual.get(key).ttlMs() == 0).isEqualTo(entry.ttlMs() == 0);
+          assertThat(actual.get(key).ttlMs() - entry.ttlMs()).isBetween(-elapsedMs - 1000, 60_000L);
         });
   }
 
