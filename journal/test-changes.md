@@ -1,0 +1,64 @@
+# Changed and deleted tests
+
+A fault test may only be replaced by one as strict. The verdicts below are model-labelled, by a model that wrote none
+of the changes. They cover the tests, `checks/`, `.ci` and `examples/check` of `eea03ff`. Where a verdict was in doubt,
+the old test was run against the new code. Changes that only follow a signature are left out.
+
+## Weaker, because the code fails the old test
+
+| Old test | Old limit | Now |
+|---|---|---|
+| `SheddingTest`: a server whose loops are ten times slower | One leadership left after 2 s | All four remain after 5 s, and none after 6 s. `SlowServerTest` allows 7 s. The longer wait avoids [false evacuations](placement-planner.md#the-signal). |
+| `SheddingTest`: a dominant shard's leader, and its successor | No other leadership after 8 s, and 2 s after a failover | It keeps four for at least 19 s. The rules for dominant shards were removed, and hot counters are striped instead. No test bounds a successor's time. |
+| `LinkedConvoyTest` | An add that holds one counter leaves the long queue of another, so a settlement of the first proceeds within 1 s | The rule was removed, and the settlement waits. The new test only requires that the queues drain within 2 s after the stall ends. |
+
+## Weaker, and restored
+
+| Test | What was lost |
+|---|---|
+| `CycleLimitTest` | That the survivors of a long ring commit and leak nothing |
+| `CounterWindowTest` | That a hot counter on a slow disk fails no commit to another key; recovery within 1 s; the exact number of lock owners |
+| `SheddingTest` | Slow loops on a machine that is otherwise healthy |
+| `BackupProcessTest` | A restored key could expire 60 s early instead of 1 s. |
+| `ERROR_CODE` | Any error could follow another. The code must repeat again, unless the token's owner is unreachable. |
+
+## A behaviour was removed on purpose
+
+| Test | Removed behaviour | Covered by |
+|---|---|---|
+| The client's rollback after an exception | A decline is validated instead. | `DeclineTest` |
+| `CounterWindowTest`'s windows, `ReportedDelayTest` | Waits at the coordinator | `HotCounterCommitTest`. Its cycles now need one `DEADLOCK` in 500 ms. An overloaded shard may refuse any of its keys. |
+| Commits of a closed connection apply | They are cancelled. | `HotCounterCommitTest` |
+| `SlowdownEstimateTest`, `HotShardPlanningTest`'s rotation | Slowdown factors | `SlowServerTest`, `hotLeadershipLeavesASlowServer` |
+| `twoEmptyDisksRecover...` | Automatic recovery without a quorum | `QuorumLossTest`: the same 301 values, once the loss is accepted |
+| `WallClockTest`: rejected and adopted clock steps | Expiry by the wall clock | A step changes no lifetime. |
+| `EXPIRED` | Expiry within 250 ms across a restart | It may be 5 s and the downtime later. `NOT_EXPIRED` lost its 250 ms tolerance and its exemption under skew. |
+| Queue-order edges in the oracle; successors and `moveBefore` in `StarvationTest` and `LockTableTest` | Queues in arrival order | Compatible waiters count as waiting for the holders, with the same 2 s limit. A head is passed 16 times instead of 8. |
+| A ring of 4,096 times out | The limit on a cycle's length | A ring of 10,000 has one victim. |
+| `RespIdleTimeoutTest`, errors that stick to a connection | Transactions bound to a connection | `TokenFaultTest`, the RESP scenarios |
+| `RelayRouterTest`, `RelaySelectorTest`, `TurnPacerTest` | Batching relays and the turn pacer | `BrokenLinkTest` still covers a broken link, now also on five servers. |
+| `restore --overwrite` replaces a key | It is refused. | `SingleServerTest` |
+
+## As strict or stricter
+
+| Test | Note |
+|---|---|
+| `RetryStateTest`, `WriteBufferTest`, the client's idempotency tests, `AdmissionTest`, `HistoryCheckerTest` | Moved or extended |
+| `recoveryEndsWhenTheBestReportedLogIsLost` | It loses the entry through an old disk image instead of a slow disk, with the same assertions. |
+| Expiry after a leader change, from `CommitRecoveryTest` | `ExpiryTest` allows no early expiry instead of 150 ms. |
+| `UNAVAILABLE` changed to `ABORTED` | Each assertion still names one code. |
+| `VictimChecker`, `HotCounterTest`, `longQueuesWithOpposite...` | A cycle through a deposed leader is now a violation. There are 12,000 holders instead of 3,000, and 1,000 waiters must commit. |
+| The oracle's drain limit | Unchanged up to 48 clients, the old maximum |
+| `clientThatStopsReading...` | It waits up to 25 s for the disconnection, which is the old lock timeout. |
+| `GroupCommitterTest` | The refused client no longer gets `OVERLOADED` at once, because the server retries. The other client's result is unchanged. |
+| `failed-seeds.csv` | Unchanged. The simulation draws more, so these seeds no longer replay the schedules that failed. |
+
+## Faults found by reading the code
+
+Each has a test that failed before its fix. No simulation seed had found them.
+
+| Fault | Test |
+|---|---|
+| A resent read timed out in its key load after the prepare, and released the prepared transaction. The acknowledged commit was visible on one of two shards. | `resentReadThatTimesOutInItsLoadDoesNotReleaseThePreparedTransaction` |
+| A direct lock request had no answer if its replica closed during the load. | `directLockThatWaitsForALoadIsRefusedWhenTheLeadershipEnds` |
+| A resent pin omitted a counter whose merge was evicted, so its page would throw at the coordinator. | `stripedKeysAreNotListedOnceTheirMergeIsEvicted` |
