@@ -30,7 +30,10 @@ public final class StripePlanner {
   private static final int MAX_KEY_BYTES = 256;
   private static final int MAX_FAILED_REQUESTS = 3;
 
-  /** One in this many adds starts tracking its key, or sends a hint. It is prime. */
+  /**
+   * One in this many adds starts tracking its key, or sends a hint. The gaps are random, because a
+   * fixed one would always miss some keys of a repeating order.
+   */
   private static final int SAMPLE_PERIOD = 7;
 
   private final Loop loop;
@@ -68,7 +71,7 @@ public final class StripePlanner {
       return;
     }
     boolean isSampled = --addsUntilSample == 0;
-    addsUntilSample = isSampled ? SAMPLE_PERIOD : addsUntilSample;
+    addsUntilSample = isSampled ? loop.getRandom().nextInt(1, 2 * SAMPLE_PERIOD) : addsUntilSample;
     CounterUsage usage = usageByKey.get(add.key());
     if (usage != null) {
       // The stripes get as many adds as the home key each.
