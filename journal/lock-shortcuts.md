@@ -69,7 +69,7 @@ more than 16%, in either direction.
 
 A long chain that only drains sends its shortcuts every period. Beside rings of 10,000 on three processes that shared their CPUs, 1.6% of
 the payments were refused with `OVERLOADED`; the detector's part in that was not isolated. After a zone cut on 400 servers, stalled
-locks raise the detector's share of messages from 0.2% to 1.8%.
+locks raise the detector's share of messages from 0.3% to 1.8% in one run and 2.8% in a later one, and it was still rising.
 
 On 48 overloaded machines, detector messages reached 38% of all, with 13 deadlocks in 10 s. The samples did not say which types. One cause is
 certain from the code: the reader of a counter with 255 stripes holds and waits on many shards, and each stalled hold went to each awaited shard in
