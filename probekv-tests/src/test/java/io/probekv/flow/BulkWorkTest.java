@@ -97,6 +97,25 @@ final class BulkWorkTest {
     assertThat(cluster.awaitReply(waiter)).isInstanceOf(Reply.Ok.class);
   }
 
+  @Test
+  void bulkTransactionsPauseForPaymentsButNotForTheirOwnSmallSteps() {
+    SimConnection connection = connections.get(0);
+    long unpausedMs = measureLockedLargePutsMs(connection);
+    assertPaymentCommits(connection);
+    assertThat(measureLockedLargePutsMs(connection)).isGreaterThan(2 * unpausedMs);
+  }
+
+  private long measureLockedLargePutsMs(SimConnection connection) {
+    long startMs = simulator.getNowMs();
+    for (int index = 0; index < 10; index++) {
+      SimTransaction transaction = connection.beginTransaction();
+      cluster.awaitReply(transaction.readForUpdate(Key.of("large")));
+      assertThat(cluster.awaitReply(transaction.commit(createLargePut("large"))))
+          .isInstanceOf(Reply.Ok.class);
+    }
+    return simulator.getNowMs() - startMs;
+  }
+
   /** Returns how many transactions, each with {@code keyCount} locks, stay open. */
   private int openTransactionsUntilRefusal(int keyCount, int keyBytes) {
     for (int index = 0; ; index++) {

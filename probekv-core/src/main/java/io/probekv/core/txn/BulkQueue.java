@@ -61,18 +61,18 @@ final class BulkQueue {
 
   /** Runs {@code operation} now or later, or aborts its transaction with {@code OVERLOADED}. */
   void submitOperation(Operation operation) {
-    long nowMs = loop.getMonotonicMs();
     if (operation.costBytes < Costs.BULK_BYTES) {
-      pausesEndMs = nowMs + SMALL_WORK_MEMORY_MS;
       operation.run();
       return;
     }
+    operation.transaction.isBulk = true;
     // Waiting operations leave memory for those that run, here and at this server's shards.
     if (waitingBytes > loop.getMemory().getLimitBytes() / 4 / loop.getLoopCount()) {
       refuseOperation(operation);
       return;
     }
     waitingBytes += operation.costBytes;
+    long nowMs = loop.getMonotonicMs();
     Entry entry =
         operation.transaction.lockTokens.isEmpty()
             ? new Entry(
@@ -92,11 +92,13 @@ final class BulkQueue {
 
   /** Forgets an operation that has ended. */
   void removeOperation(Operation operation) {
-    if (operation.costBytes < Costs.BULK_BYTES) {
-      return;
+    if (operation.costBytes >= Costs.BULK_BYTES) {
+      dequeueOperation(operation);
+      endRun(operation);
+    } else if (operation.transaction.hasEnded() && !operation.transaction.isBulk) {
+      // The small steps of a bulk transaction are no reason to slow it down.
+      pausesEndMs = loop.getMonotonicMs() + SMALL_WORK_MEMORY_MS;
     }
-    dequeueOperation(operation);
-    endRun(operation);
   }
 
   void tick() {

@@ -55,6 +55,9 @@ final class Transaction extends TrackedTransaction {
   /** Whether its label's limit has counted it as slow. */
   boolean hasWaitedLong;
 
+  /** Whether one of its operations has gone through the {@link BulkQueue}. */
+  boolean isBulk;
+
   long handle;
 
   /** Receives the reply to its latest request. */
