@@ -1,5 +1,8 @@
 package io.probekv.protocol;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -16,6 +19,9 @@ public final class Key implements Comparable<Key> {
   public static final int SLOT_COUNT = 1 << 16;
 
   private static final int SLOT_BITS = 16;
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
 
@@ -132,7 +138,15 @@ public final class Key implements Comparable<Key> {
   }
 
   private int findByte(char target, int fromIndex) {
-    for (int i = fromIndex; i < bytes.length; i++) {
+    int i = fromIndex;
+    // Skips the words that have no such byte: the expression is nonzero if a byte of word is zero.
+    for (; i <= bytes.length - Long.BYTES; i += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, i) ^ (target * LOW_BITS);
+      if (((word - LOW_BITS) & ~word & (LOW_BITS << 7)) != 0) {
+        break;
+      }
+    }
+    for (; i < bytes.length; i++) {
       if (bytes[i] == target) {
         return i;
       }

@@ -36,6 +36,18 @@ class KeyTest {
   }
 
   @Test
+  void hashTagIsFoundAtEveryOffset() {
+    for (int offset = 0; offset < 20; offset++) {
+      for (int tagLength = 1; tagLength < 20; tagLength++) {
+        String tag = "z".repeat(tagLength);
+        assertThat(Key.of("\u00fb".repeat(offset / 2) + "|".repeat(offset % 2) + "{" + tag + "}"))
+            .extracting(Key::getSlot)
+            .isEqualTo(Key.of(tag).getSlot());
+      }
+    }
+  }
+
+  @Test
   void emptyOrUnclosedBracesAreNoHashTag() {
     assertThat(List.of(Key.of("{}a"), Key.of("{a"), Key.of("}a{"))).noneMatch(Key::hasHashTag);
   }
