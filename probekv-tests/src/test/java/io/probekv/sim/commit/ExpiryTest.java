@@ -172,7 +172,8 @@ class ExpiryTest extends TwoShardFixture {
             message ->
                 message instanceof ShardMessage.Decide
                     || message instanceof ShardMessage.QueryVote);
-    holder.commit(createPut(secondKey, "1"), createPut(cluster.findKey(1, "other"), "1"));
+    var unused =
+        holder.commit(createPut(secondKey, "1"), createPut(cluster.findKey(1, "other"), "1"));
     waitUntilPrepared(1);
     replaceLeader(1);
     simulator.runForMs(500);
