@@ -83,7 +83,7 @@ class UncachedKeysTest extends TwoShardFixture {
     CompletableFuture<Reply> read = beginTransaction(observer).readKeys(keys.get(0), keys.get(1));
     evictOtherKeys(fillers);
     double loadCount = sumCounter("probekv.cache.loads");
-    holder.rollback();
+    var unused = holder.rollback();
 
     assertThat(awaitValues(read)).containsExactly("5", "5");
     assertThat(sumCounter("probekv.cache.loads")).isGreaterThan(loadCount);
@@ -107,7 +107,7 @@ class UncachedKeysTest extends TwoShardFixture {
     Runnable resumeDecisions = holdMessages(ShardMessage.Decide.class::isInstance);
     CompletableFuture<Reply> commit =
         transaction.commit(createPut(firstKey, "1"), createPut(secondKey, "1"));
-    simulator.runForMs(2 * lockTimeoutMs);
+    simulator.runForMs(2L * lockTimeoutMs);
     resumeDecisions.run();
 
     assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
