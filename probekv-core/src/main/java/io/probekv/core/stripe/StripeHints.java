@@ -8,8 +8,8 @@ import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.CoordinatorMessage;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,7 +37,7 @@ public final class StripeHints {
 
   private final Loop loop;
   private final ShardRouter router;
-  private final Map<Key, Hint> hintsByKey = new Object2ObjectOpenHashMap<>();
+  private final Map<Key, Hint> hintsByKey = new HashMap<>();
 
   public StripeHints(Loop loop, ShardRouter router) {
     this.loop = loop;

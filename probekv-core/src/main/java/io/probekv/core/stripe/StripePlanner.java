@@ -9,7 +9,7 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.CoordinatorMessage;
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
@@ -40,7 +40,7 @@ public final class StripePlanner {
   private final ShardRouter router;
   private final StripeSettings settings;
   private final Map<Key, Integer> stripeCounts;
-  private final Map<Key, CounterUsage> usageByKey = new Object2ObjectLinkedOpenHashMap<>();
+  private final Map<Key, CounterUsage> usageByKey = new LinkedHashMap<>();
   private final Interval reviewInterval;
   private int addsUntilSample = SAMPLE_PERIOD;
 
