@@ -75,7 +75,7 @@ public record ClusterSettings(
 
   /** Replaces every 0 with its value for this machine. */
   ClusterSettings resolveDefaults() {
-    int loops = loopCount != 0 ? loopCount : Math.max(1, Math.min(4, getCpusPerServer() / 2));
+    int loops = loopCount != 0 ? loopCount : Math.max(1, Math.min(4, getCpusPerServer() * 3 / 4));
     long memoryMb =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     return new ClusterSettings(

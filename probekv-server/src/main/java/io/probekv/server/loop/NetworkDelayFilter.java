@@ -20,6 +20,12 @@ public final class NetworkDelayFilter {
   /** Bounds the latency that gaps add to a hop. */
   private static final long MAX_PACKET_GAP_MICROS = 10_000;
 
+  /**
+   * In a smaller cluster each turn already fills a packet for every peer, and round trips grow with
+   * the loops' turns instead of the network's queue. See journal/payment-cost.md.
+   */
+  private static final int MIN_SERVERS_FOR_PACKET_GAP = 10;
+
   private final long[] minimumsMicros = new long[WINDOW_COUNT];
   private int windowIndex;
   private long windowStartMicros;
@@ -43,8 +49,9 @@ public final class NetworkDelayFilter {
    * Returns the delay that three quarters of all round trips exceed. A longer gap would lengthen
    * round trips enough to sustain itself.
    */
-  public long getPacketGapMicros(long nowMicros) {
-    return nowMicros - windowStartMicros < MAX_AGE_MICROS ? quartileMicros : 0;
+  public long getPacketGapMicros(int serverCount, long nowMicros) {
+    boolean isCurrent = nowMicros - windowStartMicros < MAX_AGE_MICROS;
+    return isCurrent && serverCount >= MIN_SERVERS_FOR_PACKET_GAP ? quartileMicros : 0;
   }
 
   public long getDelayMicros(long nowMicros) {

@@ -77,6 +77,7 @@ public final class ServerLoop implements Loop, Executor {
   private MessageHandler network = (targetId, message) -> {};
   private IntPredicate unreachablePeers = peerId -> false;
   private int serverId;
+  private int serverCount;
   private boolean isTurnOpen;
   private long turnStartNanos;
   private long wallClockMicros;
@@ -191,7 +192,12 @@ public final class ServerLoop implements Loop, Executor {
 
   /** Returns how long a connection should wait between packets. */
   public long getPacketGapMicros() {
-    return networkDelay.getPacketGapMicros(getMonotonicMicros());
+    return networkDelay.getPacketGapMicros(serverCount, getMonotonicMicros());
+  }
+
+  /** Sets the size of the cluster, on which the packet gap depends. */
+  public void setServerCount(int serverCount) {
+    this.serverCount = serverCount;
   }
 
   @Override

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * work.
  */
 public final class PeerTransport {
-  private static final long ACKNOWLEDGEMENT_MODE_PERIOD_MS = 50;
+  private static final long PACKET_SETTINGS_PERIOD_MS = 50;
   private static final int MIN_PEERS_PER_LOOP_TO_SHARE = 2;
 
   private final ServerLoop loop;
@@ -42,7 +42,7 @@ public final class PeerTransport {
     this.clusterMap = clusterMap;
     this.counters = new MessageCounters(loop);
     relayedMessages = loop.getMeters().counter("probekv.messages.relayed");
-    loop.schedule(ACKNOWLEDGEMENT_MODE_PERIOD_MS, this::delayAcknowledgements);
+    loop.schedule(PACKET_SETTINGS_PERIOD_MS, this::refreshPacketSettings);
   }
 
   /** Sends {@code message} soon, or drops it if the peer is unreachable. */
@@ -146,10 +146,11 @@ public final class PeerTransport {
     }
   }
 
-  private void delayAcknowledgements() {
-    loop.schedule(ACKNOWLEDGEMENT_MODE_PERIOD_MS, this::delayAcknowledgements);
+  private void refreshPacketSettings() {
+    loop.schedule(PACKET_SETTINGS_PERIOD_MS, this::refreshPacketSettings);
+    loop.setServerCount(clusterMap.get().servers().size());
     // The kernel changes the mode when its 40 ms timer for an acknowledgement expires.
-    long minInputMs = loop.getMonotonicMs() - 3 * ACKNOWLEDGEMENT_MODE_PERIOD_MS;
+    long minInputMs = loop.getMonotonicMs() - 3 * PACKET_SETTINGS_PERIOD_MS;
     linksByServerId.values().forEach(link -> link.delayAcknowledgements(minInputMs));
   }
 

@@ -62,7 +62,8 @@ class NetworkDelayFilterTest {
       long delayMicros = i % 2 == 0 ? firstDelayMicros : secondDelayMicros;
       delays.recordSample(i < 1000 ? 20_000 : delayMicros, timeMicros);
     }
-    assertThat(delays.getPacketGapMicros(timeMicros + 1_000_000)).isZero();
-    return delays.getPacketGapMicros(timeMicros);
+    assertThat(delays.getPacketGapMicros(48, timeMicros + 1_000_000)).isZero();
+    assertThat(delays.getPacketGapMicros(3, timeMicros)).as("gap of three servers").isZero();
+    return delays.getPacketGapMicros(48, timeMicros);
   }
 }
