@@ -97,8 +97,8 @@ final class ServerCommand implements Callable<Integer> {
   @Option(
       names = "--loops",
       paramLabel = "N",
-      description = "Event loops; by default half of the CPUs.")
-  int loopCount = Math.max(1, Math.min(16, Runtime.getRuntime().availableProcessors() / 2));
+      description = "Event loops; by default three quarters of the CPUs.")
+  int loopCount = Math.max(1, Math.min(16, Runtime.getRuntime().availableProcessors() * 3 / 4));
 
   @Option(
       names = "--cache-mb",
