@@ -58,11 +58,17 @@ final class CallLoader {
           if (leadership.log.isClosed()) {
             leadership.environment.redirectCall(call);
           } else if (isComplete
-              || (call instanceof ShardMessage.Prepare prepare && prepare.conditions().isEmpty())) {
+              || (call instanceof ShardMessage.Prepare prepare && hasCachedConditions(prepare))) {
             onLoaded.run();
           } else {
             onRefused.accept(ErrorCode.ERR, ShardEnvironment.OVERSIZED_READ);
           }
         });
+  }
+
+  /** A prepare reads only the keys of its conditions, which are loaded first. */
+  private boolean hasCachedConditions(ShardMessage.Prepare prepare) {
+    return data.findUncachedKeys(prepare.conditions().stream().map(Condition::key).toList())
+        .isEmpty();
   }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one page of a scan. The first page chooses the snapshot's timestamp and pins it on every
  * shard that the scan will reach, so later pages do not depend on retained versions. If it finds
- * striped counters under its hash tag, it chooses again with their stripes' shards.
+ * striped counters without having asked every shard, it chooses again with their stripes' shards.
  */
 final class ScanPage extends Operation {
   private final TxnRequest.Scan scan;
@@ -86,9 +86,7 @@ final class ScanPage extends Operation {
           new Snapshot.Pin(pin.shardId(), senderId, pin.waitId(), pin.firstSlot(), pin.endSlot()));
       for (StripedKey striped : pinned.stripedKeys()) {
         snapshot.unreadCounters.add(striped.key());
-        if (choosesTimestamp
-            && scan.prefix().hasHashTag()
-            && striped.key().startsWith(scan.prefix())) {
+        if (choosesTimestamp && !coversAllSlots() && striped.key().startsWith(scan.prefix())) {
           stripes.addAll(striped.listStripes());
         }
       }
@@ -216,6 +214,10 @@ final class ScanPage extends Operation {
     return map.shards().stream()
         .filter(shard -> shard.endSlot() > getFirstSlot() && shard.firstSlot() < getEndSlot())
         .toList();
+  }
+
+  private boolean coversAllSlots() {
+    return getFirstSlot() == 0 && getEndSlot() == Key.SLOT_COUNT;
   }
 
   private int getFirstSlot() {

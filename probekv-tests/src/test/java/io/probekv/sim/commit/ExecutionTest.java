@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.OperationDigest;
 import io.probekv.protocol.Write;
@@ -16,6 +17,7 @@ import io.probekv.sim.SimServer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A one-request transaction applies once, and every repeat gets its first outcome. */
@@ -68,6 +70,22 @@ final class ExecutionTest extends TwoShardFixture {
     assertThat(awaitErrorCode(execute(coordinator, createAdd(firstKey, 1))))
         .isEqualTo(ErrorCode.IDEMPOTENCY_MISMATCH);
     assertThat(readBothKeys()).containsExactly("1", null);
+  }
+
+  @Test
+  void deletionOfMoreUncachedBytesThanOneReplySucceeds() {
+    List<Key> keys =
+        IntStream.range(0, 40).mapToObj(i -> Key.of("{" + recordKey + "}" + i)).toList();
+    keys.forEach(
+        key -> commitWrite(observer, new Write.Put(key, new byte[Limits.MAX_VALUE_BYTES], 0)));
+    simulator.runForMs(60_000);
+    cluster.getServers().forEach(SimServer::kill);
+    cluster.getServers().forEach(SimServer::start);
+    cluster.waitUntilHealthy();
+
+    Operation[] deletes = keys.stream().map(Write.Delete::new).toArray(Operation[]::new);
+
+    assertThat(cluster.awaitReply(execute(coordinator, deletes))).isEqualTo(OK);
   }
 
   @Test
