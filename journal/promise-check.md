@@ -478,3 +478,85 @@ Two clusters of four servers ran once each, and were upgraded to `8ace1b9`.
 The 611 refusals came while the counter was locked. Their messages were not recorded, so their source is unknown.
 
 Both were repeated on `152f0ee`, with 7,715 and 7,571 acknowledged payments. Every check passed again, and all 3,000 adds committed in both clusters.
+
+## Tokens, stripes and shard time
+
+A model that wrote none of the product listed the promises that are new since `eea03ff`, and checked each from outside.
+Other work kept the 32-core machine at a load of 20 to 65, so the times below are pessimistic.
+
+| Promise | Check |
+|---|---|
+| A token works on any server. A resent commit gets the true outcome, also if a rollback or the deadline races with it. | `RESEND` |
+| `TXN.EXEC` repeats its outcome, a decline too, and refuses other operations | `RESEND`, `MISMATCH` |
+| A striped counter is a plain key for adds, floors, overflow, conditions, puts, deletes and TTLs | `STRIPED` |
+| Reads, scans and restored backups see all stripes at one time | `MIRRORED` |
+| No wall clock affects a TTL or a snapshot | The expiry and snapshot rules, with three wall clocks stepped between -600 s and +1 h |
+| Validated declines, conditions, digests and deadlines in both interfaces; direct lock steps | `probekv check` and the benchmark's audit. No rule tells a direct step from an ordinary one. |
+| Deadlocks break within 2 s, and only real ones | The ring rules |
+| Disconnects, `kill`, identities, lost disks, `restore`, upgrades | [Single cases](#single-cases) |
+
+One client owns each hot counter and resends until it has every outcome, so a model predicts each reply exactly, even
+at the floor. Concurrent owners would allow only bounds. A key of over 256 bytes is never striped, so such a mirror gives
+concurrent readers and backups a reference.
+
+### Fault runs
+
+`python3 -m checks.faults` loads six servers for 180 s. It applies a kill, four pauses, an isolation, three splits, a cut link,
+an empty and an old disk, a one-way cut of a zone, a zone's reboot, and a kill and a reboot of all. Each row ran once.
+
+| Commit | Seed, benchmark client | Attempts | Rings, slowest | Result |
+|---|---|---|---|---|
+| `b01bf88` | 1, Java | 164,368 | 2,474, 1.31 s | 480 `ERROR_CODE` violations from a mistake in the checker; then pass |
+| `4b2390e` | 2, RESP | 108,918 | 2,069, 2.57 s | Pass. The slowest ring's coordinator was cut off. |
+| `66a0288` | 3, Java | 204,863 | 3,030, 0.99 s | **Fail:** 6 `EXPIRED` violations |
+
+- The mistake: the new workload commits after its own rollback, which gets `ERR` and applies nothing. `ERROR_CODE` now accepts
+  that reply only if a rollback of the same token was sent before it.
+- `mutate` made all 25 rules report on the first record.
+- `probekv check` with all of its own faults passed on `b01bf88`: 150 s and 48,413 commits.
+- Ten counters alone, with shorter bursts and 34 random faults in 150 s, passed 71,655 `STRIPED` and 2,747 `MIRRORED` cases on
+  `feb98ad`, with over 150 restripes.
+
+### Findings
+
+**A leader change delays expiry by the whole election.** Two keys expired about 0.7 s late, where the guarantees allow the time to
+replicate one entry. On one shard, pausing the leader right after a write with a TTL made another key 0.45 to 0.54 s late, which was
+the election time. After a write without a TTL it was 0.04 to 0.06 s. A follower sets its clock back when it applies an entry, and
+it applies a failed leader's last entries only after the election. No key expired early.
+
+**Sampling every seventh add misses hot counters.** Commands that add to seven counters of one hash tag in a fixed order striped one
+of them; with six or eight, all were striped. A first reproduction failed, because its idempotency keys were on other shards.
+
+**A value that `eea03ff` stored can still pass for a record.** After the upgrade, `runIdempotent` on its `Settled` returns `ettled`
+and skips the function. The client guide states this limit.
+
+**Rings of 10,000 depend on the JVM.** Three at once took up to 2.01 s on one loop, with a 400 MiB heap and no optimizing compiler.
+With 2 GiB and the default compilers, four took 0.21 to 0.43 s. Three rings of 3,000 that followed partitions ended by a lost lock.
+
+`LOCK_TIMEOUT` still expects 1.8 s of a plain command, which now waits 1.3 to 1.6 s. No run had such a case, and the rule is unchanged.
+
+### Single cases
+
+These ran once each on `b01bf88` or `feb98ad`, mostly on three servers.
+
+| Case | Result |
+|---|---|
+| redis-py 7, Jedis and ioredis: pools, dropped connections, a key locked for 7 s | All 480 cases of `checks.clients` pass |
+| Five kinds of waiting write whose client disconnects; a deadline; `kill` | None applies |
+| A duplicate of server 3 on an empty or copied directory, the first running or paused | One process exits; all 60 writes survive in all four |
+| Another cluster's server at a member's address | `status --check` fails; 30 new clients all write to the right cluster |
+| `init` on a wiped server with seeds | Refused while they are down; joins otherwise |
+| Two lost disks; `vouch` for an empty or an old disk | Stopped until `accept-loss`; refused |
+| 10-minute TTLs with one clock ahead, one behind, two ahead and all ahead, and restarts | No key lost; expiry continues after the correction |
+| A key that is due while locked; 300 `MULTI` blocks on an expiring key | One state each |
+| Sequential writes under a slow clock | None of 1,098 snapshots has a later write without the earlier |
+| Repeats and declines while each server in turn is cut off | No wrong decline among 54 payments in each interface |
+| An `Error` or a checked exception after an early-released read | All 50 whose writer failed ran again; all 22 others were thrown |
+| 36 cycles on overwritten keys through a cut-off server | `UNAVAILABLE`, never `DEADLOCK` |
+| `runIdempotent`: its own key, `Settled`, `commit()`, another digest, surrogates | Refused without effect |
+| A null cursor; 40 cancelled futures; an idle client whose servers are all replaced | No other transaction fails; no leak; it recovers |
+| `bench --connect`, `check --connect` and `restore --overwrite` beside a user's key | Unchanged; the restore is refused |
+| 34 sequences of plain commands on hot keys, 22 of them striped | The same replies as on cold keys |
+| `upgrade-storm` with 4 and 1,000 clients, on `66a0288` | 2,162 and 3,321 commits in 10 s; no payment fails. With 1,000, 88 upgraders fail. |
+| `eea03ff`'s directories after SIGKILL under load and a split; its backup | All 5,537 and 2,928 acknowledged payments, with TTLs and records |
+| `eea03ff`'s Java example and client calls | They compile and run; the calls also run without recompiling |
