@@ -60,3 +60,11 @@ class Report:
             lines.append(f"{counts} {rule.name}: {rule.value}")
             lines += [f"{'':22}{text}" for text in violations[:MAX_PRINTED_VIOLATIONS]]
         return "\n".join([*lines, self.get_verdict()])
+
+
+def print_reports(title: str, reports: list[Report]) -> int:
+    """Returns the exit code, which is 0 only if every report passes."""
+    print("\n\n".join(report.format_text() for report in reports))
+    is_passed = all(report.get_verdict() == "PASS" for report in reports)
+    print(f"\n{title}: {'PASS' if is_passed else 'FAIL'}")
+    return 0 if is_passed else 1

@@ -11,7 +11,7 @@ from ..fleet.cluster import PORTS_PER_SERVER, prepare_run
 from ..fleet.events import EventsByKind, read_events
 from ..fleet.schedule import EVENTS_FILE, HISTORY_FILE
 from ..history import read_history
-from ..report import Report
+from ..report import Report, print_reports
 from ..suite import check_history
 from .schedule import SERVER_COUNT, record_run
 
@@ -76,10 +76,7 @@ def main() -> int:
         check_history(read_history(directory / HISTORY_FILE)),
         check_events(read_events(directory / EVENTS_FILE)),
     ]
-    print("\n\n".join(report.format_text() for report in reports))
-    is_passed = all(report.get_verdict() == "PASS" for report in reports)
-    print(f"\nTransactions and faults: {'PASS' if is_passed else 'FAIL'}")
-    return 0 if is_passed else 1
+    return print_reports("Transactions and faults", reports)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 from ..history import Attempt, read_history
-from ..report import Report
+from ..report import Report, print_reports
 from ..suite import check_history
 from .cluster import PORTS_PER_SERVER, prepare_run
 from .events import EventsByKind, read_events
@@ -67,10 +67,7 @@ def main() -> int:
         check_history(history),
         check_fleet(read_events(directory / EVENTS_FILE), history),
     ]
-    print("\n\n".join(report.format_text() for report in reports))
-    is_passed = all(report.get_verdict() == "PASS" for report in reports)
-    print(f"\nTransactions and fleet: {'PASS' if is_passed else 'FAIL'}")
-    return 0 if is_passed else 1
+    return print_reports("Transactions and fleet", reports)
 
 
 if __name__ == "__main__":
