@@ -101,6 +101,7 @@ final class PeerConnectionTest {
   }
 
   private void sendInSeparateTurns(int messageCount) {
+    loop.setServerCount(48);
     for (int i = 0; i < 500; i++) {
       loop.recordNetworkDelay(20_000);
     }
