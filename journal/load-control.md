@@ -76,3 +76,8 @@ server inherits eight or more leaderships. At 11,000/s it fails none.
 `whenComplete` wraps a failure in a new exception with a stack trace. The retry loop had three such calls on the path of a
 refusal, and now uses `handle`. Each label's constant retry refill fell from 50 to 10 a second: 60 clients at 50 could retry every
 refused group transfer four times.
+
+## The least backlog
+
+Merging the queue policies lowered the permit pool's least refused backlog from 128 to 96. A pool of 100 client threads
+then got `OVERLOADED` where it had only waited (`ClientUpgradeTest`). It is 128 again, for both queues.

@@ -51,3 +51,9 @@ offset, and servers adopt the highest reading that they receive. A wall clock is
 `WallClockTest` commits two writes 5 ms apart on two shards, with errors of 400 ms and 1 h in both directions, and with
 none, half or all of the servers restarted under the error. With hybrid clocks on the wall clock all 12 cases fail; with
 `ClusterClock` none does.
+
+## An election made expiry late
+
+The independent check found keys that expired 0.5 to 0.7 s late after a pause. A follower set its clock back when it
+*applied* a reading, and a failed leader's last entry is applied only after the election. The reading now counts from the
+replica's last append of a command, which is no earlier than the entry's arrival, so it is still never early.

@@ -226,6 +226,11 @@ final class Applier implements ReplicatedLog {
   }
 
   @Override
+  public long getLastCommandAppendMicros() {
+    return log.getLastCommandAppendMicros();
+  }
+
+  @Override
   public long getUnappliedBytes() {
     return unappliedBytes;
   }

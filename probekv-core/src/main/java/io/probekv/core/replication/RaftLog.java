@@ -49,6 +49,7 @@ final class RaftLog {
   private long firstCachedIndex;
   private final MemoryCharge cacheCharge;
   private long unsyncedBytes;
+  private long lastCommandAppendMicros;
   private long durableIndex;
   private long commitIndex;
 
@@ -59,6 +60,7 @@ final class RaftLog {
     this.context = context;
     this.groupId = record.groupId();
     this.onDurable = onDurable;
+    lastCommandAppendMicros = context.loop.readMonotonicMicros();
     cacheCharge = new MemoryCharge(context.loop.getMemory());
     terms = new TermIndex(record.applied());
     durableIndex = record.applied().index();
@@ -184,12 +186,17 @@ final class RaftLog {
       truncateFrom(firstIndex);
     }
     PendingSync sync = new PendingSync();
+    boolean hasCommand = false;
     for (LogEntry entry : entries) {
       terms.appendTerm(entry.term());
       cache.put(getLastIndex(), entry);
       sync.bytes += getSizeBytes(entry);
       trackMembership(entry);
       context.logStore.appendEntry(groupId, getLastIndex(), entry);
+      hasCommand |= entry.type() == EntryTypes.COMMAND;
+    }
+    if (hasCommand) {
+      lastCommandAppendMicros = context.loop.readMonotonicMicros();
     }
     pacer.recordAppend(sync.bytes);
     cacheCharge.addBytes(sync.bytes);
@@ -296,6 +303,10 @@ final class RaftLog {
       }
       cacheCharge.addBytes(-getSizeBytes(cache.remove(firstCachedIndex++)));
     }
+  }
+
+  long getLastCommandAppendMicros() {
+    return lastCommandAppendMicros;
   }
 
   void close() {

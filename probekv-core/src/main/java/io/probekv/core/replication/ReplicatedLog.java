@@ -21,6 +21,9 @@ public interface ReplicatedLog {
    */
   void confirmLeadership(Runnable onConfirmed);
 
+  /** Returns a monotonic time by which this replica had every command that its log has now. */
+  long getLastCommandAppendMicros();
+
   /** Returns the size of the commands that were proposed and are not yet applied. */
   long getUnappliedBytes();
 

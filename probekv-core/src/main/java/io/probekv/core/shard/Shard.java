@@ -119,7 +119,7 @@ public final class Shard implements StateMachine {
       if (commands.get(i) instanceof ShardCommand.Split split) {
         log.forkGroup(split.childShardId(), state.applySplit(split));
       } else {
-        state.applyCommand(commands.get(i));
+        state.applyCommand(commands.get(i), log.getLastCommandAppendMicros());
       }
       if (proposal != null) {
         proposal.callbacks.get(i).run();

@@ -42,6 +42,19 @@ class ExpiryTest extends TwoShardFixture {
   }
 
   @Test
+  void electionAfterAnUnappliedWriteDoesNotDelayExpiry() {
+    writeExpiringKey(firstKey, TTL_MS);
+    simulator.runForMs(500);
+    SimServer leader = getLeader(1);
+    commitWrite(leader, new Write.Put(cluster.findKey(1, "other"), new byte[1], HOUR_MS));
+    network.isolateServer(leader.getId());
+    simulator.runForMs(2000);
+    network.healPartitions();
+
+    assertExpiresAfterTtl(20);
+  }
+
+  @Test
   void leadersClockBehindExpiresNothingEarly() {
     cluster.getServers().forEach(SimServer::kill);
     for (SimServer server : cluster.getServers()) {

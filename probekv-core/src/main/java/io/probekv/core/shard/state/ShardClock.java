@@ -7,8 +7,8 @@ import java.util.function.LongSupplier;
  * microsecond, and it never advances faster than the servers' monotonic clocks.
  *
  * <p>The leader logs its reading with each write that has a TTL. A follower sets its clock back to
- * every logged reading, so it is never ahead of the clock of a write that it has applied. The time
- * for which no replica runs is therefore not counted.
+ * every logged reading as of its arrival, so it is never ahead of the clock of a write that it has
+ * applied. The time for which no replica runs is therefore not counted.
  */
 final class ShardClock {
   /** The time of a new shard. It is positive, so that 0 can mean no reading. */
@@ -26,7 +26,8 @@ final class ShardClock {
     return readMonotonicMicros.getAsLong() + offsetMicros;
   }
 
-  void setTime(long time) {
-    offsetMicros = time - readMonotonicMicros.getAsLong();
+  /** Makes {@code time} the reading at {@code monotonicMicros}, which is in the past. */
+  void setTime(long time, long monotonicMicros) {
+    offsetMicros = time - monotonicMicros;
   }
 }

@@ -268,12 +268,15 @@ public final class ShardState {
     return data.findUncachedKeys(counters);
   }
 
-  /** Applies any command but a split. */
-  public void applyCommand(ShardCommand command) {
+  /**
+   * Applies any command but a split, which this replica had by the monotonic {@code
+   * receivedMicros}.
+   */
+  public void applyCommand(ShardCommand command, long receivedMicros) {
     if (command instanceof ShardCommand.Prepare prepare) {
       observeTimestamp(prepare.timestamp());
       if (prepare.shardTime() != ShardCommand.Prepare.NO_SHARD_TIME) {
-        followShardTime(prepare.shardTime());
+        followShardTime(prepare.shardTime(), receivedMicros);
       }
       if (prepare.isCommit()) {
         commitWrites(prepare, prepare.timestamp());
@@ -295,7 +298,7 @@ public final class ShardState {
     } else if (command instanceof ShardCommand.Expire expire) {
       observeTimestamp(expire.cutoff().timestamp());
       data.getExpiryHistory().addCutoff(expire.cutoff());
-      followShardTime(expire.cutoff().shardTime());
+      followShardTime(expire.cutoff().shardTime(), receivedMicros);
     } else {
       ledger.forgetCommits((ShardCommand.Forget) command);
     }
@@ -381,9 +384,9 @@ public final class ShardState {
     return data.getExpiryHistory().getLatest();
   }
 
-  private void followShardTime(long loggedTime) {
+  private void followShardTime(long loggedTime, long receivedMicros) {
     if (!isLeading) {
-      shardClock.setTime(Math.max(loggedTime, getCutoff().shardTime()));
+      shardClock.setTime(Math.max(loggedTime, getCutoff().shardTime()), receivedMicros);
     }
   }
 
