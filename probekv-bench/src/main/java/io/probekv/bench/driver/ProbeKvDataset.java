@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +138,11 @@ public final class ProbeKvDataset implements Dataset {
     ClusterMap map = client.getClusterMap();
     BoundedTasks tasks =
         new BoundedTasks(Math.min(MAX_CONCURRENT_BATCHES, 2 * map.shards().size()));
+    AtomicLong finishedCount = new AtomicLong();
+    Consumer<IntArrayList> submitBatch =
+        batch ->
+            tasks.submitTask(
+                () -> Retries.retryWhileProgressing(() -> action.apply(batch), finishedCount));
     Int2ObjectOpenHashMap<IntArrayList> batchesByShard = new Int2ObjectOpenHashMap<>();
     for (int accountId = firstId; accountId < endId; accountId++) {
       int shardId = map.findShard(accounts.getBalanceKey(accountId).getSlot()).id();
@@ -143,10 +150,10 @@ public final class ProbeKvDataset implements Dataset {
       batch.add(accountId);
       if (batch.size() == batchSize) {
         batchesByShard.remove(shardId);
-        tasks.submitTask(() -> action.apply(batch));
+        submitBatch.accept(batch);
       }
     }
-    batchesByShard.values().forEach(batch -> tasks.submitTask(() -> action.apply(batch)));
+    batchesByShard.values().forEach(submitBatch);
     tasks.awaitTasks();
   }
 }
