@@ -113,10 +113,7 @@ final class ShardLeader {
     locks.tick();
     participant.getVoter().abortStalledDependents();
     owners.checkOwners();
-    // A transaction in doubt shows a failure, in which a restripe could block a counter for long.
-    if (resolver.getInDoubtCount() == 0) {
-      locks.getStripes().getPlanner().tick(leadership.endSlot);
-    }
+    locks.getStripes().getPlanner().tick(leadership.endSlot, resolver.getInDoubtCount() > 0);
     collector.tick();
     splitter.tick();
     snapshots.expireReads();

@@ -19,6 +19,9 @@ final class CounterUsage {
   double readCount;
   int targetCount;
 
+  /** The stripes that its rate of adds alone calls for. */
+  int spreadCount;
+
   /** The stripe count that the coordinators were last told to use. */
   int announcedCount;
 
@@ -43,6 +46,7 @@ final class CounterUsage {
   void updateTarget(StripeSettings settings, int shardCount, long nowMs) {
     long ageMs = Math.max(settings.periodMs(), nowMs - sinceMs);
     long windowMs = WINDOW_PERIODS * settings.periodMs();
+    spreadCount = computeSpreadCount(settings, addCount, ageMs);
     int justifiedCount = computeStripeCount(settings, shardCount, ageMs, 1);
     if (justifiedCount > targetCount) {
       targetCount = justifiedCount;
@@ -69,14 +73,14 @@ final class CounterUsage {
         && reads * coveringCount <= settings.maxStripeReadsPerSecond() * seconds * relaxation) {
       return coveringCount;
     }
-    int partCount =
-        (int)
-            Math.min(
-                MAX_SPREAD_STRIPE_COUNT + 1,
-                Math.ceil(adds / seconds / settings.addsPerSecondPerStripe()));
     return adds >= reads * settings.minAddsPerRead()
-        ? Math.min(coveringCount, computeCoveringCount(partCount))
+        ? Math.min(coveringCount, computeSpreadCount(settings, adds, ageMs))
         : 0;
+  }
+
+  private static int computeSpreadCount(StripeSettings settings, double adds, long ageMs) {
+    double partCount = Math.ceil(adds * 1000 / ageMs / settings.addsPerSecondPerStripe());
+    return computeCoveringCount((int) Math.min(MAX_SPREAD_STRIPE_COUNT + 1, partCount));
   }
 
   /** Returns the stripes that put a part into each of {@code rangeCount} equal ranges of slots. */

@@ -95,8 +95,13 @@ public final class StripePlanner {
             txnId.loopIndex(), key, usage == null ? 0 : usage.announcedCount, cause));
   }
 
-  /** Reviews the counters below {@code endSlot}, once a period. A split has moved the others. */
-  public void tick(int endSlot) {
+  /**
+   * Reviews the counters below {@code endSlot}, once a period. A split has moved the others.
+   *
+   * @param hasTransactionInDoubt a restripe in doubt would block its counter, so only a counter
+   *     that needs stripes for its rate then gets them. That rate may be the cause of the doubt.
+   */
+  public void tick(int endSlot, boolean hasTransactionInDoubt) {
     if (reviewInterval.tryStart(loop.getMonotonicMs())) {
       stripeCounts.keySet().forEach(this::startTracking);
       usageByKey
@@ -104,7 +109,7 @@ public final class StripePlanner {
           .removeIf(
               entry ->
                   entry.getKey().getSlot() >= endSlot
-                      || !reviewCounter(entry.getKey(), entry.getValue()));
+                      || !reviewCounter(entry.getKey(), entry.getValue(), hasTransactionInDoubt));
     }
   }
 
@@ -114,7 +119,7 @@ public final class StripePlanner {
   }
 
   /** Takes the next step toward the counter's target. Returns whether to keep tracking it. */
-  private boolean reviewCounter(Key key, CounterUsage usage) {
+  private boolean reviewCounter(Key key, CounterUsage usage, boolean hasTransactionInDoubt) {
     int stripeCount = stripeCounts.getOrDefault(key, 0);
     usage.updateTarget(settings, router.getClusterMap().shards().size(), loop.getMonotonicMs());
     int usableCount = Math.min(stripeCount, usage.targetCount);
@@ -127,17 +132,21 @@ public final class StripePlanner {
     if (stripeCount == 0 && usage.isCold(settings, loop.getMonotonicMs())) {
       return false;
     }
-    if (usage.targetCount != stripeCount
+    int targetCount =
+        hasTransactionInDoubt
+            ? Math.max(stripeCount, Math.min(usage.targetCount, usage.spreadCount))
+            : usage.targetCount;
+    if (targetCount != stripeCount
         && !isWithdrawing
         && (stripeCount > 0 || stripeCounts.size() < MAX_STRIPED_KEY_COUNT)) {
       // A key may have an expiry time or no integer. Only new adds justify further requests.
-      if (usage.targetCount > stripeCount && usage.requestCount++ == MAX_FAILED_REQUESTS) {
+      if (targetCount > stripeCount && usage.requestCount++ == MAX_FAILED_REQUESTS) {
         return false;
       }
       int step =
           Math.max(
               -settings.maxStripesPerStep(),
-              Math.min(settings.maxStripesPerStep(), usage.targetCount - stripeCount));
+              Math.min(settings.maxStripesPerStep(), targetCount - stripeCount));
       loop.send(
           loop.getServerId(),
           new CoordinatorMessage.Restripe(

@@ -9,7 +9,8 @@ package io.probekv.core.stripe;
  * @param minAddsPerSecond the least rate for a stripe on every shard
  * @param minAddsPerReadAndShard likewise: an add saves one participant, and a read costs all shards
  * @param maxStripeReadsPerSecond likewise: bounds reads times stripes, and so the blocked time
- * @param addsPerSecondPerStripe the rate from which any other counter gets a few stripes
+ * @param addsPerSecondPerStripe the rate from which any other counter gets a few stripes. It must
+ *     be far below what saturates a loop whose adds each come in a packet of their own
  * @param minAddsPerRead the least ratio for those few stripes
  * @param maxStripesPerStep bounds the participants of one transaction that creates or merges
  *     stripes
@@ -22,5 +23,5 @@ public record StripeSettings(
     int addsPerSecondPerStripe,
     int minAddsPerRead,
     int maxStripesPerStep) {
-  public static final StripeSettings DEFAULT = new StripeSettings(1000, 4, 4, 64, 2000, 100, 256);
+  public static final StripeSettings DEFAULT = new StripeSettings(1000, 4, 4, 64, 250, 100, 256);
 }

@@ -261,7 +261,7 @@ public final class ClientSession implements ReplySink {
             ? coordinator.admission.findRefusal(
                 coordinator.getOpenTransactionCount(), options.timeoutMs())
             : Reply.Failure.of(ErrorCode.ERR, problem);
-    if (refusal == null) {
+    if (refusal == null || (accessesStripes && refusal.code() == ErrorCode.OVERLOADED)) {
       Transaction transaction = coordinator.beginTransaction(this, options);
       transaction.sink = sink;
       return transaction;

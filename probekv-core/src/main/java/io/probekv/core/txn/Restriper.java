@@ -32,14 +32,14 @@ import org.jspecify.annotations.Nullable;
 final class Restriper {
   private static final int MAX_QUEUED_REQUESTS = 1024;
 
-  /** Its lock on a home key delays that counter's adds, so it must not wait long. */
-  private static final int LOCK_TIMEOUT_MS = 500;
-
-  private static final int TIMEOUT_MS = 1500;
+  /**
+   * Its lock waits for a counter's pending adds, which take seconds on a saturated leader. A wait
+   * that times out has delayed the later adds for nothing.
+   */
+  private static final int TIMEOUT_MS = 5000;
 
   private static final TxnOptions OPTIONS =
-      new TxnOptions(
-          false, 0, LOCK_TIMEOUT_MS, StripePlanner.RESTRIPE_LABEL, false, false, TIMEOUT_MS);
+      new TxnOptions(false, 0, TIMEOUT_MS, StripePlanner.RESTRIPE_LABEL);
   private static final byte[] ZERO = Decimals.formatLong(0);
 
   private final ClientSession session;

@@ -234,6 +234,9 @@ final class Transaction extends TrackedTransaction {
   void runWhenAdmitted(Operation operation) {
     if (admitted) {
       coordinator.bulkQueue.submitOperation(operation);
+    } else if (session.accessesStripes) {
+      // A restripe relieves an overloaded loop, so it must not wait for the overload to end.
+      admit();
     } else if (operations.size() == 1) {
       coordinator.admission.submitTransaction(this);
     }
