@@ -32,12 +32,13 @@ final class BulkQueue {
 
   /**
    * While small transactions arrive, an operation keeps its part of the window for this multiple of
-   * its duration after it ends, so that most of them meet no bulk work at all.
+   * its duration after it ends, so that most of them meet no bulk work at all. Several coordinators
+   * share each shard, so their running times add up.
    */
-  private static final int PAUSE_FACTOR = 4;
+  private static final int PAUSE_FACTOR = 9;
 
   /** Bounds the pause of a cheap operation, whose duration is mostly a wait for its quorum. */
-  private static final long BYTES_PER_PAUSE_MS = 16 << 10;
+  private static final long BYTES_PER_PAUSE_MS = 6 << 10;
 
   private static final long SMALL_WORK_MEMORY_MS = 1000;
 
