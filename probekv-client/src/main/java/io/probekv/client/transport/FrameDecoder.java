@@ -6,6 +6,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireReader;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -13,6 +14,17 @@ import java.util.List;
  * WireReader} per frame. A reader owns its bytes, so it may be kept or passed to another thread.
  */
 public final class FrameDecoder extends ByteToMessageDecoder {
+  /**
+   * A large frame is collected in heap arrays of at least this size. In the input buffer it would
+   * need unpooled native memory, whose page faults stall the event loop.
+   */
+  private static final int MIN_CHUNK_BYTES = 64 << 10;
+
+  private static final int NO_FRAME = -1;
+
+  private final List<byte[]> chunks = new ArrayList<>(0);
+  private int missingBytes = NO_FRAME;
+  private int frameBytes;
   private int maxFrameBytes;
   private boolean failed;
 
@@ -29,20 +41,44 @@ public final class FrameDecoder extends ByteToMessageDecoder {
     if (failed) {
       input.skipBytes(input.readableBytes());
     }
-    if (input.readableBytes() < Integer.BYTES) {
-      return;
+    if (missingBytes == NO_FRAME) {
+      if (input.readableBytes() < Integer.BYTES) {
+        return;
+      }
+      readLength(input);
     }
-    long length = input.getUnsignedInt(input.readerIndex());
+    if (input.readableBytes() >= missingBytes) {
+      output.add(new WireReader(finishFrame(input)));
+    } else if (input.readableBytes() >= MIN_CHUNK_BYTES) {
+      byte[] chunk = new byte[input.readableBytes()];
+      input.readBytes(chunk);
+      chunks.add(chunk);
+      missingBytes -= chunk.length;
+    }
+  }
+
+  private void readLength(ByteBuf input) {
+    long length = input.readUnsignedInt();
     if (length > maxFrameBytes) {
       failed = true;
       throw new MalformedMessageException(
           Limits.describeExcess("frame length", length, maxFrameBytes));
     }
-    if (input.readableBytes() - Integer.BYTES >= length) {
-      byte[] frame = new byte[(int) length];
-      input.skipBytes(Integer.BYTES).readBytes(frame);
-      maxFrameBytes = Limits.MAX_FRAME_BYTES;
-      output.add(new WireReader(frame));
+    frameBytes = (int) length;
+    missingBytes = frameBytes;
+    maxFrameBytes = Limits.MAX_FRAME_BYTES;
+  }
+
+  private byte[] finishFrame(ByteBuf input) {
+    byte[] frame = new byte[frameBytes];
+    int offset = 0;
+    for (byte[] chunk : chunks) {
+      System.arraycopy(chunk, 0, frame, offset, chunk.length);
+      offset += chunk.length;
     }
+    input.readBytes(frame, offset, missingBytes);
+    chunks.clear();
+    missingBytes = NO_FRAME;
+    return frame;
   }
 }

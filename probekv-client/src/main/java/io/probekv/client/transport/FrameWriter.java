@@ -14,6 +14,9 @@ public final class FrameWriter {
   private static final int TARGET_FRAME_BYTES = 64 << 10;
   private static final int MAX_RETAINED_CAPACITY = 4 * TARGET_FRAME_BYTES;
 
+  /** Larger native buffers are not pooled, and their page faults stall the event loop. */
+  private static final int MAX_BUFFER_BYTES = 2 * TARGET_FRAME_BYTES;
+
   private final Channel channel;
   private WireWriter frame = new WireWriter(INITIAL_CAPACITY);
 
@@ -38,13 +41,30 @@ public final class FrameWriter {
   }
 
   private void writeFrame() {
-    ByteBuf buffer = channel.alloc().ioBuffer(Integer.BYTES + frame.size());
-    buffer.writeInt(frame.size()).writeBytes(frame.getBuffer(), 0, frame.size());
-    if (frame.getBuffer().length > MAX_RETAINED_CAPACITY) {
+    byte[] bytes = frame.getBuffer();
+    int frameBytes = frame.size();
+    if (bytes.length > MAX_RETAINED_CAPACITY) {
       frame = new WireWriter(INITIAL_CAPACITY);
     } else {
       frame.truncate(0);
     }
-    channel.write(buffer).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    int offset = 0;
+    try {
+      while (offset < frameBytes) {
+        int length = Math.min(MAX_BUFFER_BYTES - Integer.BYTES, frameBytes - offset);
+        ByteBuf buffer = channel.alloc().ioBuffer(Integer.BYTES + length);
+        if (offset == 0) {
+          buffer.writeInt(frameBytes);
+        }
+        buffer.writeBytes(bytes, offset, length);
+        channel.write(buffer).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        offset += length;
+      }
+    } finally {
+      // After a failed allocation, the receiver would read the next frame as the rest of this one.
+      if (offset < frameBytes) {
+        var unused = channel.close();
+      }
+    }
   }
 }
