@@ -68,3 +68,15 @@ large. It now forgets a counter's usage after three requests without effect.
 A restripe first had the youngest possible age, to be the victim of any cycle. The scheduler lets older adds pass a younger
 waiter, so on 48 real servers it starved on exactly the hottest keys: the fee accounts were striped only when the load fell.
 The simulated tests had one add at a time, and missed it. It now has an ordinary age.
+
+## Too late on 400 servers
+
+The first 400-server run collapsed, with one restripe in 140 s. Three guesses were wrong together.
+
+| Guess | What happened | Now |
+|---|---|---|
+| 2,000 adds/s is early enough | From 400 coordinators each add is a packet, and that rate already made a loop 80% busy. The 48-server runs had striped during their ramp. | 250 adds/s a stripe |
+| A restripe should give up its lock wait after 500 ms | The saturated leader had 1,500 to 2,600 add holders. Seven of seven restripes timed out, each after delaying the adds. | 5 s, and it bypasses admission |
+| No restripe while the shard has a transaction in doubt | The overload itself left transactions in doubt, so the planner never resumed. | Only the optional stripes wait |
+
+The batching relays, which had carried such counters before, had been deleted before a fleet run confirmed the stripes.

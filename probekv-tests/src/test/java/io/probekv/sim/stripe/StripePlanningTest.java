@@ -7,8 +7,10 @@ import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimConnection;
+import io.probekv.sim.SimTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +66,37 @@ final class StripePlanningTest extends StripeFixture {
 
     assertThat(countStripes()).isEqualTo(7);
     assertThat(replies).map(cluster::awaitReply).containsOnly(OK);
+  }
+
+  @Test
+  void hotCounterIsStripedWhileItsShardHasTransactionInDoubt() {
+    int homeShardId = getShardId(counter);
+    Runnable resume =
+        cluster
+            .getNetwork()
+            .addFilter(
+                envelope ->
+                    !(envelope.message() instanceof ShardMessage.Decide
+                        || envelope.message() instanceof ShardMessage.QueryVote));
+    assertThat(
+            commit(
+                SimTransaction.createPut(cluster.findKey(homeShardId, "a"), "1"),
+                SimTransaction.createPut(cluster.findKey(homeShardId % 8 + 1, "b"), "1")))
+        .isEqualTo(OK);
+    simulator.runForMs(2000);
+    resume.run();
+    cluster
+        .getNetwork()
+        .addFilter(envelope -> !(envelope.message() instanceof ShardMessage.QueryVote));
+
+    SimConnection connection = cluster.openConnection(1);
+    for (int i = 0; i < 4000; i++) {
+      var unused = connection.beginTransaction().commit(createAdd(1));
+      simulator.runForMs(1);
+    }
+
+    assertThat(getLeader(counter).findShard(homeShardId).getStats().inDoubtCount()).isOne();
+    assertThat(countStripes()).isPositive();
   }
 
   private int runLoad(long durationMs, boolean reads) {
