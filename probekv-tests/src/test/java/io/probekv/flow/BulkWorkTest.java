@@ -98,11 +98,15 @@ final class BulkWorkTest {
   }
 
   @Test
-  void bulkTransactionsPauseForPaymentsButNotForTheirOwnSmallSteps() {
+  void bulkTransactionsPauseForManyPaymentsButNotForOneOrForTheirOwnSmallSteps() {
     SimConnection connection = connections.get(0);
     long unpausedMs = measureLockedLargePutsMs(connection);
     assertPaymentCommits(connection);
-    assertThat(measureLockedLargePutsMs(connection)).isGreaterThan(2 * unpausedMs);
+    assertThat(measureLockedLargePutsMs(connection)).isLessThan(unpausedMs + 30);
+    for (int index = 0; index < 200; index++) {
+      assertPaymentCommits(connection);
+    }
+    assertThat(measureLockedLargePutsMs(connection)).isGreaterThan(5 * unpausedMs);
   }
 
   private long measureLockedLargePutsMs(SimConnection connection) {

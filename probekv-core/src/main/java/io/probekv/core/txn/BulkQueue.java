@@ -40,7 +40,10 @@ final class BulkQueue {
   /** Bounds the pause of a cheap operation, whose duration is mostly a wait for its quorum. */
   private static final long BYTES_PER_PAUSE_MS = 6 << 10;
 
-  private static final long SMALL_WORK_MEMORY_MS = 1000;
+  /** Each small transaction allows this much pausing, so a few of them hardly slow a bulk load. */
+  private static final long PAUSE_MS_PER_SMALL_TRANSACTION = 20;
+
+  private static final long MAX_PAUSE_MS = 2000;
 
   private record Entry(Operation operation, long rankMs, long sequence, long deadlineMs) {}
 
@@ -98,7 +101,10 @@ final class BulkQueue {
       endRun(operation);
     } else if (operation.transaction.hasEnded() && !operation.transaction.isBulk) {
       // The small steps of a bulk transaction are no reason to slow it down.
-      pausesEndMs = loop.getMonotonicMs() + SMALL_WORK_MEMORY_MS;
+      long nowMs = loop.getMonotonicMs();
+      pausesEndMs =
+          Math.min(
+              Math.max(pausesEndMs, nowMs) + PAUSE_MS_PER_SMALL_TRANSACTION, nowMs + MAX_PAUSE_MS);
     }
   }
 
@@ -142,7 +148,7 @@ final class BulkQueue {
       long pauseMs =
           Math.min(PAUSE_FACTOR * (nowMs - run.startMs()), run.costBytes() / BYTES_PER_PAUSE_MS);
       loop.schedule(
-          nowMs < pausesEndMs ? pauseMs : 0,
+          Math.min(pauseMs, Math.max(0, pausesEndMs - nowMs)),
           () -> {
             runningBytes -= run.costBytes();
             startOperations();
