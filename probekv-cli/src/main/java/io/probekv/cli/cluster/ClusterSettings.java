@@ -13,7 +13,7 @@ import java.util.List;
  * The settings of a local cluster, saved in its directory. Where 0 is allowed, it selects a value
  * for this machine.
  *
- * @param shardCount the initial number of shards, or 0 for two per event loop of each server
+ * @param shardCount the initial number of shards, or 0 for one or two per event loop
  * @param basePort the port of server 1, or 0 for any free range; each server takes 10 ports
  * @param cpuList the CPUs that all servers share, in {@code taskset} syntax, or empty for all
  * @param loopCount event loops per server, or 0
@@ -32,9 +32,10 @@ public record ClusterSettings(
   static final int PORTS_PER_SERVER = 10;
 
   /**
-   * With one, a failure would double the leaderships of some loops instead of adding half to each.
+   * With fewer loops each leads two shards, so that a failure adds half to every loop instead of
+   * doubling some. With more, the further shards and stripes cost more than that saves.
    */
-  private static final int SHARDS_PER_LOOP = 2;
+  private static final int MIN_LOOPS_FOR_ONE_SHARD_EACH = 3;
 
   static final int MAX_DEFAULT_HEAP_MB = 2048;
 
@@ -76,11 +77,12 @@ public record ClusterSettings(
   /** Replaces every 0 with its value for this machine. */
   ClusterSettings resolveDefaults() {
     int loops = loopCount != 0 ? loopCount : Math.max(1, Math.min(4, getCpusPerServer() * 3 / 4));
+    int shardsPerLoop = loops >= MIN_LOOPS_FOR_ONE_SHARD_EACH ? 1 : 2;
     long memoryMb =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     return new ClusterSettings(
         serverCount,
-        shardCount != 0 ? shardCount : SHARDS_PER_LOOP * serverCount * loops,
+        shardCount != 0 ? shardCount : shardsPerLoop * serverCount * loops,
         basePort != 0 ? basePort : LoopbackPorts.findFreeRange(PORTS_PER_SERVER * serverCount),
         zoneRttMs,
         cpuList,
