@@ -1,7 +1,7 @@
 # Shortcuts between locks, and knots
 
 Figures are simulated unless they name processes. This entry replaces the mechanisms of hot-counter-detection.md and the
-queue-order edges of deadlock-oracle.md.
+queue-order edges of deadlock-oracle.md. transaction-vertices.md replaces its budget for shortcuts.
 
 ## Problem
 

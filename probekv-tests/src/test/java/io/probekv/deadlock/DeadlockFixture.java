@@ -72,8 +72,12 @@ final class DeadlockFixture {
   }
 
   static DeadlockFixture createWithFixedLeaders(long seed, int oneWayDelayMs) {
-    return new DeadlockFixture(
-        seed, oneWayDelayMs, createFixedSettings(SERVER_COUNT, SERVER_COUNT));
+    return createWithFixedLeaders(seed, oneWayDelayMs, SERVER_COUNT, SERVER_COUNT);
+  }
+
+  static DeadlockFixture createWithFixedLeaders(
+      long seed, int oneWayDelayMs, int serverCount, int shardCount) {
+    return new DeadlockFixture(seed, oneWayDelayMs, createFixedSettings(serverCount, shardCount));
   }
 
   /**
@@ -82,8 +86,7 @@ final class DeadlockFixture {
    */
   static DeadlockFixture createWithClientDefaults(
       long seed, int oneWayDelayMs, int serverCount, int shardCount) {
-    DeadlockFixture fixture =
-        new DeadlockFixture(seed, oneWayDelayMs, createFixedSettings(serverCount, shardCount));
+    DeadlockFixture fixture = createWithFixedLeaders(seed, oneWayDelayMs, serverCount, shardCount);
     fixture.usesClientDefaults = true;
     return fixture;
   }

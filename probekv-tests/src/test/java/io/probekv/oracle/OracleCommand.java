@@ -33,6 +33,10 @@ public final class OracleCommand {
           int seedCount,
       @Option(names = "--large", description = "Use 100 to 500 clients, splits and slow CPUs.")
           boolean isLarge,
+      @Option(
+              names = "--wide",
+              description = "Add transactions that request 10 to 40 keys at once.")
+          boolean isWide,
       @Option(names = "--trace", description = "Print every message.") boolean isTraced,
       @Option(names = "--bypass-validation", description = "Plant a bug that must cause phantoms.")
           boolean bypassesValidation) {
@@ -41,7 +45,10 @@ public final class OracleCommand {
       long end = Math.min(start + PROGRESS_INTERVAL_SEEDS, firstSeed + seedCount);
       LongStream.range(start, end)
           .parallel()
-          .mapToObj(seed -> runSeed(seed, isLarge, isTraced, bypassesValidation))
+          .mapToObj(
+              seed ->
+                  runSeed(
+                      new OracleSimulation(seed, isLarge, isWide), isTraced, bypassesValidation))
           .forEachOrdered(total::addAll);
       System.out.println("seeds " + firstSeed + " to " + (end - 1) + ": " + total);
     }
@@ -102,8 +109,7 @@ public final class OracleCommand {
   }
 
   private static Findings runSeed(
-      long seed, boolean isLarge, boolean isTraced, boolean bypassesValidation) {
-    OracleSimulation simulation = new OracleSimulation(seed, isLarge);
+      OracleSimulation simulation, boolean isTraced, boolean bypassesValidation) {
     SimCluster cluster = simulation.getCluster();
     if (isTraced) {
       cluster.getSimulator().enableTrace(System.out::println);

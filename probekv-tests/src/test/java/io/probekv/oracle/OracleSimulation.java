@@ -33,10 +33,15 @@ final class OracleSimulation {
     this(seed, false);
   }
 
+  OracleSimulation(long seed, boolean isLarge) {
+    this(seed, isLarge, false);
+  }
+
   /**
    * A large seed has hundreds of clients, shard splits, striped counters, and CPUs of finite speed.
+   * A wide one has transactions with dozens of holds and waits.
    */
-  OracleSimulation(long seed, boolean isLarge) {
+  OracleSimulation(long seed, boolean isLarge, boolean isWide) {
     this.isLarge = isLarge;
     simulator = new Simulator(seed);
     cluster =
@@ -47,7 +52,7 @@ final class OracleSimulation {
                 simulator.getRandom().nextInt(2, 7),
                 simulator.drawElement(List.of(1, 1, 2)),
                 NodeSettings.DEFAULT));
-    workload = RandomWorkload.drawWorkload(simulator, isLarge);
+    workload = RandomWorkload.drawWorkload(simulator, isLarge, isWide);
     taskMicros = isLarge ? simulator.drawElement(List.of(5, 20, 50)) : 0;
     long delayMicros = workload.linkDelayMs() * 1000L;
     NetworkConditions conditions =

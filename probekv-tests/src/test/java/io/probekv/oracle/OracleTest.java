@@ -49,6 +49,15 @@ final class OracleTest {
         .isGreaterThan(100);
   }
 
+  @Test
+  void wideTransactionsLeaveNoLongCycle() {
+    Findings total = new Findings();
+    for (long seed = 0; seed < 3; seed++) {
+      total.addAll(assertNoViolation(new OracleSimulation(seed, false, true)));
+    }
+    assertThat(total.getCount(Findings.Count.VICTIMS)).isGreaterThan(50);
+  }
+
   private static Findings assertNoViolation(long seed) {
     return assertNoViolation(new OracleSimulation(seed));
   }

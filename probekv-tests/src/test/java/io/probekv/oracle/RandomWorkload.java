@@ -24,34 +24,46 @@ record RandomWorkload(
     double blindWriteProbability,
     double rollbackProbability,
     double shortTimeoutProbability,
-    double stallProbability) {
+    double stallProbability,
+    double wideProbability) {
+  private static final int MIN_WIDE_KEY_COUNT = 10;
+  private static final int MAX_WIDE_KEY_COUNT = 40;
 
-  /** A large workload may read every key in shared mode, which gives storms of upgrades. */
-  static RandomWorkload drawWorkload(Simulator simulator, boolean isLarge) {
+  /**
+   * A large workload may read every key in shared mode, which gives storms of upgrades. In a wide
+   * one, some transactions request 10 to 40 keys in each step.
+   */
+  static RandomWorkload drawWorkload(Simulator simulator, boolean isLarge, boolean isWide) {
     int clientCount =
         simulator.drawElement(isLarge ? List.of(100, 200, 500) : List.of(4, 8, 16, 16, 32, 48));
     return new RandomWorkload(
         simulator.drawElement(List.of(1, 1, 1, 5, 50)),
         clientCount,
         simulator
-            .getRandom()
-            .nextInt(3, 4 + (isLarge && simulator.drawBoolean(0.3) ? 30 : clientCount)),
+                .getRandom()
+                .nextInt(3, 4 + (isLarge && simulator.drawBoolean(0.3) ? 30 : clientCount))
+            + (isWide ? MAX_WIDE_KEY_COUNT : 0),
         simulator.drawElement(List.of(2, 2, 3, 5)),
         simulator.drawElement(isLarge ? List.of(0.0, 0.3, 0.7, 1.0) : List.of(0.0, 0.3, 0.7)),
         simulator.drawElement(List.of(0.0, 0.2, 0.6)),
         simulator.drawElement(List.of(0.0, 0.5)),
         simulator.drawElement(List.of(0.0, 0.2, 0.4)),
         simulator.drawElement(List.of(0.0, 0.2)),
-        simulator.drawElement(List.of(0.0, 0.0, 0.005)));
+        simulator.drawElement(List.of(0.0, 0.0, 0.005)),
+        isWide ? simulator.drawElement(List.of(0.05, 0.3)) : 0);
   }
 
   LockPlan drawPlan(Simulator simulator) {
     RandomGenerator random = simulator.getRandom();
     List<LockPlan.Step> steps = new ArrayList<>();
     Set<Key> writtenKeys = new LinkedHashSet<>();
+    boolean isWide = wideProbability > 0 && simulator.drawBoolean(wideProbability);
     for (int remaining = random.nextInt(2, maxStepCount + 1); remaining > 0; remaining--) {
+      int narrowKeyCount = simulator.drawBoolean(parallelProbability) ? random.nextInt(2, 4) : 1;
       List<Key> keys =
-          drawKeys(random, simulator.drawBoolean(parallelProbability) ? random.nextInt(2, 4) : 1);
+          drawKeys(
+              random,
+              isWide ? random.nextInt(MIN_WIDE_KEY_COUNT, MAX_WIDE_KEY_COUNT + 1) : narrowKeyCount);
       if (remaining == 1 && simulator.drawBoolean(blindWriteProbability)) {
         writtenKeys.addAll(keys);
         break;

@@ -32,7 +32,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   private final Loop loop;
   private final ShardRouter router;
   private final Host<T> host;
-  private final MessageBudget probeBudget;
+  private final ProbeBudget probeBudget;
   private final CycleValidator validator;
   private final HoldForwarder forwarder;
 
@@ -40,7 +40,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
     this.loop = loop;
     this.router = router;
     this.host = host;
-    this.probeBudget = MessageBudget.createForProbes(loop);
+    this.probeBudget = new ProbeBudget(loop);
     this.forwarder = new HoldForwarder(loop, host::findTransaction, this::sendToShard);
     this.validator = new CycleValidator(loop, this::abortIfWaiting);
   }

@@ -23,10 +23,5 @@ final class DetectorLimits {
   /** What shortcuts have shown outlasts two lost rounds. */
   static final int SHORTCUT_TTL_MS = 3 * (int) REFRESH_INTERVAL_MS;
 
-  /**
-   * A transaction with more stalled holds, and also more waits, draws on a budget for each pair.
-   */
-  static final int MAX_LINEAR_FACTOR = 8;
-
   private DetectorLimits() {}
 }

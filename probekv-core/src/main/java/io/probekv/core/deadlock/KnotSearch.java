@@ -26,15 +26,45 @@ final class KnotSearch {
   /** Bounds the duration of one turn. */
   private static final int MAX_VISITS_PER_TURN = 500_000;
 
-  /** The youngest member of a hard shortcut, or else the youngest with a soft edge. */
-  private record Candidate(boolean isSoft, long age, TxnId txnId) {}
+  /**
+   * The youngest member of a hard shortcut, or else the youngest soft wait. An abort ends all waits
+   * of a transaction, but a reorder only the one that {@code epoch} and {@code waiterSerial} name.
+   */
+  private record Candidate(boolean isSoft, long age, TxnId txnId, long epoch, long waiterSerial) {
+    static Candidate createForStep(Step step) {
+      TxnId txnId = step.hold().txnId();
+      return step.isHard()
+          ? new Candidate(false, step.age(), txnId, 0, 0)
+          : new Candidate(true, step.age(), txnId, step.lock().epoch(), step.waiterSerial());
+    }
+  }
 
   private static final Comparator<Candidate> SEARCH_ORDER =
       Comparator.comparing(Candidate::isSoft)
           .thenComparingLong(Candidate::age)
-          .thenComparing(Candidate::txnId);
+          .thenComparing(Candidate::txnId)
+          .thenComparingLong(Candidate::epoch)
+          .thenComparingLong(Candidate::waiterSerial);
 
-  private record Edge(Vertex source, Vertex target, Shortcut shortcut) {}
+  private record Edge(Vertex source, Vertex target, Shortcut shortcut) {
+    /** Returns whether this edge is a hold of a transaction that leads to its own vertex. */
+    boolean isDirectHold() {
+      return shortcut.steps().size() == 1 && shortcut.getTarget().isTransactionVertex();
+    }
+
+    boolean endsAtVertexOf(TxnId txnId) {
+      Step last = shortcut.steps().get(shortcut.steps().size() - 1);
+      return last.lock().isTransactionVertex() && last.hold().txnId().equals(txnId);
+    }
+
+    /** Returns whether this edge and {@code next} are only one transaction's upgrade and hold. */
+    boolean formsUpgradeWith(Edge next) {
+      return shortcut.steps().size() == 1
+          && next.isDirectHold()
+          && next.source == target
+          && next.target == source;
+    }
+  }
 
   private static final class Vertex {
     final List<Vertex> predecessors = new ArrayList<>(2);
@@ -78,7 +108,7 @@ final class KnotSearch {
 
   private static Candidate findCandidate(Edge edge) {
     return edge.shortcut().steps().stream()
-        .map(step -> new Candidate(!step.isHard(), step.age(), step.hold().txnId()))
+        .map(Candidate::createForStep)
         .max(SEARCH_ORDER)
         .orElseThrow();
   }
@@ -93,9 +123,15 @@ final class KnotSearch {
           edge ->
               edge.shortcut().steps().stream()
                   .anyMatch(step -> victims.contains(step.hold().txnId())));
-      Edge closingEdge = edges.stream().filter(this::closesCycle).findFirst().orElse(null);
+      if (!next.getKey().isSoft()) {
+        // No edge leaves the candidate's own vertex yet, so those that end there close no cycle.
+        TxnId txnId = next.getKey().txnId();
+        edges.stream().filter(edge -> edge.endsAtVertexOf(txnId)).forEach(KnotSearch::addEdge);
+        edges.removeIf(edge -> edge.endsAtVertexOf(txnId));
+      }
+      Edge closingEdge = findClosingEdge(edges);
       if (closingEdge == null) {
-        edges.forEach(edge -> edge.source().addedEdges.putIfAbsent(edge.target(), edge));
+        edges.forEach(KnotSearch::addEdge);
       } else {
         if (!next.getKey().isSoft()) {
           victims.add(next.getKey().txnId());
@@ -106,15 +142,39 @@ final class KnotSearch {
     return remainingEdges.isEmpty();
   }
 
+  /** Keeps one of parallel edges, and prefers one that also forms a cycle with an upgrade. */
+  private static void addEdge(Edge edge) {
+    edge.source()
+        .addedEdges
+        .merge(edge.target(), edge, (added, next) -> added.isDirectHold() ? next : added);
+  }
+
+  private @Nullable Edge findClosingEdge(List<Edge> edges) {
+    Vertex previousSource = null;
+    for (Edge edge : edges) {
+      // The vertices that did not lead to the same source are not visited again.
+      if (edge.source() != previousSource) {
+        previousSource = edge.source();
+        lastVisitId++;
+      }
+      if (closesCycle(edge)) {
+        return edge;
+      }
+      // The search may have skipped the hold of an upgrade, which another path can use.
+      edge.target().visitId = 0;
+    }
+    return null;
+  }
+
   /** Searches breadth first, and leaves the path to the edge's source in {@code visitedBy}. */
   private boolean closesCycle(Edge edge) {
-    edge.target().visitId = ++lastVisitId;
+    edge.target().visitId = lastVisitId;
     edge.target().visitedBy = null;
     ArrayDeque<Vertex> frontier = new ArrayDeque<>(List.of(edge.target()));
     while (!frontier.isEmpty() && edge.source().visitId != lastVisitId) {
       for (Edge next : frontier.remove().addedEdges.values()) {
         visitCount++;
-        if (next.target().visitId != lastVisitId) {
+        if (next.target().visitId != lastVisitId && !edge.formsUpgradeWith(next)) {
           next.target().visitId = lastVisitId;
           next.target().visitedBy = next;
           frontier.add(next.target());

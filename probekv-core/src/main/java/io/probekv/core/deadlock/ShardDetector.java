@@ -49,7 +49,7 @@ public final class ShardDetector {
   private final LocalWaitGraph graph;
   private final ShortcutJoiner joiner;
   private final StalledLockMonitor monitor;
-  private final MessageBudget probeBudget;
+  private final ProbeBudget probeBudget;
   private final Counter reorderCounter;
   private final List<LockOwner> newHolders = new ArrayList<>();
 
@@ -58,7 +58,7 @@ public final class ShardDetector {
     this.host = host;
     this.table = table;
     this.graph = new LocalWaitGraph(loop.getServerId(), shardId, table, host::findOwner);
-    this.probeBudget = MessageBudget.createForProbes(loop);
+    this.probeBudget = new ProbeBudget(loop);
     this.joiner = new ShortcutJoiner(loop, graph.getTableId());
     this.monitor = new StalledLockMonitor(loop, table, graph, joiner);
     this.reorderCounter = loop.getMeters().counter("probekv.deadlock.reorders");

@@ -8,13 +8,12 @@ import io.probekv.protocol.peer.Shortcut;
 import io.probekv.protocol.peer.Shortcut.LockId;
 import io.probekv.protocol.peer.Shortcut.Step;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -41,23 +40,23 @@ final class ShortcutJoiner {
   private final Map<LockId, Junction> junctions = new HashMap<>();
   private final ArrayDeque<Shortcut> pendingShortcuts = new ArrayDeque<>();
   private final ArrayDeque<LockId> pendingKnotLocks = new ArrayDeque<>();
-  private final Map<Long, List<Shortcut>> outputByEpoch = new LinkedHashMap<>();
+  private final ShortcutOutbox outbox;
   private boolean isFlushScheduled;
   private long nextExpiryMs;
 
   ShortcutJoiner(Loop loop, LockId tableId) {
     this.loop = loop;
     this.epoch = tableId.epoch();
+    this.outbox = new ShortcutOutbox(loop);
     this.collector = new KnotCollector(loop, tableId);
   }
 
   /** Joins {@code shortcut} at the end of the turn, or sends it to the shard that can. */
   void addShortcut(Shortcut shortcut) {
-    long targetEpoch = Shortcuts.getLowerEnd(shortcut).epoch();
-    if (targetEpoch == epoch) {
+    if (Shortcuts.getLowerEnd(shortcut).epoch() == epoch) {
       pendingShortcuts.add(shortcut);
     } else {
-      outputByEpoch.computeIfAbsent(targetEpoch, unused -> new ArrayList<>()).add(shortcut);
+      outbox.addShortcut(shortcut);
     }
     scheduleFlush();
   }
@@ -109,11 +108,7 @@ final class ShortcutJoiner {
         markKnot(junctions.computeIfAbsent(pendingKnotLocks.remove(), unused -> new Junction()));
       }
     }
-    for (List<Shortcut> shortcuts : outputByEpoch.values()) {
-      LockId lock = Shortcuts.getLowerEnd(shortcuts.get(0));
-      loop.send(lock.serverId(), new DetectorMessage.Shortcuts(lock.shardId(), shortcuts));
-    }
-    outputByEpoch.clear();
+    outbox.flushShortcuts();
     collector.flushParts();
     isFlushScheduled = false;
   }
@@ -184,8 +179,14 @@ final class ShortcutJoiner {
     if (first.size() > second.size()) {
       return haveCommonMember(second, first);
     }
-    Set<TxnId> members = new HashSet<>();
-    first.forEach(step -> members.add(step.hold().txnId()));
-    return second.stream().anyMatch(step -> members.contains(step.hold().txnId()));
+    Set<TxnId> members = streamMembers(first).collect(Collectors.toSet());
+    return streamMembers(second).anyMatch(members::contains);
+  }
+
+  /** A transaction with a vertex has two steps, and counts for the one that leaves the vertex. */
+  private static Stream<TxnId> streamMembers(List<Step> steps) {
+    return steps.stream()
+        .filter(step -> !step.lock().isTransactionVertex())
+        .map(step -> step.hold().txnId());
   }
 }

@@ -1,5 +1,7 @@
 package io.probekv.core.deadlock;
 
+import io.micrometer.core.instrument.Counter;
+import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.peer.Shortcut;
 import io.probekv.protocol.peer.Shortcut.LockId;
 import io.probekv.protocol.peer.Shortcut.Step;
@@ -16,9 +18,10 @@ final class Shortcuts {
       Comparator.comparingInt((LockId lock) -> HashCommon.murmurHash3(lock.serverId()))
           .thenComparingLong(LockId::epoch);
 
-  /** Locks with many holders have the most shortcuts, so they are removed last. */
+  /** The vertices with the most shortcuts are removed last. */
   static final Comparator<LockId> BY_RANK =
-      Comparator.comparing(LockId::hasManyHolders)
+      Comparator.comparing(LockId::isTransactionVertex)
+          .thenComparing(LockId::hasManyHolders)
           .thenComparing(BY_TABLE_RANK)
           .thenComparingLong(lock -> HashCommon.murmurHash3(lock.serial()));
 
@@ -27,6 +30,10 @@ final class Shortcuts {
       long sourceEpoch, long holdSerial, long targetEpoch, long waiterSerial, boolean isHard) {}
 
   private Shortcuts() {}
+
+  static Counter getSentCounter(Loop loop) {
+    return loop.getMeters().counter("probekv.deadlock.shortcuts", "result", "sent");
+  }
 
   static PathKey getKey(Shortcut shortcut) {
     List<Step> steps = shortcut.steps();
@@ -56,7 +63,7 @@ final class Shortcuts {
     for (int i = 0; i < cycle.size(); i++) {
       Step step = cycle.get(i);
       Shortcut.StalledHold blocker = cycle.get((i + 1) % cycle.size()).hold();
-      // An upgrade both ends one step and starts the next.
+      // An upgrade, or a transaction's vertex, both ends one step and starts the next.
       if (!blocker.txnId().equals(step.hold().txnId())) {
         edges.add(
             new WaitEdge(

@@ -1,5 +1,6 @@
 package io.probekv.core.deadlock;
 
+import io.micrometer.core.instrument.Counter;
 import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockOwner.Flag;
@@ -30,7 +31,7 @@ final class StalledLockMonitor {
   private final Loop loop;
   private final LockTable<?> table;
   private final LocalWaitGraph graph;
-  private final MessageBudget budget;
+  private final Counter shortcutCounter;
   private final ShortcutJoiner joiner;
 
   // Holds up to stalledSerial are stalled, and those up to sampledSerial will be at nextSampleMs.
@@ -44,7 +45,7 @@ final class StalledLockMonitor {
     this.loop = loop;
     this.table = table;
     this.graph = graph;
-    this.budget = MessageBudget.createForShortcuts(loop);
+    this.shortcutCounter = Shortcuts.getSentCounter(loop);
     this.joiner = joiner;
   }
 
@@ -96,13 +97,9 @@ final class StalledLockMonitor {
 
   /** Links each hold of {@code wait} to each stalled lock for which its call is queued. */
   void addBlockingWait(long holdRound, DetectorMessage.BlockingWait wait) {
-    List<Waiter> waiters = graph.listWaiters(wait.txnId(), wait.waitId());
-    boolean isLinear =
-        Math.min(waiters.size(), wait.holds().size()) <= DetectorLimits.MAX_LINEAR_FACTOR;
-    for (Waiter waiter : waiters) {
+    for (Waiter waiter : graph.listWaiters(wait.txnId(), wait.waitId())) {
       waiter.getOwner().setFlag(Flag.BLOCKS_OTHERS);
-      if (waiter.getLock().isHeldSince(stalledSerial)
-          && (isLinear || budget.tryAcquire(wait.holds().size(), 1))) {
+      if (waiter.getLock().isHeldSince(stalledSerial)) {
         wait.holds().forEach(hold -> addStep(holdRound, hold, waiter));
       }
     }
@@ -123,7 +120,7 @@ final class StalledLockMonitor {
               waiter.getMode(),
               waiter.conflictsWithHolders(),
               target);
-      budget.recordSent(1);
+      shortcutCounter.increment();
       joiner.addShortcut(new Shortcut(holdRound, source, List.of(step)));
     }
   }

@@ -1,6 +1,7 @@
 package io.probekv.core.deadlock;
 
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.Shortcut.LockId;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,10 @@ public class TrackedTransaction {
   boolean isDetectionEnded;
   // The largest of its own age and the priorities of the probes that have reached it.
   long probePriority;
+  boolean hasManyStalledHolds;
+  @Nullable LockId vertex;
+  private int stalledHoldCount;
+  private long stalledHoldPeriod;
 
   public TrackedTransaction(TxnId txnId, long age, String label) {
     this.txnId = txnId;
@@ -51,6 +56,15 @@ public class TrackedTransaction {
 
   public final String getLabel() {
     return label;
+  }
+
+  /** Counts a report of a stalled hold, and returns the number of those in {@code period}. */
+  final int countStalledHold(long period) {
+    if (period != stalledHoldPeriod) {
+      stalledHoldPeriod = period;
+      stalledHoldCount = 0;
+    }
+    return ++stalledHoldCount;
   }
 
   final boolean hasMorePendingWaits(int count) {

@@ -13,12 +13,22 @@ import java.util.List;
  */
 public record Shortcut(long round, LockId source, List<Step> steps) {
   /**
-   * A lock that has waiters.
+   * A lock that has waiters, or the vertex between a transaction's held and awaited locks.
    *
    * @param epoch identifies its lock table
+   * @param serial negative for a transaction's vertex
    */
   public record LockId(
-      int serverId, int shardId, @Fixed long epoch, long serial, boolean hasManyHolders) {}
+      int serverId, int shardId, @Fixed long epoch, long serial, boolean hasManyHolders) {
+    /** Returns a vertex in this lock's table for the owner of {@code hold}, which is in it too. */
+    public LockId createTransactionVertex(StalledHold hold) {
+      return new LockId(serverId, shardId, epoch, -hold.serial(), false);
+    }
+
+    public boolean isTransactionVertex() {
+      return serial < 0;
+    }
+  }
 
   /** A hold that has lasted for a whole stall interval. */
   public record StalledHold(TxnId txnId, long serial, LockMode mode) {}

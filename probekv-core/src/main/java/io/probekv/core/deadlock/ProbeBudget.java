@@ -4,10 +4,10 @@ import io.micrometer.core.instrument.Counter;
 import io.probekv.core.runtime.Loop;
 
 /**
- * A token bucket for messages that may be dropped. Below half of its capacity it drops at random,
+ * A token bucket for probes, which may be dropped. Below half of its capacity it drops at random,
  * so that periodic senders share it equally whatever their phase.
  */
-final class MessageBudget {
+final class ProbeBudget {
   private static final int TOKENS_PER_MS = 20;
   private static final int CAPACITY = 8000;
   private static final int EDGES_PER_TOKEN = 16;
@@ -18,19 +18,11 @@ final class MessageBudget {
   private long tokenCount = CAPACITY;
   private long refilledAtMs;
 
-  private MessageBudget(Loop loop, String meterName) {
+  ProbeBudget(Loop loop) {
     this.loop = loop;
-    this.sentCounter = loop.getMeters().counter(meterName, "result", "sent");
-    this.droppedCounter = loop.getMeters().counter(meterName, "result", "dropped");
+    this.sentCounter = loop.getMeters().counter("probekv.deadlock.probes", "result", "sent");
+    this.droppedCounter = loop.getMeters().counter("probekv.deadlock.probes", "result", "dropped");
     this.refilledAtMs = loop.getMonotonicMs();
-  }
-
-  static MessageBudget createForShortcuts(Loop loop) {
-    return new MessageBudget(loop, "probekv.deadlock.shortcuts");
-  }
-
-  static MessageBudget createForProbes(Loop loop) {
-    return new MessageBudget(loop, "probekv.deadlock.probes");
   }
 
   /**
