@@ -21,6 +21,18 @@ class DeadlockGraphTest {
             "  \"1.0-1-2\" -> \"1.0-1-1\" [label=\"b\\\\\\nEXCLUSIVE, held SHARED, shard 3\"];");
   }
 
+  @Test
+  void truncatedCycleClosesThroughANodeForItsOmittedMembers() {
+    DeadlockCycle cycle = new DeadlockCycle(List.of(createMember(1, "a"), createMember(2, "b")), 7);
+    assertThat(DeadlockGraph.formatCycles(List.of(cycle)).lines())
+        .contains("  \"omitted 1.0-1-1\" [label=\"7 more members\", style=dashed];")
+        .filteredOn(line -> line.contains("->"))
+        .containsExactly(
+            "  \"1.0-1-1\" -> \"1.0-1-2\" [label=\"a\\nEXCLUSIVE, held SHARED, shard 3\"];",
+            "  \"1.0-1-2\" -> \"omitted 1.0-1-1\" [label=\"b\\nEXCLUSIVE, held SHARED, shard 3\"];",
+            "  \"omitted 1.0-1-1\" -> \"1.0-1-1\" [style=dashed];");
+  }
+
   private static DeadlockCycle.Member createMember(int sequence, String text) {
     return new DeadlockCycle.Member(
         new TxnId(1, 0, 1, sequence), text, Key.of(text), LockMode.EXCLUSIVE, LockMode.SHARED, 3);
