@@ -14,6 +14,7 @@ final class CounterUsage {
 
   private static final int MAX_SPREAD_STRIPE_COUNT = 31;
   private static final double RELAXATION_FACTOR = 3;
+  private static final double MIN_START_PROBABILITY = 0.125;
 
   double addCount;
   double readCount;
@@ -34,6 +35,15 @@ final class CounterUsage {
     sinceMs = nowMs;
     targetCount = stripeCount;
     announcedCount = stripeCount;
+  }
+
+  /**
+   * Returns the probability that it gets its first stripes in this period. That blocks its adds, and
+   * takes long if they also wait for a hotter counter. So hot counters take turns, the hottest first.
+   */
+  double getStartProbability() {
+    double heat = (spreadCount + 1.0) / (MAX_SPREAD_STRIPE_COUNT + 1);
+    return spreadCount == 0 ? 1 : Math.max(MIN_START_PROBABILITY, heat * heat * heat);
   }
 
   /** Returns whether its adds are too rare ever to justify a stripe. */
