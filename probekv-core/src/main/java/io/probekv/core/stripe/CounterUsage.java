@@ -38,8 +38,9 @@ final class CounterUsage {
   }
 
   /**
-   * Returns the probability that it gets its first stripes in this period. That blocks its adds, and
-   * takes long if they also wait for a hotter counter. So hot counters take turns, the hottest first.
+   * Returns the probability that it gets its first stripes in this period. That blocks its adds,
+   * and takes long if they also wait for a hotter counter. So hot counters take turns, the hottest
+   * first.
    */
   double getStartProbability() {
     double heat = (spreadCount + 1.0) / (MAX_SPREAD_STRIPE_COUNT + 1);

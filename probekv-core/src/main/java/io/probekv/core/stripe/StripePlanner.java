@@ -138,7 +138,9 @@ public final class StripePlanner {
             : usage.targetCount;
     if (targetCount != stripeCount
         && !isWithdrawing
-        && (stripeCount > 0 || (stripeCounts.size() < MAX_STRIPED_KEY_COUNT && loop.getRandom().nextDouble() < usage.getStartProbability()))) {
+        && (stripeCount > 0
+            || (stripeCounts.size() < MAX_STRIPED_KEY_COUNT
+                && loop.getRandom().nextDouble() < usage.getStartProbability()))) {
       // A key may have an expiry time or no integer. Only new adds justify further requests.
       if (targetCount > stripeCount && usage.requestCount++ == MAX_FAILED_REQUESTS) {
         return false;

@@ -54,7 +54,9 @@ final class Restriper {
   }
 
   void handleRequest(CoordinatorMessage.Restripe request) {
-    if (requestsByKey.size() < MAX_QUEUED_REQUESTS) {
+    // A repeat of the running request would block the counter a second time.
+    boolean isRunning = current != null && current.key().equals(request.key());
+    if (!isRunning && requestsByKey.size() < MAX_QUEUED_REQUESTS) {
       requestsByKey.put(request.key(), request);
     }
     startNext();
