@@ -80,3 +80,21 @@ The first 400-server run collapsed, with one restripe in 140 s. Three guesses we
 | No restripe while the shard has a transaction in doubt | The overload itself left transactions in doubt, so the planner never resumed. | Only the optional stripes wait |
 
 The batching relays, which had carried such counters before, had been deleted before a fleet run confirmed the stripes.
+
+A simulated cold start at 150,000/s still did not recover (p99 6.4 s in its ninth second): all 64 fee accounts took their
+exclusive locks in the same second, each behind adds that waited for the top merchant. With the hottest counters first, and the
+others at random, one seed recovered after 5 s and another had not after 9 s. A queued repeat of a running restripe also
+locked each hot counter twice, and is now ignored.
+
+## Settlements on 400 servers
+
+The rerun striped 58 merchants, and committed 150,000/s, but with a p99 of 4 to 10 s. Settlements of striped merchants were up to
+17 s old and blocked thousands. The probable cause is cycles between settlements that each held some stripes, through checkouts
+to two merchants, while the detector sampled transactions with many holds and waits and dropped 2 million shortcuts.
+
+| Option | Verdict |
+|---|---|
+| Lock the stripes in one order | 31 round trips while adds are blocked, and payments take theirs in no order |
+| Rely on the detector | Fixed too, but it reports a `DEADLOCK` that a plain key would not have had |
+| **Give up the stripes after 250 ms, more in each retry** | Chosen. It bounds the blocking whatever the cause. |
+| Stripe fewer merchants | Also done: 500 adds/s a stripe |

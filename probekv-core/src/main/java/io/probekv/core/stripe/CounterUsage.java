@@ -39,12 +39,14 @@ final class CounterUsage {
 
   /**
    * Returns the probability that it gets its first stripes in this period. That blocks its adds,
-   * and takes long if they also wait for a hotter counter. So hot counters take turns, the hottest
-   * first.
+   * and takes long if they also wait for a hotter counter. So on a large cluster hot counters take
+   * turns, the hottest first.
    */
-  double getStartProbability() {
+  double getStartProbability(int shardCount) {
     double heat = (spreadCount + 1.0) / (MAX_SPREAD_STRIPE_COUNT + 1);
-    return spreadCount == 0 ? 1 : Math.max(MIN_START_PROBABILITY, heat * heat * heat);
+    return spreadCount == 0 || shardCount <= MAX_SPREAD_STRIPE_COUNT + 1
+        ? 1
+        : Math.max(MIN_START_PROBABILITY, heat * heat * heat);
   }
 
   /** Returns whether its adds are too rare ever to justify a stripe. */

@@ -140,7 +140,8 @@ public final class StripePlanner {
         && !isWithdrawing
         && (stripeCount > 0
             || (stripeCounts.size() < MAX_STRIPED_KEY_COUNT
-                && loop.getRandom().nextDouble() < usage.getStartProbability()))) {
+                && loop.getRandom().nextDouble()
+                    < usage.getStartProbability(router.getClusterMap().shards().size())))) {
       // A key may have an expiry time or no integer. Only new adds justify further requests.
       if (targetCount > stripeCount && usage.requestCount++ == MAX_FAILED_REQUESTS) {
         return false;

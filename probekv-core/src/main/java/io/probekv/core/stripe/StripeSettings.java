@@ -23,5 +23,5 @@ public record StripeSettings(
     int addsPerSecondPerStripe,
     int minAddsPerRead,
     int maxStripesPerStep) {
-  public static final StripeSettings DEFAULT = new StripeSettings(1000, 4, 4, 64, 250, 100, 256);
+  public static final StripeSettings DEFAULT = new StripeSettings(1000, 4, 4, 64, 500, 100, 256);
 }

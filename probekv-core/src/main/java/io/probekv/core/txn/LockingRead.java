@@ -1,5 +1,6 @@
 package io.probekv.core.txn;
 
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.ValueKind;
@@ -10,7 +11,13 @@ import java.util.List;
 
 /** Locks and reads keys. */
 final class LockingRead extends KeyRead {
+  // A read that holds some stripes of a counter and waits for others blocks its adds, and forms
+  // cycles that a plain key would not. So it soon gives up, and waits longer in each retry.
+  private static final long MIN_STRIPE_TIMEOUT_MS = 250;
+  private static final long MAX_STRIPE_TIMEOUT_MS = 1500;
+
   private final LockMode mode;
+  private int timeoutMs;
 
   LockingRead(Transaction transaction, long requestId, List<Key> keys, LockMode mode) {
     super(transaction, requestId, keys);
@@ -26,6 +33,7 @@ final class LockingRead extends KeyRead {
     if (mode == LockMode.EXCLUSIVE) {
       transaction.lockedKeys.addExclusiveKeys(keys);
     }
+    timeoutMs = computeTimeoutMs();
     boolean first = transaction.lockTokens.isEmpty();
     sendToShards(
         (shardId, shardKeys) -> {
@@ -36,11 +44,29 @@ final class LockingRead extends KeyRead {
                   shardId,
                   transaction.getTxnId(),
                   waitId,
-                  transaction.startLockWait(waitId, shardId, first),
+                  transaction.startLockWait(waitId, shardId, first, timeoutMs),
                   mode,
                   transaction.options.readsUncommitted(),
                   shardKeys));
         });
+  }
+
+  private int computeTimeoutMs() {
+    if (!keys.get(0).isStripe()) {
+      return transaction.getLockTimeoutMs();
+    }
+    long ageMs = Math.max(0, coordinator.clock.nextTimestamp() - transaction.getAge()) / 1000;
+    return (int)
+        Math.min(
+            transaction.getLockTimeoutMs(),
+            Math.min(MAX_STRIPE_TIMEOUT_MS, MIN_STRIPE_TIMEOUT_MS + ageMs / 2));
+  }
+
+  @Override
+  ErrorCode translateRejection(ErrorCode code) {
+    return code == ErrorCode.LOCK_TIMEOUT && timeoutMs < transaction.getLockTimeoutMs()
+        ? ErrorCode.ABORTED
+        : code;
   }
 
   @Override

@@ -189,12 +189,11 @@ final class Transaction extends TrackedTransaction {
   }
 
   /** Tells the deadlock detector of a call that takes locks, and returns how the call waits. */
-  ShardMessage.LockOptions startLockWait(int waitId, int shardId, boolean first) {
-
+  ShardMessage.LockOptions startLockWait(int waitId, int shardId, boolean first, int timeoutMs) {
     return new ShardMessage.LockOptions(
         getAge(),
         getLabel(),
-        getLockTimeoutMs(),
+        timeoutMs,
         options.timeoutMs() == 0 ? 0 : (int) Math.max(1, options.timeoutMs() - getElapsedMs()),
         first,
         coordinator.detector.onWaitStarted(this, waitId, shardId));
@@ -298,7 +297,9 @@ final class Transaction extends TrackedTransaction {
       coordinator.detector.onWaitEnded(this, call.waitId, lockResponse.blocksOthers());
     }
     if (response instanceof CoordinatorMessage.Rejected rejected) {
-      abort(rejected.code(), "shard " + call.shardId + " " + rejected.message());
+      abort(
+          call.operation.translateRejection(rejected.code()),
+          "shard " + call.shardId + " " + rejected.message());
     } else if (!ended) {
       call.operation.handleResponse(call, senderId, response);
     }

@@ -202,7 +202,8 @@ final class WriteCommit extends Operation {
     for (int shardId : participants) {
       int waitId = transaction.allocateWaitId();
       ShardMessage.LockOptions options =
-          transaction.startLockWait(waitId, shardId, transaction.lockTokens.isEmpty());
+          transaction.startLockWait(
+              waitId, shardId, transaction.lockTokens.isEmpty(), transaction.getLockTimeoutMs());
       sendLockingCall(
           new ShardMessage.Prepare(
               shardId,

@@ -252,6 +252,25 @@ final class StripedCounterTest extends StripeFixture {
   }
 
   @Test
+  void settlementBehindStalledAddReleasesTheOtherStripes() {
+    Write[] stalledPayment = createPayment(1, 1);
+    SimTransaction holder = beginTransaction();
+    cluster.awaitReply(holder.readForUpdate(stalledPayment[0].key()));
+    CompletableFuture<Reply> stalled = beginTransaction().commit(stalledPayment);
+    simulator.runForMs(20);
+    CompletableFuture<Reply> settlement = beginTransaction().readForUpdate(counter);
+    simulator.runForMs(20);
+    long startMs = simulator.getNowMs();
+
+    assertThat(commit(createPayment(2, 5))).isEqualTo(OK);
+
+    assertThat(simulator.getNowMs() - startMs).isLessThan(350);
+    assertThat(getErrorCode(cluster.awaitReply(settlement))).isEqualTo(ErrorCode.ABORTED);
+    cluster.awaitReply(holder.rollback());
+    assertThat(cluster.awaitReply(stalled)).isEqualTo(OK);
+  }
+
+  @Test
   void clientCannotNameStripes() {
     assertThat(getErrorCode(commit(createPut(counter.getStripe(1), "0")))).isEqualTo(ErrorCode.ERR);
     assertThat(getErrorCode(commit(new StripedCounter(0, 1).toWrite(counter))))
