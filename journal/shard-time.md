@@ -57,3 +57,8 @@ none, half or all of the servers restarted under the error. With hybrid clocks o
 The independent check found keys that expired 0.5 to 0.7 s late after a pause. A follower set its clock back when it
 *applied* a reading, and a failed leader's last entry is applied only after the election. The reading now counts from the
 replica's last append of a command, which is no earlier than the entry's arrival, so it is still never early.
+
+The repeated check failed again, with one key 0.6 s late after a series of pauses. A follower that received a reading late kept
+it until the next, up to 5 s later, and could become leader meanwhile. Keeping the larger of two readings would need the term and a
+bound on drift. Instead a shard with expiring keys now logs a cutoff every 100 ms, as one with due keys already did. That costs an
+otherwise idle shard ten log entries a second.

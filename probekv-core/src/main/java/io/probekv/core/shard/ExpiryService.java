@@ -27,11 +27,11 @@ import org.jspecify.annotations.Nullable;
  * confirmation of their locks follows it in the log. See journal/shard-time.md.
  */
 final class ExpiryService {
-  /** Bounds how late expiry is for a snapshot whose timestamp another shard chose. */
-  private static final long DUE_PERIOD_MS = 100;
-
-  /** Bounds the shard time that is lost when every replica restarts. */
-  private static final long IDLE_PERIOD_MS = 5000;
+  /**
+   * Bounds how late expiry is for a snapshot whose timestamp another shard chose, and for how long
+   * a follower keeps a reading of the shard time that reached it late.
+   */
+  private static final long CUTOFF_PERIOD_MS = 100;
 
   /** Bounds the size of a cutoff. Further locked keys delay the whole shard's expiry instead. */
   private static final int MAX_LOCKED_KEYS = 64;
@@ -158,9 +158,7 @@ final class ExpiryService {
 
   void tick() {
     long elapsedMs = leadership.loop.getMonotonicMs() - cutoffProposedMs;
-    if (elapsedMs >= DUE_PERIOD_MS
-        && unappliedCutoffs.isEmpty()
-        && (elapsedMs >= IDLE_PERIOD_MS || state.mayHaveDueKeys())) {
+    if (elapsedMs >= CUTOFF_PERIOD_MS && unappliedCutoffs.isEmpty()) {
       proposeCutoff();
     }
   }

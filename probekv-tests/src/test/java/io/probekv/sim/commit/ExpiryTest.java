@@ -55,6 +55,26 @@ class ExpiryTest extends TwoShardFixture {
   }
 
   @Test
+  void followerThatGotAReadingLateDoesNotDelayExpiryAsLeader() {
+    writeExpiringKey(firstKey, TTL_MS);
+    SimServer leader = getLeader(1);
+    SimServer follower = listFollowers(1).get(0);
+    network.blockLink(leader.getId(), follower.getId());
+    commitWrite(leader, new Write.Put(cluster.findKey(1, "other"), new byte[1], HOUR_MS));
+    simulator.runForMs(800);
+    network.healPartitions();
+    simulator.runForMs(300);
+    leader
+        .getProcess()
+        .getLoop(0)
+        .submitTask(
+            () -> leader.getNode(1).getReplicaHost().transferLeadership(1, follower.getId()));
+    simulator.runUntil("the transfer", 2000, () -> cluster.getLeaderId(1) == follower.getId());
+
+    assertExpiresAfterTtl(20);
+  }
+
+  @Test
   void leadersClockBehindExpiresNothingEarly() {
     cluster.getServers().forEach(SimServer::kill);
     for (SimServer server : cluster.getServers()) {
