@@ -53,7 +53,7 @@ The spike remains. For several seconds the restarted process uses two CPUs to co
 one for the store, and the other servers' loops wait for a CPU 10 to 30% of the time. Giving each server its own CPUs
 would be a different test, and was not run.
 
-On the idle machine, `255271d` was closer to the goals than [the published runs](../docs/performance.md#failure-under-load)
+On the idle machine, `255271d` was closer to the goals than [the published runs](one-machine-runs.md#failure-under-load)
 of `b141341`, which ran on another instance of it. Two of these four runs had the lower priorities.
 
 | Event | Slowest payment, s | Failed | Seconds outside the SLO |

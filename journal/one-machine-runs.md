@@ -1,6 +1,6 @@
 # Earlier runs on one machine
 
-These figures were published before [the current ones](../docs/performance.md#one-machine), which describe the two
+These figures were published before [those of `eea03ff`](#the-figures-published-with-eea03ff), which describe the two
 machines. All but RESP's predate the key filter and the [failure work](failure-at-peak.md), and used six shards.
 
 ## Highest rate within the SLO (idle machine)
@@ -10,7 +10,7 @@ machines. All but RESP's predate the key filter and the [failure work](failure-a
 | System | `--search-from` | Payments/s | Server CPU per payment, µs |
 |---|---|---|---|
 | probekv (`a8b36a3`) | 30000 | 52,369, **63,760**, 80,609 | 144, 131, 100 |
-| Tag `baseline` | 15000 | 27,499, none¹, 39,398 | 147, 93 |
+| `6840f73` | 15000 | 27,499, none¹, 39,398 | 147, 93 |
 | PostgreSQL 18 (`bin/bench-postgres`, 32 connections) | 2500 | 4,643, **5,522**, 6,300 | 1,137, 967, 765 |
 
 ¹ Stopped after 190 s, before its audit, having missed the SLO at 46,266/s.
@@ -104,3 +104,165 @@ busy machine's saturated CPUs (load average 8 to 63). Each server grew from 15 t
 | Payments | p50 6 ms, p99 554 ms, 0.46% failed: **SLO missed** |
 
 The run cannot separate compaction stalls from the competition for its CPUs.
+
+## The figures published with `eea03ff`
+
+Three servers with default settings share 12 virtual CPUs and one virtual disk, on JDK 17.
+
+| Machine | Hardware | Command |
+|---|---|---|
+| Idle, unless stated | 32-vCPU AMD EPYC (family 25) VM, 125 GiB; its host has other tenants | `bin/bench-suite SCENARIO`: servers on CPUs 0-11, generator on 16-31 |
+| Busy | 32-vCPU AMD EPYC (family 26) VM; other work uses the remaining CPUs and the disk | `taskset -c 28-31 bin/probekv bench --cpus 16-27` |
+
+The idle machine ran three alternating rounds of `b141341`, and of `7adc1c1` for `uniform` and `locking`.
+† marks a run from a five- or six-minute period in which the virtual CPUs together waited over 100 s for the host.
+
+### Highest rate within the SLO
+
+Searches with `-- --trial-seconds 2`. probekv's `payments` and `uniform` were confirmed for 20 s, the others for 10 s.
+
+| Scenario | System | Payments/s | Server CPU per payment, µs |
+|---|---|---|---|
+| `payments` | probekv | 111,590†, 72,401†, **97,957** | 77, 108, 87 |
+| | `6840f73` | 47,609, none†¹, 49,449 | 93, 79 |
+| `postgres-payments` | PostgreSQL 18, 32 connections | 4,712†, 4,897†, **6,407** | 943, 910, 758 |
+| `uniform` | probekv | 100,463, 86,208†, 106,325 | 98, 110, 93 |
+| | `6840f73` | 54,494, 56,919, 56,978 | 117, 108, 101 |
+| `postgres-uniform` | PostgreSQL 18, 128 connections | 18,577, 7,677†, 16,778 | 508, 833, 570 |
+| `locking` | probekv | 12,065, 13,201†, 12,975 | 440, 419, 418 |
+| | `6840f73` | 3,259, 3,257, 3,448 | 1,036, 933, 969 |
+| `postgres-locking` | PostgreSQL 18, 12 connections | 4,081, 3,945†, 4,104 | 955, 953, 949 |
+
+¹ Stopped after 100 s, before its audit, having missed the SLO at 56,569/s.
+
+| Goal | Result by round |
+|---|---|
+| `payments`: 10 times PostgreSQL | 23.7, 14.8, 15.3 |
+| `payments`: 75,000/s at 100 µs | **Met in two rounds of three** |
+| `payments-uniform`: 5 times PostgreSQL, and 91,000/s | 5.4, 11.2, 6.3; **the rate in two rounds of three** |
+| `payments-locking`: twice PostgreSQL | 3.0, 3.3, 3.2 |
+
+The six event loops are the limit. CPU per payment is higher below the peak, because loops spend spare time on
+smaller batches. [One search of an earlier build](throughput.md#a-search-without-a-result) confirmed no rate.
+
+### Latency against load, and overload
+
+Scenario `load`, in steps of 3 to 8 s. The first two runs are †.
+
+| Offered/s | Committed/s | p50, ms | p99, ms | p99.9, ms | CPU, µs |
+|---|---|---|---|---|---|
+| 20,000 | all | 2.6, 2.2, 2.1 | 16, 7, 7 | 24, 13, 11 | 328, 330, 334 |
+| 40,000 | all | 3.3, 2.5, 2.6 | 16, 8, 9 | 24, 12, 22 | 212, 195, 200 |
+| 60,000 | all | 3.3, 3.0, 2.9 | 12, 12, 15 | 20, 22, 27 | 128, 130, 129 |
+| 80,000 | all | 4.3, 4.2, 3.2 | 17, 115, 12 | 33, 184, 21 | 99, 102, 97 |
+| 100,000 | 94,468, all, all | 24, 10, 3.6 | 405, 75, 15 | 2,337, 344, 24 | 95, 85, 81 |
+| 180,000 | 105,132, 108,167, 119,109 | 41, 148, 125 | 592, 742, 733 | 662, 1,123, 2,832 | 87, 84, 78 |
+
+The excess is refused. One second after the load falls to 63,000/s, nothing fails and p99 is under 50 ms.
+
+### Zones and hot keys
+
+| Scenario | Load | Result |
+|---|---|---|
+| `zones` | 45,000/s, zones 2 ms apart | Checkout p50 7.6, 44†, 7.0 ms; p99 15.3, 254†, 14.3 ms |
+| `hot-counter` | 50,000 adds/s on one key | p99 9, 284†, 7 ms |
+
+In the two † runs, 0.3 to 0.4% of the payments failed. [Deadlock detection](../docs/deadlock-detection.md) has the figures for
+cycles and lock queues.
+
+### RESP
+
+Scenario `resp` runs `payments` and [pipelines its transactions](../docs/resp.md#pipelines-and-shared-connections). It commits 45,491†, 58,212† and
+41,554/s within the SLO, at 160, 125 and 164 µs. That is 41%, 80% and 42% of the Java client's rate in the same round,
+so **the goal of half was met in one round of three.** A RESP payment costs each side one socket read and one write,
+and nearly twice the messages between servers, because it is not routed to its shard.
+
+### Failure under load
+
+Scenario `failure`, at 63,000/s, which is 64% of the median peak. The second run is †.
+
+| Event | Slowest payment, s | Failed | Seconds with failures or p99 over 50 ms | Worst p99 of a second, s |
+|---|---|---|---|---|
+| Kill | 1.2, 0.9, 0.7 | 0, 0, 0 | 3, 2, 2 | 0.7, 0.5, 0.3 |
+| Restart, 6 s later | 2.7, 1.0, 2.1 | 25,530, 20,424, 97,233 | 18, 10, 10 | 1.1, 0.5, 0.6 |
+| Pause | 2.4, 1.8, 2.4 | 1,485, 0, 2,774 | all 6, 2, all 6 | 1.4, 1.2, 1.5 |
+| Resume, 6 s later | 0.7, 0.4, 0.4 | 7,784, 0, 0 | 4, 2, 2 | 0.4, 0.2, 0.2 |
+
+In [three runs of `8ace1b9`](counter-windows.md#cost-on-three-servers), a restart cost 5 to 8 s outside the SLO and 0 to 6,127 payments.
+
+A kill meets the goals of 2 s per payment and 5 s to the SLO. **A pause misses them in two runs of three, and a
+returning server causes a second spike.** The four remaining loops have little spare capacity at this rate, and a
+restarted server takes up to five of the shared CPUs to compile its code and replay its log. In
+[three further runs](failure-at-peak.md#the-returning-server) on an oversubscribed host, this rate missed the SLO
+even before the kill; payments took up to 7 s, and 14 to 35% failed.
+
+Scenario `slow-disk`, at 63,000/s, delays each sync of one server. Cells give the seconds outside the SLO, and the
+worst p99 among them.
+
+| Added delay | Run 1 | Run 2† | Run 3 |
+|---|---|---|---|
+| None, for 4 s | 0 | 4, 378 ms | 0 |
+| 20 ms, for 6 s | 0 | 2, 70 ms | 0 |
+| 200 ms, for 14 s | 7, 207 ms | 14, 753 ms | 3, 89 ms |
+| 3 s, for 10 s | 2, 98 ms | 10, 720 ms | 0 |
+| None, for 16 s | 11, 233 ms | 16, 157 ms | 0 |
+| Failed payments | 0 | 464,622 | 0 |
+
+**The goal of no spike is missed** from 200 ms on.
+
+### Collectors, JDKs, TLS and lock queues (busy machine)
+
+On an earlier build, the second step of `--rate 25000:8,55000:15`. Loops absorb extra work in larger batches
+at this rate, so costs show mostly as latency; their effect on the peak was not measured.
+
+| Variant | p50, ms | p99, ms | CPU, µs | Median and longest pause, ms |
+|---|---|---|---|---|
+| JDK 17, G1 (default) | 2.7, 3.3 | 10, 126 | 129, 136 | 3.4 and 33 |
+| JDK 17, Parallel | 3.7, 3.3 | 72, 24 | 142, 135 | 5.2 and 52 |
+| JDK 25, G1 | 2.6, 3.2 | 16, 13 | 129, 131 | 3.6 and 23 |
+| JDK 25, ZGC | 6.1, 5.3 | 6,263, 62 | 160, 138 | not recorded |
+| TLS on all connections | 3.6, 4.9 | 14, 35 | 134, 136 | 3.5 and 35 |
+| `--hot-key-waiters 500` | 3.2 | 13 | 134 | |
+| `--hot-key-waiters 5000` | 4.7 | 18 | 134 | |
+
+### Steady state (busy machine)
+
+One run of `89cba71`. Each server grew from 15 to 69 million keys.
+
+```sh
+taskset -c 9-11 bin/probekv bench --cpus 0-8 --loops 2 --client-threads 2 --old-records 14 --rate 30000 --seconds 1800
+```
+
+| Quantity | Result |
+|---|---|
+| Payments | 54 million: p50 2.8 ms, p99 14.8 ms, p99.9 31 ms, slowest 245 ms, none failed. **SLO met** |
+| Seconds with p99 over 50 ms | 7 of 1,800; the worst had 189 ms |
+| Resident memory of a server | 2,911 to 3,092 MiB in the first minute, and at most 3,143 MiB; indexes and filters grow with the keys |
+| Log directory | 1,057 MiB, with its spare segments |
+| Collector pauses | median 3.5 ms, longest 20 ms; no full collection |
+
+### Interfaces (busy machine)
+
+`--workload interfaces --seconds 1`, without and with `--target resp`; one run each. A pipeline counts as one
+operation, and is 64 concurrent calls in Java. Hot keys, and the keys of single and pipelined reads, are Zipf 0.99.
+
+| Operation | Clients | Java/s | RESP/s | Ratio | p50 with one client, Java and RESP, ms |
+|---|---|---|---|---|---|
+| Point read | 512 | 415,053 | 80,337 | 19% | 0.5 and 0.7 |
+| Point write | 512 | 99,378 | 37,171 | 37% | 1.5 and 1.6 |
+| Increment of a hot key | 512 | 36,187 | 30,416 | 84% | 1.4 and 2.1 |
+| Pipeline of 64 reads | 16 | 8,343 | 8,943 | 107% | 0.7 and 1.2 |
+| Pipeline of 64 writes | 16 | 3,913 | 3,368 | 86% | 2.9 and 2.6 |
+| Pipeline of 64 increments | 16 | 3,292 | 3,226 | 98% | 2.4 and 3.1 |
+| Pipeline of 64 writes to hot keys | 16 | 172 | 1,516 | 881% | 7.1 and 2.4 |
+| Pipeline of 64 increments of hot keys | 16 | 1,199 | 811 | 68% | 2.4 and 2.9 |
+| Read 1,000 keys | 8 | 2,899 | 1,750 | 60% | 2.0 and 2.5 |
+| Lock 1,000 keys | 8 | 2,540 | 1,589 | 63% | 2.0 and 2.9 |
+| Write 1,000 keys | 8 | 1,009 | 987 | 98% | 3.4 and 3.7 |
+| Read 1 MiB | 4 | 888 | 801 | 90% | 2.5 and 3.0 |
+| Write 1 MiB | 4 | 193 | 224 | 116% | 6.9 and 8.5 |
+
+An unpipelined RESP command needs its own system calls, which the Java client shares among concurrent requests.
+
+Bulk load writes 660,000 to 910,000 accounts a second on the idle machine. A server killed after
+about 700,000 payments opened its storage in 0.9 s.

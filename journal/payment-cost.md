@@ -53,3 +53,7 @@ One pair of runs each, against `eea03ff`:
 | `payments-uniform`, 140,000/s offered | 85,593/s at 105 µs | 105,570/s at 108 µs |
 | `payments-uniform`, p99 at 80,000/s | 61 ms, 25,754 failed | 287 ms, 493 failed |
 | `payments-locking`, 13,000/s offered | p50 2.7 ms, p99 113 ms | p50 3.9 ms, p99 4,850 ms |
+
+Two further pairs of `payments-locking` with two and three loops both met the SLO at 11,000/s and missed it at 13,000/s.
+Three loops took a fifth more CPU. The [final searches](../docs/performance.md#one-machine) found `payments-uniform` slower
+than on `eea03ff`. Its counters are too cold for stripes, so it keeps 4 messages a payment; the cause of the loss was not isolated.

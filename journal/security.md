@@ -17,4 +17,4 @@ unauthenticated `AUTH` stall an event loop, and adds nothing at that entropy.
 
 The read-only role may not take shared locks, since a reader could otherwise block payments.
 
-The cost of TLS is in [performance.md](../docs/performance.md#collectors-jdks-tls-and-lock-queues-busy-machine).
+The cost of TLS is in [performance.md](one-machine-runs.md#collectors-jdks-tls-and-lock-queues-busy-machine).
