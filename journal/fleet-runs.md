@@ -176,3 +176,43 @@ The second series used about 900 core-hours.
 - Lock steps take two round trips, through the coordinator. One would raise the wallets' capacity by about a third (estimated).
 - A [simulation](counter-windows.md) has since reproduced an overload collapse without lost links, and its cause is fixed.
   The overload, the power loss and the zone cut must be run again on real machines.
+
+## Third series
+
+### 48 servers
+
+One set of machines: 48 two-core servers and ten three-core load generators, with 4.8 million customers, 8 fee accounts, 240
+wallets and no old records. Each run had a new cluster, 20 s of warm-up and 45 or 60 s at 18,000/s, then steps of 10 or 15 s.
+Runs are in the order of time. Cells are p50/p99 in ms. Every audit passed.
+
+| Run | Build | First step | 9,000/s | 18,000/s | 27,000/s | 40,000/s | 60,000/s | Committed of 120,000/s | Steal at 27,000/s, median and highest |
+|---|---|---|---|---|---|---|---|---|---|
+| 12 | `b581c25` | 46/175 | 14/43 | 16/63 | 22/119 | 35/198 | 53/603 | 96,177 | 6%, 14% |
+| 13 | `eea03ff` | 35/151 | 14/37 | 20/60 | 34/108 | 61/171 | 90/267 | 96,163 | 9%, 18% |
+| 14 | `b581c25`, less inlining, `--no-balancing` | 25/83 | 15/37 | 18/53 | 23/66 | 36/131 | 52/160 | 98,672 | 3%, 21% |
+| 15 | `f91ad91`, less inlining | 23/81 | 12/34 | 14/42 | 16/50 | 25/102 | 40/148 | 109,095 | 2%, 15% |
+| 16 | `8d08291`, less inlining, with cycles and faults | 15/65 | | 13/38 | 16/56 | | | | 4%, 15% |
+| 17 | `42caf04` | 17/56 | 12/36 | 15/42 | 18/50 | 22/69 | 35/100 | 111,742 | 2%, 18% |
+| 18 | `eea03ff` | 40/180 | 15/38 | 22/60 | 36/94 | 58/153 | 83/240 | 91,088 | 10%, 16% |
+
+Steal time rises with a machine's packet rate, so it is partly the build's own cost. Only `eea03ff` was run twice; the rule of three
+alternating runs of one build was not met, because each run of the new code found a fault.
+
+Run 12 had 38% fewer messages than `eea03ff` and a worse p99. It had three causes.
+
+| Cause | Evidence | Fix, and its gain |
+|---|---|---|
+| Healthy servers were judged slow | 28 verdicts and 269 transfers in 3 minutes. Servers ended with 0 or with 11 to 13 leaderships. Replica sets are fixed triples, so an evacuation overloaded the two neighbours in turn. | `5e1379c`. No verdict in run 15, and 10 transfers after the warm-up. |
+| The C2 compiler | 34% of a core in the first step; p50 fell from 97 to 22 ms over that minute | `-XX:MaxInlineLevel=9 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000`: 5%, and a steady p50 25 s after the first payment. Run 14 also stopped balancing, so its latency mixes both gains. No other flags were tried. |
+| Restripes starved on the hottest keys | Their age was younger than every add's, so adds passed them until their timeout: about 1,500 times in a run. Fee accounts were striped only when the load fell to 9,000/s. | `31591db`. Messages per payment in the first step fell from 10.4 to 6.6. |
+
+Run 17 added `ea01b46`, which sends fewer packets and has no relays. At 27,000/s it cut a payment's server packets from 8.2 to 6.2, and
+at 40,000/s p99 from 102 to 69 ms. It raised a balance read's p99 at 9,000/s from 21 to 35 ms. At 120,000/s, detector messages rose
+to 1.7 per payment, from 0.02 on `eea03ff`. `16f8f87` addresses that, and was not measured at this size.
+
+`/proc/net/snmp` also counts the tunnel's own segments, about 3.8 times the servers' packets. Packet figures are the cluster interface's counter.
+
+A first echo run had a p99 of 40 to 160 ms, and the second did not connect. The first began as the servers were being killed, which may explain it.
+The published echo followed a sync and 10 s without load.
+
+These runs used 69 core-hours.
