@@ -216,3 +216,33 @@ A first echo run had a p99 of 40 to 160 ms, and the second did not connect. The 
 The published echo followed a sync and 10 s without load.
 
 These runs used 69 core-hours.
+
+### 400 servers
+
+One set of machines, with 60 three-core load generators, 40 million customers, 100 cycles a second and a 500-waiter key.
+
+**The bulk load of `58c2977` failed.** It ran at the earlier builds' speed for two minutes. Then all 2,880 concurrent batches had
+accumulated on the shards of about five servers, one of which had 29% steal time and whose shards changed leaders about ten times each.
+Batches exceeded their two-minute timeout, and half of the generators exited with `OVERLOADED`. A batch is now repeated while others finish.
+The runs below used the data of that load, about 98% of 2 billion keys.
+
+| Run | Build | At 150,000/s | Audit |
+|---|---|---|---|
+| 19 | `58c2977` | 127,759/s for 300 s, p50 207 ms, p99 10.7 s, 15% failed. No fault was injected. | Passed, with 621,106 unknown outcomes. 9 of 47,669 cycles took over 2 s. |
+RUN20
+
+**Run 19: no counter was striped, and relays were gone.**
+
+- At 50,000/s, the top merchant's 4,300 adds a second each came in a packet of their own. Its leader's loop was 94% busy, with turns of 35 ms and 1,500 to 2,600
+  add holders. Every restripe's 500 ms lock wait timed out. The whole cluster made one restripe in 140 s.
+- With 1,600 shards, the rule for a stripe on every shard needs 32 s without a read, so the fee accounts were not striped either.
+- At 100,000/s the hot leaders' turns took seconds, and transactions were in doubt on most shards. That paused every planner, so the state lasted until the load ended.
+- The 48-server runs hid this. Their top merchant has 1,500 adds a second at 18,000/s, and was striped before any loop saturated.
+
+**Run 20: settlements of striped merchants stalled.** `1a3ff4a` striped from 250 adds a second, with a 5 s lock timeout, and about 480 restripes followed.
+From then on p99 was seconds, already at 50,000/s with loops 35% busy. Settlements of merchants 6 to 22 were 9 to 18 s old, each blocked up to 8,310
+transactions, and ended in lock timeouts. The detector dropped 2.0 million of 3.7 million shortcuts in the first 200 s. The likely cause is cycles between
+settlements that hold some stripes and checkouts that pay several merchants; no wait graph was captured.
+
+Two machines lost their tunnels to all generators and to dozens of peers when the servers restarted for run 20. Their servers kept some leaderships, and placement did not react.
+They were stopped 35 s into the run, so 398 servers remained.
