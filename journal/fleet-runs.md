@@ -155,7 +155,7 @@ the others rose from 21 to 55 ms. Quick retries now have a budget; the run was n
 
 ### Run 11
 
-[Performance](../docs/performance.md#400-servers) has its figures. With all four fixes and default settings, 150,000/s held
+At 150,000/s, p50 was 47 ms and p99 419 ms. With all four fixes and default settings, 150,000/s held
 for 400 s. The busiest loop was 80% busy instead of 98%, and relayed messages fell from 570,000/s to 280,000/s. The
 balancer made 108 moves and 1,890 transfers, and p99 was still falling when the overload began: 96 to 148 ms in
 each of the last 30 s.
@@ -229,7 +229,8 @@ The runs below used the data of that load, about 98% of 2 billion keys.
 | Run | Build | At 150,000/s | Audit |
 |---|---|---|---|
 | 19 | `58c2977` | 127,759/s for 300 s, p50 207 ms, p99 10.7 s, 15% failed. No fault was injected. | Passed, with 621,106 unknown outcomes. 9 of 47,669 cycles took over 2 s. |
-RUN20
+| 20 | `213006c` | One generator's figures: 99.4% of its rate for 300 s, 0.8% failed; the median second had p50 89 ms and p99 5.9 s | **None.** Stopped at second 530, to leave time for run 21. |
+| 21 | `1e036e7` | 148,924/s for 120 s, p50 94 ms, p99 6.2 s, 0.9% failed. [Performance](../docs/performance.md#400-servers) has the faults and the overload. | Passed, with 2,817 unknown outcomes. 2 of 36,013 cycles took over 2 s. |
 
 **Run 19: no counter was striped, and relays were gone.**
 
@@ -246,3 +247,10 @@ settlements that hold some stripes and checkouts that pay several merchants; no 
 
 Two machines lost their tunnels to all generators and to dozens of peers when the servers restarted for run 20. Their servers kept some leaderships, and placement did not react.
 They were stopped 35 s into the run, so 398 servers remained.
+
+**Run 21: the guess about stripes was at best incomplete.** A gather now gave up its stripes after 250 ms, and the detector no longer dropped shortcuts. At 50,000/s p99 was 64 ms, but
+the stalls returned from 100,000/s. `status` showed that the long blockers were committing checkouts, 5 to 9 s old, with adds on merchants of rank 15 to 374. Most of those
+have too few adds for stripes. Each checkout blocked 250 to 3,100 transactions. Why `eea03ff`, with a similar convoy rule, did not stall was not found.
+
+A payment took 15.3 server packets, against 7.2 on 48 servers at the same rate per server. Five servers with 40 ms of delay were not reported as slow
+after about 15 s, when a typical append took 24 ms.
