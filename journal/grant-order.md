@@ -103,3 +103,10 @@ Two options were rejected without being built. If credits never wait, some are a
 Declining a debit while ignoring later credits is wrong: such a credit can precede a committed debit through another shard.
 
 The account was at first striped because of its credits, after which a third of its adds were refused. A declined add now counts as a read.
+
+## Linked convoys on 400 servers
+
+At 150,000/s, checkouts to two merchants held an add on one and queued behind a settlement on the other, for 5 to 10 s, and p99
+was 5 to 6 s. The rule that had dissolved such convoys had been removed, on the assumption that the detector's reordering finds
+them; on the congested fleet it did not. Queued adds now pass the exclusive waiter at doubling intervals, which needs no
+message and still lets the holders drain.

@@ -27,7 +27,11 @@ import java.util.OptionalLong;
  */
 final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetector.Host {
   private static final Key KEY = Key.of("counter");
-  private static final int WAITER_COUNT = 10_000;
+  private static final int MIN_WAITER_COUNT = 10_000;
+
+  /** Enough to leave that many waiters, although queued adds pass the settlement three times. */
+  private static final int ADD_COUNT = 40_000;
+
   private static final int TICK_MS = 25;
   private static final int STALL_TICK_COUNT = 80;
 
@@ -85,18 +89,19 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
     for (int i = 0; i < writerCount; i++) {
       owners.add(requestLock(LockMode.EXCLUSIVE, true));
     }
-    for (int i = 1; i <= WAITER_COUNT; i++) {
+    for (int i = 1; i <= ADD_COUNT; i++) {
       owners.add(requestLock(LockMode.ADD, simulator.drawBoolean(waitingShare)));
-      if (i % (WAITER_COUNT / STALL_TICK_COUNT) == 0) {
+      if (i % (ADD_COUNT / STALL_TICK_COUNT) == 0) {
         runTick();
       }
     }
-    assertThat(table.findLock(KEY).getWaiterCount()).isEqualTo(WAITER_COUNT + 1 + writerCount);
+    assertThat(table.findLock(KEY).getWaiterCount())
+        .isGreaterThanOrEqualTo(MIN_WAITER_COUNT + 1 + writerCount);
     owners.forEach(owner -> table.releaseAll(owner));
     assertThat(table.getLocks()).isEmpty();
     return new Result(
         messageCount * 1000 / (STALL_TICK_COUNT * TICK_MS),
-        (System.nanoTime() - startNanos) / (holderCount + WAITER_COUNT));
+        (System.nanoTime() - startNanos) / (holderCount + ADD_COUNT));
   }
 
   @Override

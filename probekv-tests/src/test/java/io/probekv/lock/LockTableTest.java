@@ -14,6 +14,7 @@ import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
+import io.probekv.protocol.Write;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -198,6 +199,26 @@ class LockTableTest {
         holder = next;
       }
       assertThat(table.getHeldMode(first, key)).isEqualTo(EXCLUSIVE);
+    }
+  }
+
+  @Test
+  void addsPassAnExclusiveWaiterAtDoublingIntervalsAfterItsConvoy() {
+    LockOwner first = requestAdd("first", 1, Write.NO_FLOOR, AcquireResult.GRANTED);
+    requestLock("settlement", LockMode.EXCLUSIVE, AcquireResult.QUEUED);
+    advancePastConvoyDelay();
+    requestAdd("stalled", 1, Write.NO_FLOOR, AcquireResult.GRANTED);
+    table.releaseAll(first);
+
+    for (long delayMs : new long[] {200, 400}) {
+      requestAdd("add", 1, Write.NO_FLOOR, AcquireResult.QUEUED);
+      fixture.simulator.runForMs(delayMs - 50);
+      table.tick();
+      assertThat(fixture.endedWaits).isEmpty();
+      fixture.simulator.runForMs(50);
+      table.tick();
+      assertThat(fixture.endedWaits).containsExactly("add GRANTED");
+      fixture.endedWaits.clear();
     }
   }
 

@@ -60,7 +60,8 @@ final class GrantScheduler {
   void tick() {
     for (Lock lock :
         contendedLocks.stream()
-            .filter(next -> next.requireQueue().hasNonExclusiveWaiters() && policy.isConvoy(next))
+            .filter(
+                next -> next.requireQueue().hasNonExclusiveWaiters() && policy.startConvoy(next))
             .toList()) {
       policy.grantConvoy(lock);
       grantWaiters(lock);
