@@ -34,7 +34,7 @@ MEMBER_PATTERN = re.compile(
 def check_errors(history: list[Attempt], report: Report) -> None:
     attempts_by_label = {attempt.label: attempt for attempt in history}
     rollback_times_s = {
-        attempt.steps[0].command[1]: attempt.started_s
+        attempt.steps[0].command[1]: attempt.steps[0].sent_s
         for attempt in history
         if attempt.steps[0].name == "TXN.ROLLBACK"
     }
@@ -55,7 +55,7 @@ def check_errors(history: list[Attempt], report: Report) -> None:
         if not step:
             continue
         # A commit after the client's own rollback on another connection is a malformed request.
-        if step.name == "TXN.COMMIT" and step.code == "ERR":
+        if step.name == "TXN.COMMIT" and step.code == "ERR" and "rolled back" in step.error:
             if rollback_times_s.get(step.command[1], math.inf) < step.received_s:
                 continue
         check_error(attempt, step, attempt.steps[attempt.steps.index(step) + 1 :], report)

@@ -62,3 +62,7 @@ The repeated check failed again, with one key 0.6 s late after a series of pause
 it until the next, up to 5 s later, and could become leader meanwhile. Keeping the larger of two readings would need the term and a
 bound on drift. Instead a shard with expiring keys now logs a cutoff every 100 ms, as one with due keys already did. That costs an
 otherwise idle shard ten log entries a second.
+
+A third run had one key 0.45 s late, 3 s after its leader's isolation. A new leader expired nothing until the prepares of its
+predecessor were decided, which takes seconds if their coordinator was that leader. It now loads their keys and treats only
+those as locked. That this was the run's cause is inferred from the timing.

@@ -27,7 +27,7 @@ import java.util.OptionalLong;
  */
 final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetector.Host {
   private static final Key KEY = Key.of("counter");
-  private static final int MIN_WAITER_COUNT = 10_000;
+  private static final int WAITER_COUNT = 12_500;
 
   /** Enough to leave that many waiters, although queued adds pass the settlement three times. */
   private static final int ADD_COUNT = 40_000;
@@ -95,8 +95,7 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
         runTick();
       }
     }
-    assertThat(table.findLock(KEY).getWaiterCount())
-        .isGreaterThanOrEqualTo(MIN_WAITER_COUNT + 1 + writerCount);
+    assertThat(table.findLock(KEY).getWaiterCount()).isEqualTo(WAITER_COUNT + 1 + writerCount);
     owners.forEach(owner -> table.releaseAll(owner));
     assertThat(table.getLocks()).isEmpty();
     return new Result(

@@ -1,6 +1,7 @@
 package io.probekv.core.shard;
 
 import io.probekv.core.shard.data.ExpiryCutoff;
+import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
@@ -59,10 +60,11 @@ final class ExpiryService {
               .thenComparing(locked -> locked.key));
   private final Map<TxnId, Set<LockedKey>> lockedKeysByReader = new HashMap<>();
 
-  /** Earlier leaders' prepares. Their reads are unknown, so nothing expires before they end. */
+  /** Earlier leaders' prepares. Nothing expires before they end, or their keys count as locked. */
   private final ArrayDeque<TxnId> restoredPrepares = new ArrayDeque<>();
 
   private final ArrayDeque<ExpiryCutoff> unappliedCutoffs = new ArrayDeque<>();
+  private boolean hasLoadedRestoredKeys;
   private ExpiryCutoff cutoff;
   private long cutoffProposedMs;
   private Runnable onCutoffApplied = () -> {};
@@ -156,7 +158,47 @@ final class ExpiryService {
     return unappliedCutoffs.isEmpty() || unappliedCutoffs.element().timestamp() > timestamp;
   }
 
+  /** Loads the keys of the restored prepares, to learn which of them have an expiry time. */
+  private void lockRestoredKeys() {
+    hasLoadedRestoredKeys = true;
+    List<Key> uncachedKeys =
+        state
+            .getData()
+            .findUncachedKeys(
+                restoredPrepares.stream()
+                    .flatMap(txnId -> listUndecidedKeys(txnId).stream())
+                    .toList());
+    KeyLoader.Listener onLoaded =
+        isComplete -> {
+          if (isComplete && !leadership.log.isClosed()) {
+            for (TxnId txnId : List.copyOf(restoredPrepares)) {
+              listUndecidedKeys(txnId).forEach(key -> readLocked(txnId, key));
+            }
+            restoredPrepares.clear();
+          }
+        };
+    if (uncachedKeys.isEmpty()) {
+      onLoaded.onLoaded(true);
+    } else {
+      state.getData().loadKeys(uncachedKeys, onLoaded);
+    }
+  }
+
+  private List<Key> listUndecidedKeys(TxnId txnId) {
+    if (!state.isUndecided(txnId)) {
+      return List.of();
+    }
+    ShardCommand.Prepare prepare = state.getPrepare(txnId);
+    List<Key> keys = new ArrayList<>(prepare.readKeys());
+    prepare.writes().forEach(write -> keys.add(write.key()));
+    prepare.replacements().forEach(replacement -> keys.add(replacement.key()));
+    return keys;
+  }
+
   void tick() {
+    if (!hasLoadedRestoredKeys && !restoredPrepares.isEmpty() && state.hasExpiringKeys()) {
+      lockRestoredKeys();
+    }
     long elapsedMs = leadership.loop.getMonotonicMs() - cutoffProposedMs;
     if (elapsedMs >= CUTOFF_PERIOD_MS && unappliedCutoffs.isEmpty()) {
       proposeCutoff();

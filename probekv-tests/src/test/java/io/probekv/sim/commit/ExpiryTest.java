@@ -75,6 +75,25 @@ class ExpiryTest extends TwoShardFixture {
   }
 
   @Test
+  void restoredPrepareDelaysOnlyTheExpiryOfItsOwnKeys() {
+    Key otherKey = cluster.findKey(1, "other");
+    writeExpiringKey(firstKey, 3000);
+    writeExpiringKey(otherKey, 3000);
+    SimTransaction reader = beginTransaction(coordinator);
+    awaitValues(reader.readKeys(firstKey));
+    holdMessages(
+        message ->
+            message instanceof ShardMessage.Decide || message instanceof ShardMessage.QueryVote);
+    assertThat(cluster.awaitReply(reader.commit(createAdd(secondKey, 1)))).isEqualTo(OK);
+    replaceLeader(1);
+
+    simulator.runForMs(writtenAtMs + 3200 - simulator.getNowMs());
+
+    assertThat(getValue(otherKey)).isNull();
+    assertThat(getValue(firstKey)).isEqualTo("100");
+  }
+
+  @Test
   void leadersClockBehindExpiresNothingEarly() {
     cluster.getServers().forEach(SimServer::kill);
     for (SimServer server : cluster.getServers()) {
