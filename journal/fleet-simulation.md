@@ -95,3 +95,27 @@ One run each on `2808d46`, measured for 3 or 4 s, with constants of `Machine` ch
 The last two rows guess at servers without tunnels. No real run supports those constants.
 
 [Counter windows](counter-windows.md) and [joint membership](joint-membership.md) describe the defects that the model found.
+
+## The figures published with eea03ff
+
+Commit `370a560`, seeds 11 and 12. The first 36 s let the cluster balance. A run takes up to ten minutes on five cores.
+
+```sh
+export PROBEKV_JAVA_OPTS="-Xmx32g -Xmn4g"
+bin/simulate timeline --seed 11 --rate 70000:36,150000:4,150000:10 --fault 40=POWER_LOSS
+bin/simulate timeline --seed 11 --rate 70000:36,150000:4,150000:17 --fault 40=CUT_HOT_ZONE,52=HEAL
+bin/simulate timeline --seed 11 --rate 70000:36,300000:10,150000:5
+bin/simulate timeline --seed 11 --rate 150000:34 --fault 2=POWER_LOSS,4=POWER_LOSS,12=RESTART
+bin/simulate timeline --servers 1000 --rate 70000:12,150000:10 --fault 14=CUT_ZONE
+```
+
+| Event, at 150,000/s | Committed/s | p99 | Failed | Slowest cycle, s |
+|---|---|---|---|---|
+| None, for 4 s | 149,337, 149,177 | 67, 208 ms; **SLO missed** | 0, 0 | 0.1, 0.2 |
+| The top merchant's leader loses power | 144,083, 140,358 in the first second, then all | Up to 1.0 s; under 100 ms after 2, 4 s | 0, 0 | 0.2, 0.1 |
+| Its zone is cut off for 12 s | 96,851, 93,317 in the first second, then all | Up to 1.8 s; under 120 ms after 9, 5 s, also through the heal | 0, 0 | 0.7, 1.0 |
+| 300,000/s offered for 10 s | 286,780, 281,232 | 1.1, 1.2 s; 74, 639 ms in the fifth second afterwards | 3.7%, 5.7% | 0.3, 0.3 |
+| Two of its shard's servers are down for 8 s (seed 11) | About 130,000 until 7 s after their return | Under 100 ms 14 s after their return | 224,313 | **2.2** |
+| 1,000 servers: a zone is cut off (seed 1) | 89,271 in the first second, then all | Up to 1.4 s; under 100 ms after 4 s | 0 | 0.7 |
+
+Every audit passed. At 150,000/s the top merchant's loop is over 90% busy, and a group transfer's median is 55 ms.

@@ -76,3 +76,6 @@ Each was a temporary one-line patch, run against seeds 20,000 to 20,499 of `Raft
 - A member whose fsync hangs no longer answers a new recovery.
 - Two old copies on rebooted machines, with no later incarnation, cannot be told from a power loss.
 - The claim of a process that died while recovering can stop its successor once. The restart recovers.
+
+Fault seed 32929 stops a server with `ProcessReplacedException` although no duplicate ran. It was the only failure in about 15,000
+seeds of the last builds. It is probably the claim of a dead process described above, but was not traced and is not fixed.

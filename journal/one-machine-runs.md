@@ -62,7 +62,7 @@ recovers in 1 s; `a8b36a3` commits 80,640, 124,627 and 116,836/s. One run on the
 ## RESP
 
 `payments` on the busy machine (`72289b3`), alternately with the Java client: `--warmup-seconds 10` and 4 s steps,
-as in `--rate 20000:4,30000:4,40000:4,45000:4,...`. RESP [chains its transactions](../docs/resp.md#pipelining).
+as in `--rate 20000:4,30000:4,40000:4,45000:4,...`. RESP [chains its transactions](../docs/resp.md).
 
 | | `--target resp` | Java client | Ratio |
 |---|---|---|---|
