@@ -231,7 +231,7 @@ The runs below used the data of that load, about 98% of 2 billion keys.
 | 19 | `58c2977` | 127,759/s for 300 s, p50 207 ms, p99 10.7 s, 15% failed. No fault was injected. | Passed, with 621,106 unknown outcomes. 9 of 47,669 cycles took over 2 s. |
 | 20 | `213006c` | One generator's figures: 99.4% of its rate for 300 s, 0.8% failed; the median second had p50 89 ms and p99 5.9 s | **None.** Stopped at second 530, to leave time for run 21. |
 | 21 | `1e036e7` | 148,924/s for 120 s, p50 94 ms, p99 6.2 s, 0.9% failed. [Performance](../docs/performance.md#400-servers) has the faults and the overload. | Passed, with 2,817 unknown outcomes. 2 of 36,013 cycles took over 2 s. |
-| 22 | `fc9f0dd` | 149,514/s for 60 s, p50 54 ms, p99 3.7 s, 0.7% failed | Passed. No cycle took over 2 s. |
+| 22 | `570cb45` | 149,514/s for 60 s, p50 54 ms, p99 3.7 s, 0.7% failed | Passed. No cycle took over 2 s. |
 
 **Run 19: no counter was striped, and relays were gone.**
 

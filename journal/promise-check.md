@@ -560,3 +560,20 @@ These ran once each on `b01bf88` or `feb98ad`, mostly on three servers.
 | `upgrade-storm` with 4 and 1,000 clients, on `66a0288` | 2,162 and 3,321 commits in 10 s; no payment fails. With 1,000, 88 upgraders fail. |
 | `eea03ff`'s directories after SIGKILL under load and a split; its backup | All 5,537 and 2,928 acknowledged payments, with TTLs and records |
 | `eea03ff`'s Java example and client calls | They compile and run; the calls also run without recompiling |
+
+## Late expiry, checked again
+
+These are runs of `checks.faults` on six local servers, by the author of the fixes. Each pass follows a change to the server, not a repetition on the same build.
+
+| Build | Seed | Interface | Result |
+|---|---|---|---|
+| `1e036e7` | 3 | Java | Fails: 4 keys expire about 0.6 s late |
+| `19662cd` | 3 | Java | Fails: 2 keys expire 0.45 s late |
+| `3067caa` | 3 | Java | Passes |
+| `d506e64` | 4 | RESP | Passes |
+
+The cause of the last failure was inferred from the code, not traced.
+
+## Two test suites on one machine
+
+`FormatVersionTest.serverKilledUnderLoadKeepsEveryTransactionWhole` failed in two suites that ran it in the same seconds. Its fixture has a fixed server identity, and the identity lock and the sync counter file are per machine. One suite's server was refused as a duplicate. The other's did not become ready within 120 s, probably because the first suite's cleanup deleted the shared counter file; its log was not kept. Run alone on 2 cores, the class passed twice, in 14 s and 18 s. Two suites on one machine can still collide in this test.

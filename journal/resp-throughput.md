@@ -37,7 +37,7 @@ The unchanged code held the SLO at 35,000/s in one run of short steps, twice the
 So part of the improvement over 31% is the method and the machine's load, not these changes.
 
 The first comparison after both changes held the SLO at 60,000/s against the Java client's 80,000/s, although RESP
-missed it at 30,000 and 50,000/s in that run. The three [published rounds](one-machine-runs.md#resp-1) ran at load
+missed it at 30,000 and 50,000/s in that run. The three [published rounds](one-machine-runs.md) ran at load
 averages of 18 to 46 and gave 71%, 43% and no step within the SLO for either client. Stalls of the machine decide
 a 4 s step, so the goal needs a confirmed search on an idle machine, which has not been run.
 
