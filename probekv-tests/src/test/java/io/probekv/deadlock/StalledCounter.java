@@ -27,10 +27,10 @@ import java.util.OptionalLong;
  */
 final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetector.Host {
   private static final Key KEY = Key.of("counter");
-  private static final int WAITER_COUNT = 12_500;
+  private static final int WAITER_COUNT = 10_000;
 
-  /** Enough to leave that many waiters, although queued adds pass the settlement three times. */
-  private static final int ADD_COUNT = 40_000;
+  /** After 3 s, the doubling interval at which adds pass the settlement exceeds the stall. */
+  private static final int WARMUP_TICK_COUNT = 125;
 
   private static final int TICK_MS = 25;
   private static final int STALL_TICK_COUNT = 80;
@@ -86,12 +86,13 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
     }
     table.releaseAll(firstHolder);
     owners.add(settlement);
+    runWarmup();
     for (int i = 0; i < writerCount; i++) {
       owners.add(requestLock(LockMode.EXCLUSIVE, true));
     }
-    for (int i = 1; i <= ADD_COUNT; i++) {
+    for (int i = 1; i <= WAITER_COUNT; i++) {
       owners.add(requestLock(LockMode.ADD, simulator.drawBoolean(waitingShare)));
-      if (i % (ADD_COUNT / STALL_TICK_COUNT) == 0) {
+      if (i % (WAITER_COUNT / STALL_TICK_COUNT) == 0) {
         runTick();
       }
     }
@@ -100,7 +101,7 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
     assertThat(table.getLocks()).isEmpty();
     return new Result(
         messageCount * 1000 / (STALL_TICK_COUNT * TICK_MS),
-        (System.nanoTime() - startNanos) / (holderCount + ADD_COUNT));
+        (System.nanoTime() - startNanos) / (holderCount + WAITER_COUNT));
   }
 
   @Override
@@ -145,6 +146,19 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
 
   private static boolean isWaiting(TxnId holder, double waitingShare) {
     return holder.sequence() % 100 < 100 * waitingShare;
+  }
+
+  /** Leaves the holders and waiters unchanged. Its messages count against the stall's limit. */
+  private void runWarmup() {
+    LockOwner add = requestLock(LockMode.ADD, false);
+    for (int i = 0; i < WARMUP_TICK_COUNT; i++) {
+      runTick();
+      if (add.hasHolds()) {
+        table.releaseAll(add);
+        add = requestLock(LockMode.ADD, false);
+      }
+    }
+    table.releaseAll(add);
   }
 
   private void runTick() {
