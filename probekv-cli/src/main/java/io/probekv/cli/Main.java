@@ -13,6 +13,7 @@ import io.probekv.cli.bench.BenchCommand;
 import io.probekv.cli.bench.DemoCommand;
 import io.probekv.cli.check.CheckCommand;
 import io.probekv.cli.cluster.ClusterCommand;
+import io.probekv.cli.locks.ContentionCommand;
 import io.probekv.cli.locks.DeadlocksCommand;
 import io.probekv.cli.locks.KillCommand;
 import io.probekv.cli.locks.LocksCommand;
@@ -49,6 +50,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CheckCommand.class,
       StatusCommand.class,
       LocksCommand.class,
+      ContentionCommand.class,
       TransactionsCommand.class,
       KillCommand.class,
       DeadlocksCommand.class,

@@ -6,6 +6,7 @@ import io.probekv.core.lock.LockTable;
 import io.probekv.core.node.Node;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.shard.Shard;
+import io.probekv.protocol.ContentionReport;
 import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Limits;
@@ -38,6 +39,7 @@ import java.util.stream.Stream;
 final class Inspector {
   private static final int MAX_DEADLOCK_COUNT = 256;
   private static final Codec<LockReport> LOCK_CODEC = Codec.of(LockReport.class);
+  private static final Codec<ContentionReport> CONTENTION_CODEC = Codec.of(ContentionReport.class);
   private static final Codec<DeadlockReport> DEADLOCK_CODEC = Codec.of(DeadlockReport.class);
 
   private static final Codec<TransactionReport> TRANSACTION_CODEC =
@@ -62,6 +64,9 @@ final class Inspector {
   CompletableFuture<? extends Reply> handleRequest(InspectRequest request) {
     if (request instanceof InspectRequest.GetLocks getLocks) {
       return collectLocks(getLocks.limit());
+    }
+    if (request instanceof InspectRequest.GetContention getContention) {
+      return collectContention(getContention.limit());
     }
     if (request instanceof InspectRequest.GetTransactions) {
       return collectTransactions();
@@ -167,6 +172,24 @@ final class Inspector {
       }
     }
     return reports;
+  }
+
+  private CompletableFuture<Reply> collectContention(int limit) {
+    String error = Limits.checkRange("limit", limit, 1, InspectRequest.GetContention.MAX_LIMIT);
+    if (error != null) {
+      return CompletableFuture.completedFuture(Reply.Failure.of(ErrorCode.ERR, error));
+    }
+    // Merging the reports of all loops takes too long for one of them.
+    return queryLoops(
+            (loop, member) -> nodes.get(loop.getLoopIndex()).getShardHost().listContention())
+        .thenApplyAsync(
+            reports ->
+                new InspectReply.Contention(
+                    selectLargest(
+                        ContentionReport.mergeByKey(reports.stream()),
+                        Comparator.comparingLong(ContentionReport::waitMs),
+                        limit,
+                        CONTENTION_CODEC)));
   }
 
   private CompletableFuture<Reply> collectTransactions() {

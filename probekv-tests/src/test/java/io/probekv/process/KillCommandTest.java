@@ -14,12 +14,13 @@ import io.probekv.client.TransactionOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** An operator finds the transaction that blocks payments, and ends it. */
+/** An operator finds the transaction that blocks payments, ends it, and can name it afterwards. */
 @Timeout(120)
 final class KillCommandTest {
   @Test
@@ -59,6 +60,16 @@ final class KillCommandTest {
           .isEqualTo(1);
       assertThat(CommandResult.runCommand("kill", "--transaction", "7", connect).errors())
           .contains("is not a transaction id");
+      assertThat(Path.of(cluster.getServer(1).dataDir() + ".log"))
+          .content()
+          .containsPattern("User default at \\S+ requests Kill.*" + id);
+
+      JsonNode contention =
+          new ObjectMapper().readTree(captureOutput("contention", "--json", connect)).at("/keys/0");
+      assertThat(contention.get("key").asText()).isEqualTo("merchant");
+      assertThat(contention.get("max_wait_ms").asLong()).isGreaterThan(1000);
+      assertThat(contention.at("/blockers/0/label").asText()).isEqualTo("report");
+      assertThat(captureOutput("contention", connect)).contains("merchant", "behind 'report'", id);
     }
   }
 

@@ -10,7 +10,6 @@ import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -56,7 +55,7 @@ public record ClusterReport(
       String problem,
       String warning) {}
 
-  /** One of the keys with the most lock requests. */
+  /** One of the keys with the most lock requests. A striped counter has its home shard's id. */
   public record HotKeyRow(Key key, int shardId, long requestsPerS) {}
 
   /** The oldest transaction that blocks others on one shard. */
@@ -159,7 +158,7 @@ public record ClusterReport(
         isHealthy(servers, shards, longBlockers),
         servers,
         shards,
-        findHotKeys(replicas),
+        findHotKeys(replicas, result.map()),
         longBlockers);
   }
 
@@ -228,21 +227,21 @@ public record ClusterReport(
             .collect(Collectors.joining()));
   }
 
-  private static List<HotKeyRow> findHotKeys(List<InspectReply.Replica> replicas) {
-    List<HotKeyRow> rows = new ArrayList<>();
+  private static List<HotKeyRow> findHotKeys(List<InspectReply.Replica> replicas, ClusterMap map) {
+    Map<Key, Long> ratesByKey = new TreeMap<>();
     for (InspectReply.Replica replica : replicas) {
       if (replica.stats() != null && replica.status().role() == Role.LEADER) {
         replica
             .stats()
             .hotKeys()
-            .forEach(
-                hot ->
-                    rows.add(
-                        new HotKeyRow(
-                            hot.key(), replica.status().groupId(), hot.requestsPerSecond())));
+            .forEach(hot -> ratesByKey.merge(hot.key(), hot.requestsPerSecond(), Long::sum));
       }
     }
-    return rows.stream()
+    return ratesByKey.entrySet().stream()
+        .map(
+            entry ->
+                new HotKeyRow(
+                    entry.getKey(), map.findShard(entry.getKey().getSlot()).id(), entry.getValue()))
         .sorted(Comparator.comparingLong(HotKeyRow::requestsPerS).reversed())
         .limit(HOT_KEY_COUNT)
         .toList();

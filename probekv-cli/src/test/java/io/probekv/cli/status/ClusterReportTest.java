@@ -10,6 +10,7 @@ import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.cluster.SlowServer;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,20 @@ final class ClusterReportTest {
         .isEqualTo("server 1 answers at this address");
   }
 
+  @Test
+  void stripedKeyIsListedOnceWithTheSumOfItsRates() {
+    Key fees = Key.of("fees");
+    ShardStats stats =
+        new ShardStats(0, 0, 0, 0, 0, 0, List.of(new ShardStats.HotKey(fees, 310)), null);
+    Map<Integer, InspectReply.Status> replies =
+        Map.of(
+            1, createStatus(1, ReplicaStatus.Role.LEADER, List.of(), false, stats),
+            2, createStatus(2, ReplicaStatus.Role.LEADER, List.of(), false, stats));
+
+    assertThat(ClusterReport.fromReplies(new ServerReplies<>(MAP, replies, Map.of())).hotKeys())
+        .containsExactly(new ClusterReport.HotKeyRow(fees, 1, 620));
+  }
+
   private static ClusterReport createReport(ReplicaStatus.Role firstRole, int secondServerId) {
     return ClusterReport.fromReplies(
         new ServerReplies<>(
@@ -103,6 +118,15 @@ final class ClusterReportTest {
       ReplicaStatus.Role role,
       List<ReplicaStatus.Follower> followers,
       boolean isDiskFull) {
+    return createStatus(serverId, role, followers, isDiskFull, null);
+  }
+
+  private static InspectReply.Status createStatus(
+      int serverId,
+      ReplicaStatus.Role role,
+      List<ReplicaStatus.Follower> followers,
+      boolean isDiskFull,
+      ShardStats stats) {
     ReplicaStatus replica =
         new ReplicaStatus(
             1, serverId, role, 2, 1, MEMBERSHIP, MEMBERSHIP, 9, 9, 9, followers, "", null);
@@ -114,6 +138,6 @@ final class ClusterReportTest {
         0,
         isDiskFull,
         List.of(new SlowServer(2, 45_000, 6_000)),
-        List.of(new InspectReply.Replica(replica, null, 0)));
+        List.of(new InspectReply.Replica(replica, stats, 0)));
   }
 }

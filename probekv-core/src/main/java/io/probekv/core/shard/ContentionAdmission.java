@@ -18,6 +18,7 @@ import io.probekv.protocol.peer.ShardMessage.PermitMessage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,6 +169,15 @@ final class ContentionAdmission {
       releasePermit(txnId);
       listener.onCallAdmitted(requester.transaction, requester.call);
     }
+  }
+
+  boolean hasDeferredCalls() {
+    return !deferred.isEmpty();
+  }
+
+  /** Passes the congested key of each deferred call, and the monotonic time of its deferral. */
+  void forEachDeferredCall(ObjLongConsumer<Key> action) {
+    deferred.values().forEach(requester -> action.accept(requester.key, requester.sinceMs));
   }
 
   /** Returns the permit of {@code txnId}, or cancels its request for one. */

@@ -27,8 +27,9 @@ final class HotKeySampler {
   void recordRequest(Key key) {
     if (--requestsUntilSample == 0) {
       requestsUntilSample = SAMPLE_PERIOD;
-      if (sampleCounts.size() < MAX_SAMPLED_KEYS || sampleCounts.containsKey(key)) {
-        sampleCounts.merge(key, 1, Integer::sum);
+      Key homeKey = key.getHomeKey();
+      if (sampleCounts.size() < MAX_SAMPLED_KEYS || sampleCounts.containsKey(homeKey)) {
+        sampleCounts.merge(homeKey, 1, Integer::sum);
       }
     }
   }

@@ -12,6 +12,7 @@ import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.stripe.StripeSettings;
+import io.probekv.protocol.ContentionReport;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
@@ -20,6 +21,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ public final class ShardHost {
   private static final long TICK_MS = 25;
 
   private final ShardEnvironment environment;
+  private final ContentionSampler contention;
   private final Int2ObjectLinkedOpenHashMap<Shard> shards = new Int2ObjectLinkedOpenHashMap<>();
 
   public ShardHost(
@@ -43,6 +46,7 @@ public final class ShardHost {
     KeyLoader keyLoader = new KeyLoader(store, new VersionCache(cacheBytes), loop.getMeters());
     this.environment =
         new ShardEnvironment(loop, router, clock, keyLoader, isDiskFull, stripeSettings, flow);
+    contention = new ContentionSampler(loop);
     loop.schedule(TICK_MS, this::tick);
   }
 
@@ -74,6 +78,11 @@ public final class ShardHost {
 
   public Collection<Shard> getShards() {
     return Collections.unmodifiableCollection(shards.values());
+  }
+
+  /** Returns the last hour's lock waiting on this loop, with several reports for a key. */
+  public List<ContentionReport> listContention() {
+    return contention.listReports();
   }
 
   public int getPinnedSnapshotCount() {
@@ -122,6 +131,7 @@ public final class ShardHost {
     environment.clockHistory.recordSample();
     environment.readBudget.refill();
     environment.pins.checkOwners();
+    contention.sampleShards(shards.values());
     shards.values().forEach(Shard::tick);
   }
 }

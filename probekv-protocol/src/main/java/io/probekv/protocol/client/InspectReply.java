@@ -1,5 +1,6 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.ContentionReport;
 import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.LockReport;
 import io.probekv.protocol.TransactionReport;
@@ -50,6 +51,10 @@ public sealed interface InspectReply extends Reply {
       NOT_OPEN
     }
   }
+
+  /** The last hour's lock waiting on the shards that the server led, most waiting first. */
+  @Tag(69)
+  record Contention(List<ContentionReport> keys) implements InspectReply {}
 
   /**
    * Messages sent to other servers. The family is raft, shard, coordinator, detector or placement.

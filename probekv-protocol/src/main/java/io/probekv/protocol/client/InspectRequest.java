@@ -33,4 +33,13 @@ public sealed interface InspectRequest extends Request {
    */
   @Tag(68)
   record Kill(TxnId txnId) implements InspectRequest {}
+
+  /**
+   * Asks for the {@code limit} keys with the most lock waiting. The reply is {@link
+   * InspectReply.Contention}.
+   */
+  @Tag(69)
+  record GetContention(int limit) implements InspectRequest {
+    public static final int MAX_LIMIT = 1000;
+  }
 }

@@ -12,6 +12,7 @@ import io.probekv.core.txn.ClientSession;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnRequest;
@@ -199,11 +200,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Logs a request that changes the cluster. */
+  /** Logs a request that changes the cluster or ends another client's transaction. */
   private void logAdministration(Request request) {
-    if (request instanceof ClusterRequest
-        && !(request instanceof ClusterRequest.GetMap
-            || request instanceof ClusterRequest.GetIdentity)) {
+    if (request instanceof InspectRequest.Kill
+        || (request instanceof ClusterRequest
+            && !(request instanceof ClusterRequest.GetMap
+                || request instanceof ClusterRequest.GetIdentity))) {
       String text = request.toString();
       LOG.info(
           "User {} at {} requests {}",
