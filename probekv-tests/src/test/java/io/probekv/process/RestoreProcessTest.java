@@ -38,6 +38,13 @@ final class RestoreProcessTest {
   private static final Key FIRST_KEY = KEYS.get(0);
   private static final Key LAST_KEY = KEYS.get(KEYS.size() - 1);
 
+  /** These share the first batch with {@link #FIRST_KEY}. */
+  private static final Key EXPIRING_KEY = Key.of("{" + FIRST_KEY + "}:expiring");
+
+  private static final Key SHORT_LIVED_KEY = Key.of("{" + FIRST_KEY + "}:short-lived");
+  private static final long TTL_MS = 3_600_000;
+  private static final long SHORT_TTL_MS = 3000;
+
   @TempDir static Path directory;
   private static LocalCluster cluster;
   private static ProbeKvClient client;
@@ -78,15 +85,7 @@ final class RestoreProcessTest {
 
   @Test
   void killedRestoreResumesOnlyWithItsOwnFileAndWithoutOtherWrites() throws Exception {
-    try (Transaction blocker = client.beginTransaction()) {
-      blocker.getForUpdate(LAST_KEY);
-      Process restore = createProcess("restore", backupFile.toString()).start();
-      try {
-        waitUntilFirstBatchCommits(blocker);
-      } finally {
-        restore.destroyForcibly().waitFor();
-      }
-    }
+    killRestoreAfterFirstBatch(backupFile);
     assertThat(runRestore().assertExitCode(1).errors()).contains("--resume");
     String otherFile = "src/test/resources/format-v1/cluster.backup";
     assertThat(runCommand("restore", "--resume", otherFile).assertExitCode(1).errors())
@@ -119,6 +118,79 @@ final class RestoreProcessTest {
     }
     assertThat(restore.join().assertExitCode(1).errors()).contains(FIRST_KEY + " was written");
     assertThat(List.of(readBalance(FIRST_KEY), readBalance(LAST_KEY))).containsExactly(95L, 5L);
+  }
+
+  @Test
+  void deletedKeyOrChangedTtlFailsTheRestore() {
+    Path file = takeBackupWith("running.backup", createPut(EXPIRING_KEY, TTL_MS));
+    for (Write write : listExpiringKeyChanges()) {
+      deleteAllKeys();
+      CompletableFuture<CommandResult> restore;
+      try (Transaction application = client.beginTransaction()) {
+        application.getForUpdate(LAST_KEY);
+        restore = CompletableFuture.supplyAsync(() -> runCommand("restore", file.toString()));
+        waitUntilFirstBatchCommits(application);
+        application.write(write);
+        application.commit();
+      }
+      assertThat(restore.join().assertExitCode(1).errors()).contains(EXPIRING_KEY + " was");
+    }
+  }
+
+  @Test
+  void resumeToleratesExpiryButNoDeletedKeyOrChangedTtl() throws Exception {
+    Path file =
+        takeBackupWith(
+            "resumed.backup",
+            createPut(EXPIRING_KEY, TTL_MS),
+            createPut(SHORT_LIVED_KEY, SHORT_TTL_MS));
+    killRestoreAfterFirstBatch(file);
+    await().until(() -> client.get(SHORT_LIVED_KEY.toString()) == null);
+    for (Write write : listExpiringKeyChanges()) {
+      client.write(List.of(write));
+      assertThat(runCommand("restore", "--resume", file.toString()).assertExitCode(1).errors())
+          .contains("since the restore started");
+    }
+    client.write(List.of(createPut(EXPIRING_KEY, TTL_MS)));
+    runCommand("restore", "--resume", file.toString()).assertExitCode(0);
+    assertThat(scanEntries())
+        .extracting(ScanEntry::key)
+        .filteredOn(key -> !key.equals(SHORT_LIVED_KEY) && !KEYS.contains(key))
+        .containsExactly(EXPIRING_KEY);
+  }
+
+  private static List<Write> listExpiringKeyChanges() {
+    return List.of(
+        new Write.Delete(EXPIRING_KEY),
+        createPut(EXPIRING_KEY, TTL_MS / 2),
+        createPut(EXPIRING_KEY, TTL_MS * 2),
+        createPut(EXPIRING_KEY, 0));
+  }
+
+  /** Returns a backup of {@link #KEYS} and {@code writes}, and leaves the cluster empty. */
+  private Path takeBackupWith(String fileName, Write... writes) {
+    runRestore().assertExitCode(0);
+    client.write(List.of(writes));
+    Path file = directory.resolve(fileName);
+    runCommand("backup", file.toString()).assertExitCode(0);
+    deleteAllKeys();
+    return file;
+  }
+
+  private static void killRestoreAfterFirstBatch(Path file) throws Exception {
+    try (Transaction blocker = client.beginTransaction()) {
+      blocker.getForUpdate(LAST_KEY);
+      Process restore = createProcess("restore", file.toString()).start();
+      try {
+        waitUntilFirstBatchCommits(blocker);
+      } finally {
+        restore.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  private static Write createPut(Key key, long ttlMs) {
+    return new Write.Put(key, Decimals.formatLong(1), ttlMs);
   }
 
   private static void assertResumeRefusedAfter(Write write, Write undo) {

@@ -114,10 +114,11 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private static void refuseRestoreMarker(BackupEntry entry) {
-    if (entry.key().startsWith(VerifiedBackup.MARKER_PREFIX)) {
+    if (entry.key().startsWith(RestoreMarker.PREFIX)) {
       throw new IllegalStateException(
-          "the cluster holds an incomplete restore; finish it with 'restore --resume', or delete key "
-              + entry.key()
+          "the cluster holds an incomplete restore; finish it with 'restore --resume', or delete"
+              + " the keys that start with "
+              + RestoreMarker.PREFIX
               + " to accept the partial data");
     }
   }

@@ -3,9 +3,9 @@ package io.probekv.cli.backup;
 import io.probekv.client.AsyncTransaction;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
-import io.probekv.protocol.Key;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -33,10 +33,10 @@ final class BackupLoader {
   private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private final ProbeKvClient client;
   private final ProgressReporter progress;
-  private final Key markerKey;
+  private final RestoreMarker marker;
 
-  BackupLoader(ProbeKvClient client, Key markerKey, ProgressReporter progress) {
-    this.markerKey = markerKey;
+  BackupLoader(ProbeKvClient client, RestoreMarker marker, ProgressReporter progress) {
+    this.marker = marker;
     this.client = client;
     this.progress = progress;
   }
@@ -86,19 +86,21 @@ final class BackupLoader {
         .thenApply(values -> bufferWrites(transaction, entries, values));
   }
 
-  /** Returns the number of persistent keys written. */
+  /** Returns the number of keys written. */
   private long bufferWrites(
       AsyncTransaction transaction, List<BackupEntry> entries, List<byte @Nullable []> values) {
-    long persistentKeyCount = 0;
+    long[] keyCounts = new long[RestoreMarker.TTL_CLASS_COUNT];
     for (int i = 0; i < entries.size(); i++) {
       if (values.get(i) == null) {
         transaction.write(entries.get(i).toWrite());
-        persistentKeyCount += entries.get(i).isPersistent() ? 1 : 0;
+        keyCounts[RestoreMarker.getTtlClass(entries.get(i).ttlMs())]++;
       }
     }
-    if (persistentKeyCount > 0) {
-      transaction.add(markerKey, persistentKeyCount);
+    for (int ttlClass = 0; ttlClass < keyCounts.length; ttlClass++) {
+      if (keyCounts[ttlClass] > 0) {
+        transaction.add(marker.getCounterKey(ttlClass), keyCounts[ttlClass]);
+      }
     }
-    return persistentKeyCount;
+    return Arrays.stream(keyCounts).sum();
   }
 }

@@ -3,7 +3,6 @@ package io.probekv.cli.backup;
 import io.probekv.cli.ConnectOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
-import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -41,43 +40,44 @@ public final class RestoreCommand implements Callable<Integer> {
         requireEmptyCluster(client);
       }
       VerifiedBackup backup = VerifyBackupCommand.verifyBackup(file, spec.commandLine());
-      Key markerKey = backup.getMarkerKey();
+      RestoreMarker marker = new RestoreMarker(backup);
       long keyCount = backup.trailer().keyCount();
-      if (resume && client.getAll(List.of(markerKey)).get(0) != null) {
-        auditCluster(client, backup);
+      if (resume && client.getAll(List.of(marker.getCounterKey(0))).get(0) != null) {
+        auditCluster(client, backup, /* isLoadComplete= */ false);
       } else {
         requireEmptyCluster(client);
-        writeMarker(client, new Write.Add(markerKey, 0, Write.NO_FLOOR));
+        writeMarker(client, marker.listStartWrites(System.currentTimeMillis()));
       }
       BackupLoader loader =
           new BackupLoader(
-              client, markerKey, new ProgressReporter(progressOutput, "Restoring", keyCount));
+              client, marker, new ProgressReporter(progressOutput, "Restoring", keyCount));
       backup.readEntries(loader::loadEntries);
       loader.awaitBatches(0);
-      auditCluster(client, backup);
-      writeMarker(client, new Write.Delete(markerKey));
+      auditCluster(client, backup, /* isLoadComplete= */ true);
+      writeMarker(client, marker.listDeletes());
       spec.commandLine().getOut().printf(Locale.ROOT, "Restored %,d keys%n", keyCount);
     }
     return 0;
   }
 
-  private static void writeMarker(ProbeKvClient client, Write write) {
+  private static void writeMarker(ProbeKvClient client, List<Write> writes) {
     client.runTransaction(
         BackupLoader.OPTIONS,
         transaction -> {
-          transaction.write(write);
+          writes.forEach(transaction::write);
           return true;
         });
   }
 
-  private void auditCluster(ProbeKvClient client, VerifiedBackup backup) {
+  private void auditCluster(ProbeKvClient client, VerifiedBackup backup, boolean isLoadComplete) {
     PrintWriter output = spec.commandLine().getErr();
     SnapshotScanner.scanCluster(
         client,
         SnapshotScanner.MAX_ATTEMPTS,
         output,
         scanner -> {
-          RestoreAudit.checkSnapshot(backup, scanner, new ProgressReporter(output, "Comparing", 0));
+          RestoreAudit.checkSnapshot(
+              backup, isLoadComplete, scanner, new ProgressReporter(output, "Comparing", 0));
           return true;
         });
   }

@@ -1,6 +1,5 @@
 package io.probekv.cli.backup;
 
-import io.probekv.protocol.Key;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -8,20 +7,10 @@ import java.util.function.Consumer;
 
 /** A backup file that was read to its end. {@code checksum} covers all of its blocks. */
 record VerifiedBackup(Path file, BackupBlock.Trailer trailer, int checksum) {
-  /** Starts the key that exists in a cluster from the start of a restore until it succeeds. */
-  static final Key MARKER_PREFIX = Key.of("{probekv:restore}:");
-
   /** Passes each block's entries to {@code consumer}, and throws if {@code file} is damaged. */
   static VerifiedBackup verifyFile(Path file, Consumer<List<BackupEntry>> consumer)
       throws IOException {
     return readAll(new BackupReader(file, 0), consumer);
-  }
-
-  /** Returns the marker of a restore of this backup. It counts the persistent keys written. */
-  Key getMarkerKey() {
-    return Key.of(
-        "%s%016x-%x-%08x"
-            .formatted(MARKER_PREFIX, trailer.clusterId(), trailer.startedAtMs(), checksum));
   }
 
   BackupReader openReader() throws IOException {
