@@ -105,6 +105,9 @@ def check_outcomes(attempts: list[Attempt], applied_labels: set[str], report: Re
                 refused_s = attempt.steps[0].received_s
                 follows_commit = any(a.steps[-1].sent_s < refused_s for a in commits)
                 report.add_case(Rule.DUPLICATE, follows_commit, attempt.label)
+            if any(a.is_acknowledged and a.ended_s < attempt.started_s for a in commits):
+                has_outcome = attempt.code in ("", "CONDITION_FAILED")
+                report.add_case(Rule.LATE_REPEAT, not has_outcome, attempt.label)
 
 
 def check_declines(attempts: list[Attempt], applied_labels: set[str], report: Report) -> None:

@@ -14,6 +14,7 @@ ACCOUNT_COUNT = 8
 PAYMENTS_PER_LEDGER = 100
 # Accounts start as missing keys, which count as 0.
 FLOOR = -100
+LATE_REPEAT_PROBABILITY = 0.2
 MAX_ATTEMPT_COUNT = 20
 
 
@@ -54,6 +55,8 @@ class LedgerWorkload:
             }
             sender_count = random.choice([1, 1, 1, 2])
             await asyncio.gather(*(self._retry_payment(payment) for _ in range(sender_count)))
+            if random.random() < LATE_REPEAT_PROBABILITY:
+                await self._retry_payment(payment)
             await asyncio.sleep(0.02)
 
     async def run_snapshots(self) -> None:
@@ -115,7 +118,8 @@ class LedgerWorkload:
             f"{self.prefix}{ledger}:{payment[name]}" for name in ("source", "target", "record")
         )
         idempotency_key = f"{self._recorder.prefix}once:{ledger}:{payment['record']}"
-        await session.begin_transaction("IDEMPOTENCY", idempotency_key)
+        digest = f"{payment['source']}:{payment['target']}:{amount}"
+        await session.begin_transaction("IDEMPOTENCY", idempotency_key, "DIGEST", digest)
         debit = ["ADDMIN", source, str(-amount), str(FLOOR)]
         credit = ["ADD", target, str(amount)]
         if random.random() < 0.4:

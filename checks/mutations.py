@@ -70,6 +70,7 @@ MUTATIONS: dict[Rule, Mutation] = {
     Rule.CURRENT: return_empty_snapshot,
     Rule.EXACTLY_ONCE: commit_duplicate,
     Rule.DUPLICATE: create_code_mutation("payment", "CONDITION_FAILED", "DUPLICATE"),
+    Rule.LATE_REPEAT: create_code_mutation("payment", "DUPLICATE", "CONDITION_FAILED"),
     Rule.DECLINE: create_code_mutation("payment", "DUPLICATE", "CONDITION_FAILED"),
     Rule.NO_DIRTY_READ: create_read_mutation("concurrent_read", "TXN.GET", [str(ABORTED_VALUE)]),
     Rule.COUNTER: repeat_increment_reply,

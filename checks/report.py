@@ -14,6 +14,7 @@ class Rule(Enum):
     CURRENT = "a snapshot has every commit acknowledged before it began"
     EXACTLY_ONCE = "a resent payment commits at most once"
     DUPLICATE = "DUPLICATE follows a commit"
+    LATE_REPEAT = "a repeat after an acknowledged commit is neither committed nor declined"
     DECLINE = "a declined debit could have crossed its floor"
     NO_DIRTY_READ = "no read returns an uncommitted value"
     COUNTER = "plain adds to a hot key apply once, in pipeline and real-time order"

@@ -54,7 +54,8 @@ async function transferInOneRequest(paymentKey, amount) {
  * @returns {Promise<string>}
  */
 async function attemptTransfer(paymentKey, amount) {
-  const options = ["IDEMPOTENCY", paymentKey, "EX", 86400];
+  // With the digest, DUPLICATE means that this transfer has committed, not another one.
+  const options = ["IDEMPOTENCY", paymentKey, "EX", 86400, "DIGEST", `${SOURCE} ${TARGET} ${amount}`];
   const [token, source, target] = await beginTransaction(...options, "GETFORUPDATE", SOURCE, TARGET);
   try {
     if (Number(source) < amount) {

@@ -30,7 +30,8 @@ def transfer_in_one_request(client: redis.Redis, payment_key: str, amount: int) 
 
 
 def attempt_transfer(client: redis.Redis, payment_key: str, amount: int) -> str:
-    options = ["IDEMPOTENCY", payment_key, "EX", 86400]
+    # With the digest, DUPLICATE means that this transfer has committed, not another one.
+    options = ["IDEMPOTENCY", payment_key, "EX", 86400, "DIGEST", f"{SOURCE} {TARGET} {amount}"]
     token, source, target = client.execute_command(
         "TXN.BEGIN", *options, "GETFORUPDATE", SOURCE, TARGET
     )

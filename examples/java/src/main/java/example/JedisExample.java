@@ -84,8 +84,11 @@ public final class JedisExample {
   }
 
   private String attemptTransfer(String paymentKey, long amount) {
+    // With the digest, DUPLICATE means that this transfer has committed, not another one.
+    String digest = SOURCE + " " + TARGET + " " + amount;
     List<String> reply =
-        beginTransaction("IDEMPOTENCY", paymentKey, "EX", 86400, "GETFORUPDATE", SOURCE, TARGET);
+        beginTransaction(
+            "IDEMPOTENCY", paymentKey, "EX", 86400, "DIGEST", digest, "GETFORUPDATE", SOURCE, TARGET);
     String token = reply.get(0);
     try {
       long source = Long.parseLong(reply.get(1));

@@ -5,6 +5,7 @@ import io.probekv.client.ProbeKvException;
 import io.probekv.client.Transaction;
 import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.ScanEntry;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +27,13 @@ public final class WalletExample {
     try (ProbeKvClient client = ProbeKvClient.connect(args[0])) {
       client.runTransaction(WalletExample::openAccount);
       // The second call finds the record and does not pay again.
-      client.runIdempotent(CUSTOMER + ":payment:1", CHECKOUT, WalletExample::payMerchant);
-      client.runIdempotent(CUSTOMER + ":payment:1", CHECKOUT, WalletExample::payMerchant);
+      payOnce(client, CUSTOMER + ":payment:1", 500);
+      payOnce(client, CUSTOMER + ":payment:1", 500);
+      try {
+        payOnce(client, CUSTOMER + ":payment:1", 200);
+      } catch (ProbeKvException e) {
+        System.out.println("another payment under the same key: " + e.getCode());
+      }
       try {
         client.runTransaction(txn -> refundCustomer(txn, 9_000));
       } catch (ProbeKvException e) {
@@ -46,15 +52,22 @@ public final class WalletExample {
     return null;
   }
 
-  private static long payMerchant(Transaction txn) {
+  /** The digest tells a repeat of this payment from another payment under {@code paymentKey}. */
+  private static void payOnce(ProbeKvClient client, String paymentKey, long amount) {
+    byte[] digest = (CUSTOMER + " " + MERCHANT + " " + amount).getBytes(StandardCharsets.UTF_8);
+    client.runIdempotent(
+        paymentKey, CHECKOUT.withRequestDigest(digest), txn -> payMerchant(txn, amount));
+  }
+
+  private static long payMerchant(Transaction txn, long amount) {
     long balance = txn.getLongForUpdate(CUSTOMER + ":balance");
-    if (balance < 500) {
-      throw new IllegalStateException("balance " + balance + " is below 500");
+    if (balance < amount) {
+      throw new IllegalStateException("balance " + balance + " is below " + amount);
     }
-    txn.putLong(CUSTOMER + ":balance", balance - 500);
-    txn.add(MERCHANT + ":balance", 490);
+    txn.putLong(CUSTOMER + ":balance", balance - amount);
+    txn.add(MERCHANT + ":balance", amount - 10);
     txn.add("{example:fee}:balance", 10);
-    return balance - 500;
+    return balance - amount;
   }
 
   private static Void refundCustomer(Transaction txn, long amount) {

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** The settings of a transaction. Immutable; start from {@link #DEFAULT} or {@link #READ_ONLY}. */
 public final class TransactionOptions {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
-  private static final int MAX_DIGEST_BYTES = 256;
 
   public static final TransactionOptions DEFAULT = new TransactionOptions(new Values());
 
@@ -112,7 +111,8 @@ public final class TransactionOptions {
    * record with another digest fails with {@code IDEMPOTENCY_MISMATCH}.
    */
   public TransactionOptions withRequestDigest(byte[] value) {
-    Arguments.requireRange("requestDigest length", value.length, 0, MAX_DIGEST_BYTES);
+    Arguments.requireRange(
+        "requestDigest length", value.length, 0, IdempotencyRecord.MAX_DIGEST_BYTES);
     return copyWith(v -> v.requestDigest = value.clone());
   }
 

@@ -107,6 +107,9 @@ class IdempotencyTest extends FakeClusterFixture {
     scriptReplies(returnRecord(new byte[] {2}, "other"), SUCCEED);
     assertThatThrownBy(() -> client.runIdempotent("id", options, transaction -> "new"))
         .hasMessageStartingWith("IDEMPOTENCY_MISMATCH");
+    scriptReplies(returnValue(Utf8.encodeText("Submitted"), ValueKind.UNTYPED), SUCCEED);
+    assertThatThrownBy(() -> client.runIdempotent("id", options, transaction -> "new"))
+        .hasMessageStartingWith("IDEMPOTENCY_MISMATCH");
   }
 
   @Test

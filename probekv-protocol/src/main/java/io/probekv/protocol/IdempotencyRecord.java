@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) {
   public static final byte[] NO_DIGEST = new byte[0];
 
+  /** The longest digest that a caller may give. */
+  public static final int MAX_DIGEST_BYTES = 256;
+
   private static final Codec<IdempotencyRecord> CODEC = Codec.of(IdempotencyRecord.class);
 
   /** The type of a record's result. */
@@ -46,7 +49,8 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
 
   /**
    * Decodes the {@code value} of {@code key} as the record of the request with {@code digest}. A
-   * format 1 record has no digest, and matches every request.
+   * format 1 value has no digest and may be an application's, so it matches only {@link
+   * #NO_DIGEST}.
    *
    * @throws RequestException {@code IDEMPOTENCY_MISMATCH} if it is no record, or another request's
    */
@@ -56,13 +60,17 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
         switch (kind) {
           case PLAIN, STRIPED -> null;
           case RECORD -> tryDecode(value);
-          case UNTYPED -> tryDecodeFormat1(value, digest);
+          case UNTYPED -> tryDecodeFormat1(value);
         };
     if (record == null) {
       throw createMismatch(key, "a value that is not an idempotency record");
     }
     if (!Arrays.equals(record.digest, digest)) {
-      throw createMismatch(key, "the record of another request");
+      throw createMismatch(
+          key,
+          kind == ValueKind.UNTYPED
+              ? "a value of disk format 1, which does not identify its request"
+              : "the record of another request");
     }
     return record;
   }
@@ -81,7 +89,7 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
   }
 
   /** Format 1 stored a type letter and then the payload. */
-  private static @Nullable IdempotencyRecord tryDecodeFormat1(byte[] value, byte[] digest) {
+  private static @Nullable IdempotencyRecord tryDecodeFormat1(byte[] value) {
     if (value.length == 0) {
       return null;
     }
@@ -102,6 +110,6 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
           case 'Z' -> text.equals("true") || text.equals("false") ? ResultType.BOOLEAN : null;
           default -> null;
         };
-    return type == null ? null : new IdempotencyRecord(digest, type, payload);
+    return type == null ? null : new IdempotencyRecord(NO_DIGEST, type, payload);
   }
 }

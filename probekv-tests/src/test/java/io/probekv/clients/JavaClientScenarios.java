@@ -158,6 +158,7 @@ abstract class JavaClientScenarios extends ClusterScenarios {
   void walletExampleRuns() throws Exception {
     assertThat(runExample("WalletExample", cluster.getConnectString()))
         .contains(
+            "another payment under the same key: IDEMPOTENCY_MISMATCH",
             "customer balance: 500",
             "merchant balance: 490",
             "refund: CONDITION_FAILED",

@@ -2,6 +2,7 @@ package io.probekv.server.resp;
 
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.RequestException;
@@ -39,13 +40,25 @@ final class ArgumentReader {
     return command.arguments().get(index++);
   }
 
-  String readText(String name) {
+  private byte[] readBytes(String name, int maxLength) {
     byte[] bytes = readBytes(name);
-    if (bytes.length > Limits.MAX_LABEL_LENGTH) {
-      throw createError(
-          Limits.describeExcess(name + " length", bytes.length, Limits.MAX_LABEL_LENGTH));
+    if (bytes.length > maxLength) {
+      throw createError(Limits.describeExcess(name + " length", bytes.length, maxLength));
     }
-    return new String(bytes, StandardCharsets.UTF_8);
+    return bytes;
+  }
+
+  String readText(String name) {
+    return new String(readBytes(name, Limits.MAX_LABEL_LENGTH), StandardCharsets.UTF_8);
+  }
+
+  /** Refuses an empty digest, which would match every record that has none. */
+  byte[] readDigest() {
+    byte[] digest = readBytes("digest", IdempotencyRecord.MAX_DIGEST_BYTES);
+    if (digest.length == 0) {
+      throw createError("digest length 0 is below the minimum of 1");
+    }
+    return digest;
   }
 
   String readKeyword(String name) {
@@ -53,11 +66,7 @@ final class ArgumentReader {
   }
 
   Key readKey() {
-    byte[] bytes = readBytes("key");
-    if (bytes.length > Limits.MAX_KEY_BYTES) {
-      throw createError(Limits.describeExcess("key length", bytes.length, Limits.MAX_KEY_BYTES));
-    }
-    return Key.wrap(bytes);
+    return Key.wrap(readBytes("key", Limits.MAX_KEY_BYTES));
   }
 
   /** Reads all remaining arguments, at least one, as keys. */

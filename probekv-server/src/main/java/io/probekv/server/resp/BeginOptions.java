@@ -1,5 +1,6 @@
 package io.probekv.server.resp;
 
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.peer.TokenMessage;
@@ -10,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * The arguments of {@code TXN.BEGIN}.
  *
  * @param recordTtlMs the lifetime of the idempotency record, or 0 to keep it forever
+ * @param digest identifies the request in that record, or is empty
  * @param firstRead may have no keys
  */
 record BeginOptions(
     TxnOptions attemptOptions,
     @Nullable Key idempotencyKey,
     long recordTtlMs,
+    byte[] digest,
     TokenMessage.Read firstRead) {
   /** The attempt has {@code newAge}, unless it is read-only or inherits an age. */
   static BeginOptions parseOptions(ArgumentReader arguments, long newAge, String defaultLabel) {
@@ -26,6 +29,7 @@ record BeginOptions(
     int lockTimeoutMs = 0;
     int timeoutMs = 0;
     long recordTtlMs = 0;
+    byte[] digest = IdempotencyRecord.NO_DIGEST;
     TokenMessage.Read firstRead = new TokenMessage.Read(false, List.of());
     while (arguments.hasNext()) {
       String option = arguments.readKeyword("option");
@@ -33,6 +37,7 @@ record BeginOptions(
         case "READONLY" -> readOnly = true;
         case "IDEMPOTENCY" -> idempotencyKey = arguments.readKey();
         case "EX", "PX" -> recordTtlMs = arguments.readTtlMs(option);
+        case "DIGEST" -> digest = arguments.readDigest();
         case "LABEL" -> label = arguments.readText("label");
         case "LOCKTIMEOUT" -> lockTimeoutMs = arguments.readPositiveInt(option);
         case "TIMEOUT" -> timeoutMs = arguments.readPositiveInt(option);
@@ -42,8 +47,8 @@ record BeginOptions(
         default -> throw arguments.createUnexpectedArgumentError();
       }
     }
-    if (idempotencyKey == null && recordTtlMs != 0) {
-      throw arguments.createError("EX and PX need IDEMPOTENCY");
+    if (idempotencyKey == null && (recordTtlMs != 0 || digest.length > 0)) {
+      throw arguments.createError("EX, PX and DIGEST need IDEMPOTENCY");
     }
     if (idempotencyKey != null && readOnly) {
       throw arguments.createError(
@@ -55,6 +60,7 @@ record BeginOptions(
             readOnly, age, lockTimeoutMs, label, idempotencyKey != null, false, timeoutMs),
         idempotencyKey,
         recordTtlMs,
+        digest,
         firstRead);
   }
 }

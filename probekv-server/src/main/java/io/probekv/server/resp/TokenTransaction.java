@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * commit that is resent while the first is in flight gets the first one's result.
  */
 final class TokenTransaction {
-  private static final IdempotencyRecord RECORD =
-      IdempotencyRecord.ofCommit(IdempotencyRecord.NO_DIGEST);
-
   private record Call(TokenMessage.Step step, Consumer<Reply> callback) {}
 
   final String user;
@@ -142,7 +139,8 @@ final class TokenTransaction {
           throw new RequestException(
               ErrorCode.ERR, "a transaction cannot write its idempotency key " + key);
         }
-        buffer.append(RECORD.toWrite(key, options.recordTtlMs()));
+        buffer.append(
+            IdempotencyRecord.ofCommit(options.digest()).toWrite(key, options.recordTtlMs()));
       }
     } catch (RequestException e) {
       validateReads(() -> fail(Reply.Failure.of(e.getCode(), e.getMessage())));
@@ -192,11 +190,15 @@ final class TokenTransaction {
     calls.forEach(call -> call.callback().accept(outcome.answerStep(call.step())));
   }
 
-  private static Reply.Failure describeRecord(Key key, byte[] value, ValueKind kind) {
+  private Reply.Failure describeRecord(Key key, byte[] value, ValueKind kind) {
     try {
-      IdempotencyRecord.decodeRecord(key, value, kind, IdempotencyRecord.NO_DIGEST);
-      return Reply.Failure.of(
-          ErrorCode.DUPLICATE, "idempotency key " + key + " has already committed");
+      IdempotencyRecord record = IdempotencyRecord.decodeRecord(key, value, kind, options.digest());
+      return record.type() == IdempotencyRecord.ResultType.CONDITION_FAILED
+          ? Reply.Failure.of(
+              ErrorCode.IDEMPOTENCY_MISMATCH,
+              "idempotency key " + key + " holds a declined TXN.EXEC")
+          : Reply.Failure.of(
+              ErrorCode.DUPLICATE, "idempotency key " + key + " has already committed");
     } catch (RequestException e) {
       return Reply.Failure.of(e.getCode(), e.getMessage());
     }

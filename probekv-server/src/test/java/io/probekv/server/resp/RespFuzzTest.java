@@ -49,7 +49,7 @@ public class RespFuzzTest {
           "CLIENT SETNAME n",
           "TXN.BEGIN",
           "TXN.BEGIN READONLY GET a",
-          "TXN.BEGIN IDEMPOTENCY i PX 9 LABEL l LOCKTIMEOUT 5 TIMEOUT 9 GET a",
+          "TXN.BEGIN IDEMPOTENCY i PX 9 DIGEST d LABEL l LOCKTIMEOUT 5 TIMEOUT 9 GET a",
           "TXN.BEGIN RETRY TOKEN GETFORUPDATE a b",
           "TXN.GET TOKEN a",
           "TXN.GETFORUPDATE TOKEN a b",

@@ -2,6 +2,7 @@ package io.probekv.server.resp;
 
 import io.probekv.core.node.Node;
 import io.probekv.core.node.NodeSettings;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.server.security.Authenticator;
 import io.probekv.server.security.Role;
@@ -53,6 +54,13 @@ final class SimRespCluster {
   void startServer(int serverId) {
     cluster.getServer(serverId).start();
     attachServices(cluster.getServer(serverId));
+  }
+
+  /** Cuts off the leader of {@code key}'s shard, and returns its server id. */
+  int isolateLeader(String key) {
+    int leaderId = cluster.getLeaderId(cluster.getMap().findShard(Key.of(key).getSlot()).id());
+    cluster.getNetwork().isolateServer(leaderId);
+    return leaderId;
   }
 
   int getOpenTokenCount() {
