@@ -3,6 +3,7 @@ package io.probekv.server.resp;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.protocol.peer.TxnToken;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -54,6 +55,12 @@ final class JobScheduler {
       Reply.Failure.of(
           ErrorCode.OVERLOADED,
           "this connection's commands have waited " + MAX_BACKLOG_MS + " ms to start");
+
+  /**
+   * A rollback cancels the commit ahead of it once that is this old. A pipeline of both therefore
+   * commits, unless it has to wait.
+   */
+  private static final long ROLLBACK_DELAY_MS = 50;
 
   /** Beyond this many bytes of replies that wait for earlier ones, only the first job may read. */
   private static final long MAX_HELD_REPLY_BYTES = 8 << 20;
@@ -110,6 +117,8 @@ final class JobScheduler {
       }
       if (predecessor == null || predecessor.reply != null) {
         markReady(slot);
+      } else if (predecessor.isCommit() && slot.isRollback()) {
+        scheduleCancellation(predecessor, step);
       }
     } else {
       waitingSlots.add(slot);
@@ -151,6 +160,16 @@ final class JobScheduler {
       slots.clear();
       runner.closeConnection();
     }
+  }
+
+  private void scheduleCancellation(ReplySlot commit, Job.Step rollback) {
+    loop.schedule(
+        Math.max(0, commit.arrivedAtMs + ROLLBACK_DELAY_MS - loop.getMonotonicMs()),
+        () -> {
+          if (!closed && commit.reply == null) {
+            runner.abortTransaction(commit, ((TokenMessage.Rollback) rollback.step()).cause());
+          }
+        });
   }
 
   private boolean tryWriteReply() {

@@ -76,6 +76,17 @@ final class ReplySlot {
     return step instanceof TokenMessage.Scan scan ? scan.limit() : 0;
   }
 
+  boolean isCommit() {
+    return job instanceof Job.Step step && step.step() instanceof TokenMessage.Commit;
+  }
+
+  /** Returns whether the job is a well-formed {@code TXN.ROLLBACK}. */
+  boolean isRollback() {
+    return job instanceof Job.Step step
+        && step.step() instanceof TokenMessage.Rollback
+        && step.syntaxError() == null;
+  }
+
   /** Returns whether the job takes locks that its transaction keeps after the reply. */
   boolean isLockingRead() {
     if (job instanceof Job.Begin begin) {

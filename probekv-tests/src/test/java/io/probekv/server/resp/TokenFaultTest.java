@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tokens and plain commands under closed connections, resends, lost messages and failures. */
@@ -50,6 +51,36 @@ class TokenFaultTest {
     assertThat(otherLoop.runCommand(commit)).isEqualTo("+OK");
     assertThat(otherLoop.runCommand(commit + "0")).startsWith("-ERR").contains("already committed");
     assertThat(observer.runCommand("GET a")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 500", "false, 0", "false, 500"})
+  void rollbackBehindAWaitingCommitCancelsIt(boolean isOnOwner, int delayMs) {
+    Client client = isOnOwner ? owner : otherServer;
+    String holder = observer.beginTransaction("GETFORUPDATE a");
+    String token = owner.beginTransaction("");
+    CompletableFuture<String> commit = client.sendCommand("TXN.COMMIT " + token + " ADD a 1");
+    resp.simulator.runForMs(delayMs);
+    CompletableFuture<String> rollback = client.sendCommand("TXN.ROLLBACK " + token);
+    resp.simulator.runForMs(delayMs == 0 ? 70 : 20);
+    observer.runCommand("TXN.ROLLBACK " + holder);
+
+    assertThat(resp.awaitReply(commit)).isEqualTo("-ERR the transaction was rolled back");
+    assertThat(resp.awaitReply(rollback)).isEqualTo("+OK");
+    assertThat(observer.runCommand("INCR a")).isEqualTo(":1");
+  }
+
+  @Test
+  void rollbackBehindCommandsThatNeedNotWaitCancelsNothing() {
+    String token = owner.beginTransaction("");
+    assertThat(
+            owner.sendPipeline(
+                "TXN.GETFORUPDATE " + token + " a",
+                "TXN.COMMIT " + token + " SET a 1",
+                "TXN.ROLLBACK " + token,
+                "GET a"))
+        .map(resp::awaitReply)
+        .containsExactly("[nil]", "+OK", "+OK", "1");
   }
 
   @Test
@@ -333,10 +364,7 @@ class TokenFaultTest {
   private Client cutOffLeader() {
     assertThat(owner.runCommand("SET a text")).isEqualTo("+OK");
     resp.simulator.runForMs(100);
-    int slot = Key.of("a").getSlot();
-    int leaderId = resp.cluster.getLeaderId(resp.cluster.getMap().findShard(slot).id());
-    resp.cluster.getNetwork().isolateServer(leaderId);
-    return resp.connect(leaderId, 0);
+    return resp.connect(resp.isolateLeader("a"), 0);
   }
 
   private Runnable dropMessages(Class<?> type) {
