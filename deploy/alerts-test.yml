@@ -27,6 +27,8 @@ tests:
         values: 0x20 1x20
       - series: 'probekv_certificate_expiry_timestamp_seconds{job="probekv"}'
         values: 9000000x20 90000x20
+      - series: 'probekv_credentials_refused{job="probekv"}'
+        values: 0x20 1x20
       - series: 'probekv_transaction_duration_seconds_bucket{job="probekv",le="0.05"}'
         values: 0+6000x20 123000+3000x20
       - series: 'probekv_transaction_duration_seconds_bucket{job="probekv",le="0.25"}'
@@ -64,3 +66,4 @@ tests:
           - {labels: '{alertname="ProbeKvDiskAlmostFull"}', value: 1}
           - {labels: '{alertname="ProbeKvDiskFull"}', value: 1}
           - {labels: '{alertname="ProbeKvCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="ProbeKvCredentialsRefused"}', value: 1}

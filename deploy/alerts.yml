@@ -87,3 +87,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has a certificate that expires within 30 days."
+      - alert: ProbeKvCredentialsRefused
+        expr: probekv_credentials_refused == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps its previous credentials; its log has the cause."

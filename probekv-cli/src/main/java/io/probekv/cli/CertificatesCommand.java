@@ -36,8 +36,7 @@ final class CertificatesCommand {
 
   @Command(
       name = "add-user",
-      description =
-          "Issue a certificate and a password. Servers read the new users.txt when they start.")
+      description = "Issue a certificate and a password. Servers reload users.txt within 2 s.")
   void addUser(
       @Option(
               names = "--dir",

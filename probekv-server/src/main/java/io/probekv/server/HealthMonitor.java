@@ -11,10 +11,12 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectReply.Replica;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import io.probekv.server.security.Authenticator;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -36,6 +38,7 @@ final class HealthMonitor {
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private volatile @Nullable Inspector inspector;
+  private volatile Authenticator authenticator = Authenticator.INSECURE;
   private volatile boolean isRemoved;
   private volatile String lifecycleReason =
       "waiting for 'probekv init' or for a seed that is a member";
@@ -103,6 +106,10 @@ final class HealthMonitor {
     return meters;
   }
 
+  void watchCredentials(Authenticator serverAuthenticator) {
+    authenticator = serverAuthenticator;
+  }
+
   /** Makes the server unready with {@code reason}, whatever the state of its replicas. */
   void markUnready(String reason) {
     lifecycleReason = reason;
@@ -134,6 +141,10 @@ final class HealthMonitor {
   }
 
   private String findUnreadyReason() {
+    String credentialProblem = authenticator.findProblem();
+    if (credentialProblem != null) {
+      return Printable.escapeText(credentialProblem);
+    }
     String reason = isRemoved ? Server.REMOVED_REASON : lifecycleReason;
     if (!reason.isEmpty()) {
       return reason;

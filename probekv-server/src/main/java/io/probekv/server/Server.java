@@ -3,6 +3,7 @@ package io.probekv.server;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.probekv.client.ClientOptions;
+import io.probekv.client.transport.Addresses;
 import io.probekv.core.node.Node;
 import io.probekv.core.node.ServerContext;
 import io.probekv.protocol.ErrorCode;
@@ -76,15 +77,15 @@ public final class Server {
     this.settings = settings;
     nodes = new Node[settings.loopCount()];
     Path tlsDirectory = settings.tlsDirectory();
-    ClientOptions dialOptions =
-        tlsDirectory == null
-            ? ClientOptions.DEFAULT
-            : ClientOptions.DEFAULT.withCredentials(tlsDirectory);
     monitor = new HealthMonitor();
     Authenticator authenticator =
         tlsDirectory == null
             ? Authenticator.INSECURE
-            : Authenticator.loadFrom(tlsDirectory, monitor.getMeters());
+            : Authenticator.loadFrom(
+                tlsDirectory,
+                Addresses.parseAddress(settings.advertisedAddress()).getHostString(),
+                monitor.getMeters());
+    monitor.watchCredentials(authenticator);
     network =
         new NetworkSettings(
             settings.zone(),
@@ -101,7 +102,7 @@ public final class Server {
                 settings.advertisedAddress(),
                 settings.seeds(),
                 settings.allowsNewZone(),
-                dialOptions));
+                () -> ClientOptions.DEFAULT.withSslContext(authenticator.getDialContext())));
     loops =
         ServerLoop.startLoops(settings.loopCount(), monitor.getMeters()).stream()
             .map(loop -> new LoopContext(loop, authenticator, this::handleAdminRequest))
@@ -132,11 +133,16 @@ public final class Server {
         loops.size(),
         settings.tlsDirectory() == null ? "without" : "with");
 
+    if (!bootstrapper.hasSavedMembership()) {
+      // The cluster would gain a member that no other can connect to.
+      network.authenticator().waitUntilUsable();
+    }
     if (!settings.advertisesListenAddress()) {
       bootstrapper.checkAdvertisedAddress();
     }
     Assignment assignment = bootstrapper.awaitMembership();
 
+    network.authenticator().markMember();
     monitor.markUnready("reading the data directory");
     ServerStorage openedStorage =
         ServerStorage.open(

@@ -243,7 +243,7 @@ final class DamagedFilesTest {
                     server.address(),
                     List.of(cluster.getServer(2).address()),
                     false,
-                    ClientOptions.DEFAULT))) {
+                    () -> ClientOptions.DEFAULT))) {
       assertThat(bootstrapper.awaitMembership().isBootstrapping()).isFalse();
       try (ServerStorage storage =
               ServerStorage.open(

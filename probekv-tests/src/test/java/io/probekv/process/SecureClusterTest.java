@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.cli.cluster.LocalServer;
+import io.probekv.cli.cluster.LoopbackPorts;
 import io.probekv.cli.status.ClusterReport;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
@@ -195,6 +196,37 @@ final class SecureClusterTest {
           .isEqualTo(
               java.security.cert.CertificateFactory.getInstance("X.509")
                   .generateCertificate(renewed));
+    }
+  }
+
+  @Test
+  void joiningServerUsesCertificatesThatWereCorrectedAfterItsStart(@TempDir Path root)
+      throws IOException {
+    Path tlsDirectory =
+        CredentialDirectory.create(root, List.of("another-host")).getServerDirectory();
+    String address = "127.0.0.1:" + LoopbackPorts.findFreeRange(3);
+    try (LocalCluster seed =
+            LocalCluster.startTemporary(
+                ClusterSettings.createSmall(1, 1)
+                    .withServerArguments("--tls-dir=" + directory.resolve("server")));
+        ExtraServer joining =
+            new ExtraServer(
+                root.resolve("data"),
+                "--zone=b",
+                "--listen=" + address,
+                "--seeds=" + seed.getConnectString(),
+                "--tls-dir=" + tlsDirectory)) {
+      joining.awaitOutput("ca.crt does not verify tls.crt for host 127.0.0.1");
+
+      CredentialDirectory.open(root).issueServerCredential(List.of("127.0.0.1"));
+      joining.awaitOutput("Cannot join through seed");
+
+      for (String name : List.of("ca.crt", "tls.crt", "tls.key", "users.txt")) {
+        Files.writeString(
+            tlsDirectory.resolve(name),
+            Files.readString(directory.resolve("server").resolve(name)));
+      }
+      joining.awaitOutput("Running as server 2");
     }
   }
 

@@ -11,6 +11,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.storage.DataDirectory;
 import io.probekv.server.storage.ServerIdentity;
 import java.io.IOException;
@@ -94,6 +95,10 @@ public final class Bootstrapper implements AutoCloseable {
     }
   }
 
+  public boolean hasSavedMembership() {
+    return hasSavedMembership;
+  }
+
   /** Answers a request about the server's identity without blocking. Returns null for any other. */
   public @Nullable Reply handleRequest(Request request) {
     if (request instanceof ClusterRequest.Initialize initialize) {
@@ -137,7 +142,7 @@ public final class Bootstrapper implements AutoCloseable {
     }
     Reply reply;
     try (ServerConnection connection =
-        ServerConnection.open(settings.address(), settings.options())) {
+        ServerConnection.open(settings.address(), settings.options().get())) {
       reply =
           connection
               .send(new ClusterRequest.GetIdentity())
@@ -185,7 +190,10 @@ public final class Bootstrapper implements AutoCloseable {
     saveFile(file);
     directory.writeIdentity(file.getIdentity());
     executor.scheduleWithFixedDelay(
-        this::savePendingMap, SAVE_INTERVAL_MS, SAVE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        () -> FatalErrors.runOrHalt(this::savePendingMap),
+        SAVE_INTERVAL_MS,
+        SAVE_INTERVAL_MS,
+        TimeUnit.MILLISECONDS);
 
     return new Assignment(file.server().id(), file.map(), file.plan().nonces().contains(nonce));
   }
@@ -197,7 +205,7 @@ public final class Bootstrapper implements AutoCloseable {
     }
     try {
       acceptMembership(seedPoller.pollNextSeed());
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       membership.completeExceptionally(e);
     }
     executor.schedule(this::pollSeeds, SEED_RETRY_MS, TimeUnit.MILLISECONDS);

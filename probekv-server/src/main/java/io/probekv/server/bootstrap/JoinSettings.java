@@ -2,6 +2,7 @@ package io.probekv.server.bootstrap;
 
 import io.probekv.client.ClientOptions;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * How a server presents itself to a cluster.
@@ -9,9 +10,14 @@ import java.util.List;
  * @param address the advertised address
  * @param seeds the other servers through which it joins; its own address is dropped
  * @param allowsNewZone whether it may add a zone to a cluster that already has one for each replica
+ * @param options for each new connection, because the credentials can change
  */
 public record JoinSettings(
-    String zone, String address, List<String> seeds, boolean allowsNewZone, ClientOptions options) {
+    String zone,
+    String address,
+    List<String> seeds,
+    boolean allowsNewZone,
+    Supplier<ClientOptions> options) {
   public JoinSettings {
     seeds = seeds.stream().filter(seed -> !seed.equals(address)).toList();
   }

@@ -58,7 +58,7 @@ final class SeedPoller {
   @Nullable MembershipFile pollNextSeed() {
     String seed = settings.seeds().get(nextSeedIndex);
     nextSeedIndex = (nextSeedIndex + 1) % settings.seeds().size();
-    try (ServerConnection connection = ServerConnection.open(seed, settings.options())) {
+    try (ServerConnection connection = ServerConnection.open(seed, settings.options().get())) {
       if (connection.call(new ClusterRequest.GetIdentity(), ClusterReply.class)
           instanceof ClusterReply.Assigned assigned) {
         unassignedSeeds.remove(seed);
@@ -107,7 +107,7 @@ final class SeedPoller {
   private ClusterMap discoverMap() {
     try (ProbeKvClient client =
         ProbeKvClient.connect(
-            String.join(",", settings.seeds()), settings.options().withThreadCount(1))) {
+            String.join(",", settings.seeds()), settings.options().get().withThreadCount(1))) {
       return client.getClusterMap();
     }
   }

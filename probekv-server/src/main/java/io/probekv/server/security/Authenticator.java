@@ -6,17 +6,16 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.probekv.protocol.Printable;
+import io.probekv.server.loop.FatalErrors;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import javax.naming.InvalidNameException;
-import javax.naming.ldap.LdapName;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Authenticator {
   /** No TLS: every connection has every permission. */
-  public static final Authenticator INSECURE = new Authenticator(Path.of(""), null, List.of());
+  public static final Authenticator INSECURE = new Authenticator(null);
 
   private static final Logger LOG = LoggerFactory.getLogger(Authenticator.class);
   private static final long POLL_INTERVAL_MS = 1000;
@@ -38,57 +37,64 @@ public final class Authenticator {
   /** What a connection was granted. */
   private record Grant(String user, Role role, String passwordDigest) {}
 
-  private final Path directory;
+  private final @Nullable CredentialWatcher watcher;
   private final Map<Channel, Grant> grantsByChannel = new ConcurrentHashMap<>();
   private final AtomicLong lastFailureSecond = new AtomicLong(Long.MIN_VALUE);
-  private volatile @Nullable ServerCredentials credentials;
-  private List<String> loadedContents;
-  private List<String> polledContents;
 
-  private Authenticator(
-      Path directory, @Nullable ServerCredentials credentials, List<String> contents) {
-    this.directory = directory;
-    this.credentials = credentials;
-    loadedContents = contents;
-    polledContents = contents;
+  private Authenticator(@Nullable CredentialWatcher watcher) {
+    this.watcher = watcher;
   }
 
-  /** Loads {@code ca.crt}, {@code tls.crt}, {@code tls.key} and {@code users.txt}. */
-  public static Authenticator loadFrom(Path directory, MeterRegistry meters) throws IOException {
-    List<String> contents = ServerCredentials.readContents(directory);
-    Authenticator authenticator =
-        new Authenticator(directory, ServerCredentials.loadFrom(directory), contents);
+  /**
+   * Loads {@code ca.crt}, {@code tls.crt}, {@code tls.key} and {@code users.txt} for a server that
+   * advertises {@code host}.
+   */
+  public static Authenticator loadFrom(Path directory, String host, MeterRegistry meters)
+      throws IOException {
+    CredentialWatcher watcher = new CredentialWatcher(directory, host);
     Gauge.builder(
             "probekv.certificate.expiry.timestamp.seconds",
-            () -> authenticator.getCredentials().expirySeconds())
+            () -> watcher.getCredentials().expirySeconds())
         .register(meters);
-    return authenticator;
+    Gauge.builder("probekv.credentials.refused", () -> watcher.hasRefusedFiles() ? 1 : 0)
+        .register(meters);
+    return new Authenticator(watcher);
   }
 
   /** Polls the files on {@code executor}, which must not be a loop. */
   public void watchFiles(ScheduledExecutorService executor) {
-    if (credentials != null) {
+    if (watcher != null) {
       var unused =
           executor.scheduleWithFixedDelay(
-              this::pollFiles, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+              () -> FatalErrors.runOrHalt(this::pollFiles),
+              POLL_INTERVAL_MS,
+              POLL_INTERVAL_MS,
+              TimeUnit.MILLISECONDS);
     }
   }
 
-  /** Loads changed files once two polls agree, so that no copy is in progress. */
   void pollFiles() {
-    try {
-      List<String> contents = ServerCredentials.readContents(directory);
-      boolean isStable = contents.equals(polledContents);
-      polledContents = contents;
-      if (isStable && !contents.equals(loadedContents)) {
-        loadedContents = contents;
-        credentials = ServerCredentials.loadFrom(directory);
-        LOG.info("Reloaded the credentials in {}", directory);
-      }
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("Keeping the previous credentials: {}", Printable.escapeText(e.toString()));
-    }
+    Objects.requireNonNull(watcher).pollFiles();
     grantsByChannel.forEach(this::closeIfRevoked);
+  }
+
+  /** Returns why other servers cannot connect to this one with its credentials, or null. */
+  public @Nullable String findProblem() {
+    return watcher == null ? null : watcher.findProblem();
+  }
+
+  /** Blocks until {@link #findProblem} is null. The files must be watched. */
+  public void waitUntilUsable() {
+    while (findProblem() != null) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS / 10));
+    }
+  }
+
+  /** Makes later reloads refuse another authority, and a {@code users.txt} without users. */
+  public void markMember() {
+    if (watcher != null) {
+      watcher.markMember();
+    }
   }
 
   private void closeIfRevoked(Channel channel, Grant grant) {
@@ -116,12 +122,12 @@ public final class Authenticator {
 
   /** Returns the context of connections to other servers, or null without TLS. */
   public @Nullable SslContext getDialContext() {
-    return credentials == null ? null : getCredentials().dialContext();
+    return watcher == null ? null : getCredentials().dialContext();
   }
 
   /** Makes an accepted connection use TLS, if the server does. */
   public void secureChannel(Channel channel) {
-    if (credentials != null) {
+    if (watcher != null) {
       channel.pipeline().addFirst(getCredentials().acceptContext().newHandler(channel.alloc()));
     }
   }
@@ -132,7 +138,7 @@ public final class Authenticator {
    * user revokes the certificate.
    */
   public @Nullable Role findRole(Channel channel) {
-    if (credentials == null) {
+    if (watcher == null) {
       return Role.SERVER;
     }
     return getSubjectAttribute(channel, "OU").equals(Role.SERVER.getLabel())
@@ -145,7 +151,7 @@ public final class Authenticator {
    * Without TLS it is {@code default}.
    */
   public @Nullable String findUser(Channel channel) {
-    if (credentials == null) {
+    if (watcher == null) {
       return "default";
     }
     return findRole(channel) == null ? null : getSubjectAttribute(channel, "CN");
@@ -154,7 +160,7 @@ public final class Authenticator {
   /** Returns the role of {@code user}, or null if {@code password} is wrong. */
   public @Nullable Role authenticate(String user, byte[] password) {
     Role role =
-        credentials == null ? Role.SERVER : getCredentials().users().authenticate(user, password);
+        watcher == null ? Role.SERVER : getCredentials().users().authenticate(user, password);
     if (role == null) {
       logFailure(user);
     }
@@ -176,20 +182,15 @@ public final class Authenticator {
   }
 
   private ServerCredentials getCredentials() {
-    return Objects.requireNonNull(credentials);
+    return Objects.requireNonNull(watcher).getCredentials();
   }
 
   /** Returns an attribute of the peer certificate's subject, or the empty string. */
   private static String getSubjectAttribute(Channel channel, String type) {
     try {
       SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
-      return new LdapName(session.getPeerPrincipal().getName())
-          .getRdns().stream()
-              .filter(part -> part.getType().equals(type))
-              .map(part -> part.getValue().toString())
-              .findFirst()
-              .orElse("");
-    } catch (SSLPeerUnverifiedException | InvalidNameException e) {
+      return ServerCredentials.getAttribute(session.getPeerPrincipal(), type);
+    } catch (SSLPeerUnverifiedException e) {
       return "";
     }
   }

@@ -72,11 +72,16 @@ final class CertificateAuthority {
   }
 
   Credential issueServer(GeneralNames hosts) throws IOException {
+    return issueServer(hosts, CERTIFICATE_VALIDITY);
+  }
+
+  Credential issueServer(GeneralNames hosts, Duration validity) throws IOException {
     KeyPair keys = generateKeys();
     return signCertificate(
         createLeafBuilder(
                 "OU=server,CN=probekv server",
                 keys,
+                validity,
                 KeyPurposeId.id_kp_serverAuth,
                 KeyPurposeId.id_kp_clientAuth)
             .addExtension(Extension.subjectAlternativeName, false, hosts),
@@ -88,7 +93,8 @@ final class CertificateAuthority {
   Credential issueUser(String name) throws IOException {
     KeyPair keys = generateKeys();
     return signCertificate(
-        createLeafBuilder("OU=user,CN=" + name, keys, KeyPurposeId.id_kp_clientAuth),
+        createLeafBuilder(
+            "OU=user,CN=" + name, keys, CERTIFICATE_VALIDITY, KeyPurposeId.id_kp_clientAuth),
         privateKey,
         keys);
   }
@@ -105,12 +111,10 @@ final class CertificateAuthority {
   }
 
   private X509v3CertificateBuilder createLeafBuilder(
-      String subject, KeyPair keys, KeyPurposeId... purposes) throws IOException {
+      String subject, KeyPair keys, Duration validity, KeyPurposeId... purposes)
+      throws IOException {
     return createBuilder(
-            certificate.getSubject(),
-            new X500Name("O=probekv," + subject),
-            keys,
-            CERTIFICATE_VALIDITY)
+            certificate.getSubject(), new X500Name("O=probekv," + subject), keys, validity)
         .addExtension(
             Extension.authorityKeyIdentifier,
             false,

@@ -3,26 +3,26 @@ package io.probekv.server.security;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.probekv.client.ClientOptions;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.PublicKey;
-import java.security.Signature;
+import java.security.Principal;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
-import org.bouncycastle.openssl.PEMParser;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of a server's {@code --tls-dir} at one time.
@@ -30,7 +30,12 @@ import org.bouncycastle.openssl.PEMParser;
  * @param expirySeconds the Unix time at which the server's or the authority's certificate expires
  */
 record ServerCredentials(
-    SslContext acceptContext, SslContext dialContext, UserFile users, long expirySeconds) {
+    SslContext acceptContext,
+    SslContext dialContext,
+    List<X509Certificate> chain,
+    List<X509Certificate> authorities,
+    UserFile users,
+    long expirySeconds) {
   private static final List<String> FILE_NAMES =
       List.of("ca.crt", "tls.crt", "tls.key", UserFile.NAME);
 
@@ -38,12 +43,17 @@ record ServerCredentials(
     Path certificateFile = directory.resolve("tls.crt");
     Path keyFile = directory.resolve("tls.key");
     Path authorityFile = directory.resolve("ca.crt");
-    X509Certificate certificate = readCertificate(certificateFile);
+    List<X509Certificate> chain = readCertificates(certificateFile);
+    List<X509Certificate> authorities = readCertificates(authorityFile);
+    X509Certificate issuer = findIssuer(chain, authorities);
     long expiryMs =
         Math.min(
-            certificate.getNotAfter().toInstant().toEpochMilli(),
-            readCertificate(authorityFile).getNotAfter().toInstant().toEpochMilli());
-    requireMatchingKey(keyFile, certificate.getPublicKey());
+            chain.get(0).getNotAfter().toInstant().toEpochMilli(),
+            Objects.requireNonNullElse(issuer, authorities.get(0))
+                .getNotAfter()
+                .toInstant()
+                .toEpochMilli());
+    requireMatchingKey(certificateFile, keyFile);
     return new ServerCredentials(
         SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
             .trustManager(authorityFile.toFile())
@@ -51,8 +61,53 @@ record ServerCredentials(
             .protocols("TLSv1.3")
             .build(),
         Objects.requireNonNull(ClientOptions.DEFAULT.withCredentials(directory).sslContext()),
+        chain,
+        authorities,
         UserFile.readFrom(directory.resolve(UserFile.NAME)),
         expiryMs / 1000);
+  }
+
+  boolean hasExpired() {
+    return expirySeconds < Instant.now().getEpochSecond();
+  }
+
+  /** Returns why servers with these credentials cannot connect to one at {@code host}, or null. */
+  @Nullable String findProblem(String host) {
+    if (hasExpired()) {
+      return "tls.crt or ca.crt expired at " + Instant.ofEpochSecond(expirySeconds);
+    }
+    if (!getAttribute(chain.get(0).getSubjectX500Principal(), "OU")
+        .equals(Role.SERVER.getLabel())) {
+      return "tls.crt is not a server's certificate: its subject lacks OU=server";
+    }
+    String failure = TrialHandshake.findFailure(dialContext, acceptContext, host);
+    return failure == null
+        ? null
+        : "ca.crt does not verify tls.crt for host " + host + ": " + failure;
+  }
+
+  /** Returns why these credentials would lock out those who use {@code previous}, or null. */
+  @Nullable String findConflict(ServerCredentials previous, boolean keepsAuthority) {
+    if (users.isEmpty() && !previous.users.isEmpty()) {
+      return UserFile.NAME + " is missing or lists no user";
+    }
+    return !keepsAuthority || findIssuer(chain, previous.authorities) != null
+        ? null
+        : "tls.crt is from an authority that the previous ca.crt does not list; changing the authority needs a restart";
+  }
+
+  /** Returns an attribute of {@code subject}, or the empty string. */
+  static String getAttribute(Principal subject, String type) {
+    try {
+      return new LdapName(subject.getName())
+          .getRdns().stream()
+              .filter(part -> part.getType().equals(type))
+              .map(part -> part.getValue().toString())
+              .findFirst()
+              .orElse("");
+    } catch (InvalidNameException e) {
+      return "";
+    }
   }
 
   /** Returns the contents of the files, to detect a change. A missing file is empty. */
@@ -65,38 +120,54 @@ record ServerCredentials(
     return contents;
   }
 
-  private static X509Certificate readCertificate(Path file) throws IOException {
+  /** Returns the one of {@code authorities} that signed a certificate of {@code chain}, or null. */
+  private static @Nullable X509Certificate findIssuer(
+      List<X509Certificate> chain, List<X509Certificate> authorities) {
+    return authorities.stream()
+        .filter(
+            authority -> chain.stream().anyMatch(certificate -> isSignedBy(certificate, authority)))
+        .max(Comparator.comparing(X509Certificate::getNotAfter))
+        .orElse(null);
+  }
+
+  private static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+    try {
+      certificate.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
+  }
+
+  private static List<X509Certificate> readCertificates(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      List<X509Certificate> certificates =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (certificates.isEmpty()) {
+        throw new IOException(file + " contains no certificate");
+      }
+      return certificates;
     } catch (CertificateException e) {
       throw new IOException(file + " is not a PEM certificate", e);
     }
   }
 
-  /** TLS would accept a new certificate beside the old key, and then fail every handshake. */
-  private static void requireMatchingKey(Path keyFile, PublicKey publicKey) throws IOException {
-    String algorithm = publicKey.getAlgorithm();
-    try (Reader input = Files.newBufferedReader(keyFile, StandardCharsets.ISO_8859_1);
-        PEMParser parser = new PEMParser(input)) {
-      if (parser.readObject() instanceof PrivateKeyInfo key) {
-        Signature signature =
-            Signature.getInstance(
-                switch (algorithm) {
-                  case "EC" -> "SHA256withECDSA";
-                  case "RSA" -> "SHA256withRSA";
-                  default -> algorithm;
-                });
-        signature.initSign(
-            KeyFactory.getInstance(algorithm)
-                .generatePrivate(new PKCS8EncodedKeySpec(key.getEncoded())));
-        byte[] proof = signature.sign();
-        signature.initVerify(publicKey);
-        if (!signature.verify(proof)) {
-          throw new IOException(keyFile + " is not the key of tls.crt");
-        }
-      }
-    } catch (GeneralSecurityException e) {
-      throw new IOException(keyFile + " is not the key of tls.crt: " + e.getMessage(), e);
+  /** A handshake that verifies no certificate still verifies the signatures of the key. */
+  private static void requireMatchingKey(Path certificateFile, Path keyFile) throws IOException {
+    String failure =
+        TrialHandshake.findFailure(
+            SslContextBuilder.forClient()
+                .keyManager(certificateFile.toFile(), keyFile.toFile())
+                .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                .build(),
+            SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+                .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                .build(),
+            null);
+    if (failure != null) {
+      throw new IOException(keyFile + " is not the key of tls.crt: " + failure);
     }
   }
 }

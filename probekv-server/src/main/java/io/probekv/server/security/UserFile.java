@@ -50,6 +50,10 @@ final class UserFile {
         + "\n";
   }
 
+  boolean isEmpty() {
+    return usersByName.isEmpty();
+  }
+
   @Nullable Role findRole(String name) {
     User user = usersByName.get(name);
     return user == null ? null : user.role();

@@ -40,7 +40,7 @@ class BootstrapperTest {
   private Bootstrapper createBootstrapper(String zone) throws IOException {
     return new Bootstrapper(
         dataDirectory,
-        new JoinSettings(zone, SERVER.address(), List.of(), false, ClientOptions.DEFAULT));
+        new JoinSettings(zone, SERVER.address(), List.of(), false, () -> ClientOptions.DEFAULT));
   }
 
   private ClusterRequest.Initialize initializeCluster() throws IOException {

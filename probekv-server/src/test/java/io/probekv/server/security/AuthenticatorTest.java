@@ -1,44 +1,228 @@
 package io.probekv.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyPairGenerator;
+import java.time.Duration;
 import java.util.List;
+import org.bouncycastle.asn1.DERBitString;
+import org.bouncycastle.asn1.pkcs.PKCSObjectIdentifiers;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.sec.ECPrivateKey;
+import org.bouncycastle.asn1.x509.AlgorithmIdentifier;
+import org.bouncycastle.asn1.x9.ECNamedCurveTable;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class AuthenticatorTest {
-  @Test
-  void partlyCopiedFilesAreNeverLoaded(@TempDir Path root) throws IOException {
-    CredentialDirectory credentials = CredentialDirectory.create(root, List.of("db1"));
-    Path passwordFile = credentials.addUser("ann", Role.ADMIN).resolve("password");
-    byte[] password = Files.readString(passwordFile).strip().getBytes(StandardCharsets.UTF_8);
-    Path directory = credentials.getServerDirectory();
-    Authenticator authenticator = Authenticator.loadFrom(directory, new SimpleMeterRegistry());
-    SslContext original = authenticator.getDialContext();
+  /** Files that a reload must refuse. */
+  enum Mistake {
+    OLD_KEY,
+    MISMATCHED_SEC1_KEY,
+    MISMATCHED_PKCS1_KEY,
+    EXPIRED_CERTIFICATE,
+    CERTIFICATE_OF_ANOTHER_AUTHORITY,
+    DIRECTORY_OF_ANOTHER_AUTHORITY,
+    ANOTHER_AUTHORITY_FILE,
+    CERTIFICATE_OF_A_USER,
+    CERTIFICATE_OF_ANOTHER_HOST,
+    EMPTY_CERTIFICATE,
+    MISSING_USER_FILE,
+    EMPTY_USER_FILE
+  }
 
-    String users = Files.readString(directory.resolve("users.txt"));
-    Files.writeString(directory.resolve("users.txt"), "");
+  private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+  @TempDir Path root;
+  private CredentialDirectory credentials;
+  private Path directory;
+  private Path foreignDirectory;
+  private byte[] password;
+
+  @BeforeEach
+  void createCredentials() throws IOException {
+    credentials = CredentialDirectory.create(root, List.of("db1"));
+    Path passwordFile = credentials.addUser("ann", Role.ADMIN).resolve("password");
+    password = Files.readString(passwordFile).strip().getBytes(StandardCharsets.UTF_8);
+    directory = credentials.getServerDirectory();
+    CredentialDirectory foreign =
+        CredentialDirectory.create(root.resolve("foreign"), List.of("db1"));
+    foreign.addUser("bob", Role.ADMIN);
+    foreignDirectory = foreign.getServerDirectory();
+  }
+
+  @Test
+  void filesAreLoadedOnlyAfterTwoPollsAgree() throws IOException {
+    Authenticator authenticator = loadAsMember();
+
+    copyFiles(foreignDirectory, "users.txt");
     authenticator.pollFiles();
     assertThat(authenticator.authenticate("ann", password)).isEqualTo(Role.ADMIN);
-    Files.writeString(directory.resolve("users.txt"), users);
 
-    String oldKey = Files.readString(directory.resolve("tls.key"));
-    credentials.issueServerCredential(List.of("db1", "db2"));
-    String newKey = Files.readString(directory.resolve("tls.key"));
-    Files.writeString(directory.resolve("tls.key"), oldKey);
     authenticator.pollFiles();
-    authenticator.pollFiles();
+    assertThat(authenticator.authenticate("ann", password)).isNull();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void unusableFilesChangeNothingUntilTheyAreCorrected(Mistake mistake) throws Exception {
+    Authenticator authenticator = loadAsMember();
+    SslContext original = authenticator.getDialContext();
+    String users = Files.readString(directory.resolve("users.txt"));
+
+    applyMistake(mistake);
+    reloadFiles(authenticator);
+
     assertThat(authenticator.getDialContext()).isSameAs(original);
+    assertThat(authenticator.authenticate("ann", password)).isEqualTo(Role.ADMIN);
+    assertThat(authenticator.findProblem()).isNull();
+    assertThat(meters.get("probekv.credentials.refused").gauge().value()).isEqualTo(1);
 
-    Files.writeString(directory.resolve("tls.key"), newKey);
-    authenticator.pollFiles();
-    authenticator.pollFiles();
+    credentials.issueServerCredential(List.of("db1", "db2"));
+    Files.writeString(directory.resolve("users.txt"), users);
+    reloadFiles(authenticator);
+
     assertThat(authenticator.getDialContext()).isNotSameAs(original);
+    assertThat(meters.get("probekv.credentials.refused").gauge().value()).isZero();
+  }
+
+  @Test
+  void matchingSec1KeyIsAccepted() throws IOException {
+    Authenticator authenticator = loadAsMember();
+    SslContext original = authenticator.getDialContext();
+
+    try (PEMParser parser = new PEMParser(Files.newBufferedReader(directory.resolve("tls.key")))) {
+      writeTraditionalKey((PrivateKeyInfo) parser.readObject());
+    }
+    reloadFiles(authenticator);
+
+    assertThat(authenticator.getDialContext()).isNotSameAs(original);
+  }
+
+  @Test
+  void expiredCertificateIsReportedAndCanBeRenewed() throws Exception {
+    applyMistake(Mistake.EXPIRED_CERTIFICATE);
+    Authenticator authenticator = loadAsMember();
+    assertThat(authenticator.findProblem()).contains("expired");
+
+    credentials.issueServerCredential(List.of("db1"));
+    reloadFiles(authenticator);
+
+    assertThat(authenticator.findProblem()).isNull();
+  }
+
+  @Test
+  void anotherAuthorityIsAcceptedOnceThePreviousFileListsIt() throws IOException {
+    Authenticator authenticator = loadAsMember();
+    Files.writeString(
+        directory.resolve("ca.crt"),
+        Files.readString(foreignDirectory.resolve("ca.crt")),
+        StandardOpenOption.APPEND);
+    reloadFiles(authenticator);
+    SslContext withBothAuthorities = authenticator.getDialContext();
+
+    copyFiles(foreignDirectory, "tls.crt", "tls.key");
+    reloadFiles(authenticator);
+
+    assertThat(authenticator.getDialContext()).isNotSameAs(withBothAuthorities);
+  }
+
+  @Test
+  void mismatchedKeyStopsTheStart() throws Exception {
+    applyMistake(Mistake.MISMATCHED_SEC1_KEY);
+
+    assertThatThrownBy(this::loadAsMember).hasMessageContaining("is not the key of tls.crt");
+  }
+
+  private Authenticator loadAsMember() throws IOException {
+    Authenticator authenticator = Authenticator.loadFrom(directory, "db1", meters);
+    authenticator.markMember();
+    return authenticator;
+  }
+
+  private static void reloadFiles(Authenticator authenticator) {
+    authenticator.pollFiles();
+    authenticator.pollFiles();
+  }
+
+  private void applyMistake(Mistake mistake) throws Exception {
+    switch (mistake) {
+      case OLD_KEY -> {
+        String oldKey = Files.readString(directory.resolve("tls.key"));
+        credentials.issueServerCredential(List.of("db1"));
+        Files.writeString(directory.resolve("tls.key"), oldKey);
+      }
+      case MISMATCHED_SEC1_KEY -> writeTraditionalKey(generateKey("EC", 256));
+      case MISMATCHED_PKCS1_KEY -> writeTraditionalKey(generateKey("RSA", 2048));
+      case EXPIRED_CERTIFICATE -> {
+        CertificateAuthority.Credential expired =
+            new CertificateAuthority(
+                    new CertificateAuthority.Credential(
+                        Files.readString(root.resolve("authority/ca.crt")),
+                        Files.readString(root.resolve("authority/ca.key"))))
+                .issueServer(CertificateAuthority.parseHosts(List.of("db1")), Duration.ofHours(-1));
+        Files.writeString(directory.resolve("tls.crt"), expired.certificate());
+        Files.writeString(directory.resolve("tls.key"), expired.privateKey());
+      }
+      case CERTIFICATE_OF_ANOTHER_AUTHORITY -> copyFiles(foreignDirectory, "tls.crt", "tls.key");
+      case DIRECTORY_OF_ANOTHER_AUTHORITY ->
+          copyFiles(foreignDirectory, "ca.crt", "tls.crt", "tls.key", "users.txt");
+      case ANOTHER_AUTHORITY_FILE -> copyFiles(foreignDirectory, "ca.crt");
+      case CERTIFICATE_OF_A_USER -> copyFiles(root.resolve("users/ann"), "tls.crt", "tls.key");
+      case CERTIFICATE_OF_ANOTHER_HOST -> credentials.issueServerCredential(List.of("db2"));
+      case EMPTY_CERTIFICATE -> Files.writeString(directory.resolve("tls.crt"), "");
+      case MISSING_USER_FILE -> Files.delete(directory.resolve("users.txt"));
+      case EMPTY_USER_FILE -> Files.writeString(directory.resolve("users.txt"), "");
+    }
+  }
+
+  private void copyFiles(Path source, String... names) throws IOException {
+    for (String name : names) {
+      Files.copy(
+          source.resolve(name), directory.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+    }
+  }
+
+  private static PrivateKeyInfo generateKey(String algorithm, int bitCount)
+      throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+    generator.initialize(bitCount);
+    return PrivateKeyInfo.getInstance(generator.generateKeyPair().getPrivate().getEncoded());
+  }
+
+  /**
+   * Writes {@code key} as OpenSSL's {@code -traditional} does: in SEC1 with its curve, or PKCS #1.
+   */
+  private void writeTraditionalKey(PrivateKeyInfo key) throws IOException {
+    AlgorithmIdentifier algorithm = key.getPrivateKeyAlgorithm();
+    PemObject pem = new PemObject("RSA PRIVATE KEY", key.getPrivateKey().getOctets());
+    if (!algorithm.getAlgorithm().equals(PKCSObjectIdentifiers.rsaEncryption)) {
+      BigInteger secret = ECPrivateKey.getInstance(key.parsePrivateKey()).getKey();
+      byte[] point = ECNamedCurveTable.getByName("P-256").getG().multiply(secret).getEncoded(false);
+      pem =
+          new PemObject(
+              "EC PRIVATE KEY",
+              new ECPrivateKey(256, secret, new DERBitString(point), algorithm.getParameters())
+                  .getEncoded());
+    }
+    try (PemWriter writer = new PemWriter(Files.newBufferedWriter(directory.resolve("tls.key")))) {
+      writer.writeObject(pem);
+    }
   }
 }
