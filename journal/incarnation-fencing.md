@@ -77,5 +77,24 @@ Each was a temporary one-line patch, run against seeds 20,000 to 20,499 of `Raft
 - Two old copies on rebooted machines, with no later incarnation, cannot be told from a power loss.
 - The claim of a process that died while recovering can stop its successor once. The restart recovers.
 
-Fault seed 32929 stops a server with `ProcessReplacedException` although no duplicate ran. It was the only failure in about 15,000
-seeds of the last builds. It is probably the claim of a dead process described above, but was not traced and is not fixed.
+## Learners
+
+Fault seed 32929 of `c272b4d` stopped a server although no duplicate ran. I had guessed at the claim of a dead process. The trace
+shows a finished one: step 1 above did not hold for a learner, which finished once its leader alone had the claim. Learner 6
+claimed 2 under leader 2, got an old disk, and claimed 2 again under leader 3. Server 2 later refused it.
+
+**The same gap loses commits** if the replaced process still runs. Learner A is replaced by B, and B is promoted. Followers
+exchange no messages, so voter 3 never hears of B. The leader and B commit 60 entries and die, and A's vote elects 3.
+`LearnerIncarnationTest` scripts both; before the fix the second failed with "leader completeness". I found no sequence
+that loses a commit with only one process.
+
+The missing rule: **whoever can count a server as a voter knows the incarnation that was promoted.**
+
+| Option | Verdict |
+|---|---|
+| A learner waits for all members | A dead server could not be replaced. |
+| A learner waits for a quorum's answers | Numbers become unique, but the silent voter still accepts A. If it is elected, it can promote A, and B inherits the vote. |
+| Numbers from a clock | A disk that lacks a known incarnation would no longer be recognized as old. |
+| **The leader commits the claim as an entry before it confirms the learner** | Chosen. Every later leader has it, and so has every log with the promotion. Snapshot offers carry the records. It costs one entry per learner. |
+
+A replica records the claim when it appends the entry, not when it applies it, because a membership also takes effect then.

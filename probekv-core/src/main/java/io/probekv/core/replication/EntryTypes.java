@@ -1,11 +1,12 @@
 package io.probekv.core.replication;
 
 import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
-/** The values of {@link LogEntry#type()} and the payload of a membership entry. */
+/** The values of {@link LogEntry#type()} and the payloads of Raft's own entries. */
 final class EntryTypes {
   static final int COMMAND = 0;
 
@@ -15,6 +16,11 @@ final class EntryTypes {
   private static final int FORMAT_1_MEMBERSHIP = 2;
   static final int MEMBERSHIP = 3;
   static final Codec<Membership> MEMBERSHIP_CODEC = Codec.of(Membership.class);
+
+  /** Records a learner's {@link Incarnation} on every replica that appends the entry. */
+  static final int INCARNATION = 4;
+
+  static final Codec<Incarnation> INCARNATION_CODEC = Codec.of(Incarnation.class);
 
   private EntryTypes() {}
 

@@ -1,6 +1,7 @@
 package io.probekv.core.replication;
 
 import io.probekv.protocol.peer.Incarnation;
+import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.peer.RaftMessage;
 import java.util.List;
 
@@ -9,9 +10,9 @@ import java.util.List;
  * others.
  *
  * <p>A recovering replica claims a new incarnation, and counts only after every other member has
- * recorded it. A replaced process therefore finds no member to form a quorum with. The records
- * reach later replicas through recovery replies, appends to learners, and forks. See
- * journal/incarnation-fencing.md.
+ * recorded it, or, for a learner, after it is committed in the log. A replaced process therefore
+ * finds no member to form a quorum with. The records reach later replicas through recovery replies,
+ * appends to learners, snapshots and forks. See journal/incarnation-fencing.md.
  */
 final class Fencing {
   private final Replica replica;
@@ -70,6 +71,16 @@ final class Fencing {
         recordIfNewer(incarnation);
       } else if (incarnation.number() >= own.number()) {
         handleReplacement(from, incarnation);
+      }
+    }
+  }
+
+  /** Must precede the append of {@code entries}, so that no entry is durable before its record. */
+  void mergeLoggedIncarnations(int from, List<LogEntry> entries) {
+    for (int i = 0; i < entries.size(); i++) {
+      LogEntry entry = entries.get(i);
+      if (entry.type() == EntryTypes.INCARNATION) {
+        mergeIncarnations(from, List.of(EntryTypes.INCARNATION_CODEC.decode(entry.payload())));
       }
     }
   }

@@ -3,12 +3,15 @@ package io.probekv.core.replication;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.peer.RaftMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,7 @@ final class Leadership {
   private final long firstIndex;
   private final List<LogSender> senders = new ArrayList<>();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+  private final Map<Incarnation, Long> incarnationIndexes = new HashMap<>();
   private final AppendScheduler scheduler;
   private boolean isConfirmationScheduled;
   private int removedServerId;
@@ -181,11 +185,25 @@ final class Leadership {
   }
 
   void confirmLeadership(Runnable onConfirmed) {
-    if (!applier.isServing()) {
-      return;
+    if (applier.isServing()) {
+      addConfirmation(log.getCommitIndex(), onConfirmed);
     }
-    confirmations.addLast(
-        new Confirmation(replica.drawSequence(), log.getCommitIndex(), onConfirmed));
+  }
+
+  /** Like {@link #confirmLeadership}, but also logs {@code incarnation} and awaits its commit. */
+  void commitIncarnation(Incarnation incarnation, Runnable onConfirmed) {
+    if (applier.isServing()) {
+      long index =
+          incarnationIndexes.computeIfAbsent(
+              incarnation,
+              added ->
+                  appendEntry(EntryTypes.INCARNATION, EntryTypes.INCARNATION_CODEC.encode(added)));
+      addConfirmation(Math.max(index, log.getCommitIndex()), onConfirmed);
+    }
+  }
+
+  private void addConfirmation(long readIndex, Runnable onConfirmed) {
+    confirmations.addLast(new Confirmation(replica.drawSequence(), readIndex, onConfirmed));
     if (!isConfirmationScheduled) {
       isConfirmationScheduled = true;
       context.loop.runAtTurnEnd(this::requestConfirmations);

@@ -87,7 +87,9 @@ final class LogReceiver {
       if (firstNewIndex <= log.getLastIndex()) {
         replica.responder.closeStreams();
       }
-      log.appendEntries(firstNewIndex, entries.subList(knownCount, entries.size()));
+      List<LogEntry> newEntries = entries.subList(knownCount, entries.size());
+      replica.fencing.mergeLoggedIncarnations(senderId, newEntries);
+      log.appendEntries(firstNewIndex, newEntries);
     }
     verifiedIndex = Math.max(verifiedIndex, previous.index() + entries.size());
     if (append.header().sequence() > acceptedHeader.sequence()) {
@@ -132,6 +134,7 @@ final class LogReceiver {
       snapshot.sendReply();
       return;
     }
+    replica.fencing.mergeIncarnations(senderId, offer.incarnations());
     SnapshotReceiver offered = new SnapshotReceiver(replica, senderId, offer);
     if (offered.tryStart()) {
       close();

@@ -205,8 +205,8 @@ final class Recovery {
     if (reply.forkPoint() != null) {
       replica.setForkPoint(reply.forkPoint());
     }
-    // A learner is in no quorum, and will be promoted only on the acknowledgements of this
-    // recovery.
+    // A learner is in no quorum. Every later leader knows its incarnation, so it will be promoted
+    // only on the acknowledgements of this recovery.
     if (reply.isConfirmedLearner()) {
       lowerTarget(reply.lastPosition());
     }

@@ -26,7 +26,8 @@ final class RecoveryResponder {
           sendReply(from, request, false);
           Leadership leadership = replica.getLeadership();
           if (leadership != null && isLearner(from)) {
-            leadership.confirmLeadership(() -> sendReply(from, request, isLearner(from)));
+            leadership.commitIncarnation(
+                request.sender(), () -> sendReply(from, request, isLearner(from)));
           }
         });
   }

@@ -89,6 +89,14 @@ final class SnapshotReceiver {
           });
       return;
     }
+    // The snapshot replaces entries whose incarnations are durable no later than the entries.
+    replica.fencing.runWhenDurable(() -> writeLastChunk(chunk));
+  }
+
+  private void writeLastChunk(RaftMessage.SnapshotChunk chunk) {
+    if (hasEnded) {
+      return;
+    }
     ReplicaRecord installed =
         replica.state.getRecord().withCompleteState(offer.position(), offer.membership());
     context.store.write(

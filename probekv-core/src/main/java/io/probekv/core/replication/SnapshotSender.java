@@ -83,7 +83,8 @@ final class SnapshotSender {
             record.membership(),
             unreadRanges.stream()
                 .map(range -> new RaftMessage.SnapshotRange(range.start(), range.end()))
-                .toList());
+                .toList(),
+            replica.fencing.getIncarnations());
     sendUnacknowledged();
   }
 

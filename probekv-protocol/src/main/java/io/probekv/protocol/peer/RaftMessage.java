@@ -141,7 +141,7 @@ public sealed interface RaftMessage extends PeerMessage {
    *
    * @param lastPosition includes entries that are not yet durable
    * @param isConfirmedLearner whether a leader, confirmed by a quorum after the request, states
-   *     that the asker is only a learner
+   *     that the asker is only a learner, and that its incarnation is committed
    */
   @Tag(7)
   record RecoveryReply(
@@ -166,14 +166,17 @@ public sealed interface RaftMessage extends PeerMessage {
   @Tag(8)
   record CatchUpRequest(int groupId, long catchUpId, LogPosition target) implements RaftMessage {}
 
-  /** Starts the transfer of the state as of {@code position}. */
+  /**
+   * Starts the transfer of the state as of {@code position}, with the sender's known incarnations.
+   */
   @Tag(9)
   record SnapshotOffer(
       int groupId,
       Header header,
       LogPosition position,
       Membership membership,
-      List<SnapshotRange> ranges)
+      List<SnapshotRange> ranges,
+      List<Incarnation> incarnations)
       implements RaftMessage, StreamMessage {}
 
   /** Carries length-prefixed keys and values. Its header equals the offer's. */

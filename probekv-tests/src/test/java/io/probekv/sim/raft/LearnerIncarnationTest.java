@@ -1,0 +1,88 @@
+package io.probekv.sim.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.sim.disk.SimDisk;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Server 4 is a learner whose recovery requests reach only the leader. */
+class LearnerIncarnationTest {
+  private final RaftCluster cluster = RaftCluster.startScenario();
+  private final RaftServer learner = cluster.getServer(4);
+  private final SimDisk.Image imageBeforeClaim = learner.disk.copyImage();
+  private Runnable deliverAllRequests;
+
+  @BeforeEach
+  void addLearner() {
+    deliverAllRequests =
+        cluster.network.addFilter(
+            sent ->
+                !(sent.message() instanceof RaftMessage.RecoveryRequest)
+                    || cluster.getServer(sent.to()).leadsSlot(0));
+    cluster.changeMembership(host -> host.addLearner(1, 4));
+    cluster.awaitConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void learnerThatLosesItsDiskUnderAnotherLeaderIsNotStoppedByTheFirst(boolean isDiskEmpty) {
+    learner.killProcess();
+    cluster.transferLeadership(2);
+    if (isDiskEmpty) {
+      learner.restartWithEmptyDisk();
+    } else {
+      learner.restartWithImage(imageBeforeClaim);
+    }
+    cluster.awaitConvergence();
+    cluster.transferLeadership(1);
+    cluster.runForMs(1000);
+    assertThat(learner.replacementCount).isZero();
+    cluster.commitValue();
+    cluster.awaitConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedLearnerCannotElectAVoterThatNeverHeardItsSuccessor(boolean needsSnapshot) {
+    RaftServer lagging = cluster.getServer(3);
+    lagging.killProcess();
+    RaftServer successor = learner.startDuplicate(null);
+    cluster.waitUntil("the successor's recovery", () -> successor.hasRole(Role.LEARNER));
+    if (needsSnapshot) {
+      cluster.overflowLog(0);
+    }
+    lagging.startProcess();
+    cluster.changeMembership(host -> host.promoteLearner(1, 4, 0));
+    cluster.removeMember(2);
+    cluster.runForMs(1000);
+    assertThat(lagging.findStatus().committedMembership().voters()).containsExactly(1, 3, 4);
+
+    lagging.killProcess();
+    cluster.commitValues(0, 60, 0);
+    cluster.getServer(1).killProcess();
+    cluster.retireServer(successor, learner);
+    lagging.startProcess();
+    cluster.runForMs(5000);
+    assertThat(lagging.hasRole(Role.LEADER)).isFalse();
+    assertThat(learner.replacementCount).isEqualTo(1);
+
+    deliverAllRequests.run();
+    learner.startProcess();
+    cluster.getServer(1).startProcess();
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void learnerFinishesRecoveryWhileAVoterIsDown() {
+    cluster.getServer(3).killProcess();
+    learner.restartWithEmptyDisk();
+    cluster.waitUntil("the recovery", () -> learner.hasRole(Role.LEARNER));
+    cluster.changeMembership(host -> host.promoteLearner(1, 4, 3));
+    assertThat(cluster.findLeaderStatus(0).membership().voters()).contains(4);
+  }
+}
