@@ -107,7 +107,7 @@ final class DirectLocker {
                 .getMemory()
                 .findRefusal(transaction == null ? 0 : transaction.charge.getBytes(), costBytes)
             != null
-        || !request.keys().stream().allMatch(this::isFree)) {
+        || !request.keys().stream().allMatch(key -> canGrant(key, request.attempt().age()))) {
       return REFUSED;
     }
     if (transaction == null) {
@@ -129,9 +129,7 @@ final class DirectLocker {
               WAIT_ID,
               key,
               request.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED);
-      values.add(
-          StoredValues.decodeValue(
-              attributes.recordValue(leadership.expiry.readLocked(txnId, key))));
+      values.add(StoredValues.decodeValue(attributes.recordValue(data.readLatest(key))));
     }
     return new TxnReply.Locked(
         new TxnReply.Values(
@@ -144,13 +142,20 @@ final class DirectLocker {
         transaction.lockToken);
   }
 
-  private boolean isFree(Key key) {
+  /**
+   * The coordinator never learns this shard's clock from a direct grant, so the value must date
+   * from before the attempt's {@code age}. One with a TTL may expire, which is a later change.
+   */
+  private boolean canGrant(Key key, long age) {
     if (locks.getTable().findLock(key) != null
         || locks.getStripes().isPart(key)
-        || locks.getEarlyRelease().hasUncommittedWrite(key)) {
+        || locks.getEarlyRelease().hasUncommittedWrite(key)
+        || data.mayHaveChangedAfter(key, age)) {
       return false;
     }
     byte[] stored = data.readLatest(key);
-    return stored == null || stored.length <= MAX_VALUE_BYTES;
+    return stored == null
+        || (stored.length <= MAX_VALUE_BYTES
+            && StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY);
   }
 }

@@ -3,6 +3,7 @@ package io.probekv.core.shard;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
+import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
@@ -38,6 +39,16 @@ final class Leadership {
     this.endSlot = state.getEndSlot();
     this.expiry = new ExpiryService(this);
     this.loader = new CallLoader(this);
+  }
+
+  /**
+   * Logs the current timestamp as the ceiling, and returns it. Once a later command is applied, no
+   * leader of these slots assigns an earlier one.
+   */
+  long raiseCeilingToClock() {
+    long timestamp = clock.nextTimestamp();
+    log.appendLazily(new ShardCommand.RaiseCeiling(timestamp));
+    return timestamp;
   }
 
   /**

@@ -97,6 +97,8 @@ final class Participant implements LockService.Listener {
           locks.addTransaction(call.txnId(), call.options().age(), call.options().label());
     }
     if (call instanceof ShardMessage.Prepare request) {
+      // Its vote, and every write that follows a decline, must be later than all of its reads.
+      leadership.clock.observeTimestamp(request.startTimestamp());
       transaction.phase = ShardTransaction.Phase.PREPARING;
       transaction.request = request;
     }

@@ -22,7 +22,7 @@ final class ShardLeader {
     this.leadership = leadership;
     participant = new Participant(leadership);
     locks = participant.getLocks();
-    snapshots = new SnapshotReader(leadership, locks);
+    snapshots = new SnapshotReader(leadership, locks, participant.getVoter());
     resolver = new InDoubtResolver(leadership, participant);
     owners = new OwnerMonitor(leadership, locks, resolver);
     collector = new OutcomeCollector(leadership);

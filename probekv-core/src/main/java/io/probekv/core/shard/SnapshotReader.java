@@ -85,6 +85,7 @@ final class SnapshotReader {
   private final Leadership leadership;
   private final ShardEnvironment environment;
   private final LockService locks;
+  private final Voter voter;
   private final Set<BlockedRead> blockedReads = new LinkedHashSet<>();
 
   /** A coordinator resends a slow read, which must not be loaded twice. */
@@ -93,10 +94,11 @@ final class SnapshotReader {
   private List<Runnable> ceilingWaiters = new ArrayList<>();
   private boolean raisingCeiling;
 
-  SnapshotReader(Leadership leadership, LockService locks) {
+  SnapshotReader(Leadership leadership, LockService locks, Voter voter) {
     this.leadership = leadership;
     this.environment = leadership.environment;
     this.locks = locks;
+    this.voter = voter;
     leadership.expiry.setCutoffListener(this::wakeCeilingWaiters);
   }
 
@@ -170,7 +172,7 @@ final class SnapshotReader {
 
   /**
    * Checks that a transaction has held its locks until now. It takes no more, so they are released
-   * at once.
+   * at once. One that is prepared here has been declined by another shard.
    */
   void confirmLocks(ShardMessage.ConfirmLocks confirm) {
     ShardTransaction transaction = locks.findTransaction(confirm.txnId());
@@ -183,7 +185,11 @@ final class SnapshotReader {
     // The next writer of these keys, under any leader, must commit after everything that this
     // transaction read on any shard. Otherwise a snapshot could order the two the other way.
     leadership.clock.observeTimestamp(confirm.timestamp());
-    locks.releaseTransaction(transaction);
+    if (transaction.prepare == null) {
+      locks.releaseTransaction(transaction);
+    } else {
+      voter.decideTransaction(confirm.txnId(), ShardMessage.ABORTED);
+    }
     long timestamp = leadership.clock.nextTimestamp();
     leadership.replica.confirmLeadership(
         () -> awaitCeiling(confirm, timestamp, () -> completeCall(confirm, timestamp)));

@@ -126,6 +126,8 @@ final class Splitter {
             .toList();
     if (remaining.isEmpty()) {
       leadership.endSlot = split.splitSlot();
+      // The reads that released the last locks may still wait for a ceiling, which the child needs.
+      leadership.raiseCeilingToClock();
       leadership.log.appendCommand(split, CommandLog.NO_CALLBACK);
       phase = Phase.FORKING;
       deadlineMs = nowMs + FORK_TIMEOUT_MS;

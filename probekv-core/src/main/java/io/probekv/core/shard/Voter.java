@@ -32,6 +32,8 @@ final class Voter {
       new Vote.Refused(
           ErrorCode.ABORTED,
           "aborted the transaction because the previous writer of a key aborted or is in doubt");
+  private static final Vote.Refused REPEATED_DECLINE =
+      new Vote.Refused(ErrorCode.UNAVAILABLE, "declined the transaction, but its reply was lost");
   private static final int MAX_UNAPPLIED_FENCES = 10_000;
 
   private record DependencyOutcome(
@@ -67,7 +69,6 @@ final class Voter {
       refusePrepare(request, locks.getStripes().refuseWrite(request.txnId(), refusedKey));
       return;
     }
-    leadership.clock.observeTimestamp(request.startTimestamp());
     PrepareBuilder builder = new PrepareBuilder(request, leadership);
     String failure = builder.resolveWrites(transaction, locks.getTable());
     if (failure != null) {
@@ -87,9 +88,21 @@ final class Voter {
   }
 
   void refusePrepare(ShardMessage.Prepare request, Vote.Refused refusal) {
+    if (refusal.code() == ErrorCode.CONDITION_FAILED) {
+      declinePrepare(request, refusal.message());
+      return;
+    }
     forceVote(
         new ShardCommand.Fence(request.txnId(), request.startTimestamp(), refusal),
         vote -> sendVote(request, vote, false));
+  }
+
+  /** A decline reports a read, so the writes of every later leader must follow its timestamp. */
+  private void declinePrepare(ShardMessage.Prepare request, String violation) {
+    Vote declined = new Vote.Declined(leadership.raiseCeilingToClock(), violation);
+    forceVote(
+        new ShardCommand.Fence(request.txnId(), request.startTimestamp(), REPEATED_DECLINE),
+        vote -> sendVote(request, vote.equals(REPEATED_DECLINE) ? declined : vote, false));
   }
 
   void cancelPrepare(ShardMessage.Cancel cancel) {

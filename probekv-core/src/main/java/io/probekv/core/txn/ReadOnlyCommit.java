@@ -7,8 +7,8 @@ import io.probekv.protocol.peer.ShardMessage;
 
 /**
  * Commits a transaction without writes: each shard confirms its leadership and the locks, and logs
- * nothing. After an uncommitted or direct read, an earlier round learns the commit timestamps of
- * the writers.
+ * nothing. If it may have read a write ahead of the coordinator's clock, an earlier round learns
+ * the commit timestamps of the writers.
  */
 final class ReadOnlyCommit extends Operation {
   /** The reply if the reads were valid. */
@@ -21,7 +21,6 @@ final class ReadOnlyCommit extends Operation {
 
   @Override
   void run() {
-
     if (transaction.lockTokens.isEmpty()) {
       onRoundCompleted();
     }
@@ -30,15 +29,11 @@ final class ReadOnlyCommit extends Operation {
           TxnId txnId = transaction.getTxnId();
           int waitId = transaction.allocateWaitId();
           sendCall(
-              needsClocks()
+              transaction.mayHaveReadAheadOfClock()
                   ? new ShardMessage.AwaitDependencies(shardId, txnId, waitId, lockToken)
                   : new ShardMessage.ConfirmLocks(
                       shardId, txnId, waitId, lockToken, coordinator.clock.nextTimestamp()));
         });
-  }
-
-  private boolean needsClocks() {
-    return transaction.hasDependencies || transaction.hasDirectGrants;
   }
 
   @Override
@@ -48,9 +43,9 @@ final class ReadOnlyCommit extends Operation {
 
   @Override
   void onRoundCompleted() {
-    if (needsClocks()) {
+    if (transaction.mayHaveReadAheadOfClock()) {
       transaction.hasDependencies = false;
-      transaction.hasDirectGrants = false;
+      transaction.hasDirectReadsAheadOfClock = false;
       run();
     } else {
       transaction.end(outcome);

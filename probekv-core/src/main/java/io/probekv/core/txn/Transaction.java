@@ -49,8 +49,11 @@ final class Transaction extends TrackedTransaction {
   /** Whether it has read a write whose outcome and commit timestamp it does not know. */
   boolean hasDependencies;
 
-  /** Whether it has read from shards whose clocks this coordinator has not observed. */
-  boolean hasDirectGrants;
+  /**
+   * Whether it has direct locks, which read writes up to its age, and that age came from a
+   * coordinator whose clock leads this one's.
+   */
+  boolean hasDirectReadsAheadOfClock;
 
   /** Whether its label's limit has counted it as slow. */
   boolean hasWaitedLong;
@@ -105,6 +108,13 @@ final class Transaction extends TrackedTransaction {
     return !operations.isEmpty();
   }
 
+  /**
+   * Returns whether a write that it has read may have a timestamp after the coordinator's clock.
+   */
+  boolean mayHaveReadAheadOfClock() {
+    return hasDependencies || hasDirectReadsAheadOfClock;
+  }
+
   void markCommitting() {
     committing = true;
   }
@@ -150,7 +160,7 @@ final class Transaction extends TrackedTransaction {
         return createFailure(
             ErrorCode.UNAVAILABLE, "shard " + grant.shardId() + " is not in the coordinator's map");
       }
-      hasDirectGrants = true;
+      hasDirectReadsAheadOfClock |= getAge() > coordinator.clock.getLatestTimestamp();
       // Load control takes a call's wait id for the number of lock steps before it.
       allocateWaitId();
       if (grant.exclusive()) {

@@ -9,6 +9,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Commits in one replication round. The transaction is committed exactly when every participant has
  * logged its prepare, so an abort needs one participant's durable refusal.
  *
- * <p>A decline, {@code CONDITION_FAILED}, must be as right as a commit. It is reported only after
- * every shard that served a read has voted, which proves that the read's lock was never lost.
+ * <p>A {@link Decline} must be as right as a commit. It is reported only after every shard that
+ * served a read has voted, which proves that the read's lock was never lost, and has logged a
+ * timestamp that is no earlier than the decline's.
  */
 final class WriteCommit extends Operation {
   private final List<Write> writes;
@@ -29,8 +31,11 @@ final class WriteCommit extends Operation {
       new Int2ObjectOpenHashMap<>(0);
   private int[] participants = {};
 
-  /** A participant's decline, whose report waits for the validation of the reads. */
-  private Reply.@Nullable Failure decline;
+  /** The {@link Vote.Prepared} timestamps of the shards that served reads. */
+  private final Int2LongOpenHashMap readShardTimestamps;
+
+  private @Nullable Decline decline;
+  private boolean hasSentConfirmations;
 
   /** 0 until the prepares are sent. */
   private long startTimestamp;
@@ -47,6 +52,7 @@ final class WriteCommit extends Operation {
         Costs.estimateOperations(writes) + Costs.estimateOperations(conditions));
     this.writes = writes;
     this.conditions = conditions;
+    readShardTimestamps = new Int2LongOpenHashMap(transaction.lockTokens.size());
   }
 
   @Override
@@ -105,32 +111,55 @@ final class WriteCommit extends Operation {
 
   @Override
   void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
-    Vote vote = ((CoordinatorMessage.Voted) response).vote();
-    if (vote instanceof Vote.Prepared prepared) {
-      maxPrepareTimestamp = Math.max(maxPrepareTimestamp, prepared.timestamp());
-    } else if (vote instanceof Vote.Committed committed) {
-      reportCommit(committed.commitTimestamp());
-    } else if (vote instanceof Vote.Refused refused) {
-      handleRefusal(call.shardId, refused);
-    } else {
-      forgottenShardId = call.shardId;
+    if (!hasSentConfirmations) {
+      recordVote(call.shardId, ((CoordinatorMessage.Voted) response).vote());
     }
     if (decline != null && !transaction.hasEnded() && !hasUnvalidatedReads()) {
-      reportAbort(
-          forgottenShardId == 0
-              ? decline
-              : transaction.createFailure(ErrorCode.UNAVAILABLE, describeForgottenOutcome()));
+      advanceDecline(decline);
     }
   }
 
-  private void handleRefusal(int shardId, Vote.Refused refused) {
-    if (cancellation != null) {
+  private void recordVote(int shardId, Vote vote) {
+    if (vote instanceof Vote.Prepared prepared) {
+      maxPrepareTimestamp = Math.max(maxPrepareTimestamp, prepared.timestamp());
+      if (transaction.lockTokens.containsKey(shardId)) {
+        readShardTimestamps.put(shardId, prepared.timestamp());
+      }
+    } else if (vote instanceof Vote.Committed committed) {
+      reportCommit(committed.commitTimestamp());
+    } else if (vote instanceof Vote.Forgotten) {
+      forgottenShardId = shardId;
+    } else if (cancellation != null) {
       reportAbort(cancellation);
-    } else if (refused.code() != ErrorCode.CONDITION_FAILED) {
+    } else if (vote instanceof Vote.Refused refused) {
       reportAbort(
           transaction.createFailure(refused.code(), "shard " + shardId + " " + refused.message()));
-    } else if (decline == null) {
-      decline = transaction.createFailure(refused.code(), refused.message());
+    } else {
+      recordDecline(shardId, (Vote.Declined) vote);
+    }
+  }
+
+  private void recordDecline(int shardId, Vote.Declined vote) {
+    coordinator.links.observeShardClock(vote.timestamp());
+    if (decline == null) {
+      decline = new Decline(transaction, shardId, vote);
+    } else {
+      decline.addVote(shardId, vote);
+    }
+  }
+
+  /** Every shard that served a read has answered the current round. */
+  private void advanceDecline(Decline pending) {
+    if (forgottenShardId != 0) {
+      reportAbort(transaction.createFailure(ErrorCode.UNAVAILABLE, describeForgottenOutcome()));
+      return;
+    }
+    if (!hasSentConfirmations) {
+      hasSentConfirmations = true;
+      pending.createConfirmations(readShardTimestamps).forEach(this::sendCall);
+    }
+    if (!hasUnvalidatedReads()) {
+      reportAbort(pending.createFailure());
     }
   }
 

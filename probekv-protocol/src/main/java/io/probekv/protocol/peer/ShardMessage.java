@@ -102,7 +102,8 @@ public sealed interface ShardMessage extends PeerMessage {
   record Release(int shardId, TxnId txnId) implements ShardMessage {}
 
   /**
-   * Commits a transaction without writes: checks that its locks were never lost, and releases them.
+   * Ends a transaction that has no writes or was declined: checks that its locks were never lost,
+   * releases them, and orders the later writes of their keys after {@code timestamp}.
    */
   @Tag(45)
   record ConfirmLocks(int shardId, TxnId txnId, int waitId, long lockToken, @Fixed long timestamp)

@@ -21,4 +21,12 @@ public sealed interface Vote {
   /** The transaction aborted, or else it committed and every participant has logged that. */
   @Tag(3)
   record Forgotten() implements Vote {}
+
+  /**
+   * The transaction can never commit, because a condition or an add failed on the writes up to
+   * {@code timestamp}. The shard's later writes have later timestamps. It is sent once, to the
+   * coordinator, and repeated as {@link Refused}.
+   */
+  @Tag(4)
+  record Declined(@Fixed long timestamp, String message) implements Vote {}
 }

@@ -73,6 +73,12 @@ public final class ShardData {
     return cache.getVersion(loadNewest(key)).copyValue();
   }
 
+  /** Returns whether {@code key} may have an applied write after {@code timestamp}. */
+  public boolean mayHaveChangedAfter(Key key, long timestamp) {
+    return cache.getVersion(loadNewest(key)).getMaxTimestamp() > timestamp
+        || !hasHistory(timestamp);
+  }
+
   public boolean isCached(Key key) {
     return cache.findNewest(key) >= firstValidPosition;
   }
@@ -291,8 +297,12 @@ public final class ShardData {
     return Math.min(firstDirtyPosition, firstCheckpointPosition);
   }
 
+  private boolean hasHistory(long timestamp) {
+    return timestamp >= openTimestamp && timestamp >= cache.getMaxEvictedTimestamp();
+  }
+
   private void requireHistory(long timestamp) throws SnapshotTooOldException {
-    if (timestamp < openTimestamp || timestamp < cache.getMaxEvictedTimestamp()) {
+    if (!hasHistory(timestamp)) {
       throw new SnapshotTooOldException(timestamp);
     }
   }
