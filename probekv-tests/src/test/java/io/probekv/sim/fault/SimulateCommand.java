@@ -47,7 +47,10 @@ public final class SimulateCommand implements Callable<Integer> {
   private final AtomicLong passedCount = new AtomicLong();
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new SimulateCommand()).execute(arguments));
+    System.exit(
+        new CommandLine(new SimulateCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 
   @Override

@@ -17,6 +17,9 @@ import io.probekv.sim.SimLoop;
 final class ClientLink implements SimClient.Link {
   private static final long PROBE_INTERVAL_MS = 1000;
 
+  /** The type under which probes, closes and resets are counted. */
+  private interface TcpControl {}
+
   private final Machine clientMachine;
   private final SimLoop clientLoop;
   private final FleetServer server;
@@ -52,6 +55,7 @@ final class ClientLink implements SimClient.Link {
   @Override
   public void sendRequest(long requestId, Request request) {
     sendToServer(
+        request.getClass(),
         sentRequestCount++,
         () -> {
           receivedRequestCount++;
@@ -62,7 +66,7 @@ final class ClientLink implements SimClient.Link {
   @Override
   public void close() {
     isClosed = true;
-    sendToServer(sentRequestCount, this::closeSession);
+    sendToServer(TcpControl.class, sentRequestCount, this::closeSession);
   }
 
   private void scheduleProbe() {
@@ -75,27 +79,29 @@ final class ClientLink implements SimClient.Link {
             return;
           }
           if (isWaiting && replyCount == receivedReplyCount) {
-            clientLoop.submitTask(() -> sendToServer(sentRequestCount, () -> {}));
+            clientLoop.submitTask(() -> sendToServer(TcpControl.class, sentRequestCount, () -> {}));
           }
           scheduleProbe();
         });
   }
 
-  private void sendToServer(long sequence, Runnable task) {
-    clientMachine.sendPayload(
-        server.machine,
-        () ->
-            server
-                .getLoop()
-                .submitTask(
-                    () -> {
-                      if (server.getLoop() == serverLoop && sequence == receivedRequestCount) {
-                        task.run();
-                      } else {
-                        closeSession();
-                        sendToClient(onReset);
-                      }
-                    }));
+  private void sendToServer(Class<?> type, long sequence, Runnable task) {
+    clientMachine
+        .getSocket(server.machine)
+        .sendClientMessage(
+            type,
+            () ->
+                server
+                    .getLoop()
+                    .submitTask(
+                        () -> {
+                          if (server.getLoop() == serverLoop && sequence == receivedRequestCount) {
+                            task.run();
+                          } else {
+                            closeSession();
+                            sendToClient(TcpControl.class, onReset);
+                          }
+                        }));
   }
 
   private void handleRequest(long requestId, Request request) {
@@ -113,6 +119,7 @@ final class ClientLink implements SimClient.Link {
   private void sendReply(long requestId, Reply reply) {
     long sequence = sentReplyCount++;
     sendToClient(
+        reply.getClass(),
         () -> {
           if (sequence == receivedReplyCount) {
             receivedReplyCount++;
@@ -123,8 +130,11 @@ final class ClientLink implements SimClient.Link {
         });
   }
 
-  private void sendToClient(Runnable task) {
-    server.machine.sendPayload(clientMachine, () -> clientLoop.submitTask(task));
+  private void sendToClient(Class<?> type, Runnable task) {
+    server
+        .machine
+        .getSocket(clientMachine)
+        .sendClientMessage(type, () -> clientLoop.submitTask(task));
   }
 
   private void closeSession() {

@@ -32,6 +32,11 @@ final class FleetAudit implements Target {
    */
   static int stopAndAudit(SimFleet fleet) {
     fleet.stopLoad();
+    return auditBalances(fleet);
+  }
+
+  /** Like {@link #stopAndAudit}, for a fleet whose load has been stopped. */
+  static int auditBalances(SimFleet fleet) {
     FleetAudit audit = new FleetAudit(fleet);
     int unknownCount = fleet.ledger.resolveUnknownOutcomes(audit);
     assertThat(fleet.ledger.getCommitCount()).isPositive();

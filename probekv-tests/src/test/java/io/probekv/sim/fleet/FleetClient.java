@@ -2,11 +2,10 @@ package io.probekv.sim.fleet;
 
 import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.driver.Target;
-import io.probekv.bench.driver.TargetErrors;
 import io.probekv.bench.driver.TargetTransaction;
+import io.probekv.client.AsyncTransaction;
 import io.probekv.client.SimClient;
 import io.probekv.client.TransactionOptions;
-import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.SimNetwork;
@@ -25,12 +24,14 @@ final class FleetClient implements Target {
   private static final TransactionOptions IDEMPOTENT =
       TransactionOptions.DEFAULT.withIdempotent(true);
 
+  final Machine machine;
   final SimLoop loop;
   final SimClient client;
   final IntOpenHashSet writtenAccountIds = new IntOpenHashSet();
   private final Simulator simulator;
   private final Accounts accounts;
   private ClientResults results = new ClientResults();
+  private ClientResults periodResults = new ClientResults();
   private int pendingCount;
 
   FleetClient(
@@ -38,10 +39,11 @@ final class FleetClient implements Target {
       ClusterMap map,
       Accounts accounts,
       Function<String, FleetServer> serversByAddress) {
+    this.machine = machine;
     this.simulator = machine.simulator;
     this.accounts = accounts;
     loop = new SimNetwork(simulator).startProcess(0, 1).getLoop(0);
-    loop.setCpuModel(machine);
+    machine.attachLoop(loop);
     client =
         new SimClient(
             loop,
@@ -63,6 +65,12 @@ final class FleetClient implements Target {
     ClientResults taken = results;
     results = new ClientResults();
     return taken;
+  }
+
+  /** Returns the results of the transactions that start before the next call, as they end. */
+  ClientResults startPeriod() {
+    periodResults = new ClientResults();
+    return periodResults;
   }
 
   int getPendingCount() {
@@ -96,34 +104,35 @@ final class FleetClient implements Target {
   @Override
   public <T> CompletableFuture<T> runTransaction(
       Options options, Function<TargetTransaction, CompletableFuture<T>> body) {
+    return runTimedTransaction(
+        IDEMPOTENT.withLabel(options.label()).withAbortListener(options.abortListener()),
+        transaction ->
+            body.apply(
+                new DeltaAttempt(
+                    accounts,
+                    transaction::getAllForUpdate,
+                    transaction::write,
+                    writtenAccountIds)));
+  }
+
+  /** Runs a transaction with retries, and records its aborts, latency and outcome. */
+  <T> CompletableFuture<T> runTimedTransaction(
+      TransactionOptions options, Function<AsyncTransaction, CompletableFuture<T>> body) {
     long startMicros = simulator.getNowMicros();
-    TransactionOptions clientOptions =
-        IDEMPOTENT
-            .withLabel(options.label())
-            .withAbortListener(
-                options
-                    .abortListener()
-                    .andThen(failure -> results.countEvent(failure.getCode().name())));
+    ClientResults startPeriodResults = periodResults;
     return client
         .runTransaction(
-            clientOptions,
-            transaction ->
-                body.apply(
-                    new DeltaAttempt(
-                        accounts,
-                        transaction::getAllForUpdate,
-                        transaction::write,
-                        writtenAccountIds)))
+            options.withAbortListener(
+                options
+                    .abortListener()
+                    .andThen(failure -> results.recordAbort(failure))
+                    .andThen(startPeriodResults::recordAbort)),
+            body)
         .whenComplete(
             (value, error) -> {
               long latencyMicros = simulator.getNowMicros() - startMicros;
-              if (error == null) {
-                results.getLatencies(ClientResults.PAYMENT).recordValue(latencyMicros);
-                results.getLatencies(options.label()).recordValue(latencyMicros);
-              } else if (TargetErrors.findCode(error) != ErrorCode.CONDITION_FAILED) {
-                results.countEvent(ClientResults.FAILED);
-                results.getLatencies("failed " + options.label()).recordValue(latencyMicros);
-              }
+              results.recordOutcome(options.label(), latencyMicros, error);
+              startPeriodResults.recordOutcome(options.label(), latencyMicros, error);
             });
   }
 

@@ -10,8 +10,6 @@ import io.probekv.sim.SimLoop;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.disk.SimDisk;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.IntFunction;
 
 /** A one-loop {@link SimServer} on its own {@link Machine}. */
@@ -24,7 +22,6 @@ final class FleetServer {
   final Machine machine;
   final SimServer server;
   private final IntFunction<FleetServer> peerLookup;
-  private final Map<Class<?>, long[]> sentCountsByType = new HashMap<>();
 
   FleetServer(
       Machine machine,
@@ -47,8 +44,6 @@ final class FleetServer {
         envelope -> {
           boolean isLocal = envelope.to() == info.id();
           if (!isLocal && envelope.to() > 0) {
-            sentCountsByType
-                .computeIfAbsent(envelope.message().getClass(), type -> new long[1])[0]++;
             sendToPeer(envelope.to(), envelope.message());
           }
           return isLocal;
@@ -57,7 +52,7 @@ final class FleetServer {
 
   void startProcess(boolean isBootstrapping) {
     server.startProcess(isBootstrapping);
-    getLoop().setCpuModel(machine);
+    machine.attachLoop(getLoop());
   }
 
   int countLeaderships() {
@@ -68,19 +63,13 @@ final class FleetServer {
     return server.getProcess().getLoop(0);
   }
 
-  /** Adds the messages sent since the previous call to {@code countsByType}. */
-  void drainMessageCounts(Map<String, Long> countsByType) {
-    sentCountsByType.forEach(
-        (type, count) -> countsByType.merge(type.getSimpleName(), count[0], Long::sum));
-    sentCountsByType.clear();
-  }
-
   private void sendToPeer(int peerId, PeerMessage message) {
     FleetServer peer = peerLookup.apply(peerId);
     int senderId = server.getId();
-    machine.sendPayload(
-        peer.machine,
-        () -> peer.getLoop().submitTask(() -> peer.receiveMessage(senderId, message)));
+    machine
+        .getSocket(peer.machine)
+        .sendPeerMessage(
+            message, () -> peer.getLoop().submitTask(() -> peer.receiveMessage(senderId, message)));
   }
 
   private void receiveMessage(int senderId, PeerMessage message) {

@@ -4,6 +4,7 @@ import io.probekv.server.loop.NetworkDelayFilter;
 import io.probekv.server.loop.RecentTurns;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.sim.CpuModel;
+import io.probekv.sim.SimLoop;
 import io.probekv.sim.Simulator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -25,7 +26,6 @@ final class Machine implements CpuModel {
 
   // The host stops the whole machine, and the collector stops the loop.
   private static final double MEAN_STEAL_INTERVAL_MICROS = 40_000;
-  private static final double MEAN_STEAL_MICROS = 2_500;
   private static final double MEAN_COLLECTION_INTERVAL_MICROS = 2_000_000;
   private static final double MEAN_COLLECTION_MICROS = 10_000;
 
@@ -33,10 +33,11 @@ final class Machine implements CpuModel {
   private static final long FAST_RETRANSMISSION_MICROS = 8_000;
   private static final long RETRANSMISSION_TIMEOUT_MICROS = 200_000;
 
-  /** One packet. Its payloads run on the receiver. */
+  /** One packet. Its payloads run on the receiver; an acknowledgement has none. */
   static final class Packet {
     final Machine sender;
     final Machine receiver;
+    final Class<?> type;
     final List<Runnable> payloads = new ArrayList<>(2);
     long processingStartMicros = Long.MAX_VALUE;
     long arrivalMicros;
@@ -44,7 +45,8 @@ final class Machine implements CpuModel {
     /** The time since the previous packet to {@code receiver}, as an estimate of the next gap. */
     long gapMicros = Long.MAX_VALUE;
 
-    Packet(Machine sender, Machine receiver) {
+    Packet(Machine sender, Machine receiver, Class<?> type) {
+      this.type = type;
       this.sender = sender;
       this.receiver = receiver;
     }
@@ -69,46 +71,90 @@ final class Machine implements CpuModel {
   /** The share of sent packets that need a retransmission, which later packets wait for. */
   double lossProbability;
 
+  private final FleetOptions options;
+  private final AckModel acks = new AckModel(this);
   private final SplittableRandom random;
   private final RecentTurns recentTurns = new RecentTurns();
   private final NetworkDelayFilter networkDelay = new NetworkDelayFilter();
-  private final Int2ObjectOpenHashMap<Packet> lastPacketsByReceiver = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<MachineSocket> socketsByPeer = new Int2ObjectOpenHashMap<>();
   private final List<Packet> turnPackets = new ArrayList<>();
   private final List<Packet> sentPackets = new ArrayList<>();
+  private TrafficCounts traffic = new TrafficCounts();
+  private SimLoop loop;
   private double turnWorkMicros;
   private long loopBusyUntilMicros;
   private long packetsBusyUntilMicros;
   private long loopBusyMicros;
   private long packetBusyMicros;
 
-  Machine(int index, String zone, long seed, double slowdown) {
+  Machine(int index, String zone, long seed, double slowdown, FleetOptions options) {
+    this.options = options;
     this.index = index;
     this.zone = zone;
     this.slowdown = slowdown;
     normalSlowdown = slowdown;
     simulator = new Simulator(seed);
     random = simulator.getRandom().split();
-    schedulePause(MEAN_STEAL_INTERVAL_MICROS, MEAN_STEAL_MICROS, true);
+    schedulePause(MEAN_STEAL_INTERVAL_MICROS, 1000 * options.meanStealMs, true);
     schedulePause(MEAN_COLLECTION_INTERVAL_MICROS, MEAN_COLLECTION_MICROS, false);
   }
 
+  /** Makes {@code newLoop} the process of this machine. */
+  void attachLoop(SimLoop newLoop) {
+    loop = newLoop;
+    loop.setCpuModel(this);
+    socketsByPeer.values().forEach(MachineSocket::reset);
+  }
+
+  void submitTask(Runnable task) {
+    loop.submitTask(task);
+  }
+
+  boolean isServer() {
+    return !zone.equals(SimFleet.CLIENT_ZONE);
+  }
+
+  MachineSocket getSocket(Machine peer) {
+    return socketsByPeer.computeIfAbsent(peer.index, unused -> new MachineSocket(this, peer));
+  }
+
+  TrafficCounts getTraffic() {
+    return traffic;
+  }
+
+  /** Returns the traffic since the previous call. */
+  TrafficCounts takeTraffic() {
+    TrafficCounts taken = traffic;
+    traffic = new TrafficCounts();
+    return taken;
+  }
+
+  long getPacketGapMicros() {
+    return networkDelay.getPacketGapMicros(options.serverCount, simulator.getNowMicros());
+  }
+
   /**
-   * Runs {@code payload} on {@code receiver}. As in TCP, it joins a packet that still waits on this
-   * machine.
+   * Runs {@code payloads} on the peer of {@code socket}. As in TCP, they join a packet that still
+   * waits on this machine.
    */
-  void sendPayload(Machine receiver, Runnable payload) {
-    Packet packet = lastPacketsByReceiver.get(receiver.index);
-    if (packet == null || packet.processingStartMicros <= simulator.getNowMicros()) {
-      Packet previous = packet;
-      packet = new Packet(this, receiver);
+  void sendPayloads(MachineSocket socket, Class<?> type, List<Runnable> payloads) {
+    Packet previous = socket.lastPacket;
+    if (previous == null || previous.processingStartMicros <= simulator.getNowMicros()) {
+      Packet packet = new Packet(this, socket.peer, type);
       if (previous != null) {
         packet.arrivalMicros = previous.arrivalMicros;
         packet.gapMicros = simulator.getNowMicros() - previous.processingStartMicros;
       }
-      lastPacketsByReceiver.put(receiver.index, packet);
+      socket.lastPacket = packet;
       turnPackets.add(packet);
+      traffic.getRow(type).dataPacketCount++;
     }
-    packet.payloads.add(payload);
+    socket.lastPacket.payloads.addAll(payloads);
+  }
+
+  void sendAck(Machine receiver, Class<?> acknowledgedType) {
+    traffic.getRow(acknowledgedType).ackPacketCount++;
+    sendPacket(new Packet(this, receiver, acknowledgedType));
   }
 
   /** Lengthens the current turn. */
@@ -118,6 +164,7 @@ final class Machine implements CpuModel {
 
   @Override
   public void finishTurn(int taskCount) {
+    acks.acknowledgeReadData();
     long startMicros = simulator.getNowMicros();
     long durationMicros =
         (long)
@@ -134,7 +181,7 @@ final class Machine implements CpuModel {
     if (!turnPackets.isEmpty()) {
       List<Packet> packets = List.copyOf(turnPackets);
       turnPackets.clear();
-      simulator.scheduleMicros(durationMicros, () -> packets.forEach(this::sendPacket));
+      simulator.scheduleMicros(durationMicros, () -> packets.forEach(this::sendDataPacket));
     }
   }
 
@@ -149,12 +196,10 @@ final class Machine implements CpuModel {
         packet.arrivalMicros - simulator.getNowMicros(),
         () -> {
           reservePacketProcessor();
-          simulator.scheduleMicros(
-              packetsBusyUntilMicros - simulator.getNowMicros(),
-              () -> {
-                packet.payloads.forEach(Runnable::run);
-                packet.payloads.clear();
-              });
+          if (!packet.payloads.isEmpty()) {
+            simulator.scheduleMicros(
+                packetsBusyUntilMicros - simulator.getNowMicros(), () -> deliverPacket(packet));
+          }
         });
   }
 
@@ -193,6 +238,19 @@ final class Machine implements CpuModel {
     return loopBusyMicros / 1000;
   }
 
+  private void deliverPacket(Packet packet) {
+    MachineSocket socket = getSocket(packet.sender);
+    socket.recordInput();
+    acks.recordReceivedData(socket.ackState, packet.type);
+    packet.payloads.forEach(Runnable::run);
+    packet.payloads.clear();
+  }
+
+  private void sendDataPacket(Packet packet) {
+    acks.recordSentData(getSocket(packet.receiver).ackState);
+    sendPacket(packet);
+  }
+
   private void sendPacket(Packet packet) {
     packet.processingStartMicros = reservePacketProcessor();
     packet.arrivalMicros =
@@ -201,9 +259,22 @@ final class Machine implements CpuModel {
             packetsBusyUntilMicros
                 + MachineNetwork.MIN_DELAY_MICROS
                 + sendDelayMicros
+                + drawLinkDelayMicros(packet.receiver)
                 + drawRetransmissionMicros(packet)
                 + drawMicros(MEAN_JITTER_MICROS));
     sentPackets.add(packet);
+  }
+
+  private long drawLinkDelayMicros(Machine receiver) {
+    if (!isServer()) {
+      return 0;
+    }
+    boolean crossesZones = receiver.isServer() && !receiver.zone.equals(zone);
+    double delayMs =
+        options.delayMs
+            + options.jitterMs * random.nextDouble()
+            + (crossesZones ? options.zoneRoundTripMs / 2 : 0);
+    return (long) (1000 * delayMs);
   }
 
   private long drawRetransmissionMicros(Packet packet) {

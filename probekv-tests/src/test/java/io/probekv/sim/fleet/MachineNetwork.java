@@ -19,14 +19,16 @@ final class MachineNetwork {
   private final List<Machine> machines = new ArrayList<>();
   private final List<List<Machine.Packet>> arrivalsByMachine = new ArrayList<>();
   private final SplittableRandom random;
+  private final FleetOptions options;
   private BiPredicate<String, String> zoneCut = (first, second) -> false;
 
-  MachineNetwork(SplittableRandom random) {
+  MachineNetwork(SplittableRandom random, FleetOptions options) {
+    this.options = options;
     this.random = random;
   }
 
   Machine addMachine(String zone, double slowdown) {
-    Machine machine = new Machine(machines.size(), zone, random.nextLong(), slowdown);
+    Machine machine = new Machine(machines.size(), zone, random.nextLong(), slowdown, options);
     machines.add(machine);
     arrivalsByMachine.add(new ArrayList<>());
     return machine;

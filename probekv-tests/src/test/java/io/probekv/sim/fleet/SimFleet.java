@@ -8,6 +8,7 @@ import io.probekv.bench.measure.RunRecorder;
 import io.probekv.bench.payments.Ledger;
 import io.probekv.bench.payments.PaymentFactory;
 import io.probekv.bench.payments.PaymentMix;
+import io.probekv.bench.payments.PaymentType;
 import io.probekv.bench.payments.PaymentWorkload;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.InitialMap;
@@ -18,10 +19,12 @@ import io.probekv.sim.PoissonArrivals;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.placement.SimPayments;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 
 /**
  * A cluster and its clients on machines of finite and unequal speed, under the benchmark's
@@ -29,7 +32,7 @@ import java.util.SplittableRandom;
  */
 final class SimFleet {
   static final String CLIENT_ZONE = "clients";
-  private static final int SERVERS_PER_CLIENT = 6;
+  private static final double MERCHANT_SKEW = 0.99;
   private static final double CLIENT_SLOWDOWN = 0.5;
   private static final int MAX_HOTTEST_FEE_COUNT = 9;
 
@@ -48,29 +51,29 @@ final class SimFleet {
    * maxSlowdown} times slower.
    */
   SimFleet(long seed, int serverCount, double maxSlowdown, Accounts accounts) {
-    this(seed, serverCount, maxSlowdown, accounts, NodeSettings.DEFAULT, 0);
+    this(createOptions(seed, serverCount, maxSlowdown), accounts, Map.of());
   }
 
-  SimFleet(
-      long seed,
-      int serverCount,
-      double maxSlowdown,
-      Accounts accounts,
-      NodeSettings settings,
-      int clientCount) {
+  /** Starts the cluster. A payment type that {@code shares} omits has its default weight. */
+  SimFleet(FleetOptions options, Accounts accounts, Map<PaymentType, Double> shares) {
     this.accounts = accounts;
-    SplittableRandom random = new SplittableRandom(seed);
-    network = new MachineNetwork(random.split());
+    SplittableRandom random = new SplittableRandom(options.seed);
+    network = new MachineNetwork(random.split(), options);
     ledger = new Ledger(accounts);
-    mix = new PaymentMix(accounts, PaymentMix.DEFAULT_SHARES, 0.99, false);
+    Map<PaymentType, Double> weights = new EnumMap<>(PaymentMix.DEFAULT_SHARES);
+    weights.putAll(shares);
+    mix = new PaymentMix(accounts, weights, MERCHANT_SKEW, false);
     ClusterMap map =
         InitialMap.build(
             random.nextLong(),
-            SimCluster.listMembers(serverCount),
-            InitialMap.getDefaultShardCount(serverCount));
+            SimCluster.listMembers(options.serverCount),
+            options.getShardCount());
+    NodeSettings settings = options.createNodeSettings();
     Map<String, FleetServer> serversByAddress = new HashMap<>();
     for (ServerInfo info : map.servers()) {
-      double slowdown = 1 + (maxSlowdown - 1) * StrictMath.pow(random.nextDouble(), 4);
+      double slowdown =
+          options.minSlowdown
+              * (1 + (options.maxSlowdown - 1) * StrictMath.pow(random.nextDouble(), 4));
       FleetServer server =
           new FleetServer(
               network.addMachine(info.zone(), slowdown), info, map, settings, this::getServer);
@@ -78,8 +81,7 @@ final class SimFleet {
       serversByAddress.put(info.address(), server);
       server.startProcess(true);
     }
-    int defaultClientCount = Math.max(1, serverCount / SERVERS_PER_CLIENT);
-    for (int index = 0; index < (clientCount > 0 ? clientCount : defaultClientCount); index++) {
+    for (int index = 0; index < options.getClientCount(); index++) {
       addClient(
           new FleetClient(
               network.addMachine(CLIENT_ZONE, CLIENT_SLOWDOWN),
@@ -88,6 +90,13 @@ final class SimFleet {
               serversByAddress::get));
     }
     network.runForMs(2000);
+  }
+
+  private static FleetOptions createOptions(long seed, int serverCount, double maxSlowdown) {
+    FleetOptions options = new FleetOptions(serverCount);
+    options.seed = seed;
+    options.maxSlowdown = maxSlowdown;
+    return options;
   }
 
   FleetServer getServer(int serverId) {
@@ -149,6 +158,19 @@ final class SimFleet {
     ClientResults results = new ClientResults();
     clients.forEach(client -> results.addResults(client.takeResults()));
     return results;
+  }
+
+  /**
+   * Starts a period that lasts until the next call. The supplier returns the results so far of the
+   * transactions that start in it, which is how the benchmark assigns them to its steps.
+   */
+  Supplier<ClientResults> startPeriod() {
+    List<ClientResults> parts = clients.stream().map(FleetClient::startPeriod).toList();
+    return () -> {
+      ClientResults results = new ClientResults();
+      parts.forEach(results::addResults);
+      return results;
+    };
   }
 
   /** Stops all load, and waits until every transaction has ended and its outcome is applied. */

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 /** Prints one line for each second of a {@link SimFleet}, and a summary of each step. */
 final class TimelineReport {
   private static final int LISTED_MESSAGE_TYPES = 14;
+  private static final double MIN_LISTED_COUNT_PER_PAYMENT = 0.001;
 
   private final SimFleet fleet;
   private final List<FleetServer> targets;
@@ -20,6 +21,7 @@ final class TimelineReport {
   private final boolean listsHotReplicas;
   private final long[] loopBusyMs;
   private final long[] packetBusyMs;
+  private TrafficCounts stepServerTraffic = new TrafficCounts();
   private long termSum;
   private long stepStartTermSum;
 
@@ -34,10 +36,12 @@ final class TimelineReport {
     loopBusyMs = fleet.servers.stream().mapToLong(server -> server.machine.getBusyMs()).toArray();
     packetBusyMs =
         fleet.servers.stream().mapToLong(server -> server.machine.getPacketBusyMs()).toArray();
+    takeServerTraffic();
+    takeClientTraffic();
     System.out.println("Loop and packet utilization are of the median and the busiest server.");
     System.out.println("Then come the leadership changes, and the leaderships of the targets.");
     System.out.println(
-        "second committed p50 ms p99 ms messages  loop % packet % queue ms changes targets  errors");
+        "second committed p50 ms p99 ms messages  packets  loop % packet % queue ms changes targets  errors");
   }
 
   void printSecond(int second, ClientResults results) {
@@ -45,16 +49,17 @@ final class TimelineReport {
     long previousTermSum = termSum;
     termSum = fleet.sumTerms();
     int[] leadershipCounts = fleet.countLeaderships();
-    Map<String, Long> messageCounts = new TreeMap<>();
-    fleet.servers.forEach(server -> server.drainMessageCounts(messageCounts));
+    TrafficCounts traffic = takeServerTraffic();
+    stepServerTraffic.addCounts(traffic);
     System.out.printf(
         Locale.ROOT,
-        "%6d %9d %6.0f %6.0f %8d %s  %s %8d %7d %7d  %s%n",
+        "%6d %9d %6.0f %6.0f %8d %8d %s  %s %8d %7d %7d  %s%n",
         second,
-        results.getLatencies(ClientResults.PAYMENT).getTotalCount(),
+        results.getCommitCount(),
         results.getPercentileMs(ClientResults.PAYMENT, 50),
         results.getPercentileMs(ClientResults.PAYMENT, 99),
-        messageCounts.values().stream().mapToLong(Long::longValue).sum(),
+        traffic.sumRows().messageCount,
+        traffic.sumRows().countPackets(),
         measureUtilization(loopBusyMs, Machine::getBusyMs),
         measureUtilization(packetBusyMs, Machine::getPacketBusyMs),
         fleet.servers.stream()
@@ -67,12 +72,25 @@ final class TimelineReport {
     System.out.print(hotReplicas);
     if (listsMessages) {
       System.out.println(
-          messageCounts.entrySet().stream()
+          traffic.groupByType().entrySet().stream()
+              .map(entry -> Map.entry(entry.getKey(), entry.getValue().messageCount))
               .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
               .limit(LISTED_MESSAGE_TYPES)
               .map(Object::toString)
               .collect(Collectors.joining(" ", "       ", "")));
     }
+  }
+
+  private TrafficCounts takeServerTraffic() {
+    TrafficCounts traffic = new TrafficCounts();
+    fleet.servers.forEach(server -> traffic.addCounts(server.machine.takeTraffic()));
+    return traffic;
+  }
+
+  private TrafficCounts takeClientTraffic() {
+    TrafficCounts traffic = new TrafficCounts();
+    fleet.clients.forEach(client -> traffic.addCounts(client.machine.takeTraffic()));
+    return traffic;
   }
 
   private String describeHotReplicas() {
@@ -97,9 +115,12 @@ final class TimelineReport {
         server.server.getStatuses().size());
   }
 
-  void printStep(int rate, int seconds, ClientResults results) {
-    System.out.printf(
-        Locale.ROOT, "step of %d/s for %d s: %s%n", rate, seconds, results.getCounts());
+  /** Prints what ended during {@code step}, and its traffic by message kind or type. */
+  void printStep(LoadStep step, ClientResults results, boolean listsTypes) {
+    System.out.println("step " + step + ": " + results.getCounts());
+    results
+        .getAbortedCountsByReason()
+        .forEach((reason, count) -> System.out.println("  " + count + " ABORTED: " + reason));
     System.out.println(
         "  "
             + (termSum - stepStartTermSum)
@@ -114,11 +135,50 @@ final class TimelineReport {
           Locale.ROOT,
           "  %-21s %7d/s, p50 %.1f, p99 %.1f, p99.9 %.1f, slowest %.1f ms%n",
           name,
-          results.getLatencies(name).getTotalCount() / seconds,
+          results.getLatencies(name).getTotalCount() / step.seconds(),
           results.getPercentileMs(name, 50),
           results.getPercentileMs(name, 99),
           results.getPercentileMs(name, 99.9),
           results.getPercentileMs(name, 100));
+    }
+    double commitCount = (double) results.getCommitCount();
+    if (commitCount > 0) {
+      System.out.printf("  %-42s messages  packets  of which ACKs%n", "per committed payment");
+      printTrafficRow("from clients", takeClientTraffic().sumRows(), commitCount);
+      printTrafficRow("from servers", stepServerTraffic.sumRows(), commitCount);
+      (listsTypes ? stepServerTraffic.groupByType() : stepServerTraffic.groupByKind())
+          .forEach((name, row) -> printTrafficRow("  " + name, row, commitCount));
+    }
+    takeClientTraffic();
+    stepServerTraffic = new TrafficCounts();
+  }
+
+  /** Prints one line for each step, about the payments that started in it. */
+  static void printSummary(List<LoadStep> steps, List<ClientResults> resultsByStep) {
+    System.out.println("Payments by the step in which they started:");
+    System.out.println("            step committed/s   p50 ms   p99 ms  errors");
+    for (int index = 0; index < steps.size(); index++) {
+      ClientResults results = resultsByStep.get(index);
+      System.out.printf(
+          Locale.ROOT,
+          "%16s %11d %8.0f %8.0f  %s%n",
+          steps.get(index),
+          results.getCommitCount() / steps.get(index).seconds(),
+          results.getPercentileMs(ClientResults.PAYMENT, 50),
+          results.getPercentileMs(ClientResults.PAYMENT, 99),
+          results.getCounts());
+    }
+  }
+
+  private static void printTrafficRow(String name, TrafficCounts.Row row, double commitCount) {
+    if ((row.messageCount + row.ackPacketCount) / commitCount >= MIN_LISTED_COUNT_PER_PAYMENT) {
+      System.out.printf(
+          Locale.ROOT,
+          "  %-42s %8.3f %8.3f %8.3f%n",
+          name,
+          row.messageCount / commitCount,
+          row.countPackets() / commitCount,
+          row.ackPacketCount / commitCount);
     }
   }
 

@@ -1,11 +1,13 @@
 package io.probekv.sim.fleet;
 
 import io.probekv.bench.driver.Accounts;
-import io.probekv.core.node.NodeSettings;
-import io.probekv.core.stripe.StripeSettings;
+import io.probekv.bench.payments.PaymentType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The command {@code bin/simulate timeline}. */
@@ -19,18 +21,17 @@ public final class TimelineSimulation implements Runnable {
   /** The cluster size for which the data set and the lock scenarios have their full size. */
   private static final int FULL_SERVER_COUNT = 400;
 
-  private static final StripeSettings NO_STRIPES =
-      new StripeSettings(Integer.MAX_VALUE, 4, 4, 64, 2000, 100, 256);
+  private static final int RATE_UPDATE_INTERVAL_MS = 100;
 
-  @Option(names = "--servers")
-  int serverCount = FULL_SERVER_COUNT;
+  @Mixin FleetOptions options = new FleetOptions(FULL_SERVER_COUNT);
 
   @Option(
       names = "--rate",
       split = ",",
       paramLabel = "RATE:SECONDS",
-      description = "The steps of the offered load.")
-  List<String> steps = List.of("150000:10");
+      converter = LoadStep.Converter.class,
+      description = "The steps of the offered load. FROM-TO:SECONDS is a ramp, and rate 0 is idle.")
+  List<LoadStep> steps = List.of(new LoadStep(150_000, 150_000, 10));
 
   @Option(
       names = "--fault",
@@ -47,8 +48,8 @@ public final class TimelineSimulation implements Runnable {
       description = "The servers that a fault of single servers applies to.")
   List<Integer> targetIds = List.of(2);
 
-  @Option(names = "--max-slowdown", description = "How many times slower the slowest servers are.")
-  double maxSlowdown = 1.7;
+  @Option(names = "--packets", description = "List each step's traffic by message type.")
+  boolean listsPacketTypes;
 
   @Option(names = "--messages", description = "List each second's most frequent message types.")
   boolean listsMessages;
@@ -67,53 +68,51 @@ public final class TimelineSimulation implements Runnable {
   @Option(names = "--wallets", description = "The number of wallets, or 0 for 5 per server.")
   int walletCount;
 
-  @Option(names = "--clients", description = "Client machines, or 0 for one per 6 servers.")
-  int clientCount;
+  @Option(names = "--merchants")
+  int merchantCount = 10_000;
 
-  @Option(names = "--no-stripes", description = "Stripe no counter.")
-  boolean disablesStripes;
+  @Option(
+      names = "--shares",
+      split = ",",
+      paramLabel = "TYPE=WEIGHT",
+      description = "Weights of payment types, as for probekv bench.")
+  Map<PaymentType, Double> shares = Map.of();
 
-  @Option(names = "--seed")
-  long seed = 1;
+  @Option(names = "--no-scenarios", description = "Omit the constructed cycles and the hot key.")
+  boolean omitsScenarios;
+
+  private int second;
 
   @Override
   public void run() {
     SimFleet fleet =
         new SimFleet(
-            seed,
-            serverCount,
-            maxSlowdown,
+            options,
             new Accounts(
                 scaleCount(40_000_000),
-                10_000,
+                merchantCount,
                 feeAccountCount > 0 ? feeAccountCount : scaleCount(64),
                 walletCount > 0 ? walletCount : scaleCount(2_000)),
-            NodeSettings.DEFAULT.withStripes(disablesStripes ? NO_STRIPES : StripeSettings.DEFAULT),
-            clientCount);
-    fleet.setCycleRate(scaleCount(100));
-    fleet.startHotKeyWaiters(scaleCount(500));
+            shares);
+    if (!omitsScenarios) {
+      fleet.setCycleRate(scaleCount(100));
+      fleet.startHotKeyWaiters(scaleCount(500));
+    }
     List<FleetServer> targets = targetIds.stream().map(fleet::getServer).toList();
     TimelineReport report = new TimelineReport(fleet, targets, listsMessages, listsHotReplicas);
-    int second = 0;
-    for (String text : steps) {
-      int rate = Integer.parseInt(text.split(":", -1)[0]);
-      int seconds = Integer.parseInt(text.split(":", -1)[1]);
-      fleet.setPaymentRate(rate);
-      ClientResults stepResults = new ClientResults();
-      for (int endSecond = second + seconds; second < endSecond; second++) {
-        if (faults.containsKey(second)) {
-          System.out.println(faults.get(second));
-          faults.get(second).applyTo(fleet, targets);
-        }
-        ClientResults results = fleet.runForMs(1000);
-        report.printSecond(second, results);
-        stepResults.addResults(results);
-      }
-      report.printStep(rate, seconds, stepResults);
+    List<Supplier<ClientResults>> periods = new ArrayList<>();
+    for (LoadStep step : steps) {
+      periods.add(fleet.startPeriod());
+      runStep(fleet, targets, step, report);
     }
     FleetFault.HEAL.applyTo(fleet);
     FleetFault.RECOVER.applyTo(fleet, targets);
-    int unknownCount = FleetAudit.stopAndAudit(fleet);
+    try {
+      fleet.stopLoad();
+    } finally {
+      TimelineReport.printSummary(steps, periods.stream().map(Supplier::get).toList());
+    }
+    int unknownCount = FleetAudit.auditBalances(fleet);
     System.out.println(
         "audit of "
             + fleet.ledger.getCommitCount()
@@ -122,7 +121,27 @@ public final class TimelineSimulation implements Runnable {
             + " unknown outcomes: PASS");
   }
 
+  private void runStep(
+      SimFleet fleet, List<FleetServer> targets, LoadStep step, TimelineReport report) {
+    ClientResults stepResults = new ClientResults();
+    for (int stepSecond = 0; stepSecond < step.seconds(); stepSecond++, second++) {
+      if (faults.containsKey(second)) {
+        System.out.println(faults.get(second));
+        faults.get(second).applyTo(fleet, targets);
+      }
+      ClientResults results = new ClientResults();
+      for (int offsetMs = 0; offsetMs < 1000; offsetMs += RATE_UPDATE_INTERVAL_MS) {
+        fleet.setPaymentRate(
+            step.computeRate(1000L * stepSecond + offsetMs + RATE_UPDATE_INTERVAL_MS / 2));
+        results.addResults(fleet.runForMs(RATE_UPDATE_INTERVAL_MS));
+      }
+      report.printSecond(second, results);
+      stepResults.addResults(results);
+    }
+    report.printStep(step, stepResults, listsPacketTypes);
+  }
+
   private int scaleCount(long fullCount) {
-    return (int) ((fullCount * serverCount + FULL_SERVER_COUNT - 1) / FULL_SERVER_COUNT);
+    return (int) ((fullCount * options.serverCount + FULL_SERVER_COUNT - 1) / FULL_SERVER_COUNT);
   }
 }
