@@ -45,6 +45,10 @@ Wrong guesses, each found by a run or a test:
    scales with the 90th percentile of servers and with a server's load, and a marginal excess must last longer. These were
    changed together, and checked here only on scripted reports and in the simulation. Loss on 18 servers is now found after 8 s.
 8. **Any append is evidence.** With almost no load, random delays on all links moved a leadership. A link now needs eight.
+9. **Only twice the limit should count in full.** A server whose loop is ten times slower is at about 1.6 times the limit.
+   `SlowServerTest` requires its evacuation within 7 s and passed on seed 1, but 6 of 20 seeds took longer, up to 9.9 s, so any
+   change of timing could fail it. With 1.5 times counting in full, the median is 5.2 s instead of 6.1, and 1 of 20 seeds
+   takes longer than 7 s. The limit itself is unchanged. The effect on false verdicts was not measured on real machines.
 
 ## Hysteresis
 

@@ -133,8 +133,8 @@ final class SlowServerDetector {
       double excess =
           server.latencyMicros / (factor * spread * loadAllowance * server.referenceMicros);
       server.isOutlier = excess > 1;
-      // Twice the limit counts in full, and a marginal excess must last much longer.
-      double suspicionRate = server.isOutlier ? Math.min(1, excess - 1) : -0.5;
+      // 1.5 times the limit counts in full, and a marginal excess must last much longer.
+      double suspicionRate = server.isOutlier ? Math.min(1, 2 * (excess - 1)) : -0.5;
       updateVerdict(server, suspicionRate * elapsedMs, detectionMs);
     }
     slowServers =
