@@ -148,6 +148,10 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     Objects.requireNonNull(bounds, "bounds is null; use ScanBounds.NONE");
     byte[] copiedCursor =
         Objects.requireNonNull(cursor, "cursor is null; the first is empty").clone();
+    if (lockPlanner != null) {
+      // The call ends this attempt, so the application cannot abandon it.
+      attempt.beginScan();
+    }
     return sendRead(
         List.of(prefix),
         (handle, begin) -> new TxnRequest.Scan(handle, begin, prefix, copiedCursor, limit, bounds),
@@ -270,13 +274,12 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   /**
    * Reads the latest committed values outside the transaction, using only its routing and retries.
    */
-  CompletableFuture<List<byte @Nullable []>> getCommitted(List<Key> keys) {
-    return keys.isEmpty()
-        ? CompletableFuture.completedFuture(List.of())
-        : sendChecked(
-            keys,
-            (handle, begin) -> new TxnRequest.Get(keys, attempt.getRemainingMs()),
-            reply -> ((TxnReply.Values) reply).values());
+  <T extends @Nullable Object> CompletableFuture<T> getCommitted(
+      List<Key> keys, Function<TxnReply.Values, T> decoder) {
+    return sendChecked(
+        keys,
+        (handle, begin) -> new TxnRequest.Get(keys, attempt.getRemainingMs()),
+        reply -> decoder.apply((TxnReply.Values) reply));
   }
 
   /** Locks {@code key} exclusively and decodes the reply, which ignores the buffered writes. */

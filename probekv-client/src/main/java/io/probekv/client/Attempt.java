@@ -57,6 +57,7 @@ final class Attempt {
   private @Nullable ProbeKvException failure;
   private @Nullable Connection connection;
   private @Nullable DirectLocks directLocks;
+  private @Nullable KeepAliveTimer keepAlive;
   private long handle;
   private long lastRequestId;
   private int routingSlot;
@@ -134,13 +135,13 @@ final class Attempt {
 
   private <T extends @Nullable Object> CompletableFuture<T> queueRead(Read<T> read) {
     queuedReadCount.incrementAndGet();
-    loop.execute(read);
+    runOnLoop(read);
     return read.result;
   }
 
   /** Sends the request of {@code factory} after the pending reads, unless the attempt is ending. */
   void commit(int slot, RequestFactory factory) {
-    loop.execute(
+    runOnLoop(
         () -> {
           if (commitFactory == null) {
             commitFactory = factory;
@@ -165,7 +166,7 @@ final class Attempt {
 
   /** Declines an attempt that is ending, if its commit still waits for reads. */
   void declineUnlessSent(RequestException cause) {
-    loop.execute(
+    runOnLoop(
         () -> {
           if (!commitStarted) {
             decline(cause);
@@ -176,9 +177,12 @@ final class Attempt {
   /** Releases the locks of an attempt that has not begun to commit. */
   CompletableFuture<@Nullable Void> rollback() {
     CompletableFuture<@Nullable Void> released = new CompletableFuture<>();
-    loop.execute(
+    runOnLoop(
         () -> {
-          releaseLocks(reply -> released.complete(null));
+          loop.guardTask(
+                  () -> releaseLocks(reply -> released.complete(null)),
+                  error -> released.complete(null))
+              .run();
           fail(ROLLED_BACK);
         });
     return released;
@@ -189,7 +193,7 @@ final class Attempt {
    * them, and reports their outcome.
    */
   void stop(Reply.Failure cause) {
-    loop.execute(
+    runOnLoop(
         () -> {
           if (outcome.isDone() || stopCause != null) {
             return;
@@ -208,11 +212,55 @@ final class Attempt {
 
   /** Makes the attempt expire by itself, for a transaction without a {@link Call}. */
   void startDeadlineTimer() {
-    loop.execute(
+    runOnLoop(
         () -> {
-          Runnable cancelTimer = loop.startDeadlineTimer(retries, this::expire);
+          Runnable cancelTimer = loop.startDeadlineTimer(retries, guardTask(this::expire));
           ClientThreads.runOnCompletion(outcome, (committed, error) -> cancelTimer.run());
         });
+  }
+
+  /** Suspends the server's idle timeout until the attempt ends, or until {@link #endScan}. */
+  void beginScan() {
+    runOnLoop(
+        () -> {
+          if (!outcome.isDone()) {
+            keepAlive =
+                Objects.requireNonNullElseGet(
+                    keepAlive, () -> new KeepAliveTimer(loop, this::sendKeepAlive));
+            keepAlive.addScan();
+          }
+        });
+  }
+
+  void endScan() {
+    runOnLoop(
+        () -> {
+          if (keepAlive != null) {
+            keepAlive.removeScan();
+          }
+        });
+  }
+
+  private void sendKeepAlive() {
+    if (openOnServer && connection != null && pendingReads.isEmpty()) {
+      connection.send(new TxnRequest.KeepAlive(handle), true, reply -> {});
+    }
+  }
+
+  /** Returns the failure of an attempt in which the client itself threw {@code error}. */
+  Reply.Failure createInternalFailure(Throwable error) {
+    boolean mayHaveCommitted = sentCommit != null && Connection.hasWrites(sentCommit);
+    return Reply.Failure.of(
+        mayHaveCommitted ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.ERR,
+        "the client failed: " + error);
+  }
+
+  private void runOnLoop(Runnable task) {
+    loop.execute(guardTask(task));
+  }
+
+  private Runnable guardTask(Runnable task) {
+    return loop.guardTask(task, error -> fail(createInternalFailure(error)));
   }
 
   /** Stops the attempt at its deadline. Must be called on the loop. */
@@ -221,7 +269,8 @@ final class Attempt {
     if (!outcome.isDone()) {
       String message = "the commit was sent; " + options.createTimeoutFailure().message();
       loop.schedule(
-          OUTCOME_GRACE_MICROS, () -> fail(Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, message)));
+          OUTCOME_GRACE_MICROS,
+          guardTask(() -> fail(Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, message))));
     }
   }
 
@@ -270,7 +319,10 @@ final class Attempt {
       return directLocks != null
           && pendingReads.size() == 1
           && request instanceof TxnRequest.Read read
-          && directLocks.trySend(read, Objects.requireNonNull(connection), this::onDirectResult);
+          && directLocks.trySend(
+              read,
+              Objects.requireNonNull(connection),
+              values -> guardTask(() -> onDirectResult(values)).run());
     }
 
     private void onDirectResult(TxnReply.@Nullable Values values) {
@@ -311,6 +363,9 @@ final class Attempt {
       } catch (RequestException e) {
         decline(e);
         failWithAttempt();
+      } catch (Throwable e) {
+        failWithAttempt();
+        throw e;
       }
       sendCommitIfReady();
     }
@@ -378,7 +433,7 @@ final class Attempt {
               connection.getCloseCause(),
               Reply.Failure.of(ErrorCode.UNAVAILABLE, "the coordinator stopped replying"));
       // Deferred, so that a caller that starts a transaction from each completion does not recurse.
-      loop.schedule(0, () -> callback.accept(cause));
+      loop.schedule(0, guardTask(() -> callback.accept(cause)));
     } else {
       return factory.createRequest(
           handle,
@@ -396,7 +451,14 @@ final class Attempt {
   private void sendRequest(TxnRequest request, Consumer<Reply> callback) {
     boolean abandonable = options.idempotent() || !Connection.hasWrites(request);
     lastRequestId =
-        Objects.requireNonNull(connection).send(addGrants(request), abandonable, callback);
+        Objects.requireNonNull(connection)
+            .send(
+                addGrants(request),
+                abandonable,
+                reply -> guardTask(() -> callback.accept(reply)).run());
+    if (keepAlive != null) {
+      keepAlive.recordRequest();
+    }
   }
 
   private TxnRequest addGrants(TxnRequest request) {
@@ -424,7 +486,10 @@ final class Attempt {
 
   /** Ends the attempt, with success if {@code cause} is null. Its pending reads fail. */
   private void endAttempt(Reply.@Nullable Failure cause) {
-    releaseLocks(reply -> {});
+    if (keepAlive != null) {
+      keepAlive.stop();
+    }
+    loop.guardTask(() -> releaseLocks(reply -> {}), error -> {}).run();
     if (cause == null) {
       outcome.complete(null);
     } else {

@@ -102,7 +102,7 @@ final class Call<T extends @Nullable Object> {
 
   private void start() {
     if (options.hasTimeout()) {
-      loop.execute(() -> cancelTimer = loop.startDeadlineTimer(retries, this::expire));
+      runOnLoop(() -> cancelTimer = loop.startDeadlineTimer(retries, guardTask(this::expire)));
     }
     scheduleFunction();
   }
@@ -120,7 +120,7 @@ final class Call<T extends @Nullable Object> {
     try {
       returned = Objects.requireNonNull(function.apply(current), "the function's future is null");
     } catch (Throwable e) {
-      loop.execute(() -> finishFunction(null, e));
+      runOnLoop(() -> finishFunction(null, e));
       return;
     }
     if (functionExecutor != loop && Thread.currentThread().isInterrupted()) {
@@ -129,7 +129,7 @@ final class Call<T extends @Nullable Object> {
     ClientThreads.runOnCompletion(
         returned,
         (returnedValue, e) ->
-            loop.execute(
+            runOnLoop(
                 () ->
                     finishFunction(
                         returnedValue, e == null ? null : ClientThreads.unwrapFailure(e))));
@@ -159,7 +159,7 @@ final class Call<T extends @Nullable Object> {
           new IllegalStateException("the function ended its transaction and then returned");
     }
     ClientThreads.runOnCompletion(
-        attempt.getOutcome(), (committed, error) -> finishAttempt(attempt));
+        attempt.getOutcome(), (committed, error) -> guardTask(() -> finishAttempt(attempt)).run());
   }
 
   private void finishAttempt(Attempt attempt) {
@@ -204,12 +204,27 @@ final class Call<T extends @Nullable Object> {
     functionFailure = null;
     loop.schedule(
         delayMicros,
-        () -> {
-          if (retries.isPastDeadline(loop.getNowMicros())) {
-            expire();
-          } else {
-            scheduleFunction();
-          }
+        guardTask(
+            () -> {
+              if (retries.isPastDeadline(loop.getNowMicros())) {
+                expire();
+              } else {
+                scheduleFunction();
+              }
+            }));
+  }
+
+  private void runOnLoop(Runnable task) {
+    loop.execute(guardTask(task));
+  }
+
+  private Runnable guardTask(Runnable task) {
+    return loop.guardTask(
+        task,
+        error -> {
+          Reply.Failure failure = transaction.getAttempt().createInternalFailure(error);
+          failCall(failure, error);
+          transaction.getAttempt().stop(failure);
         });
   }
 
@@ -225,7 +240,7 @@ final class Call<T extends @Nullable Object> {
     if (ended) {
       return;
     }
-    loop.execute(
+    runOnLoop(
         () -> {
           stopCause = Objects.requireNonNullElse(stopCause, cause);
           transaction.getAttempt().stop(cause);

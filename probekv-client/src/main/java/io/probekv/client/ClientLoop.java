@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,9 +78,27 @@ final class ClientLoop implements Executor {
 
   /** Schedules {@code task} for the deadline of {@code retries}, and returns what cancels it. */
   Runnable startDeadlineTimer(RetryPolicy retries, Runnable task) {
-    return closed
-        ? () -> {}
-        : runtime.startTimer(retries.getRemainingMs(getNowMicros()) * 1000L, task);
+    return startTimer(retries.getRemainingMs(getNowMicros()) * 1000L, task);
+  }
+
+  /** Schedules {@code task} unless the client is closed, and returns what cancels it. */
+  Runnable startTimer(long delayMicros, Runnable task) {
+    return closed ? () -> {} : runtime.startTimer(delayMicros, task);
+  }
+
+  /**
+   * Returns a task that runs {@code task}, and passes anything that it throws to {@code onError}.
+   * Without that, the caller that waits for the task's result would wait forever.
+   */
+  Runnable guardTask(Runnable task, Consumer<Throwable> onError) {
+    return () -> {
+      try {
+        task.run();
+      } catch (Throwable e) {
+        runtime.reportError(e);
+        onError.accept(e);
+      }
+    };
   }
 
   long getNowMicros() {

@@ -21,6 +21,9 @@ interface ClientRuntime {
   /** Schedules {@code task}, and returns what cancels it. */
   Runnable startTimer(long delayMicros, Runnable task);
 
+  /** Makes an unexpected error of a task visible. */
+  void reportError(Throwable error);
+
   long getMonotonicMicros();
 
   /** Returns a random source for the calling thread. */

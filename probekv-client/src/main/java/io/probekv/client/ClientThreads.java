@@ -50,6 +50,22 @@ final class ClientThreads {
     }
   }
 
+  static void logError(Throwable error) {
+    System.getLogger(ProbeKvClient.class.getName())
+        .log(System.Logger.Level.ERROR, "A task of the probekv client failed", error);
+  }
+
+  /** Wraps a task whose errors would otherwise stay in a future that nobody reads. */
+  static Runnable logErrors(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (Throwable e) {
+        logError(e);
+      }
+    };
+  }
+
   static void requireBlockingAllowed() {
     if (Thread.currentThread() instanceof LoopThread) {
       throw new IllegalStateException(
@@ -119,7 +135,11 @@ final class ClientThreads {
       CompletableFuture<T> future, BiConsumer<? super T, @Nullable Throwable> action) {
     future.handle(
         (value, failure) -> {
-          action.accept(value, failure);
+          try {
+            action.accept(value, failure);
+          } catch (Throwable e) {
+            logError(e);
+          }
           return null;
         });
   }

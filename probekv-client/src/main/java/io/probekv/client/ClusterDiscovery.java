@@ -44,13 +44,22 @@ final class ClusterDiscovery {
 
   CompletableFuture<ClusterMap> fetchMap() {
     Future<?> timer =
-        loop.scheduleWithFixedDelay(this::tick, 0, Connection.TICK_MS, TimeUnit.MILLISECONDS);
+        loop.scheduleWithFixedDelay(
+            () -> runStep(this::tick), 0, Connection.TICK_MS, TimeUnit.MILLISECONDS);
     return result.whenCompleteAsync(
         (map, failure) -> {
           timer.cancel(false);
           connections.forEach(connection -> connection.close(ClientThreads.CLIENT_CLOSED));
         },
         loop);
+  }
+
+  private void runStep(Runnable step) {
+    try {
+      step.run();
+    } catch (Throwable e) {
+      result.completeExceptionally(e);
+    }
   }
 
   private void tick() {
@@ -79,7 +88,8 @@ final class ClusterDiscovery {
               new Handshake.Client(options.clusterId(), 0),
               true);
       connections.add(connection);
-      connection.send(new ClusterRequest.GetMap(), false, reply -> handleReply(seed, reply));
+      connection.send(
+          new ClusterRequest.GetMap(), false, reply -> runStep(() -> handleReply(seed, reply)));
     }
   }
 
@@ -88,7 +98,7 @@ final class ClusterDiscovery {
       handleMap(seed, current.map());
     } else {
       failures.add((Reply.Failure) reply);
-      loop.execute(this::askNextSeed);
+      loop.execute(() -> runStep(this::askNextSeed));
     }
     if (failures.size() + mapsBySeed.size() == seeds.size()) {
       decideWithoutMajority();

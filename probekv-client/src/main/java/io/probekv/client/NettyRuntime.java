@@ -30,13 +30,19 @@ record NettyRuntime(EventLoop eventLoop, @Nullable SslContext sslContext, HostRe
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // Tasks report through their own futures.
   public void schedule(long delayMicros, Runnable task) {
-    eventLoop.schedule(task, delayMicros, TimeUnit.MICROSECONDS);
+    eventLoop.schedule(ClientThreads.logErrors(task), delayMicros, TimeUnit.MICROSECONDS);
   }
 
   @Override
   public Runnable startTimer(long delayMicros, Runnable task) {
-    Future<?> timer = eventLoop.schedule(task, delayMicros, TimeUnit.MICROSECONDS);
+    Future<?> timer =
+        eventLoop.schedule(ClientThreads.logErrors(task), delayMicros, TimeUnit.MICROSECONDS);
     return () -> timer.cancel(false);
+  }
+
+  @Override
+  public void reportError(Throwable error) {
+    ClientThreads.logError(error);
   }
 
   @Override

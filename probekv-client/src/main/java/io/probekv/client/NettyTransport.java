@@ -1,7 +1,9 @@
 package io.probekv.client;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -20,17 +22,18 @@ import io.probekv.protocol.client.Request;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketOption;
+import java.nio.channels.SocketChannel;
 import java.util.Objects;
 import javax.net.ssl.SSLParameters;
-import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Transport} over TCP, with optional TLS. */
 final class NettyTransport extends SimpleChannelInboundHandler<WireReader> implements Transport {
   private static final long ACKNOWLEDGEMENT_DELAY_MICROS = 40_000;
-  private static final ChannelOption<Boolean> QUICK_ACKNOWLEDGEMENTS =
-      NioChannelOption.of(ExtendedSocketOptions.TCP_QUICKACK);
 
   private final NettyRuntime runtime;
   private final InetSocketAddress address;
@@ -38,6 +41,8 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
   private final Listener listener;
   private @Nullable Channel channel;
   private @Nullable FrameWriter writer;
+  private @Nullable ChannelOption<Boolean> quickAcknowledgements;
+  private @Nullable SslHandler sslHandler;
   private long lastFlushMicros;
   private boolean closed;
   private boolean flushScheduled;
@@ -57,22 +62,46 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
     runtime
         .resolver()
         .resolveHost(address.getHostString())
+        .thenAcceptAsync(
+            host -> {
+              if (!closed) {
+                connectResolved(new InetSocketAddress(host, address.getPort()));
+              }
+            },
+            runtime.eventLoop())
         .whenCompleteAsync(
-            (host, failure) -> {
+            (unused, failure) -> {
               if (failure != null) {
                 reportError(ClientThreads.unwrapFailure(failure));
-              } else if (!closed) {
-                connectResolved(new InetSocketAddress(host, address.getPort()));
               }
             },
             runtime.eventLoop());
   }
 
+  /** Takes the option from the socket, because its constant is in the optional module jdk.net. */
+  @SuppressWarnings("unchecked") // TCP_QUICKACK is a SocketOption<Boolean>.
+  private Channel openChannel() {
+    try {
+      SocketChannel socket = SocketChannel.open();
+      for (SocketOption<?> option : socket.supportedOptions()) {
+        if (option.name().equals("TCP_QUICKACK")) {
+          quickAcknowledgements = NioChannelOption.of((SocketOption<Boolean>) option);
+        }
+      }
+      return new NioSocketChannel(socket);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private void connectResolved(InetSocketAddress resolved) {
+    // In handlerAdded, Netty would only log an error and leave the connection silent.
+    SslContext sslContext = runtime.sslContext();
+    sslHandler = sslContext == null ? null : createSslHandler(sslContext);
     ChannelFuture connecting =
         new Bootstrap()
             .group(runtime.eventLoop())
-            .channel(NioSocketChannel.class)
+            .channelFactory((ChannelFactory<Channel>) this::openChannel)
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)
             .handler(this)
@@ -95,8 +124,12 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
       runtime.execute(
           () -> {
             flushScheduled = false;
-            delayAcknowledgements();
-            frames.flush();
+            try {
+              delayAcknowledgements();
+              frames.flush();
+            } catch (Throwable e) {
+              reportError(e);
+            }
           });
     }
   }
@@ -108,9 +141,10 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
   private void delayAcknowledgements() {
     long nowMicros = runtime.getMonotonicMicros();
     if (channel != null
+        && quickAcknowledgements != null
         && channel.isActive()
         && nowMicros - lastFlushMicros >= ACKNOWLEDGEMENT_DELAY_MICROS) {
-      channel.config().setOption(QUICK_ACKNOWLEDGEMENTS, false);
+      channel.config().setOption(quickAcknowledgements, false);
     }
     lastFlushMicros = nowMicros;
   }
@@ -141,16 +175,19 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     context.pipeline().addFirst(new FrameDecoder(Handshake.MAX_FRAME_BYTES));
-    SslContext sslContext = runtime.sslContext();
-    if (sslContext != null) {
-      SslHandler handler =
-          sslContext.newHandler(context.alloc(), address.getHostString(), address.getPort());
-      // Netty 4.1 does not verify host names by default.
-      SSLParameters parameters = handler.engine().getSSLParameters();
-      parameters.setEndpointIdentificationAlgorithm("HTTPS");
-      handler.engine().setSSLParameters(parameters);
-      context.pipeline().addFirst(handler);
+    if (sslHandler != null) {
+      context.pipeline().addFirst(sslHandler);
     }
+  }
+
+  private SslHandler createSslHandler(SslContext sslContext) {
+    SslHandler handler =
+        sslContext.newHandler(ByteBufAllocator.DEFAULT, address.getHostString(), address.getPort());
+    // Netty 4.1 does not verify host names by default.
+    SSLParameters parameters = handler.engine().getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    handler.engine().setSSLParameters(parameters);
+    return handler;
   }
 
   @Override
@@ -190,6 +227,12 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
   }
 
   private void reportError(Throwable cause) {
-    listener.onClosed(Objects.toString(cause.getMessage(), cause.toString()));
+    if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
+      runtime.reportError(cause);
+    }
+    listener.onClosed(
+        cause instanceof Error || cause.getMessage() == null
+            ? cause.toString()
+            : cause.getMessage());
   }
 }

@@ -3,11 +3,14 @@ package io.probekv.client;
 import io.netty.channel.EventLoopGroup;
 import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
+import io.probekv.protocol.Outcome;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.cluster.ClusterMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -81,7 +84,7 @@ public final class ProbeKvClient implements AutoCloseable {
       }
       return new ProbeKvClient(
           runtimes, () -> ClientThreads.stopLoops(eventLoops), seeds, map, options);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       ClientThreads.stopLoops(eventLoops);
       throw e;
     }
@@ -210,6 +213,21 @@ public final class ProbeKvClient implements AutoCloseable {
     return runTransactionAsync(options.withIdempotent(true), createExecution(key, operations));
   }
 
+  /**
+   * Returns the outcome that is stored under the idempotency key {@code key}, and executes nothing.
+   * It is null if there is no record, although a call that is still running may yet commit.
+   *
+   * @throws ProbeKvException {@code IDEMPOTENCY_MISMATCH} if {@code key} holds a plain value
+   */
+  public @Nullable Outcome getOutcome(String key) {
+    return Call.runBlocking(selectLoop(), TransactionOptions.READ_ONLY, createGetOutcome(key));
+  }
+
+  /** The asynchronous form of {@link #getOutcome}. */
+  public CompletableFuture<@Nullable Outcome> getOutcomeAsync(String key) {
+    return runTransactionAsync(TransactionOptions.READ_ONLY, createGetOutcome(key));
+  }
+
   public Transaction beginTransaction() {
     return beginTransaction(TransactionOptions.DEFAULT);
   }
@@ -302,7 +320,21 @@ public final class ProbeKvClient implements AutoCloseable {
   private static Function<AsyncTransaction, CompletableFuture<List<byte @Nullable []>>> createGet(
       List<Key> keys) {
     List<Key> copiedKeys = List.copyOf(keys);
-    return transaction -> transaction.getCommitted(copiedKeys);
+    return transaction ->
+        copiedKeys.isEmpty()
+            ? CompletableFuture.completedFuture(List.of())
+            : transaction.getCommitted(copiedKeys, TxnReply.Values::values);
+  }
+
+  private static Function<AsyncTransaction, CompletableFuture<@Nullable Outcome>> createGetOutcome(
+      String key) {
+    Key recordKey = Key.of(key);
+    return transaction ->
+        transaction.getCommitted(
+            List.of(recordKey),
+            values ->
+                IdempotencyRecord.decodeOutcome(
+                    recordKey, values.values().get(0), values.getKind(0)));
   }
 
   private static Function<AsyncTransaction, CompletableFuture<@Nullable Void>> createWrite(

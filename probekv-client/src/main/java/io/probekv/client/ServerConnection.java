@@ -3,6 +3,7 @@ package io.probekv.client;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.probekv.client.transport.Addresses;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.wire.Handshake;
@@ -36,7 +37,10 @@ public final class ServerConnection implements AutoCloseable {
             .join();
     timer =
         loop.scheduleWithFixedDelay(
-            connection::tick, Connection.TICK_MS, Connection.TICK_MS, TimeUnit.MILLISECONDS);
+            ClientThreads.logErrors(connection::tick),
+            Connection.TICK_MS,
+            Connection.TICK_MS,
+            TimeUnit.MILLISECONDS);
   }
 
   public static ServerConnection open(String address) {
@@ -53,7 +57,15 @@ public final class ServerConnection implements AutoCloseable {
   public CompletableFuture<Reply> send(Request request) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     try {
-      loop.execute(() -> connection.send(request, false, reply::complete));
+      loop.execute(
+          () -> {
+            try {
+              connection.send(request, false, reply::complete);
+            } catch (Throwable e) {
+              ClientThreads.logError(e);
+              reply.complete(Reply.Failure.of(ErrorCode.ERR, "the client failed: " + e));
+            }
+          });
     } catch (RejectedExecutionException e) {
       reply.complete(ClientThreads.CLIENT_CLOSED);
     }

@@ -95,14 +95,19 @@ public final class Transaction implements TransactionWriter, AutoCloseable {
 
   /**
    * Passes every key that starts with {@code prefix} to {@code consumer}, in a read-only
-   * transaction. Keys with the same hash tag arrive in byte order.
+   * transaction. Keys with the same hash tag arrive in byte order. The consumer may take any time.
    */
   public void scan(String prefix, Consumer<ScanEntry> consumer) {
-    byte[] cursor = {};
-    while (cursor != null) {
-      TxnReply.Page page = scanPage(Key.of(prefix), cursor, SCAN_PAGE_KEYS);
-      page.entries().forEach(consumer);
-      cursor = page.nextCursor();
+    delegate.getAttempt().beginScan();
+    try {
+      byte[] cursor = {};
+      while (cursor != null) {
+        TxnReply.Page page = scanPage(Key.of(prefix), cursor, SCAN_PAGE_KEYS);
+        page.entries().forEach(consumer);
+        cursor = page.nextCursor();
+      }
+    } finally {
+      delegate.getAttempt().endScan();
     }
   }
 

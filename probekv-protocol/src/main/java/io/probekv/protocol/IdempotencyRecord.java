@@ -56,6 +56,33 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
    */
   public static IdempotencyRecord decodeRecord(
       Key key, byte[] value, ValueKind kind, byte[] digest) {
+    IdempotencyRecord record = decodeAnyRecord(key, value, kind);
+    if (!Arrays.equals(record.digest, digest)) {
+      throw createMismatch(
+          key,
+          kind == ValueKind.UNTYPED
+              ? "a value of disk format 1, which does not identify its request"
+              : "the record of another request");
+    }
+    return record;
+  }
+
+  /**
+   * Returns the outcome of whichever request stored {@code value} under {@code key}, or null if
+   * {@code value} is.
+   *
+   * @throws RequestException {@code IDEMPOTENCY_MISMATCH} if it is no record
+   */
+  public static @Nullable Outcome decodeOutcome(Key key, byte @Nullable [] value, ValueKind kind) {
+    if (value == null) {
+      return null;
+    }
+    return decodeAnyRecord(key, value, kind).type == ResultType.CONDITION_FAILED
+        ? Outcome.DECLINED
+        : Outcome.COMMITTED;
+  }
+
+  private static IdempotencyRecord decodeAnyRecord(Key key, byte[] value, ValueKind kind) {
     IdempotencyRecord record =
         switch (kind) {
           case PLAIN, STRIPED -> null;
@@ -64,13 +91,6 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
         };
     if (record == null) {
       throw createMismatch(key, "a value that is not an idempotency record");
-    }
-    if (!Arrays.equals(record.digest, digest)) {
-      throw createMismatch(
-          key,
-          kind == ValueKind.UNTYPED
-              ? "a value of disk format 1, which does not identify its request"
-              : "the record of another request");
     }
     return record;
   }

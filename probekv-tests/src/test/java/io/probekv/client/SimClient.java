@@ -80,6 +80,11 @@ public final class SimClient {
     }
 
     @Override
+    public void reportError(Throwable error) {
+      throw ClientThreads.throwUnchecked(error);
+    }
+
+    @Override
     public long getMonotonicMicros() {
       return loop.getMonotonicMicros();
     }

@@ -83,6 +83,12 @@ public final class ClientSession implements ReplySink {
       }
     } else if (request instanceof TxnRequest.TryLock tryLock) {
       lockDirectly(requestId, tryLock);
+    } else if (request instanceof TxnRequest.KeepAlive keepAlive) {
+      Transaction transaction = transactionsByHandle.get(keepAlive.handle());
+      if (transaction != null && transaction.options.readOnly()) {
+        transaction.recordActivity();
+      }
+      sendReply(requestId, Operation.OK);
     } else if (request instanceof TxnRequest.Ping) {
       sendReply(requestId, new TxnReply.Pong(coordinator.loop.getLoopCount()));
     } else {

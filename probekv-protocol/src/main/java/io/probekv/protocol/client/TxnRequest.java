@@ -158,6 +158,13 @@ public sealed interface TxnRequest extends Request {
     }
   }
 
+  /**
+   * Restarts the idle timeout of a read-only attempt. The reply is {@link Reply.Ok}, whether or not
+   * it is open.
+   */
+  @Tag(8)
+  record KeepAlive(long handle) implements TxnRequest {}
+
   /** Checks that the coordinator responds. The reply is {@link TxnReply.Pong}. */
   @Tag(5)
   record Ping() implements TxnRequest {}

@@ -67,6 +67,7 @@ public enum Role {
     }
     return request instanceof TxnRequest.Get
             || request instanceof TxnRequest.Rollback
+            || request instanceof TxnRequest.KeepAlive
             || request instanceof TxnRequest.Ping
             || request instanceof ClusterRequest.GetMap
         ? READ_ONLY
