@@ -24,6 +24,7 @@ final class Leadership {
   final CommandLog log;
   final ExpiryService expiry;
   final CallLoader loader;
+  final FeedService feed;
 
   /** The end of the slots that this leader serves. It shrinks as soon as a split is proposed. */
   int endSlot;
@@ -39,6 +40,7 @@ final class Leadership {
     this.endSlot = state.getEndSlot();
     this.expiry = new ExpiryService(this);
     this.loader = new CallLoader(this);
+    this.feed = new FeedService(this);
   }
 
   /**

@@ -205,6 +205,16 @@ public final class Shard implements StateMachine {
     onClosed.run();
   }
 
+  int getLeaderId() {
+    return log.getLeaderId();
+  }
+
+  void trimFeed(long maxBytes) {
+    if (state.getFeed().trimEntries(environment.clock.getPhysicalMicros(), maxBytes)) {
+      requestCheckpoint();
+    }
+  }
+
   @Nullable ShardLeader getLeader() {
     return leader;
   }

@@ -1,5 +1,6 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.feed.FeedReadQueue;
 import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
@@ -32,6 +33,7 @@ final class ShardEnvironment {
   final KeyLoader keyLoader;
   final SnapshotPins pins;
   final ReadBudget readBudget = new ReadBudget();
+  final FeedReadQueue feedReads = new FeedReadQueue();
 
   ShardEnvironment(
       Loop loop,

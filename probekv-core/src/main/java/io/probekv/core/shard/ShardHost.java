@@ -1,5 +1,6 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.feed.FeedLog;
 import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
@@ -13,8 +14,11 @@ import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.stripe.StripeSettings;
 import io.probekv.protocol.ContentionReport;
+import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.feed.FeedReply;
+import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -118,6 +122,18 @@ public final class ShardHost {
     }
   }
 
+  /** Answers {@code request} once, possibly inside this call. */
+  public void handleFeedRequest(int shardId, FeedRequest request, Consumer<Reply> onReply) {
+    Shard shard = shards.get(shardId);
+    ShardLeader leader = shard == null ? null : shard.getLeader();
+    if (leader != null) {
+      leader.getFeed().handleRequest(request, onReply);
+    } else {
+      int leaderId = shard == null ? environment.router.getLeader(shardId) : shard.getLeaderId();
+      onReply.accept(new ClusterReply.Feed(new FeedReply.Redirect(leaderId)));
+    }
+  }
+
   public void handleDetectorMessage(int senderId, DetectorMessage.ToShard message) {
     Shard shard = shards.get(message.shardId());
     ShardLeader leader = shard == null ? null : shard.getLeader();
@@ -133,5 +149,10 @@ public final class ShardHost {
     environment.pins.checkOwners();
     contention.sampleShards(shards.values());
     shards.values().forEach(Shard::tick);
+    long feedBytes =
+        FeedLog.computeMaxBytes(
+            environment.keyLoader.getStore().getFreeDiskBytes(),
+            shards.size() * environment.loop.getLoopCount());
+    shards.values().forEach(shard -> shard.trimFeed(feedBytes));
   }
 }

@@ -41,6 +41,10 @@ final class ShardLeader {
     return leadership.log;
   }
 
+  FeedService getFeed() {
+    return leadership.feed;
+  }
+
   Splitter getSplitter() {
     return splitter;
   }
@@ -118,11 +122,13 @@ final class ShardLeader {
     splitter.tick();
     snapshots.expireReads();
     leadership.expiry.tick();
+    leadership.feed.tick();
     leadership.log.flushIdleCommands();
   }
 
   void close() {
     leadership.log.close();
+    leadership.feed.close();
     locks.close();
     directLocker.close();
   }

@@ -79,6 +79,7 @@ final class Voter {
     ShardCommand.Prepare prepare = builder.buildPrepare(transaction.dependencies);
     transaction.phase = ShardTransaction.Phase.PROPOSED;
     transaction.prepare = prepare;
+    leadership.feed.describePrepare(request, prepare);
     leadership.log.appendCommand(
         prepare, builder.getPayloadBytes(), () -> onPrepareApplied(transaction, prepare));
     if (request.holdsAllLocks()) {

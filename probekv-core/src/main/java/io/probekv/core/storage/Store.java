@@ -54,4 +54,9 @@ public interface Store {
   void awaitDurable(Runnable onDurable);
 
   StoreView openView();
+
+  /** Returns a recent reading of the free space on the store's disk. */
+  default long getFreeDiskBytes() {
+    return Long.MAX_VALUE;
+  }
 }

@@ -58,6 +58,7 @@ final class CommitPlanner {
         : new WriteCommit(
             transaction,
             requestId,
+            commit.writes(),
             transaction.coordinator.stripeHints.routeAdds(writes),
             conditions);
   }

@@ -7,6 +7,7 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteCommit extends Operation {
   private final List<Write> writes;
   private final List<Condition> conditions;
+  private final LogicalWrites logicalWrites;
   private final Int2ObjectOpenHashMap<List<Write>> writesByShard = new Int2ObjectOpenHashMap<>(4);
   private final Int2ObjectOpenHashMap<List<Condition>> conditionsByShard =
       new Int2ObjectOpenHashMap<>(0);
@@ -44,14 +46,22 @@ final class WriteCommit extends Operation {
   private int forgottenShardId;
   private Reply.@Nullable Failure cancellation;
 
+  /** {@code writes} are the physical form of {@code requestedWrites}. */
   WriteCommit(
-      Transaction transaction, long requestId, List<Write> writes, List<Condition> conditions) {
+      Transaction transaction,
+      long requestId,
+      List<Write> requestedWrites,
+      List<Write> writes,
+      List<Condition> conditions) {
     super(
         transaction,
         requestId,
         Costs.estimateOperations(writes) + Costs.estimateOperations(conditions));
     this.writes = writes;
     this.conditions = conditions;
+    logicalWrites =
+        LogicalWrites.compareWrites(
+            transaction.session.accessesStripes ? List.of() : requestedWrites, writes);
     readShardTimestamps = new Int2LongOpenHashMap(transaction.lockTokens.size());
   }
 
@@ -244,7 +254,8 @@ final class WriteCommit extends Operation {
               holdsAllLocks,
               participants,
               writesByShard.get(shardId),
-              conditionsByShard.getOrDefault(shardId, List.of())));
+              conditionsByShard.getOrDefault(shardId, List.of()),
+              shardId == participants[0] ? logicalWrites : logicalWrites.withoutAddedWrites()));
     }
   }
 

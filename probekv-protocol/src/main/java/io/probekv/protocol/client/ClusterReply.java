@@ -2,6 +2,7 @@ package io.probekv.protocol.client;
 
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
@@ -38,4 +39,8 @@ public sealed interface ClusterReply extends Reply {
    */
   @Tag(36)
   record Resumed(List<Integer> groupIds, List<Integer> refusedGroupIds) implements ClusterReply {}
+
+  /** The answer to a request about the change feed. */
+  @Tag(48)
+  record Feed(FeedReply reply) implements ClusterReply {}
 }

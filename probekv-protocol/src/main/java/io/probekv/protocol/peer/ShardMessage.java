@@ -86,7 +86,8 @@ public sealed interface ShardMessage extends PeerMessage {
       boolean holdsAllLocks,
       int[] participants,
       List<Write> writes,
-      List<Condition> conditions)
+      List<Condition> conditions,
+      LogicalWrites logicalWrites)
       implements LockingCall {}
 
   /** Replaces a {@link Prepare}: refuses the transaction durably unless it is already prepared. */

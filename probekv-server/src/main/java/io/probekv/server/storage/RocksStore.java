@@ -65,6 +65,11 @@ final class RocksStore implements AutoCloseable {
       }
 
       @Override
+      public long getFreeDiskBytes() {
+        return diskSpace.getFreeBytes();
+      }
+
+      @Override
       public boolean mayContain(byte[] key) {
         return reader.mayContain(key);
       }

@@ -65,7 +65,10 @@ public final class StoredValues {
 
   /** Returns the lifetime that an unexpired value has at {@code shardTime}, or 0 for no limit. */
   public static long computeTtlMs(byte @Nullable [] stored, long shardTime) {
-    long expiry = getExpiry(stored);
+    return computeTtlMs(getExpiry(stored), shardTime);
+  }
+
+  public static long computeTtlMs(long expiry, long shardTime) {
     return expiry == NO_EXPIRY
         ? 0
         : Math.max(1, Math.min(Limits.MAX_TTL_MS, (expiry - shardTime + 999) / 1000));

@@ -4,6 +4,7 @@ import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.Vote;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
@@ -120,4 +121,17 @@ public sealed interface ShardCommand {
   /** Expires the keys that {@code cutoff} covers. */
   @Tag(7)
   record Expire(ExpiryCutoff cutoff) implements ShardCommand {}
+
+  /** Sets the change feed's retention, or renews the lease {@code leaseId}. 0 removes either. */
+  @Tag(16)
+  record SetFeedRetention(@Fixed long timestamp, @Fixed long leaseId, long retentionMs)
+      implements ShardCommand {}
+
+  /** Every later prepare has a timestamp above {@code timestamp}. */
+  @Tag(17)
+  record CloseTimestamp(@Fixed long timestamp) implements ShardCommand {}
+
+  /** Tells the change feed what the client wrote. The prepare follows in the same entry. */
+  @Tag(18)
+  record DescribePrepare(TxnId txnId, LogicalWrites writes) implements ShardCommand {}
 }

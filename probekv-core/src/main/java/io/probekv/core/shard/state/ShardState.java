@@ -1,5 +1,6 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.core.feed.FeedLog;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.core.shard.data.ExpirySweeper;
@@ -15,6 +16,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.feed.FeedStatus;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -48,6 +50,7 @@ public final class ShardState {
   private final ShardData data;
   private final ExpirySweeper sweeper;
   private final OutcomeLedger ledger;
+  private final FeedLog feed;
   private final Map<TxnId, PreparedTransaction> prepared = new LinkedHashMap<>();
   private final Map<TxnId, ShardCommand.Fence> fences = new LinkedHashMap<>();
   private final int firstSlot;
@@ -55,6 +58,7 @@ public final class ShardState {
   private long floor;
   private long ceiling;
   private long maxTimestamp;
+  private long closedTimestamp;
   private long earliestDirtyExpiry = ExpirySweeper.NEVER;
   private long earliestCheckpointExpiry = ExpirySweeper.NEVER;
   private boolean isLeading;
@@ -82,6 +86,7 @@ public final class ShardState {
             readMonotonicMicros,
             metadata.earliestExpiry());
     ledger = new OutcomeLedger(store, shardId, metadata.forgottenTimestamp());
+    feed = new FeedLog(store, shardId, ShardMetadata.DIRECTORY + "/feed");
     observeTimestamp(metadata.maxTimestamp());
     metadata.prepares().forEach(this::addPrepare);
     metadata
@@ -110,6 +115,20 @@ public final class ShardState {
 
   public ShardData getData() {
     return data;
+  }
+
+  public FeedLog getFeed() {
+    return feed;
+  }
+
+  public FeedStatus createFeedStatus() {
+    long resolvedTimestamp = closedTimestamp;
+    for (PreparedTransaction transaction : prepared.values()) {
+      if (!transaction.isDecided()) {
+        resolvedTimestamp = Math.min(resolvedTimestamp, transaction.prepare.timestamp() - 1);
+      }
+    }
+    return feed.createStatus(endSlot, resolvedTimestamp);
   }
 
   public int getFirstSlot() {
@@ -299,6 +318,18 @@ public final class ShardState {
       observeTimestamp(expire.cutoff().timestamp());
       data.getExpiryHistory().addCutoff(expire.cutoff());
       followShardTime(expire.cutoff().shardTime(), receivedMicros);
+    } else if (command instanceof ShardCommand.CloseTimestamp close) {
+      observeTimestamp(close.timestamp());
+      closedTimestamp = close.timestamp();
+    } else if (command instanceof ShardCommand.DescribePrepare description) {
+      feed.describePrepare(description.txnId(), description.writes());
+    } else if (command instanceof ShardCommand.SetFeedRetention setting) {
+      observeTimestamp(setting.timestamp());
+      feed.setRetention(
+          setting.leaseId(),
+          setting.retentionMs(),
+          maxTimestamp,
+          prepared.keySet().stream().filter(this::isUndecided).toList());
     } else {
       ledger.forgetCommits((ShardCommand.Forget) command);
     }
@@ -323,7 +354,11 @@ public final class ShardState {
             data.getStripeIndex().listKeys(split.splitSlot(), endSlot));
     endSlot = split.splitSlot();
     data.getStripeIndex().removeKeysFrom(endSlot);
-    return writer -> child.writeTo(writer, split.childShardId());
+    StoreBatch childFeed = feed.forkState(split.childShardId());
+    return writer -> {
+      child.writeTo(writer, split.childShardId());
+      childFeed.writeTo(writer);
+    };
   }
 
   /**
@@ -355,16 +390,19 @@ public final class ShardState {
     earliestCheckpointExpiry = earliestDirtyExpiry;
     earliestDirtyExpiry = ExpirySweeper.NEVER;
     StoreBatch outcomes = ledger.takeCheckpoint();
+    StoreBatch changes = feed.takeCheckpoint();
     StoreBatch keys = data.takeCheckpoint();
     return writer -> {
       metadata.writeTo(writer, shardId);
       outcomes.writeTo(writer);
+      changes.writeTo(writer);
       keys.writeTo(writer);
     };
   }
 
   public void onCheckpointWritten() {
     data.onCheckpointWritten();
+    feed.onCheckpointWritten();
     sweeper.recordExpiry(earliestCheckpointExpiry);
     earliestCheckpointExpiry = ExpirySweeper.NEVER;
   }
@@ -413,6 +451,7 @@ public final class ShardState {
     }
     transaction.commitTimestamp = commitTimestamp;
     if (commitTimestamp == ShardMessage.ABORTED) {
+      feed.recordAbort(prepare.txnId());
       fences.put(
           prepare.txnId(),
           new ShardCommand.Fence(prepare.txnId(), prepare.startTimestamp(), ABORTED_VOTE));
@@ -459,6 +498,7 @@ public final class ShardState {
           commitTimestamp);
     }
     ledger.addCommit(prepare, commitTimestamp);
+    feed.recordCommit(prepare.txnId(), commitTimestamp, prepare.writes());
     commitCount++;
   }
 

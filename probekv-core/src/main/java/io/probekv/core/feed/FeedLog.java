@@ -1,0 +1,286 @@
+package io.probekv.core.feed;
+
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreView;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.feed.FeedEntry;
+import io.probekv.protocol.feed.FeedReply;
+import io.probekv.protocol.feed.FeedRequest;
+import io.probekv.protocol.feed.FeedStatus;
+import io.probekv.protocol.peer.LogicalWrites;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One replica's record of its shard's commits. It changes in the step that applies a commit and is
+ * stored by the same checkpoint, so it has exactly the commits that the replica's keys have.
+ *
+ * <p>The log decides whether a shard records. Each replica drops old entries by itself, and reports
+ * its own start. After a split, the parent keeps the earlier entries of all its former slots.
+ */
+public final class FeedLog {
+  private static final long MIN_LIMIT_BYTES = 4 << 20;
+
+  private final Store store;
+  private final String directory;
+  private final byte[] metadataKey;
+  private final FeedChunks chunks;
+  private final FeedSegments segments = new FeedSegments();
+  private final Map<Long, Long> renewalTimestampsByLease = new LinkedHashMap<>();
+
+  /** Logged before the recording began, and so without their {@link LogicalWrites}. */
+  private final Set<TxnId> earlierPrepares = new LinkedHashSet<>();
+
+  private final Map<TxnId, LogicalWrites> logicalWritesByPrepare = new LinkedHashMap<>();
+  private List<FeedEntry> dirtyEntries = new ArrayList<>();
+  private List<FeedEntry> checkpointEntries = List.of();
+  private long retentionMs;
+  private long startTimestamp;
+  private long maxStoredTimestamp;
+  private long maxCheckpointTimestamp;
+
+  /** The next checkpoint deletes the chunks up to this timestamp, unless it is 0. */
+  private long droppedTimestamp;
+
+  private boolean hasStoredMetadata;
+
+  /** Opens the feed in the metadata directory {@code directory} of a shard. */
+  public FeedLog(Store store, int shardId, String directory) {
+    this.store = store;
+    this.directory = directory;
+    metadataKey = encodeMetadataKey(shardId);
+    chunks = new FeedChunks(shardId, directory + "/chunks");
+    byte[] bytes = store.get(metadataKey);
+    if (bytes != null) {
+      FeedMetadata metadata = FeedMetadata.CODEC.decode(bytes);
+      hasStoredMetadata = true;
+      retentionMs = metadata.retentionMs();
+      startTimestamp = metadata.startTimestamp();
+      metadata
+          .leases()
+          .forEach(lease -> renewalTimestampsByLease.put(lease.id(), lease.renewalTimestamp()));
+      metadata.segments().forEach(segments::addSegment);
+      earlierPrepares.addAll(metadata.earlierPrepares());
+      metadata.descriptions().forEach(entry -> describePrepare(entry.txnId(), entry.writes()));
+      maxStoredTimestamp = segments.findMaxTimestamp();
+    }
+  }
+
+  /** Returns a replica's limit, which keeps a server's feeds below half of its free space. */
+  public static long computeMaxBytes(long freeDiskBytes, int replicaCount) {
+    return Math.max(MIN_LIMIT_BYTES, freeDiskBytes / 2 / Math.max(1, replicaCount));
+  }
+
+  public boolean isRecording() {
+    return retentionMs > 0 || !renewalTimestampsByLease.isEmpty();
+  }
+
+  /** Returns a view of the time at which each lease was last renewed. */
+  public Map<Long, Long> getLeases() {
+    return Collections.unmodifiableMap(renewalTimestampsByLease);
+  }
+
+  /**
+   * Sets the operator's retention, or else renews a lease. A retention of 0 removes either.
+   *
+   * @param timestamp at least that of every applied commit
+   * @param undecidedPrepares the prepares without an outcome
+   */
+  public void setRetention(
+      long leaseId, long newRetentionMs, long timestamp, List<TxnId> undecidedPrepares) {
+    boolean wasRecording = isRecording();
+    if (leaseId == FeedRequest.NO_LEASE) {
+      retentionMs = newRetentionMs;
+    } else if (newRetentionMs == 0) {
+      renewalTimestampsByLease.remove(leaseId);
+    } else {
+      renewalTimestampsByLease.put(leaseId, timestamp);
+    }
+    if (!isRecording()) {
+      dropEntries(Long.MAX_VALUE, 0);
+      earlierPrepares.clear();
+      logicalWritesByPrepare.clear();
+      dirtyEntries.clear();
+    } else if (!wasRecording) {
+      startTimestamp = timestamp;
+      earlierPrepares.addAll(undecidedPrepares);
+    }
+  }
+
+  public void describePrepare(TxnId txnId, LogicalWrites writes) {
+    if (isRecording()) {
+      logicalWritesByPrepare.put(txnId, writes);
+    }
+  }
+
+  public void recordCommit(TxnId txnId, long commitTimestamp, List<Write> physicalWrites) {
+    if (!isRecording()) {
+      return;
+    }
+    if (!earlierPrepares.isEmpty() && earlierPrepares.remove(txnId)) {
+      startTimestamp = Math.max(startTimestamp, commitTimestamp);
+      return;
+    }
+    List<Write> writes =
+        Objects.requireNonNullElse(logicalWritesByPrepare.remove(txnId), LogicalWrites.UNCHANGED)
+            .translateWrites(physicalWrites);
+    if (!writes.isEmpty()) {
+      FeedEntry entry = FeedEntry.ofWrites(commitTimestamp, txnId, writes);
+      dirtyEntries.add(entry);
+      segments.addEntry(entry, getEffectiveRetentionMicros());
+    }
+  }
+
+  public void recordAbort(TxnId txnId) {
+    earlierPrepares.remove(txnId);
+    logicalWritesByPrepare.remove(txnId);
+  }
+
+  /** Drops what exceeds the retention or {@code maxBytes}, and returns whether anything did. */
+  public boolean trimEntries(long nowMicros, long maxBytes) {
+    return isRecording() && dropEntries(nowMicros - getEffectiveRetentionMicros(), maxBytes);
+  }
+
+  /** {@code resolvedTimestamp} is what the shard's prepares allow. */
+  public FeedStatus createStatus(int endSlot, long resolvedTimestamp) {
+    return new FeedStatus(
+        endSlot,
+        retentionMs,
+        renewalTimestampsByLease.size(),
+        startTimestamp,
+        // Until then the start may still rise.
+        earlierPrepares.isEmpty() ? resolvedTimestamp : 0,
+        segments.getTotalBytes());
+  }
+
+  /** Returns whether this replica has every commit that {@code read} asks for, and may serve it. */
+  public boolean canServe(FeedRequest.Read read) {
+    return (retentionMs > 0 || renewalTimestampsByLease.containsKey(read.leaseId()))
+        && read.after().getCompleteTimestamp() >= startTimestamp;
+  }
+
+  /** Reads a page that ends at or before {@code resolvedTimestamp}, on another thread. */
+  public void readPage(
+      FeedRequest.Read read, long resolvedTimestamp, Consumer<FeedReply.Page> onPage) {
+    FeedPageBuilder builder = new FeedPageBuilder(read, resolvedTimestamp);
+    List<FeedEntry> unstoredEntries = new ArrayList<>();
+    for (List<FeedEntry> entries : List.of(checkpointEntries, dirtyEntries)) {
+      for (FeedEntry entry : entries) {
+        if (entry.timestamp() >= read.after().timestamp()
+            && entry.timestamp() <= resolvedTimestamp) {
+          unstoredEntries.add(entry);
+        }
+      }
+    }
+    if (maxStoredTimestamp > read.after().getCompleteTimestamp()) {
+      // Opened now, before a later checkpoint can delete chunks.
+      StoreView view = store.openView();
+      store.read(
+          () -> {
+            chunks.scanChunks(view, read.after().timestamp(), builder::addChunk);
+            return builder.buildPage(unstoredEntries);
+          },
+          page -> {
+            view.close();
+            onPage.accept(page);
+          });
+    } else if (unstoredEntries.isEmpty()) {
+      onPage.accept(builder.buildPage(unstoredEntries));
+    } else {
+      store.read(() -> builder.buildPage(unstoredEntries), onPage);
+    }
+  }
+
+  /** Returns the stored state of a shard that splits off this one. */
+  public StoreBatch forkState(int childShardId) {
+    if (!isRecording()) {
+      return writer -> {};
+    }
+    byte[] key = encodeMetadataKey(childShardId);
+    byte[] metadata = encodeMetadata(List.of(), List.of(), List.of());
+    return writer -> writer.put(key, metadata);
+  }
+
+  /** Returns the changes since the last checkpoint. */
+  public StoreBatch takeCheckpoint() {
+    if (!isRecording() && !hasStoredMetadata) {
+      return writer -> {};
+    }
+    hasStoredMetadata = isRecording();
+    byte[] metadata =
+        !isRecording()
+            ? null
+            : encodeMetadata(
+                segments.listSegments(),
+                List.copyOf(earlierPrepares),
+                logicalWritesByPrepare.entrySet().stream()
+                    .map(entry -> new FeedMetadata.Description(entry.getKey(), entry.getValue()))
+                    .toList());
+    List<FeedEntry> entries = dirtyEntries;
+    long deletedTimestamp = isRecording() ? droppedTimestamp : Long.MAX_VALUE - 1;
+    checkpointEntries = entries;
+    dirtyEntries = new ArrayList<>();
+    maxCheckpointTimestamp = segments.findMaxTimestamp();
+    droppedTimestamp = 0;
+    return writer -> {
+      chunks.writeEntries(writer, entries);
+      if (deletedTimestamp != 0) {
+        chunks.deleteChunks(writer, deletedTimestamp);
+      }
+      if (metadata == null) {
+        writer.delete(metadataKey);
+      } else {
+        writer.put(metadataKey, metadata);
+      }
+    };
+  }
+
+  public void onCheckpointWritten() {
+    checkpointEntries = List.of();
+    maxStoredTimestamp = Math.max(maxStoredTimestamp, maxCheckpointTimestamp);
+  }
+
+  private boolean dropEntries(long minTimestamp, long maxBytes) {
+    long timestamp = segments.dropSegments(minTimestamp, maxBytes);
+    startTimestamp = Math.max(startTimestamp, timestamp);
+    droppedTimestamp = Math.max(droppedTimestamp, timestamp);
+    return timestamp != 0;
+  }
+
+  private long getEffectiveRetentionMicros() {
+    return 1000
+        * Math.max(
+            retentionMs, renewalTimestampsByLease.isEmpty() ? 0 : FeedRequest.LEASE_DURATION_MS);
+  }
+
+  private byte[] encodeMetadataKey(int shardId) {
+    return StoreKeys.encodeMetadataKey(shardId, directory + "/state");
+  }
+
+  private byte[] encodeMetadata(
+      List<FeedMetadata.Segment> storedSegments,
+      List<TxnId> prepares,
+      List<FeedMetadata.Description> descriptions) {
+    return FeedMetadata.CODEC.encode(
+        new FeedMetadata(
+            FeedMetadata.FORMAT_VERSION,
+            retentionMs,
+            renewalTimestampsByLease.entrySet().stream()
+                .map(lease -> new FeedMetadata.Lease(lease.getKey(), lease.getValue()))
+                .toList(),
+            startTimestamp,
+            storedSegments,
+            prepares,
+            descriptions));
+  }
+}

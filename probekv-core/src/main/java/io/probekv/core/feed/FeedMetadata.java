@@ -1,0 +1,37 @@
+package io.probekv.core.feed;
+
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.LogicalWrites;
+import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.Fixed;
+import java.util.List;
+
+/**
+ * A recording shard's feed state apart from its entries, as a checkpoint stores it. A shard that
+ * does not record has none.
+ */
+record FeedMetadata(
+    int formatVersion,
+    long retentionMs,
+    List<Lease> leases,
+    long startTimestamp,
+    List<Segment> segments,
+    List<TxnId> earlierPrepares,
+    List<Description> descriptions) {
+  static final int FORMAT_VERSION = 1;
+  static final Codec<FeedMetadata> CODEC = Codec.of(FeedMetadata.class);
+
+  FeedMetadata {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalArgumentException(
+          "feed format version is " + formatVersion + ", expected " + FORMAT_VERSION);
+    }
+  }
+
+  record Lease(@Fixed long id, long renewalTimestamp) {}
+
+  /** Consecutively applied entries, which are dropped together. */
+  record Segment(long firstTimestamp, long maxTimestamp, long sizeBytes) {}
+
+  record Description(TxnId txnId, LogicalWrites writes) {}
+}

@@ -1,0 +1,42 @@
+package io.probekv.protocol.feed;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the writes to keys with {@code prefix}, of the transactions in one partition. A
+ * transaction's id determines its partition, so all its entries are in the same one.
+ */
+public record FeedFilter(Key prefix, int partitionIndex, int partitionCount) {
+  public static final FeedFilter ALL = new FeedFilter(Key.of(""), 0, 1);
+  public static final int MAX_PARTITION_COUNT = 1024;
+
+  /** Returns a message that names an invalid component, or null. */
+  public @Nullable String findProblem() {
+    String problem = Limits.checkRange("partition count", partitionCount, 1, MAX_PARTITION_COUNT);
+    problem =
+        problem != null
+            ? problem
+            : Limits.checkRange("partition index", partitionIndex, 0, partitionCount - 1);
+    return problem != null ? problem : Limits.checkKeys(List.of(prefix));
+  }
+
+  /** Returns the selected part of {@code entry}, or null if there is none. */
+  public @Nullable FeedEntry filterEntry(FeedEntry entry) {
+    TxnId txnId = entry.txnId();
+    long hash = (txnId.incarnation() + txnId.sequence()) * 0x9E3779B97F4A7C15L;
+    if ((hash >>> Integer.SIZE) % partitionCount != partitionIndex) {
+      return null;
+    }
+    if (prefix.getBytes().length == 0) {
+      return entry;
+    }
+    List<Write> writes =
+        entry.decodeWrites().stream().filter(write -> write.key().startsWith(prefix)).toList();
+    return writes.isEmpty() ? null : FeedEntry.ofWrites(entry.timestamp(), txnId, writes);
+  }
+}

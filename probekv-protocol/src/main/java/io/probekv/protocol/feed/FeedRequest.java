@@ -1,0 +1,68 @@
+package io.probekv.protocol.feed;
+
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Tag;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request about one shard's part of the change feed. Each is idempotent.
+ *
+ * <p>A shard records its commits while it has a retention or a lease. A backup takes a lease, so
+ * that it works without a retention.
+ */
+public sealed interface FeedRequest {
+  /** The {@code leaseId} of a reader that depends on the operator's retention. */
+  long NO_LEASE = 0;
+
+  /** How long a lease keeps commits, and how long it outlives the last read. */
+  long LEASE_DURATION_MS = 3_600_000;
+
+  long MIN_RETENTION_MS = 1000;
+  long MAX_RETENTION_MS = 365 * 24 * 3_600_000L;
+  int MAX_PAGE_BYTES = 1 << 20;
+
+  /** Returns why a server must refuse this request, or null. */
+  default @Nullable String findProblem() {
+    return null;
+  }
+
+  /** Asks only for the {@link FeedStatus}. */
+  @Tag(0)
+  record GetStatus() implements FeedRequest {}
+
+  /** Asks for the entries that follow {@code after}, and renews the lease {@code leaseId}. */
+  @Tag(1)
+  record Read(@Fixed long leaseId, FeedPosition after, FeedFilter filter, int maxBytes)
+      implements FeedRequest {
+    @Override
+    public @Nullable String findProblem() {
+      String problem = Limits.checkRange("maxBytes", maxBytes, 1, MAX_PAGE_BYTES);
+      problem =
+          problem != null
+              ? problem
+              : Limits.checkRange("timestamp", after.timestamp(), 0, Long.MAX_VALUE);
+      return problem != null ? problem : filter.findProblem();
+    }
+  }
+
+  /** Sets the operator's retention, or removes it if {@code retentionMs} is 0. */
+  @Tag(2)
+  record SetRetention(long retentionMs, boolean endsLeases) implements FeedRequest {
+    @Override
+    public @Nullable String findProblem() {
+      return retentionMs == 0
+          ? null
+          : Limits.checkRange("retention in ms", retentionMs, MIN_RETENTION_MS, MAX_RETENTION_MS);
+    }
+  }
+
+  /** Takes or releases a lease. */
+  @Tag(3)
+  record SetLease(@Fixed long leaseId, boolean isHeld) implements FeedRequest {
+    @Override
+    public @Nullable String findProblem() {
+      return leaseId == NO_LEASE ? "leaseId must not be " + NO_LEASE : null;
+    }
+  }
+}

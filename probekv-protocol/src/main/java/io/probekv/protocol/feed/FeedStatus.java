@@ -1,0 +1,21 @@
+package io.probekv.protocol.feed;
+
+/**
+ * The state of one shard's part of the change feed.
+ *
+ * @param endSlot the end of the shard's slots. Later commits beyond it are on other shards.
+ * @param retentionMs the operator's retention, or 0
+ * @param startTimestamp the shard has every commit after it
+ * @param resolvedTimestamp the shard will get no further commit at or before it; 0 if unknown
+ */
+public record FeedStatus(
+    int endSlot,
+    long retentionMs,
+    int leaseCount,
+    long startTimestamp,
+    long resolvedTimestamp,
+    long storedBytes) {
+  public boolean isRecording() {
+    return retentionMs > 0 || leaseCount > 0;
+  }
+}
