@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,20 @@ abstract class RespLockingScenarios extends ClusterScenarios {
         .contains(keys)
         .contains("member0", "EXCLUSIVE", "shard");
     assertThat(first.runCommand("GET survivors" + size)).isEqualTo(Integer.toString(size - 1));
+  }
+
+  @Test
+  void commitBehindCreditsToItsLockedKeyIsRead() throws IOException {
+    first.beginTransaction("GETFORUPDATE settled");
+    first.sendCommands(
+        IntStream.range(0, 3_000)
+            .mapToObj(index -> "TXN.EXEC settled:credit:" + index + " ADD settled 1")
+            .toArray(String[]::new));
+    first.sendCommands("TXN.COMMIT TOKEN SET settled 0");
+
+    int creditCount = Collections.frequency(first.readReplies(3_000), "+OK");
+    assertThat(first.readReply()).isEqualTo("+OK");
+    assertThat(second.runCommand("GET settled")).isEqualTo(Integer.toString(creditCount));
   }
 
   @Test

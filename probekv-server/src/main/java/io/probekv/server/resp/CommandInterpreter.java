@@ -53,6 +53,12 @@ final class CommandInterpreter {
     }
   }
 
+  /** See {@link JobScheduler#dropCommands}. */
+  void dropCommands() {
+    multiBlock = null;
+    scheduler.dropCommands();
+  }
+
   boolean hasQuit() {
     return quitReceived;
   }

@@ -48,7 +48,6 @@ final class JobRunner {
     List<DataCommand> commands = new ArrayList<>(slots.size());
     slots.forEach(slot -> commands.add(((Job.Plain) slot.job).command()));
     slots.get(slots.size() - 1).cancelTask = executor::cancel;
-    slots.forEach(slot -> slot.lockWaitCheck = () -> true);
     executor.executeBatch(
         commands,
         () -> {
@@ -59,7 +58,7 @@ final class JobRunner {
 
   void startJob(ReplySlot slot) {
     Consumer<Reply> callback = reply -> onReply.accept(slot, RespValue.encodeReply(reply));
-    slot.lockWaitCheck = () -> slot.token == null || service.tokenTable.mayWaitForLock(slot.token);
+    slot.lockWaitCheck = () -> slot.token != null && service.tokenTable.mayWaitForLock(slot.token);
     if (slot.refusal != null) {
       callback.accept(slot.refusal);
     } else if (slot.failedBatch != null) {
@@ -78,7 +77,8 @@ final class JobRunner {
                   onReply.accept(
                       slot, encodeBeginReply(Objects.requireNonNull(slot.token), reply)));
     } else if (slot.job instanceof Job.Execute execute) {
-      slot.cancelTask = startExecute(slot, execute, callback)::cancel;
+      slot.retries = startExecute(slot, execute, callback);
+      slot.cancelTask = slot.retries::cancel;
     } else {
       Job.Step step = (Job.Step) slot.job;
       service.tokenRouter.executeStep(
@@ -90,8 +90,12 @@ final class JobRunner {
     }
   }
 
-  /** Aborts the transaction of {@code slot}, a {@code TXN.BEGIN} that has started or a step. */
-  void abortTransaction(ReplySlot slot, Reply.Failure cause) {
+  /** Aborts the transaction of {@code slot}, a step or another started {@code TXN.} command. */
+  void abortJob(ReplySlot slot, Reply.Failure cause) {
+    if (slot.retries != null) {
+      slot.retries.abort(cause);
+      return;
+    }
     ClientIdentity client =
         slot.job instanceof Job.Begin begin ? begin.client() : ((Job.Step) slot.job).client();
     service.tokenRouter.executeStep(
@@ -100,6 +104,16 @@ final class JobRunner {
         Objects.requireNonNull(slot.token),
         new TokenMessage.Rollback(cause),
         reply -> {});
+  }
+
+  /** Returns whether an open transaction may have sent its latest command on this connection. */
+  boolean hasOpenTransactions() {
+    return service.tokenRouter.mayHaveTransactions(connectionId);
+  }
+
+  /** Aborts this loop's locking transactions whose latest command was on this connection. */
+  void abortLockHolders(Reply.Failure cause) {
+    service.tokenTable.abortLockHolders(connectionId, cause);
   }
 
   void closeConnection() {

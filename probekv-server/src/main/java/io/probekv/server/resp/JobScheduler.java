@@ -22,7 +22,7 @@ import java.util.Map;
  *   <li>{@code TXN.BEGIN} and {@code TXN.EXEC}, which hold no locks yet, wait for earlier plain
  *       commands, and for earlier {@code TXN.} commands with a conflicting key.
  *   <li>A plain command starts after all earlier commands have finished.
- *   <li>A {@link LockHolderMonitor} bounds the delay of a lock holder's reply.
+ *   <li>A {@link StallMonitor} bounds the time for which a lock wait delays other commands.
  * </ul>
  */
 final class JobScheduler {
@@ -41,9 +41,6 @@ final class JobScheduler {
   }
 
   private static final int MAX_BATCH_BYTES = 128 << 10;
-
-  /** Bounds the {@code TXN.BEGIN} and {@code TXN.EXEC} commands that run or wait for a key. */
-  private static final int MAX_ACTIVE_JOBS = 256;
 
   /**
    * A longer backlog would fill the queue and stop the socket's reads, with the commits of lock
@@ -69,7 +66,8 @@ final class JobScheduler {
   private final Output output;
   private final JobRunner runner;
   private final ReadWindow readWindow;
-  private final LockHolderMonitor lockHolderMonitor;
+  private final CommandQuota quota;
+  private final StallMonitor stallMonitor;
 
   /** Every slot whose reply is not yet written, in command order. */
   private final ArrayDeque<ReplySlot> slots = new ArrayDeque<>();
@@ -85,10 +83,8 @@ final class JobScheduler {
 
   private final Map<TxnToken, ReplySlot> lastStepByToken = new HashMap<>();
   private final KeyQueues keyQueues = new KeyQueues(this::handleUnblocked);
-  private int activeCount;
+  private final List<Runnable> cancelTasks = new ArrayList<>();
   private int runningPlainCount;
-  private long bufferedBytes;
-  private long runningBytes;
   private long heldReplyBytes;
   private boolean advancing;
   private boolean closed;
@@ -98,14 +94,15 @@ final class JobScheduler {
     this.output = output;
     this.runner = new JobRunner(service, connectionId, this::completeJob, this::splitBatch);
     this.readWindow = new ReadWindow(service.replyBudget, this::advance);
-    this.lockHolderMonitor = new LockHolderMonitor(loop, runner, slots);
+    this.quota = new CommandQuota(service.commandPool);
+    this.stallMonitor = new StallMonitor(loop, runner, slots, quota, this::advance);
   }
 
   /** Adds a job, which starts in a later {@link #advance}. */
   void enqueueJob(Job job, long sizeBytes, boolean resp3) {
     ReplySlot slot = new ReplySlot(job, sizeBytes, resp3, loop.getMonotonicMs());
     slots.add(slot);
-    bufferedBytes += sizeBytes;
+    quota.addBufferedBytes(sizeBytes);
     keyQueues.addSlot(slot);
     if (job instanceof Job.Immediate immediate) {
       slot.reply = immediate.reply();
@@ -136,6 +133,7 @@ final class JobScheduler {
       hasProgressed = tryWriteReply() || tryStartReadyJob() || tryStartWaitingJob();
     }
     advancing = false;
+    stallMonitor.scheduleCheck();
     output.onAdvanced();
   }
 
@@ -143,23 +141,45 @@ final class JobScheduler {
     return slots.isEmpty();
   }
 
+  /** Returns whether the connection should parse another command. */
+  boolean acceptsCommands() {
+    return !closed && quota.hasRoom();
+  }
+
   long getBufferedBytes() {
-    return bufferedBytes + heldReplyBytes;
+    return quota.getBufferedBytes() + heldReplyBytes;
   }
 
   /** Returns the bytes of the commands that wait to start, or whose replies wait. */
   long getQueuedBytes() {
-    return bufferedBytes - runningBytes;
+    return quota.getQueuedBytes();
+  }
+
+  /**
+   * Stops the scheduler, and makes its commands and replies unreachable although timers and running
+   * jobs still refer to it. It calls no other component, so any task may call it.
+   */
+  void dropCommands() {
+    closed = true;
+    for (ReplySlot slot : slots) {
+      slot.successor = null;
+      if (slot.reply == null && (slot.isRunning || slot.failedBatch != null)) {
+        cancelTasks.add(slot.cancelTask);
+      }
+    }
+    List.of(slots, waitingSlots, readyJobs, readyReads).forEach(ArrayDeque::clear);
+    lastStepByToken.clear();
+    keyQueues.clear();
+    quota.releaseAll();
+    heldReplyBytes = 0;
   }
 
   /** Drops the waiting writes, and rolls back the transactions whose latest command was here. */
   void close() {
-    if (!closed) {
-      closed = true;
-      slots.stream().filter(slot -> slot.reply == null).forEach(slot -> slot.cancelTask.run());
-      slots.clear();
-      runner.closeConnection();
-    }
+    dropCommands();
+    cancelTasks.forEach(Runnable::run);
+    cancelTasks.clear();
+    runner.closeConnection();
   }
 
   private void scheduleCancellation(ReplySlot commit, Job.Step rollback) {
@@ -167,7 +187,7 @@ final class JobScheduler {
         Math.max(0, commit.arrivedAtMs + ROLLBACK_DELAY_MS - loop.getMonotonicMs()),
         () -> {
           if (!closed && commit.reply == null) {
-            runner.abortTransaction(commit, ((TokenMessage.Rollback) rollback.step()).cause());
+            runner.abortJob(commit, ((TokenMessage.Rollback) rollback.step()).cause());
           }
         });
   }
@@ -178,7 +198,7 @@ final class JobScheduler {
       return false;
     }
     slots.remove();
-    bufferedBytes -= slot.sizeBytes;
+    quota.addBufferedBytes(-slot.sizeBytes);
     heldReplyBytes -= slot.replyBytes;
     if (slot.job instanceof Job.Step) {
       lastStepByToken.remove(slot.token, slot);
@@ -231,13 +251,13 @@ final class JobScheduler {
 
   /** Lets a {@code TXN.BEGIN} or {@code TXN.EXEC} start once its keys are free. */
   private boolean tryActivate(ReplySlot slot) {
-    if (runningPlainCount > 0 || activeCount >= MAX_ACTIVE_JOBS) {
+    if (runningPlainCount > 0 || !quota.mayActivateJob()) {
       return false;
     }
     waitingSlots.remove();
-    activeCount++;
+    quota.addActiveJobs(1);
     if (slot.isLockingRead()
-        && waitingSlots.size() >= MAX_ACTIVE_JOBS
+        && waitingSlots.size() >= CommandQuota.MAX_ACTIVE_JOBS
         && loop.getMonotonicMs() - slot.arrivedAtMs >= MAX_BACKLOG_MS) {
       slot.refusal = BACKLOGGED;
     }
@@ -288,7 +308,9 @@ final class JobScheduler {
     for (int i = batch.size() - 1; i >= 0; i--) {
       changeRunningCounts(batch.get(i), -1);
       readWindow.recordEnd(batch.get(i), null);
-      waitingSlots.addFirst(batch.get(i));
+      if (!closed) {
+        waitingSlots.addFirst(batch.get(i));
+      }
     }
     advance();
   }
@@ -300,24 +322,26 @@ final class JobScheduler {
 
   private void changeRunningCounts(ReplySlot slot, int delta) {
     runningPlainCount += isPlain(slot.job) ? delta : 0;
-    runningBytes += delta * slot.sizeBytes;
+    quota.addRunningBytes(delta * slot.sizeBytes);
+    slot.isRunning = delta > 0;
+    slot.changedAtMs = loop.getMonotonicMs();
   }
 
   private void completeJob(ReplySlot slot, RespValue reply) {
     changeRunningCounts(slot, -1);
     readWindow.recordEnd(slot, reply);
-    activeCount -= slot.job instanceof Job.Begin || slot.job instanceof Job.Execute ? 1 : 0;
+    if (closed) {
+      return;
+    }
+    quota.addActiveJobs(slot.job instanceof Job.Begin || slot.job instanceof Job.Execute ? -1 : 0);
     keyQueues.removeSlot(slot);
     slot.reply = reply;
-    slot.completedAtMs = loop.getMonotonicMs();
     slot.replyBytes = RespValue.countPayloadBytes(reply);
     heldReplyBytes += slot.replyBytes;
     if (slot.successor != null) {
       markReady(slot.successor);
     }
-    if (!slot.equals(slots.peek()) && slot.isAwaitedByLockHolder()) {
-      lockHolderMonitor.scheduleCheck();
-    }
+    stallMonitor.recordReply(slot);
     advance();
   }
 

@@ -47,6 +47,17 @@ final class KeyQueues {
     visitKeys(slot.job, (key, commutes) -> removeUse(slot, key));
   }
 
+  /** Returns a new map of the job's keys, each to whether the job only adds without a floor. */
+  static Map<Key, Boolean> listKeyUses(Job job) {
+    Map<Key, Boolean> uses = new HashMap<>();
+    visitKeys(job, (key, commutes) -> uses.merge(key, commutes, Boolean::logicalAnd));
+    return uses;
+  }
+
+  void clear() {
+    usesByKey.clear();
+  }
+
   private void addUse(ReplySlot slot, Key key, boolean commutes) {
     ArrayDeque<Use> uses = usesByKey.computeIfAbsent(key, unused -> new ArrayDeque<>(1));
     Use use =

@@ -17,7 +17,10 @@ final class ReplySlot {
 
   @Nullable RespValue reply;
   long replyBytes;
-  long completedAtMs;
+  boolean isRunning;
+
+  /** The time of its arrival, its start or its end, whichever is latest. */
+  long changedAtMs;
 
   /** The keys on which an earlier command comes first; see {@link KeyQueues}. */
   int blockedKeyCount;
@@ -25,14 +28,17 @@ final class ReplySlot {
   /** Whether only those keys keep it from starting. */
   boolean awaitsKeys;
 
-  /** The reply that a {@code TXN.BEGIN} gets instead of starting. */
+  /** The reply that the job gets instead of starting, or the cause of its requested abort. */
   Reply.@Nullable Failure refusal;
 
   /** Drops the job's waiting writes. The token's owner does that for commands with a token. */
   Runnable cancelTask = () -> {};
 
-  /** Tells whether the job may be waiting for a lock. Null until it starts. */
-  @Nullable BooleanSupplier lockWaitCheck;
+  /** Tells whether the running job may be waiting for a lock. */
+  BooleanSupplier lockWaitCheck = () -> false;
+
+  /** The attempts of a {@code TXN.EXEC} that has started. */
+  @Nullable RetryLoop retries;
 
   /** Known from the start of {@code TXN.BEGIN}. */
   @Nullable TxnToken token;
@@ -50,6 +56,7 @@ final class ReplySlot {
 
   ReplySlot(Job job, long sizeBytes, boolean resp3, long arrivedAtMs) {
     this.arrivedAtMs = arrivedAtMs;
+    this.changedAtMs = arrivedAtMs;
     this.job = job;
     this.sizeBytes = sizeBytes;
     this.resp3 = resp3;
@@ -85,6 +92,25 @@ final class ReplySlot {
     return job instanceof Job.Step step
         && step.step() instanceof TokenMessage.Rollback
         && step.syntaxError() == null;
+  }
+
+  boolean hasCommitted() {
+    return RespValue.OK.equals(reply) && (job instanceof Job.Execute || isCommit());
+  }
+
+  boolean isPlainWrite() {
+    return job instanceof Job.Block
+        || (job instanceof Job.Plain plain && plain.command().access() != DataCommand.Access.READ);
+  }
+
+  /** Returns whether the job is a {@code TXN.} command that can wait for a lock. */
+  boolean mayTakeLocks() {
+    return job instanceof Job.Execute || isCommit() || isLockingRead();
+  }
+
+  /** Returns whether the job would begin a locking transaction, and has not started. */
+  boolean isRefusable() {
+    return reply == null && !isRunning && !(job instanceof Job.Step) && mayTakeLocks();
   }
 
   /** Returns whether the job takes locks that its transaction keeps after the reply. */

@@ -2,6 +2,7 @@ package io.probekv.server.resp;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,6 +15,7 @@ import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.net.ChannelErrors;
 import io.probekv.server.net.LoopContext;
 import io.probekv.server.security.Role;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     implements JobScheduler.Output {
-  private static final int MAX_QUEUED_BYTES = 1 << 20;
+  /** Bounds the input that a connection holds once it has stopped parsing. */
+  private static final int MAX_READ_BYTES = 16 << 10;
+
   private static final int INITIAL_OUTPUT_BYTES = 1024;
   private static final int OUTPUT_CHUNK_BYTES = 16 << 10;
 
@@ -43,6 +47,12 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final ConnectionCommands connectionCommands;
   private final JobScheduler scheduler;
   private final CommandInterpreter interpreter;
+
+  /** The input that was read from the socket, and that the scheduler has had no room for. */
+  private final ArrayDeque<ByteBuf> unparsedInput = new ArrayDeque<>(2);
+
+  private long unparsedBytes;
+  private boolean parseScheduled;
   private @Nullable ByteBuf output;
   private long unsentBytes;
 
@@ -67,6 +77,12 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     this.interpreter = new CommandInterpreter(connectionCommands, service.ageClock, scheduler);
     channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
     channel.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+    channel
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 2048, MAX_READ_BYTES));
+    // The budget counts a closed connection's bytes as free, but channelInactive comes only after
+    // all other sockets have been read.
+    channel.closeFuture().addListener(closed -> dropBuffers());
   }
 
   @Override
@@ -78,14 +94,9 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (connectionCommands.getClient() == null) {
       authenticateByCertificate();
     }
-    try {
-      parser.parseInput(input, interpreter::submitCommand);
-      inputEnded = interpreter.hasQuit();
-    } catch (MalformedMessageException e) {
-      inputEnded = true;
-      interpreter.submitProtocolError(String.valueOf(e.getMessage()));
-    }
-    FatalErrors.runOrHalt(scheduler::advance);
+    unparsedInput.add(input.retain());
+    unparsedBytes += input.capacity();
+    parseInput();
   }
 
   @Override
@@ -125,7 +136,10 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
       startWriteTimer();
     } else {
-      channel.config().setAutoRead(scheduler.getQueuedBytes() < MAX_QUEUED_BYTES);
+      channel.config().setAutoRead(unparsedInput.isEmpty());
+      if (!unparsedInput.isEmpty() && scheduler.acceptsCommands()) {
+        scheduleParse();
+      }
     }
     recordBufferUsage();
   }
@@ -147,6 +161,64 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
       context.getAuthenticator().trackUser(channel, client.user(), client.role());
     }
     scheduleFlush();
+  }
+
+  private void parseInput() {
+    try {
+      while (!unparsedInput.isEmpty()) {
+        parser.parseInput(
+            unparsedInput.element(), scheduler::acceptsCommands, interpreter::submitCommand);
+        if (unparsedInput.element().isReadable()) {
+          break;
+        }
+        releaseFirstInput();
+      }
+      inputEnded |= interpreter.hasQuit();
+    } catch (MalformedMessageException e) {
+      inputEnded = true;
+      interpreter.submitProtocolError(String.valueOf(e.getMessage()));
+    }
+    if (inputEnded) {
+      dropInput();
+    }
+    FatalErrors.runOrHalt(scheduler::advance);
+  }
+
+  private void scheduleParse() {
+    if (!parseScheduled) {
+      parseScheduled = true;
+      // As in a read, an unexpected exception closes only this connection.
+      context
+          .getLoop()
+          .runAtTurnEnd(
+              () -> {
+                parseScheduled = false;
+                try {
+                  parseInput();
+                } catch (RuntimeException e) {
+                  ChannelErrors.closeAfterError(channel, e);
+                }
+              });
+    }
+  }
+
+  private void releaseFirstInput() {
+    ByteBuf input = unparsedInput.remove();
+    unparsedBytes -= input.capacity();
+    input.release();
+  }
+
+  private void dropInput() {
+    inputEnded = true;
+    while (!unparsedInput.isEmpty()) {
+      releaseFirstInput();
+    }
+    parser.dropCommand();
+  }
+
+  private void dropBuffers() {
+    dropInput();
+    interpreter.dropCommands();
   }
 
   private void authenticateByCertificate() {
@@ -227,7 +299,10 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
         .recordUsage(
             channel,
             channel.isActive()
-                ? parser.getBufferedBytes() + interpreter.getBufferedBytes() + unsentBytes
+                ? unparsedBytes
+                    + parser.getBufferedBytes()
+                    + interpreter.getBufferedBytes()
+                    + unsentBytes
                 : 0);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringTokenizer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,9 +49,9 @@ final class RespParser {
   private int remainingBodyBytes;
   private int payloadBytes;
 
-  /** Consumes all of {@code input} and passes each complete command to {@code output}. */
-  void parseInput(ByteBuf input, Consumer<RespCommand> output) {
-    while (input.isReadable()) {
+  /** Consumes {@code input} while {@code hasRoom}, and passes each command to {@code output}. */
+  void parseInput(ByteBuf input, BooleanSupplier hasRoom, Consumer<RespCommand> output) {
+    while (input.isReadable() && (state != State.COMMAND_HEADER || hasRoom.getAsBoolean())) {
       if (state == State.BULK_BODY) {
         readBody(input);
       } else if (readLine(input)) {
@@ -67,6 +68,11 @@ final class RespParser {
   /** Returns the heap that the incomplete command retains. */
   int getBufferedBytes() {
     return payloadBytes + ARGUMENT_OVERHEAD_BYTES * words.size();
+  }
+
+  /** Frees the incomplete command. No input may follow. */
+  void dropCommand() {
+    words = new ArrayList<>();
   }
 
   private boolean readLine(ByteBuf input) {

@@ -13,6 +13,7 @@ final class RespService {
   final CoordinatorAccess.Factory attempts;
   final GroupCommitter groupCommitter;
   final ReplyBudget replyBudget;
+  final CommandQuota.Pool commandPool;
   final TokenTable tokenTable;
   final TokenRouter tokenRouter;
 
@@ -31,6 +32,7 @@ final class RespService {
     this.attempts = attempts;
     groupCommitter = new GroupCommitter(loop, attempts);
     replyBudget = new ReplyBudget(loop);
+    commandPool = new CommandQuota.Pool(loop);
     tokenTable = new TokenTable(attempts);
     tokenRouter = new TokenRouter(loop, tokenTable, isMember, secureRandom);
     ageClock = new HybridClock(loop::getWallClockMicros);

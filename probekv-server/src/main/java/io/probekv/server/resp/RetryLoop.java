@@ -23,6 +23,7 @@ final class RetryLoop {
   private final FailureListener onFailure;
   private Runnable cancelAttempt = () -> {};
   private Reply.@Nullable Failure lastAbort;
+  private Reply.@Nullable Failure abortCause;
   private boolean cancelled;
 
   RetryLoop(Loop loop, RetryPolicy policy, AttemptStarter starter, FailureListener onFailure) {
@@ -46,20 +47,26 @@ final class RetryLoop {
     cancelAttempt.run();
   }
 
+  /** Likewise, but the call still ends: with {@code cause}, unless it has or may have committed. */
+  void abort(Reply.Failure cause) {
+    abortCause = cause;
+    cancelAttempt.run();
+  }
+
   void handleFailure(Reply.Failure failure) {
     if (cancelled) {
       return;
     }
     lastAbort = failure.code().isRetryable() ? failure : lastAbort;
     long delayMicros = policy.recordFailure(failure, loop.getMonotonicMicros(), loop.getRandom());
-    if (delayMicros == RetryPolicy.NO_RETRY) {
+    if (delayMicros == RetryPolicy.NO_RETRY || abortCause != null) {
       reportFailure(failure);
       return;
     }
     loop.schedule(
         delayMicros / 1000,
         () -> {
-          if (cancelled || policy.isPastDeadline(loop.getMonotonicMicros())) {
+          if (cancelled || abortCause != null || policy.isPastDeadline(loop.getMonotonicMicros())) {
             reportFailure(failure);
           } else {
             startAttempt();
@@ -70,7 +77,9 @@ final class RetryLoop {
   private void reportFailure(Reply.Failure lastFailure) {
     if (!cancelled) {
       onFailure.handleFailure(
-          policy.getFinalFailure(lastFailure, loop.getMonotonicMicros()), lastAbort);
+          policy.getFinalFailure(
+              abortCause == null ? lastFailure : abortCause, loop.getMonotonicMicros()),
+          lastAbort);
     }
   }
 }

@@ -122,6 +122,11 @@ final class TokenRouter {
     }
   }
 
+  /** Returns whether the connection has an open transaction here, or has forwarded a command. */
+  boolean mayHaveTransactions(long connectionId) {
+    return table.hasTransactions(connectionId) || ownersByConnectionId.containsKey(connectionId);
+  }
+
   /** Rolls back the transactions whose latest command came from the closed connection. */
   void closeConnection(long connectionId) {
     table.rollBackTransactions(connectionId);

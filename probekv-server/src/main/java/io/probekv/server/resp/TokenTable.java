@@ -94,9 +94,16 @@ final class TokenTable {
 
   /** Rolls back the transactions whose latest command came from {@code connectionId}. */
   void rollBackTransactions(long connectionId) {
-    for (TokenTransaction transaction :
-        List.copyOf(transactionsByConnectionId.getOrDefault(connectionId, Set.of()))) {
-      transaction.submitStep(CLOSE_ROLLBACK, reply -> {});
+    listTransactions(connectionId)
+        .forEach(transaction -> transaction.submitStep(CLOSE_ROLLBACK, reply -> {}));
+  }
+
+  /** Likewise with {@code cause}, for the idle transactions that are not read-only. */
+  void abortLockHolders(long connectionId, Reply.Failure cause) {
+    for (TokenTransaction transaction : listTransactions(connectionId)) {
+      if (transaction.isIdleLockHolder()) {
+        transaction.submitStep(new TokenMessage.Rollback(cause), reply -> {});
+      }
     }
   }
 
@@ -113,6 +120,10 @@ final class TokenTable {
 
   int getOpenCount() {
     return transactions.size();
+  }
+
+  private List<TokenTransaction> listTransactions(long connectionId) {
+    return List.copyOf(transactionsByConnectionId.getOrDefault(connectionId, Set.of()));
   }
 
   private void attachTransaction(TokenTransaction transaction, long connectionId) {

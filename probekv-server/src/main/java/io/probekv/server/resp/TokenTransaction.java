@@ -105,6 +105,10 @@ final class TokenTransaction {
     }
   }
 
+  boolean isIdleLockHolder() {
+    return calls.isEmpty() && coordinator.isOpen() && !options.attemptOptions().readOnly();
+  }
+
   boolean isQueuedForLock() {
     return coordinator.isQueuedForLock();
   }

@@ -2,6 +2,7 @@ package io.probekv.server.resp;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.peer.PeerMessage;
 import java.util.Comparator;
@@ -11,6 +12,8 @@ import java.util.random.RandomGenerator;
 
 /** The only loop of a server without peers, with a virtual clock. */
 final class FakeLoop implements Loop {
+  static final long MEMORY_BYTES = 128 << 20;
+
   private record Timer(long deadlineMs, long sequence, Runnable task) {}
 
   private final PriorityQueue<Timer> timers =
@@ -18,6 +21,7 @@ final class FakeLoop implements Loop {
           Comparator.comparingLong(Timer::deadlineMs).thenComparingLong(Timer::sequence));
   private final RandomGenerator random = new SplittableRandom(1);
   private long nowMs = 1;
+  private final MemoryBudget memory = MemoryBudget.createViews(MEMORY_BYTES, 1).get(0);
   private long timerCount;
 
   void advanceClock(long durationMs) {
@@ -50,6 +54,11 @@ final class FakeLoop implements Loop {
   @Override
   public long getWallClockMicros() {
     return getMonotonicMicros();
+  }
+
+  @Override
+  public MemoryBudget getMemory() {
+    return memory;
   }
 
   @Override

@@ -188,6 +188,7 @@ class GroupCommitterTest {
       new RespParser()
           .parseInput(
               Unpooled.copiedBuffer(pipeline + "\n", StandardCharsets.US_ASCII),
+              () -> true,
               connection.interpreter::submitCommand);
       connection.scheduler.advance();
     }

@@ -138,6 +138,7 @@ public class RespFuzzTest {
       for (int offset = 0; offset < input.length; offset += chunkBytes) {
         parser.parseInput(
             Unpooled.wrappedBuffer(input, offset, Math.min(chunkBytes, input.length - offset)),
+            () -> true,
             commands::add);
       }
     } catch (MalformedMessageException e) {

@@ -107,7 +107,7 @@ final class SimRespCluster {
     List<String> words = List.of(text.strip().split(" ", -1));
     List<byte[]> arguments =
         words.stream().skip(1).map(word -> word.getBytes(StandardCharsets.UTF_8)).toList();
-    return new RespCommand(words.get(0), arguments, null, text.length() + 256);
+    return new RespCommand(words.get(0), arguments, null, text.length() + 48 * (words.size() + 4));
   }
 
   private static String formatReply(RespValue reply) {
@@ -138,6 +138,7 @@ final class SimRespCluster {
     private final JobScheduler scheduler;
     private final CommandInterpreter interpreter;
     private final ArrayDeque<CompletableFuture<String>> pendingReplies = new ArrayDeque<>();
+    private final ArrayDeque<String> unreadCommands = new ArrayDeque<>();
     private boolean closed;
 
     private Client(SimProcess process, int loopIndex) {
@@ -166,10 +167,8 @@ final class SimRespCluster {
         pendingReplies.addAll(replies);
         loop.submitTask(
             () -> {
-              for (String command : commands) {
-                interpreter.submitCommand(parseCommand(command));
-              }
-              scheduler.advance();
+              unreadCommands.addAll(List.of(commands));
+              readCommands();
             });
       }
       return replies;
@@ -217,6 +216,17 @@ final class SimRespCluster {
     }
 
     @Override
-    public void onAdvanced() {}
+    public void onAdvanced() {
+      if (!unreadCommands.isEmpty() && scheduler.acceptsCommands()) {
+        loop.runAtTurnEnd(this::readCommands);
+      }
+    }
+
+    private void readCommands() {
+      while (!unreadCommands.isEmpty() && scheduler.acceptsCommands()) {
+        interpreter.submitCommand(parseCommand(unreadCommands.remove()));
+      }
+      scheduler.advance();
+    }
   }
 }

@@ -1,0 +1,219 @@
+package io.probekv.server.resp;
+
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.Reply;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends the lock waits that stall a connection. Commands are read and answered in order, so the
+ * first one's wait delays all others, possibly those of the lock's holder. The deadlock detector
+ * cannot see that.
+ *
+ * <p>A wait is ended once it has delayed a command that could have finished, or has filled the
+ * {@link CommandQuota}. Commands that would wait for the same lock do not count. A job that is only
+ * slow causes no abort, which would add work to an overload. Stock clients do not retry a plain
+ * write, so behind one the delayed lock holders are aborted instead. See journal/resp-stalls.md.
+ */
+final class StallMonitor {
+  private static final long MAX_DELAY_MS = 200;
+
+  /** Applies to a command with one of the {@link SuspectKeys}. */
+  private static final long MAX_SUSPECT_DELAY_MS = 50;
+
+  private static final long MIN_CHECK_INTERVAL_MS = 25;
+
+  /** A check visits every command, so a long queue is checked less often. */
+  private static final long CHECKED_BYTES_PER_MS = 64 << 10;
+
+  private static final Reply.Failure WAITER_CAUSE =
+      Reply.Failure.of(
+          ErrorCode.ABORTED, "a lock wait delayed the other commands of this connection");
+  private static final Reply.Failure HOLDER_CAUSE =
+      Reply.Failure.of(
+          ErrorCode.ABORTED,
+          "a plain write on this connection delayed a lock holder for " + MAX_DELAY_MS + " ms");
+
+  private final Loop loop;
+  private final JobRunner runner;
+  private final Queue<ReplySlot> slots;
+  private final CommandQuota quota;
+  private final Runnable onChecked;
+  private final SuspectKeys suspectKeys = new SuspectKeys();
+  private boolean checkScheduled;
+
+  /** {@code slots} is a live view of the connection's unwritten replies, in command order. */
+  StallMonitor(
+      Loop loop, JobRunner runner, Queue<ReplySlot> slots, CommandQuota quota, Runnable onChecked) {
+    this.loop = loop;
+    this.runner = runner;
+    this.slots = slots;
+    this.quota = quota;
+    this.onChecked = onChecked;
+  }
+
+  /** Schedules a check, if one command can delay another. */
+  void scheduleCheck() {
+    if (checkScheduled) {
+      return;
+    }
+    checkScheduled = slots.size() > 1 || !quota.hasRoom();
+    if (checkScheduled) {
+      loop.schedule(
+          MIN_CHECK_INTERVAL_MS + quota.getBufferedBytes() / CHECKED_BYTES_PER_MS,
+          this::checkSlots);
+    } else {
+      quota.setExtended(false);
+    }
+  }
+
+  void recordReply(ReplySlot slot) {
+    if (!suspectKeys.isEmpty() && slot.hasCommitted()) {
+      suspectKeys.removeKeys(KeyQueues.listKeyUses(slot.job).keySet());
+    }
+  }
+
+  private void checkSlots() {
+    checkScheduled = false;
+    suspectKeys.removeExpired(loop.getMonotonicMs());
+    ReplySlot first = slots.peek();
+    if (first == null) {
+      quota.setExtended(false);
+      return;
+    }
+    boolean isBlocked = isBlocked(first);
+    long runningMs = getRunningMs(first);
+    quota.setExtended(
+        isBlocked || (runningMs >= MAX_SUSPECT_DELAY_MS && runner.hasOpenTransactions()));
+    if (isBlocked) {
+      abortWaiters(isSuspect(first) ? MAX_SUSPECT_DELAY_MS : MAX_DELAY_MS);
+    } else if (first.isPlainWrite() && runningMs >= MAX_DELAY_MS) {
+      abortHolders();
+    }
+    onChecked.run();
+  }
+
+  private void abortWaiters(long maxDelayMs) {
+    boolean isFull = !quota.hasRoom();
+    Set<Key> freeKeys = collectCommittedKeys();
+    Set<Key> commonKeys = collectCommonKeys();
+    commonKeys.removeAll(freeKeys);
+    Map<Key, Boolean> blockedUses = new HashMap<>();
+    List<ReplySlot> waiters = new ArrayList<>();
+    List<ReplySlot> followers = new ArrayList<>();
+    int victimCount = 0;
+    for (ReplySlot slot : slots) {
+      if (isBlocked(slot)) {
+        waiters.add(slot);
+        addKeyUses(slot, blockedUses);
+      } else if (slot.isRefusable() && (isFull || wouldWait(slot, commonKeys, blockedUses))) {
+        followers.add(slot);
+        addKeyUses(slot, blockedUses);
+      } else if (getDelayMs(slot) >= maxDelayMs) {
+        victimCount = waiters.size();
+      }
+    }
+    List<ReplySlot> victims = isFull ? waiters : waiters.subList(0, victimCount);
+    if (victims.isEmpty()) {
+      return;
+    }
+    followers.forEach(slot -> slot.refusal = WAITER_CAUSE);
+    victims.removeIf(slot -> slot.refusal != null);
+    for (ReplySlot slot : victims) {
+      Set<Key> keys = KeyQueues.listKeyUses(slot.job).keySet();
+      keys.removeIf(freeKeys::contains);
+      suspectKeys.addKeys(keys, loop.getMonotonicMs());
+      slot.refusal = WAITER_CAUSE;
+      runner.abortJob(slot, WAITER_CAUSE);
+    }
+  }
+
+  private void abortHolders() {
+    List<ReplySlot> holders =
+        slots.stream()
+            .filter(slot -> slot.isAwaitedByLockHolder() && getDelayMs(slot) >= MAX_DELAY_MS)
+            .toList();
+    for (ReplySlot slot : holders) {
+      slot.reply = RespValue.encodeReply(HOLDER_CAUSE);
+      runner.abortJob(slot, HOLDER_CAUSE);
+    }
+    if (!quota.hasRoom()) {
+      runner.abortLockHolders(HOLDER_CAUSE);
+    }
+  }
+
+  private boolean isBlocked(ReplySlot slot) {
+    long runningMs = getRunningMs(slot);
+    return runningMs >= MAX_SUSPECT_DELAY_MS
+        && slot.mayTakeLocks()
+        && (isSuspect(slot) || (runningMs >= MAX_DELAY_MS && slot.lockWaitCheck.getAsBoolean()));
+  }
+
+  private boolean isSuspect(ReplySlot slot) {
+    return !suspectKeys.isEmpty()
+        && suspectKeys.containsAny(KeyQueues.listKeyUses(slot.job).keySet());
+  }
+
+  private long getRunningMs(ReplySlot slot) {
+    return slot.isRunning ? loop.getMonotonicMs() - slot.changedAtMs : 0;
+  }
+
+  /** Returns how long the slot has waited only for other commands of the connection. */
+  private long getDelayMs(ReplySlot slot) {
+    boolean waitsForOwnTransaction =
+        slot.reply == null && slot.job instanceof Job.Step && !slot.isRollback();
+    return slot.isRunning || waitsForOwnTransaction || slot.refusal != null
+        ? 0
+        : loop.getMonotonicMs() - slot.changedAtMs;
+  }
+
+  /** Returns the keys of the commits behind the first command, which are evidently not locked. */
+  private Set<Key> collectCommittedKeys() {
+    Set<Key> keys = new HashSet<>();
+    for (ReplySlot slot : slots) {
+      if (slot.hasCommitted()) {
+        keys.addAll(KeyQueues.listKeyUses(slot.job).keySet());
+      }
+    }
+    return keys;
+  }
+
+  /** Returns the keys that all running commands share. If they wait for one lock, it is there. */
+  private Set<Key> collectCommonKeys() {
+    @Nullable Set<Key> commonKeys = null;
+    for (ReplySlot slot : slots) {
+      Set<Key> keys = slot.isRunning ? KeyQueues.listKeyUses(slot.job).keySet() : Set.of();
+      if (!keys.isEmpty()) {
+        keys.retainAll(commonKeys == null ? keys : commonKeys);
+        commonKeys = keys;
+      }
+    }
+    return commonKeys == null ? new HashSet<>() : commonKeys;
+  }
+
+  /** Returns whether {@code slot} needs the same lock as the waiters, or is ordered after one. */
+  private static boolean wouldWait(
+      ReplySlot slot, Set<Key> commonKeys, Map<Key, Boolean> blockedUses) {
+    Map<Key, Boolean> uses = KeyQueues.listKeyUses(slot.job);
+    for (Map.Entry<Key, Boolean> use : uses.entrySet()) {
+      Boolean commutes = blockedUses.get(use.getKey());
+      if (commutes != null && !(commutes && use.getValue())) {
+        return true;
+      }
+    }
+    return !commonKeys.isEmpty() && uses.keySet().containsAll(commonKeys);
+  }
+
+  private static void addKeyUses(ReplySlot slot, Map<Key, Boolean> uses) {
+    KeyQueues.listKeyUses(slot.job)
+        .forEach((key, commutes) -> uses.merge(key, commutes, Boolean::logicalAnd));
+  }
+}

@@ -1,0 +1,198 @@
+package io.probekv.server.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.server.resp.SimRespCluster.Client;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Lock waits on a connection that a whole process shares. */
+class SharedConnectionTest {
+  private static final String CREDIT = "TXN.EXEC id# ADD customer# -1 ADD merchant 1 ADD fee 1";
+
+  private final SimRespCluster resp = new SimRespCluster(1);
+  private final Client shared = resp.connect(1, 0);
+  private final Client observer = resp.connect(3, 0);
+  private final List<Call> calls = new ArrayList<>();
+
+  /** A command of the shared connection, with the first word of its reply. */
+  private final class Call {
+    final String command;
+    final CompletableFuture<String> code;
+    long latencyMs;
+
+    Call(String command, CompletableFuture<String> reply) {
+      this.command = command;
+      long sentAtMs = resp.simulator.getNowMs();
+      code =
+          reply.thenApply(
+              text -> {
+                latencyMs = resp.simulator.getNowMs() - sentAtMs;
+                return text.split(" ", -1)[0];
+              });
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({CREDIT + ", 3000", "ADD merchant 1, 10000"})
+  void commitBehindMoreCreditsThanTheQueueLimitReleasesThem(String credit, int count) {
+    String token = shared.beginTransaction("GETFORUPDATE merchant");
+    sendCommands(count, index -> credit);
+    CompletableFuture<String> commit = shared.sendCommand("TXN.COMMIT " + token + " SET done 1");
+    resp.simulator.runForMs(200);
+
+    assertThat(observer.runCommand("GET done")).isEqualTo("1");
+    assertThat(resp.awaitReply(commit)).isEqualTo("+OK");
+    assertThat(awaitCodes()).containsOnly("+OK");
+    assertBalanceCountsConfirmedCredits();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitBehindAnyNumberOfCreditsIsReadWithinTwoSeconds(boolean beginsHere) {
+    String token = (beginsHere ? shared : observer).beginTransaction("GETFORUPDATE merchant");
+    sendCommands(26_000, index -> CREDIT);
+    CompletableFuture<String> commit = shared.sendCommand("TXN.COMMIT " + token + " SET done 1");
+    resp.simulator.runForMs(1_900);
+
+    assertThat(observer.runCommand("GET done")).isEqualTo("1");
+    assertThat(resp.awaitReply(commit)).isEqualTo("+OK");
+    assertThat(awaitCodes()).containsOnly("+OK", "-ABORTED");
+    assertBalanceCountsConfirmedCredits();
+  }
+
+  @Test
+  void holderWhoseCommitIsBehindTooManyPlainWritesIsAborted() {
+    String token = shared.beginTransaction("GETFORUPDATE merchant");
+    sendCommands(30_000, index -> "ADD merchant 1");
+    CompletableFuture<String> commit = shared.sendCommand("TXN.COMMIT " + token + " SET done 1");
+    resp.simulator.runForMs(1_000);
+
+    assertThat(observer.runCommand("GET merchant")).isNotEqualTo("nil");
+    assertThat(resp.awaitReply(commit)).startsWith("-ABORTED");
+    assertThat(awaitCodes()).containsOnly("+OK");
+    assertBalanceCountsConfirmedCredits();
+  }
+
+  @Test
+  void settlementBesideAStreamOfCreditsFailsNone() {
+    String token = shared.beginTransaction("GETFORUPDATE merchant");
+    sendStream(500, 4, index -> CREDIT);
+    CompletableFuture<String> commit = shared.sendCommand("TXN.COMMIT " + token + " SET done 1");
+    sendStream(200, 4, index -> CREDIT);
+
+    assertThat(resp.awaitReply(commit)).isEqualTo("+OK");
+    assertThat(awaitCodes()).containsOnly("+OK");
+    assertThat(calls).allMatch(call -> call.latencyMs < 1_000);
+    assertBalanceCountsConfirmedCredits();
+  }
+
+  @Test
+  void settlementReadsMoreKeysBehindAStreamOfCredits() {
+    String token = shared.beginTransaction("GETFORUPDATE merchant");
+    for (String key : List.of("bank", "reserve")) {
+      sendStream(100, 4, index -> CREDIT);
+      CompletableFuture<String> read = shared.sendCommand("TXN.GETFORUPDATE " + token + " " + key);
+      sendStream(400, 4, index -> CREDIT);
+      assertThat(read).isCompletedWithValue("[nil]");
+    }
+
+    assertThat(shared.runCommand("TXN.COMMIT " + token + " SET bank 1")).isEqualTo("+OK");
+    assertThat(awaitCodes()).containsOnly("+OK", "-ABORTED");
+    assertBalanceCountsConfirmedCredits();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TXN.EXEC id# ADD shop# 1 ADD fee 1", "PING"})
+  void lockedMerchantDelaysOtherCommandsBriefly(String other) {
+    String token = observer.beginTransaction("GETFORUPDATE merchant");
+    sendStream(3_000, 1, index -> index % 100 == 0 ? CREDIT : other);
+    awaitCodes();
+    observer.runCommand("TXN.ROLLBACK " + token);
+
+    for (Call call : calls) {
+      assertThat(call.code.join()).startsWith(call.command.equals(CREDIT) ? "-ABORTED" : "+");
+    }
+    assertThat(calls).allMatch(call -> call.latencyMs < 450);
+    assertThat(calls.subList(500, calls.size())).allMatch(call -> call.latencyMs < 120);
+    assertThat(shared.runCommand("TXN.EXEC id0 ADD customer0 -1 ADD merchant 1 ADD fee 1"))
+        .isEqualTo("+OK");
+    assertThat(shared.runCommand("GET merchant")).isEqualTo("1");
+  }
+
+  @Test
+  void paymentThatIsOrderedAfterAnAbortedOneIsNotDeclined() {
+    observer.beginTransaction("GETFORUPDATE merchant");
+    List<String> commands =
+        List.of(
+            "TXN.EXEC id# ADD merchant -5 ADD a 5",
+            "TXN.EXEC id# ADD other 1",
+            "TXN.EXEC id# ADDMIN a -5 0 ADD b 5",
+            "TXN.EXEC id# ADDMIN b -5 0",
+            "GET b");
+    sendCommands(commands.size(), commands::get);
+
+    assertThat(awaitCodes()).containsExactly("-ABORTED", "+OK", "-ABORTED", "-ABORTED", "nil");
+  }
+
+  @Test
+  void waitThatDelaysNoOtherCommandContinues() {
+    String token = observer.beginTransaction("GETFORUPDATE merchant");
+    sendCommands(300, index -> CREDIT);
+    resp.simulator.runForMs(5_000);
+    observer.runCommand("TXN.ROLLBACK " + token);
+
+    assertThat(awaitCodes()).containsOnly("+OK");
+  }
+
+  @Test
+  void rollbackEndsTheWaitingReadAheadOfIt() {
+    observer.beginTransaction("GETFORUPDATE merchant");
+    String token = shared.beginTransaction("");
+    List<String> commands =
+        List.of("TXN.GETFORUPDATE %s merchant", "TXN.COMMIT %s ADD merchant 1", "TXN.ROLLBACK %s");
+    sendCommands(commands.size(), index -> commands.get(index).formatted(token));
+
+    assertThat(awaitCodes()).doesNotContain("[nil]").endsWith("+OK");
+    assertThat(calls).allMatch(call -> call.latencyMs < 450);
+    assertBalanceCountsConfirmedCredits();
+  }
+
+  /** Sends {@code count} commands in one write. Each {@code #} becomes the command's index. */
+  private void sendCommands(int count, IntFunction<String> templates) {
+    int firstIndex = calls.size();
+    List<CompletableFuture<String>> replies =
+        shared.sendPipeline(
+            IntStream.range(firstIndex, firstIndex + count)
+                .mapToObj(index -> templates.apply(index).replace("#", Integer.toString(index)))
+                .toArray(String[]::new));
+    replies.forEach(reply -> calls.add(new Call(templates.apply(calls.size()), reply)));
+  }
+
+  private void sendStream(int durationMs, int countPerMs, IntFunction<String> templates) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+      sendCommands(countPerMs, templates);
+      resp.simulator.runForMs(1);
+    }
+  }
+
+  private List<String> awaitCodes() {
+    return calls.stream().map(call -> resp.awaitReply(call.code)).toList();
+  }
+
+  private void assertBalanceCountsConfirmedCredits() {
+    long confirmedCount =
+        calls.stream()
+            .filter(call -> call.command.contains("ADD merchant") && call.code.join().equals("+OK"))
+            .count();
+    assertThat(observer.runCommand("GET merchant"))
+        .isEqualTo(confirmedCount == 0 ? "nil" : Long.toString(confirmedCount));
+  }
+}
