@@ -2,6 +2,7 @@ package io.probekv.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.peer.LogEntry;
@@ -9,27 +10,89 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Fills a real file system, so it runs only with {@code -Dprobekv.smallDisk=} the mount point of a
- * scratch one of 1 to 2 GiB.
+ * Fills a real file system. A child process mounts it in a user namespace, which needs no root.
+ * Where such namespaces are disabled, the test is skipped, unless {@code -Dprobekv.requireAllTests}
+ * is set, as it is in CI.
  */
-@EnabledIfSystemProperty(named = "probekv.smallDisk", matches = ".+")
+@Timeout(120)
 class FullDiskTest {
   private static final int VALUE_COUNT = 20;
-  @TempDir Path counterDirectory;
+  private static final long DISK_BYTES = 1L << 30;
+
+  @TempDir Path directory;
+
+  /** The child process. Its arguments are the mount point and a directory on another disk. */
+  static final class Scenario {
+    public static void main(String[] arguments) {
+      try {
+        checkFullDisk(Path.of(arguments[0]), Path.of(arguments[1]));
+      } catch (Exception | AssertionError e) {
+        e.printStackTrace();
+        System.exit(1);
+      }
+      System.exit(0);
+    }
+
+    private Scenario() {}
+  }
 
   @Test
   void logAndStoreWaitOnAFullDiskAndLoseNothingOnceThereIsSpace() throws Exception {
-    Path root = Files.createTempDirectory(Path.of(System.getProperty("probekv.smallDisk")), "full");
+    Path mountPoint = Files.createDirectory(directory.resolve("disk"));
+    Path output = directory.resolve("output");
+    assumeTrue(
+        Boolean.getBoolean("probekv.requireAllTests")
+            || runWithSmallDisk(mountPoint, output, "true") == 0,
+        "needs unshare and Linux's unprivileged user namespaces");
+    int exitCode =
+        runWithSmallDisk(
+            mountPoint,
+            output,
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-ea",
+            "-Xmx256m",
+            "-XX:TieredStopAtLevel=1",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Scenario.class.getName(),
+            mountPoint.toString(),
+            directory.toString());
+    assertThat(exitCode).as("%s", Files.readString(output)).isZero();
+  }
+
+  /** Returns the exit code of {@code command}, for which {@code mountPoint} is an empty disk. */
+  private static int runWithSmallDisk(Path mountPoint, Path output, String... command)
+      throws IOException, InterruptedException {
+    String mountScript = "mount -t tmpfs -o size=" + DISK_BYTES + " tmpfs \"$0\" && exec \"$@\"";
+    List<String> arguments =
+        new ArrayList<>(List.of("env", "unshare", "--map-root-user", "--mount"));
+    arguments.addAll(List.of("sh", "-c", mountScript, mountPoint.toString()));
+    arguments.addAll(List.of(command));
+    Process process =
+        new ProcessBuilder(arguments)
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      return process.waitFor();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  private static void checkFullDisk(Path root, Path counterDirectory) throws Exception {
     assertThat(Files.getFileStore(root).getTotalSpace())
-        .as("size of probekv.smallDisk")
-        .isLessThanOrEqualTo(2L << 30);
+        .as("size of %s", root)
+        .isEqualTo(DISK_BYTES);
     byte[] value = new byte[1 << 20];
     try (StorageFixture fixture = new StorageFixture(root.resolve("data"), counterDirectory)) {
       Path filler = root.resolve("filler");
