@@ -11,9 +11,6 @@ import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
-import io.probekv.server.storage.DataDirectory;
-import io.probekv.server.storage.ServerIdentity;
-import io.probekv.server.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
@@ -50,6 +47,10 @@ final class FormatVersionTest {
   private static final int[] ACKNOWLEDGED_COUNTS = {
     174, 166, 167, 169, 167, 169, 166, 154, 162, 181, 164, 164, 175, 155, 164, 170
   };
+
+  /** Every run has the fixtures' server identities, which name their sync counters. */
+  @TempDir(factory = SharedMemoryFactory.class)
+  Path syncCounterDirectory;
 
   @Test
   void dataDirectoryOpensAndReplaysItsLog(@TempDir Path directory) throws IOException {
@@ -96,35 +97,29 @@ final class FormatVersionTest {
   /**
    * Runs {@code check} after the upgrade, and again after a restart from what the upgrade wrote.
    */
-  private static void checkDataDirectory(
+  private void checkDataDirectory(
       String archiveName, int advertisedPort, Path directory, Consumer<LocalCluster> check)
       throws IOException {
-    ServerIdentity identity = extractDataDirectory(archiveName, directory.resolve("server-1"));
+    extractDataDirectory(archiveName, directory.resolve("server-1"));
     // The directory is bound to its advertised address, which a single server never connects to.
     ClusterSettings settings =
         ClusterSettings.createSmall(1, 2)
-            .withServerArguments("--advertise=127.0.0.1:" + advertisedPort);
-    try {
-      for (int startCount = 0; startCount < 2; startCount++) {
-        try (LocalCluster cluster = LocalCluster.start(directory, settings)) {
-          check.accept(cluster);
-        }
+            .withServerArguments(
+                "--advertise=127.0.0.1:" + advertisedPort,
+                "--sync-counter-dir=" + syncCounterDirectory);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      try (LocalCluster cluster = LocalCluster.start(directory, settings)) {
+        check.accept(cluster);
       }
-    } finally {
-      Files.deleteIfExists(StorageSettings.resolveSyncCounterFile(identity));
     }
   }
 
-  private static ServerIdentity extractDataDirectory(String archiveName, Path target)
-      throws IOException {
+  private static void extractDataDirectory(String archiveName, Path target) throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(FIXTURES.resolve(archiveName));
         var paths = Files.walk(archive.getPath("/"))) {
       for (Path path : paths.toList()) {
         Files.copy(path, Path.of(target.toString(), path.toString()));
       }
-    }
-    try (DataDirectory directory = DataDirectory.open(target)) {
-      return directory.readIdentity();
     }
   }
 

@@ -13,7 +13,6 @@ import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -22,25 +21,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.extension.AnnotatedElementContext;
-import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.io.TempDirFactory;
 
 /** Duplicate, foreign and wiped server processes. */
 @Timeout(180)
 final class ServerIdentityTest {
   private static final List<Key> COUNTERS =
       IntStream.range(0, 60).mapToObj(i -> Key.of("counter:" + i)).toList();
-
-  /** Stands for another machine's {@code /dev/shm}. */
-  static final class SharedMemoryFactory implements TempDirFactory {
-    @Override
-    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
-        throws IOException {
-      return Files.createTempDirectory(Path.of("/dev/shm"), "probekv-test");
-    }
-  }
 
   @TempDir Path directory;
 
