@@ -20,6 +20,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- One test JVM for four cores, and at least one: a test may start several servers. -->
+    <forkCount>0.25C</forkCount>
     <!-- Messages are records that carry byte arrays without copying and are never compared. -->
     <errorprone.checks>-Xep:ArrayRecordComponent:OFF</errorprone.checks>
   </properties>

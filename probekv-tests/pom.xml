@@ -9,6 +9,11 @@
   <artifactId>probekv-tests</artifactId>
   <description>The simulator and process-level fault tests</description>
 
+  <properties>
+    <!-- Tests that use only virtual time, so that they can share a JVM and saturate the CPUs. -->
+    <simulatedTests>%regex[io/probekv/(sim|deadlock|flow|lock|oracle|shard|txn)/.*Test.class]</simulatedTests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.probekv</groupId>
@@ -44,4 +49,53 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- The simulated tests run concurrently after the others, which depend on real time. -->
+    <profile>
+      <id>all-tests</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-test</id>
+                <configuration>
+                  <excludes>
+                    <exclude>${simulatedTests}</exclude>
+                    <exclude>**/*$*</exclude>
+                  </excludes>
+                </configuration>
+              </execution>
+              <execution>
+                <id>simulated</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <includes>
+                    <include>${simulatedTests}</include>
+                  </includes>
+                  <forkCount>1</forkCount>
+                  <argLine>-XX:+UseParallelGC</argLine>
+                  <properties>
+                    <configurationParameters>
+                      junit.jupiter.execution.parallel.enabled = true
+                      junit.jupiter.execution.parallel.mode.default = concurrent
+                    </configurationParameters>
+                  </properties>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
