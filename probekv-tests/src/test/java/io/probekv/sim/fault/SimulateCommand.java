@@ -2,6 +2,7 @@ package io.probekv.sim.fault;
 
 import io.probekv.oracle.OracleCommand;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.fleet.CounterSimulation;
 import io.probekv.sim.fleet.TimelineSimulation;
 import io.probekv.sim.placement.FleetSimulation;
 import java.util.Collections;
@@ -17,7 +18,12 @@ import picocli.CommandLine.Option;
 /** The entry point of {@code bin/simulate}. */
 @Command(
     name = "simulate",
-    subcommands = {FleetSimulation.class, TimelineSimulation.class, OracleCommand.class},
+    subcommands = {
+      FleetSimulation.class,
+      TimelineSimulation.class,
+      CounterSimulation.class,
+      OracleCommand.class
+    },
     description = "Run the fault simulation for a range of seeds.",
     sortOptions = false)
 public final class SimulateCommand implements Callable<Integer> {

@@ -47,6 +47,9 @@ final class FleetOptions {
   @Option(names = "--seed")
   long seed = 1;
 
+  /** Gives two runs of one seed the same pauses whatever their traffic, for a comparison. */
+  boolean hasFixedPauses;
+
   FleetOptions(int serverCount) {
     this.serverCount = serverCount;
   }

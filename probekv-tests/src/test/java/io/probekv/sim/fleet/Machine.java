@@ -74,6 +74,8 @@ final class Machine implements CpuModel {
   private final FleetOptions options;
   private final AckModel acks = new AckModel(this);
   private final SplittableRandom random;
+  private final SplittableRandom pauseRandom;
+
   private final RecentTurns recentTurns = new RecentTurns();
   private final NetworkDelayFilter networkDelay = new NetworkDelayFilter();
   private final Int2ObjectOpenHashMap<MachineSocket> socketsByPeer = new Int2ObjectOpenHashMap<>();
@@ -95,6 +97,7 @@ final class Machine implements CpuModel {
     normalSlowdown = slowdown;
     simulator = new Simulator(seed);
     random = simulator.getRandom().split();
+    pauseRandom = options.hasFixedPauses ? new SplittableRandom(~seed) : random;
     schedulePause(MEAN_STEAL_INTERVAL_MICROS, 1000 * options.meanStealMs, true);
     schedulePause(MEAN_COLLECTION_INTERVAL_MICROS, MEAN_COLLECTION_MICROS, false);
   }
@@ -261,7 +264,7 @@ final class Machine implements CpuModel {
                 + sendDelayMicros
                 + drawLinkDelayMicros(packet.receiver)
                 + drawRetransmissionMicros(packet)
-                + drawMicros(MEAN_JITTER_MICROS));
+                + drawMicros(random, MEAN_JITTER_MICROS));
     sentPackets.add(packet);
   }
 
@@ -298,9 +301,9 @@ final class Machine implements CpuModel {
 
   private void schedulePause(double meanIntervalMicros, double meanMicros, boolean stopsPackets) {
     simulator.scheduleMicros(
-        drawMicros(meanIntervalMicros),
+        drawMicros(pauseRandom, meanIntervalMicros),
         () -> {
-          long pauseMicros = drawMicros(meanMicros * slowdown);
+          long pauseMicros = drawMicros(pauseRandom, meanMicros * slowdown);
           // As on a real loop, a pause during a turn counts as busy time.
           if (loopBusyUntilMicros > simulator.getNowMicros()) {
             loopBusyMicros += pauseMicros;
@@ -315,7 +318,7 @@ final class Machine implements CpuModel {
         });
   }
 
-  private long drawMicros(double meanMicros) {
+  private static long drawMicros(SplittableRandom random, double meanMicros) {
     return (long) (random.nextExponential() * meanMicros);
   }
 }
