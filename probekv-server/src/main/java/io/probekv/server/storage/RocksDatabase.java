@@ -18,14 +18,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Holder;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
@@ -35,12 +38,16 @@ import org.rocksdb.WriteBatch;
  * Blocking access to RocksDB, with groups' metadata and users' data in separate column families.
  */
 final class RocksDatabase implements AutoCloseable {
+  private static final long MIN_RECLAIMED_BYTES = 256 << 10;
+
   private final RocksOptions options;
   private final Consumer<Throwable> onReadFailure;
   private final RocksDB database;
   private final BackgroundWriteLimiter limiter;
   private final ColumnFamilyHandle metadataFamily;
   private final ColumnFamilyHandle dataFamily;
+  private final EmptyRanges emptyRanges = new EmptyRanges();
+  private final RangeScanner scanner;
   private final ReadOptions latestReadOptions = new ReadOptions();
 
   RocksDatabase(Path directory, RocksOptions options, Consumer<Throwable> onReadFailure) {
@@ -64,6 +71,7 @@ final class RocksDatabase implements AutoCloseable {
     }
     metadataFamily = handles.get(0);
     dataFamily = handles.get(1);
+    scanner = new RangeScanner(database, emptyRanges);
   }
 
   /**
@@ -87,7 +95,13 @@ final class RocksDatabase implements AutoCloseable {
   }
 
   WriteBatchEncoder createEncoder(WriteBatchEncoder.KeyListener onPut) {
-    return new WriteBatchEncoder(metadataFamily, dataFamily, onPut);
+    return new WriteBatchEncoder(
+        metadataFamily,
+        dataFamily,
+        (key, offset, length) -> {
+          emptyRanges.recordPut(key, offset, length);
+          onPut.recordKey(key, offset, length);
+        });
   }
 
   /**
@@ -132,6 +146,7 @@ final class RocksDatabase implements AutoCloseable {
   boolean writeBatch(WriteBatch batch) {
     try (batch) {
       database.write(options.write, batch);
+      emptyRanges.closeBatch();
       limiter.recordWrite(
           batch.getDataSize(), () -> readProperty("rocksdb.estimate-pending-compaction-bytes"));
       return true;
@@ -153,6 +168,26 @@ final class RocksDatabase implements AutoCloseable {
       return false;
     } finally {
       limiter.setSuspended(false);
+    }
+  }
+
+  /**
+   * Compacts {@code range}, unless its files are small, the disk is full or {@code compaction} is
+   * cancelled.
+   */
+  void compactDataRange(KeyRange range, CompactRangeOptions compaction) {
+    try (Slice start = new Slice(range.start());
+        Slice end = new Slice(range.end())) {
+      long[] sizes =
+          database.getApproximateSizes(
+              dataFamily, List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES);
+      if (sizes[0] >= MIN_RECLAIMED_BYTES) {
+        database.compactRange(dataFamily, range.start(), range.end(), compaction);
+      }
+    } catch (RocksDBException e) {
+      if (!compaction.canceled()) {
+        rethrowUnlessFull(e);
+      }
     }
   }
 
@@ -238,28 +273,8 @@ final class RocksDatabase implements AutoCloseable {
     @Override
     public void scan(KeyRange range, boolean isReverse, BiPredicate<byte[], byte[]> visitor) {
       requireOpen();
-      try (Slice start = new Slice(range.start());
-          Slice end = new Slice(range.end());
-          ReadOptions scanOptions =
-              new ReadOptions()
-                  .setSnapshot(snapshot)
-                  .setFillCache(false)
-                  .setIterateLowerBound(start)
-                  .setIterateUpperBound(end);
-          RocksIterator iterator = database.newIterator(getFamily(range.start()), scanOptions)) {
-        if (isReverse) {
-          iterator.seekToLast();
-        } else {
-          iterator.seek(range.start());
-        }
-        while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
-          if (isReverse) {
-            iterator.prev();
-          } else {
-            iterator.next();
-          }
-        }
-        iterator.status();
+      try {
+        scanner.scanRange(getFamily(range.start()), snapshot, range, isReverse, visitor);
       } catch (RocksDBException e) {
         throw reportReadFailure(e);
       }

@@ -34,6 +34,7 @@ final class RocksStore implements AutoCloseable {
   private final FilteredReader reader;
   private final WriteBatchEncoder encoder;
   private final StoreFlusher flusher;
+  private final RangeReclaimer reclaimer;
   private final StoreMetrics metrics;
   private final StorageThread thread;
   private final DiskSpace diskSpace;
@@ -51,6 +52,7 @@ final class RocksStore implements AutoCloseable {
     reader = new FilteredReader(database, onFailure);
     encoder = database.createEncoder(reader::recordKey);
     flusher = new StoreFlusher(database, onSequenceDurable, onFailure);
+    reclaimer = new RangeReclaimer(database, onFailure);
     readThreads = new ReadThreads(onFailure);
     metrics = new StoreMetrics(database, meters);
     thread = new StorageThread("store-write", onFailure);
@@ -94,6 +96,7 @@ final class RocksStore implements AutoCloseable {
             () -> {
               boolean written = database.writeBatch(encoder.encodeBatch(batch));
               if (written) {
+                encoder.getDeletedDataRanges().forEach(reclaimer::reclaimRange);
                 loopExecutor.execute(onWritten);
               }
               return written;
@@ -121,6 +124,7 @@ final class RocksStore implements AutoCloseable {
   public void close() {
     readThreads.close();
     thread.close();
+    reclaimer.close();
     reader.close();
     flusher.close();
   }

@@ -101,9 +101,13 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
   }
 
   @Override
-  public void deleteSegment(int segment) {
+  public void deleteSegment(int segment, boolean mayRecycle) {
     try {
-      spares.recycleFile(getSegmentPath(segment));
+      if (mayRecycle) {
+        spares.recycleFile(getSegmentPath(segment));
+      } else {
+        Files.delete(getSegmentPath(segment));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

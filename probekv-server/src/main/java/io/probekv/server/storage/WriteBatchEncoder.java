@@ -5,7 +5,9 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreWriter;
 import io.probekv.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDBException;
@@ -41,6 +43,7 @@ final class WriteBatchEncoder implements StoreWriter {
   private final int dataFamilyId;
   private final KeyListener onPut;
   private final WireWriter output = new WireWriter(INITIAL_BUFFER_BYTES);
+  private final List<KeyRange> deletedDataRanges = new ArrayList<>();
   private @Nullable WriteBatch nativeBatch;
   private int recordCount;
 
@@ -60,8 +63,14 @@ final class WriteBatchEncoder implements StoreWriter {
     output.writeFixedInt(0);
     recordCount = 0;
     nativeBatch = null;
+    deletedDataRanges.clear();
     batch.writeTo(this);
     return getNativeBatch();
+  }
+
+  /** Returns the ranges of users' keys that the latest batch deletes. */
+  List<KeyRange> getDeletedDataRanges() {
+    return deletedDataRanges;
   }
 
   @Override
@@ -90,6 +99,9 @@ final class WriteBatchEncoder implements StoreWriter {
 
   @Override
   public void deleteRange(KeyRange range) {
+    if (range.start()[0] != StoreKeys.METADATA_PREFIX) {
+      deletedDataRanges.add(range);
+    }
     if (isBufferFull()) {
       appendNatively(
           range.start(), (batch, family) -> batch.deleteRange(family, range.start(), range.end()));

@@ -96,7 +96,7 @@ final class SimLogFiles implements LogFiles {
   }
 
   @Override
-  public void deleteSegment(int segment) {
+  public void deleteSegment(int segment, boolean mayRecycle) {
     recycledFile = segments.remove(segment);
   }
 }

@@ -88,6 +88,11 @@ final class GroupIndex {
         && LogPositions.getSegment(positions.getLong((int) (index - firstIndex))) <= segment;
   }
 
+  /** Returns whether any entry, released or not, is in {@code segment} or an earlier one. */
+  boolean hasEntryIn(int segment) {
+    return !positions.isEmpty() && LogPositions.getSegment(positions.getLong(0)) <= segment;
+  }
+
   /** Forgets the entries in {@code segment} and earlier ones. */
   void trimEntries(int segment) {
     int count = 0;

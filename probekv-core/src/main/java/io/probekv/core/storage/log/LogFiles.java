@@ -25,6 +25,6 @@ public interface LogFiles {
    */
   byte[] readBytes(int segment, int offset, int maxLength);
 
-  /** Durably deletes a segment. */
-  void deleteSegment(int segment);
+  /** Durably deletes a segment. With {@code mayRecycle}, its space may be kept for a later one. */
+  void deleteSegment(int segment, boolean mayRecycle);
 }

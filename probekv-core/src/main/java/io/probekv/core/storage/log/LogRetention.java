@@ -9,7 +9,7 @@ import java.util.List;
  *
  * <p>Above the limit, a segment goes as soon as its entries are released. A group without a quorum
  * cannot release its last entries, so above 1.5 times the limit they are copied to the end of the
- * log.
+ * log. A segment whose groups have all left the server goes at once.
  */
 final class LogRetention {
   private static final double RELOCATION_USAGE = 1.5;
@@ -40,8 +40,9 @@ final class LogRetention {
         return false;
       }
     }
+    boolean mayRecycle = hasEntryInFirstSegment();
     index.removeFirstSegment();
-    files.deleteSegment(segment);
+    files.deleteSegment(segment, mayRecycle);
     return true;
   }
 
@@ -52,7 +53,16 @@ final class LogRetention {
   boolean hasExcessSegment(boolean isSpaceLow) {
     return index.getFirstSegment() < index.getLastSegment()
         && index.getEndOffset() > 0
-        && (isSpaceLow || computeUsage() > 1);
+        && (isSpaceLow || computeUsage() > 1 || !hasEntryInFirstSegment());
+  }
+
+  private boolean hasEntryInFirstSegment() {
+    for (GroupIndex group : index.getGroups()) {
+      if (group.hasEntryIn(index.getFirstSegment())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private double computeUsage() {
