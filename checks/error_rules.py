@@ -23,7 +23,6 @@ COMMAND_CODES: dict[str, tuple[str, ...]] = {
     **dict.fromkeys(["SET", "MSET", "DEL", "INCRBY", "ADD"], ("OUTCOME_UNKNOWN",)),
 }
 DEFAULT_LOCK_TIMEOUT_MS = 10_000
-PLAIN_COMMAND_TIMEOUT_MS = 1_800
 TIMER_RESOLUTION_MS = 25
 MEMBER_PATTERN = re.compile(
     r'\((?P<label>[^()]*)\) waits for (?P<mode>\w+) on "?(?P<key>[^\s"]+)"? '
@@ -85,9 +84,8 @@ def check_error(attempt: Attempt, step: Step, later_steps: list[Step], report: R
     )
     report.add_case(Rule.ERROR_CODE, step.code in documented_codes and has_ended, description)
     if step.code == "LOCK_TIMEOUT":
-        is_plain = not step.name.startswith("TXN.")
-        default_ms = PLAIN_COMMAND_TIMEOUT_MS if is_plain else DEFAULT_LOCK_TIMEOUT_MS
-        limit_ms = attempt.parameters.get("lock_timeout_ms", default_ms)
+        # Only plain_timeouts.py holds a lock for long enough to excuse a plain command's timeout.
+        limit_ms = attempt.parameters.get("lock_timeout_ms", DEFAULT_LOCK_TIMEOUT_MS)
         waited_ms = (step.received_s - step.sent_s) * 1000
         is_due = waited_ms >= limit_ms - TIMER_RESOLUTION_MS
         report.add_case(Rule.LOCK_TIMEOUT, is_due, f"{description} after {waited_ms:.0f} ms")

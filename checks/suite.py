@@ -23,6 +23,7 @@ from .plain_commands import (
     read_final_hot_keys,
     run_plain_commands,
 )
+from .plain_timeouts import run_blocked_writes
 from .recorder import Recorder
 from .report import Report
 from .resends import ResendWorkload, check_resends
@@ -48,6 +49,7 @@ async def record_history(
             tasks.create_task(run_expiry(recorder))
             tasks.create_task(run_locked_writes(recorder, contended_key))
         tasks.create_task(ledger.run_scans())
+        tasks.create_task(run_blocked_writes(recorder))
         for index in range(COUNTER_COUNT):
             tasks.create_task(CounterWorkload(recorder, index).run_rounds())
         for client_index in range(PLAIN_CLIENT_COUNT):
