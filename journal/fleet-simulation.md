@@ -79,8 +79,8 @@ afterwards. The first run, on 48 servers with the code of `bb01b32`, against the
 So the model is optimistic under load. For a hot counter it is pessimistic: a dedicated leader commits 15,000 to 25,000
 adds a second, and a real one committed 54,000 from 48 coordinators.
 
-It lacks stored data (so moves are quick), JIT compilation, the cost of scans inside a turn, TCP's retransmissions, and the
-transport's pings, redials and detours through a third server.
+It lacks stored data (so moves are quick), JIT compilation, the cost of scans inside a turn, and the transport's redials and
+detours through a third server. Acknowledgements, the packet gap and pings were [added later](#reproducing-the-collapse).
 
 ### Which cost limits latency
 
@@ -119,3 +119,30 @@ bin/simulate timeline --servers 1000 --rate 70000:12,150000:10 --fault 14=CUT_ZO
 | 1,000 servers: a zone is cut off (seed 1) | 89,271 in the first second, then all | Up to 1.4 s; under 100 ms after 4 s | 0 | 0.7 |
 
 Every audit passed. At 150,000/s the top merchant's loop is over 90% busy, and a group transfer's median is 55 ms.
+
+## Reproducing the collapse
+
+The real fleet had a second stable state with a p99 of seconds, which the simulator had never shown. Two things were
+added: TCP's costs (`AckModel`, `MachineSocket` and the production `LinkMonitor`), and options for slow links and fewer
+merchants. Lock chains need slow hops and frequent settlements of one merchant, and the old command fixed 10,000 merchants
+at any rate. Whether TCP's costs are needed for the collapse was not isolated.
+
+The servers' code is that of `c272b4d`. One run each, with seed 1 and twice the reference CPU costs. The spike has five
+times the rate and lasts 5 s; the last column covers the payments that started 5 to 15 s after it.
+
+| Servers | Links | Merchants | Rate | p99 before, ms | p99 after, ms (failed) |
+|---|---|---|---|---|---|
+| 6 | 50 ms between zones | 200 | 2,500/s | 326 | 11,796 (248) |
+| 9 | 50 ms between zones | 400 | 4,000/s | 346 | 3,277 (0) |
+| 12 | 3 ms, with 12 ms of jitter | 200 | 4,000/s | 208 | 9,961 (488) |
+
+Without a spike, six servers with 150 merchants at 1,500/s kept a p99 of 356 to 383 ms for 40 s. In `bin/simulate recovery`
+only spikes collapsed: both of the first eight seeds did, to 4 and 12 s. The other six had 0.88 to 1.16 times their earlier
+p99, which is also the noise of that ratio. With windows of 10 s instead of 15, it was 0.80 to 1.41.
+
+In `bin/simulate counters`, 5 of the first 16 mixes were 8 to 1,500 times slower with stripes. Both runs of a mix get the same
+operations at the same times and the same machine pauses, so that the ratio is 1 unless a counter is tracked or striped.
+
+Two cases of `SlowServerTest` depend on their seed, with and without TCP's costs. The evacuation of a server with slow loops
+is in [the planner's journal](placement-planner.md). Three machines that are seven times slower change a term in 2 of 20
+seeds, probably because their pauses can exceed an election timeout; that case was left as it is.

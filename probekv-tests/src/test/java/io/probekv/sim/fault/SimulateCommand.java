@@ -3,6 +3,7 @@ package io.probekv.sim.fault;
 import io.probekv.oracle.OracleCommand;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.fleet.CounterSimulation;
+import io.probekv.sim.fleet.RecoverySimulation;
 import io.probekv.sim.fleet.TimelineSimulation;
 import io.probekv.sim.placement.FleetSimulation;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Option;
       FleetSimulation.class,
       TimelineSimulation.class,
       CounterSimulation.class,
+      RecoverySimulation.class,
       OracleCommand.class
     },
     description = "Run the fault simulation for a range of seeds.",

@@ -1,0 +1,23 @@
+# The duration of CI
+
+CI took about 15 minutes, on any number of cores: one JVM ran one test at a time. On 16 cores it now takes 332 s, including
+27 s to install tools (one run).
+
+| Stage | Seconds | Method |
+|---|---|---|
+| Lint, and the unit tests of six modules | 110 | Three Maven threads. From eight cores on, Maven gets the optimizing compiler and a parallel collector. |
+| Tests with real processes | 102 | One JVM per four cores |
+| 1,033 simulated tests | 40 | One JVM, with concurrent methods. On one core they took about 500 s. |
+| Examples, stock clients and the independent check | 53 | Two clusters at once, from eight cores on |
+
+The simulated tests could overlap with the others, but they saturate every core, and the others have real timeouts. One JVM
+for all of them also compiles the simulator once instead of once per fork. The overlap was not tried.
+
+Parallel tests needed two changes:
+
+- `LoopbackPorts` checked that a range was free and bound it a second later. It now keeps one unused port of each server's
+  block bound. This was found by reading, not by a failure.
+- `FormatVersionTest`'s fixtures have fixed identities, which name files in `/dev/shm`. Each run now has its own directory.
+
+`FullDiskTest` needed a mounted file system and never ran. A library that fakes `ENOSPC` would have to guess which calls
+RocksDB and the JDK make, so the test mounts a real tmpfs in a user namespace instead.

@@ -1,0 +1,19 @@
+package io.probekv.sim.fleet;
+
+import picocli.CommandLine.Command;
+
+/** The command {@code bin/simulate recovery}. */
+@Command(
+    name = "recovery",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description = "Check that payments return to normal after a spike, pause, cut or idle period.")
+public final class RecoverySimulation extends SeedBatch {
+  @Override
+  Verdict judgeSeed(long seed) {
+    RecoveryRun.Result result = new RecoveryRun(seed).runScenario();
+    StringBuilder text = new StringBuilder(result.summary());
+    result.violations().forEach(violation -> text.append(String.format("%n       %s", violation)));
+    return new Verdict(result.violations().isEmpty(), text.toString());
+  }
+}
