@@ -4,18 +4,16 @@ import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
 import io.probekv.client.ServerConnection;
-import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The replies of every server of a cluster to one request.
@@ -25,41 +23,54 @@ import java.util.concurrent.TimeUnit;
  */
 public record ServerReplies<R extends Reply>(
     ClusterMap map, Map<Integer, R> replies, Map<Integer, String> errors) {
-  private static final int TIMEOUT_SECONDS = 5;
+  /** Leaves a command 2 s of its 5 s to start and to fetch the map, on a busy machine too. */
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
 
   public static <R extends Reply> ServerReplies<R> queryServers(
       ConnectOptions connect, Request request, Class<R> replyType) throws IOException {
     return queryServers(connect.getAddresses(), connect.createClientOptions(), request, replyType);
   }
 
-  /**
-   * Learns the members from {@code addresses}, and asks them in parallel. Another cluster's server
-   * at a member's address refuses.
-   */
+  /** Learns the members from {@code addresses} and asks them. Throws if none answers. */
   public static <R extends Reply> ServerReplies<R> queryServers(
       List<String> addresses, ClientOptions options, Request request, Class<R> replyType)
       throws IOException {
-    ClusterMap map = fetchMap(addresses, options);
+    return queryMembers(fetchMap(addresses, options), options, request, replyType).requireReply();
+  }
+
+  /**
+   * Asks the servers of {@code map} in parallel. Another cluster's server at a member's address
+   * refuses.
+   */
+  public static <R extends Reply> ServerReplies<R> queryMembers(
+      ClusterMap map, ClientOptions options, Request request, Class<R> replyType) {
     ClientOptions pinnedOptions =
         options.withClusterId(ClusterMap.formatClusterId(map.clusterId()));
-    Map<Integer, CompletableFuture<Reply>> pending = new TreeMap<>();
-    for (ServerInfo server : map.servers()) {
-      pending.put(server.id(), sendRequest(server.address(), pinnedOptions, request));
-    }
+    List<Reply> replies =
+        ServerConnection.sendToAll(
+            map.servers().stream().map(ServerInfo::address).toList(),
+            pinnedOptions,
+            request,
+            REPLY_TIMEOUT);
     ServerReplies<R> result = new ServerReplies<>(map, new TreeMap<>(), new TreeMap<>());
-    pending.forEach(
-        (serverId, future) -> {
-          Reply reply = future.join();
-          if (replyType.isInstance(reply)) {
-            result.replies.put(serverId, replyType.cast(reply));
-          } else {
-            result.errors.put(serverId, describeError(reply));
-          }
-        });
-    if (result.replies.isEmpty()) {
-      throw new IOException("no server answered: " + result.errors.values().iterator().next());
+    for (int index = 0; index < replies.size(); index++) {
+      int serverId = map.servers().get(index).id();
+      Reply reply = replies.get(index);
+      if (replyType.isInstance(reply)) {
+        result.replies.put(serverId, replyType.cast(reply));
+      } else {
+        result.errors.put(serverId, describeError(reply));
+      }
     }
     return result;
+  }
+
+  /** Returns this, or throws if no server has answered. */
+  public ServerReplies<R> requireReply() throws IOException {
+    if (replies.isEmpty()) {
+      throw new IOException("no server answered: " + errors.values().iterator().next());
+    }
+    return this;
   }
 
   /** Prints the error of each server without a reply to standard error. */
@@ -69,25 +80,13 @@ public record ServerReplies<R extends Reply>(
             System.err.println("probekv: server " + serverId + " is not included: " + error));
   }
 
-  private static ClusterMap fetchMap(List<String> addresses, ClientOptions options)
+  public static ClusterMap fetchMap(List<String> addresses, ClientOptions options)
       throws IOException {
     try (ProbeKvClient client = ProbeKvClient.connect(String.join(",", addresses), options)) {
       return client.getClusterMap();
     } catch (ProbeKvException e) {
       throw new IOException(e.getMessage(), e);
     }
-  }
-
-  private static CompletableFuture<Reply> sendRequest(
-      String address, ClientOptions options, Request request) {
-    ServerConnection connection = ServerConnection.open(address, options);
-    return connection
-        .send(request)
-        .completeOnTimeout(
-            Reply.Failure.of(ErrorCode.UNAVAILABLE, "no reply within " + TIMEOUT_SECONDS + " s"),
-            TIMEOUT_SECONDS,
-            TimeUnit.SECONDS)
-        .whenComplete((reply, error) -> connection.close());
   }
 
   private static String describeError(Reply reply) {

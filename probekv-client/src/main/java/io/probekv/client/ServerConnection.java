@@ -7,6 +7,9 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.wire.Handshake;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -23,18 +26,7 @@ public final class ServerConnection implements AutoCloseable {
   private final Future<?> timer;
 
   private ServerConnection(String address, ClientOptions options) {
-    Handshake.Client handshake = new Handshake.Client(options.clusterId(), 0);
-    connection =
-        CompletableFuture.supplyAsync(
-                () ->
-                    new Connection(
-                        new NettyRuntime(loop, options.sslContext()),
-                        address,
-                        options,
-                        handshake,
-                        true),
-                loop)
-            .join();
+    connection = CompletableFuture.supplyAsync(() -> connect(loop, address, options), loop).join();
     timer =
         loop.scheduleWithFixedDelay(
             ClientThreads.logErrors(connection::tick),
@@ -51,6 +43,42 @@ public final class ServerConnection implements AutoCloseable {
   public static ServerConnection open(String address, ClientOptions options) {
     Addresses.parseAddress(address);
     return new ServerConnection(address, options);
+  }
+
+  /**
+   * Sends {@code request} to all {@code addresses} at once, and returns their replies in that
+   * order. A server that has not replied after {@code timeout} gets {@code UNAVAILABLE}.
+   */
+  public static List<Reply> sendToAll(
+      List<String> addresses, ClientOptions options, Request request, Duration timeout) {
+    ClientThreads.requireBlockingAllowed();
+    addresses.forEach(Addresses::parseAddress);
+    Reply timeoutFailure =
+        Reply.Failure.of(ErrorCode.UNAVAILABLE, "no reply within " + timeout.toMillis() + " ms");
+    EventLoopGroup loops = ClientThreads.createLoops(Runtime.getRuntime().availableProcessors());
+    try {
+      List<CompletableFuture<Reply>> replies = new ArrayList<>();
+      for (String address : addresses) {
+        EventLoop loop = loops.next();
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        loop.execute(() -> connect(loop, address, options).send(request, false, reply::complete));
+        replies.add(
+            reply.completeOnTimeout(timeoutFailure, timeout.toMillis(), TimeUnit.MILLISECONDS));
+      }
+      return replies.stream().map(CompletableFuture::join).toList();
+    } finally {
+      // This closes the connections. A loop may still be decoding late replies.
+      var unused = loops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    }
+  }
+
+  private static Connection connect(EventLoop loop, String address, ClientOptions options) {
+    return new Connection(
+        new NettyRuntime(loop, options.sslContext()),
+        address,
+        options,
+        new Handshake.Client(options.clusterId(), 0),
+        true);
   }
 
   /** Sends {@code request}. The future never fails: errors arrive as {@link Reply.Failure}. */

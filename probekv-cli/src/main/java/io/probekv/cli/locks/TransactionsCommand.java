@@ -4,6 +4,7 @@ import io.probekv.cli.ConnectOptions;
 import io.probekv.cli.JsonOutput;
 import io.probekv.cli.OptionChecks;
 import io.probekv.cli.ServerReplies;
+import io.probekv.client.ClientOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockReport;
 import io.probekv.protocol.Printable;
@@ -11,12 +12,14 @@ import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.cluster.ClusterMap;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,10 +59,20 @@ public final class TransactionsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     OptionChecks.requireRange("--limit", limit, 1, InspectRequest.GetTransactions.MAX_COUNT);
-    Map<TxnId, Integer> blockedCounts = fetchBlockedCounts();
+    ClientOptions options = connect.createClientOptions();
+    ClusterMap map = ServerReplies.fetchMap(connect.getAddresses(), options);
+    InspectRequest getLocks = new InspectRequest.GetLocks(InspectRequest.GetLocks.MAX_LIMIT);
+    // The two queries run at once, so that a silent server costs one timeout.
+    CompletableFuture<ServerReplies<InspectReply.Locks>> pendingLocks =
+        CompletableFuture.supplyAsync(
+            () -> ServerReplies.queryMembers(map, options, getLocks, InspectReply.Locks.class));
     ServerReplies<InspectReply.Transactions> result =
-        ServerReplies.queryServers(
-            connect, new InspectRequest.GetTransactions(), InspectReply.Transactions.class);
+        ServerReplies.queryMembers(
+                map, options, new InspectRequest.GetTransactions(), InspectReply.Transactions.class)
+            .requireReply();
+    ServerReplies<InspectReply.Locks> locks = pendingLocks.join();
+    locks.errors().forEach(result.errors()::putIfAbsent);
+    Map<TxnId, Integer> blockedCounts = countBlockedRequests(locks);
     List<Row> rows =
         result.replies().values().stream()
             .flatMap(reply -> reply.transactions().stream())
@@ -83,11 +96,9 @@ public final class TransactionsCommand implements Callable<Integer> {
   }
 
   /** Returns how many requests wait for each transaction's locks. */
-  private Map<TxnId, Integer> fetchBlockedCounts() throws IOException {
+  private static Map<TxnId, Integer> countBlockedRequests(ServerReplies<InspectReply.Locks> locks) {
     Map<TxnId, Integer> counts = new HashMap<>();
-    InspectRequest request = new InspectRequest.GetLocks(InspectRequest.GetLocks.MAX_LIMIT);
-    for (InspectReply.Locks reply :
-        ServerReplies.queryServers(connect, request, InspectReply.Locks.class).replies().values()) {
+    for (InspectReply.Locks reply : locks.replies().values()) {
       for (LockReport lock : reply.locks()) {
         lock.holders()
             .forEach(holder -> counts.merge(holder.txnId(), lock.waiterCount(), Integer::sum));

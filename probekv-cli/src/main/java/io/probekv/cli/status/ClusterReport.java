@@ -38,6 +38,9 @@ public record ClusterReport(
   /** Most leadership transfers and elections end within this time. */
   private static final long QUERY_INTERVAL_MS = 300;
 
+  /** No query is repeated after this long, so that a slow cluster costs one reply timeout. */
+  private static final long LAST_QUERY_START_MS = 1500;
+
   /**
    * One server. {@code problem} is empty if it is healthy. {@code warning} does not affect the
    * cluster's health.
@@ -63,9 +66,12 @@ public record ClusterReport(
 
   public static ClusterReport fetchReport(List<String> addresses, ClientOptions options)
       throws IOException {
+    long lastStartNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(LAST_QUERY_START_MS);
     ClusterReport report = queryServers(addresses, options);
     for (int queryCount = 1;
-        queryCount < MAX_QUERY_COUNT && report.mayShowLeaderChange();
+        queryCount < MAX_QUERY_COUNT
+            && System.nanoTime() < lastStartNanos
+            && report.mayShowLeaderChange();
         queryCount++) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(QUERY_INTERVAL_MS));
       report = queryServers(addresses, options).keepHealthyShards(report);
