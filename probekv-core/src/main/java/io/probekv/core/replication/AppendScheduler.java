@@ -20,13 +20,15 @@ final class AppendScheduler {
   /** Bounds the work that one batch causes in a turn of the follower's loop. */
   private static final int MAX_DEFERRED_BYTES = 16 << 10;
 
-  /** A request is overdue after 1.5 times the 90th percentile of latency, within these limits. */
+  /**
+   * A request is overdue after 1.5 times the 90th percentile of latency, and at least this long.
+   */
   private static final int MIN_TIMEOUT_MS = 3;
 
-  private static final int MAX_TIMEOUT_MS = 20;
+  /** The estimate of that percentile moves in steps of itself divided by this. */
+  private static final int LATENCY_STEP_DIVISOR = 256;
 
-  /** An estimate that rises by nine steps and falls by one settles at the 90th percentile. */
-  private static final int LATENCY_STEP_MICROS = 20;
+  private static final int MIN_LATENCY_STEP_MICROS = 20;
 
   /** An entry, or a confirmation of leadership, that awaits a quorum. */
   private record Request(long index, long sequence, long sentAtMicros) {}
@@ -77,8 +79,9 @@ final class AppendScheduler {
         && requests.getFirst().sequence() <= confirmedSequence) {
       long latencyMicros =
           context.loop.getMonotonicMicros() - requests.removeFirst().sentAtMicros();
-      p90LatencyMicros +=
-          latencyMicros > p90LatencyMicros ? 9 * LATENCY_STEP_MICROS : -LATENCY_STEP_MICROS;
+      // An estimate that rises by nine steps and falls by one settles at the 90th percentile.
+      long stepMicros = Math.max(MIN_LATENCY_STEP_MICROS, p90LatencyMicros / LATENCY_STEP_DIVISOR);
+      p90LatencyMicros += latencyMicros > p90LatencyMicros ? 9 * stepMicros : -stepMicros;
       if (sender != null) {
         firstSenderLead += sender == senders.get(0) ? 1 : -1;
       }
@@ -167,9 +170,7 @@ final class AppendScheduler {
   }
 
   private long getRemainingMicros() {
-    long timeoutMicros =
-        Math.max(
-            MIN_TIMEOUT_MS * 1000L, Math.min(MAX_TIMEOUT_MS * 1000L, p90LatencyMicros * 3 / 2));
+    long timeoutMicros = Math.max(MIN_TIMEOUT_MS * 1000L, p90LatencyMicros * 3 / 2);
     return requests.getFirst().sentAtMicros() + timeoutMicros - context.loop.getMonotonicMicros();
   }
 }
