@@ -22,7 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connection implements Transport.Listener {
   static final long TICK_MS = 50;
-  private static final long PING_AFTER_MS = 150;
+
+  /**
+   * The share of the failover timeout after which silence causes a ping. In a congested cluster
+   * most requests are slow, and each earlier ping would add three packets.
+   */
+  private static final double PING_TIMEOUT_SHARE = 0.5;
 
   private static final Request PING = new TxnRequest.Ping();
 
@@ -117,7 +122,8 @@ final class Connection implements Transport.Listener {
       return;
     }
     silentMs += TICK_MS;
-    if (established && !pingPending && (silentMs >= PING_AFTER_MS || serverLoopCount == 0)) {
+    boolean isSilent = silentMs >= PING_TIMEOUT_SHARE * options.failoverTimeout().toMillis();
+    if (established && !pingPending && (isSilent || serverLoopCount == 0)) {
       sendPing();
     }
     if (silentMs >= options.connectionTimeout().toMillis()) {
