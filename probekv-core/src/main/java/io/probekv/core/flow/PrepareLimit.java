@@ -13,6 +13,9 @@ public final class PrepareLimit {
   /** Reports lag by about two round trips, so faster growth overshoots. */
   private static final double GROWTH_PER_REPORT = 0.125;
 
+  /** Halves the limit in each round trip of overload. */
+  private static final double DECREASE_PER_REPORT = 0.5;
+
   private final FlowSettings settings;
   private int pendingCount;
   private double limit;
@@ -29,7 +32,8 @@ public final class PrepareLimit {
   /** Takes the queueing delay in one of the shard's answers. */
   public void recordDelay(long delayMicros, long nowMs) {
     if (delayMicros > settings.overloadedDelayMs() * 1000L) {
-      limit = nowMs < expiryMs ? Math.max(0, Math.min(limit - 1, pendingCount)) : 0;
+      double usedLimit = nowMs < expiryMs ? Math.min(limit, pendingCount) : pendingCount;
+      limit = Math.max(0, usedLimit - DECREASE_PER_REPORT);
       expiryMs = nowMs + LIFETIME_MS;
     } else {
       limit += GROWTH_PER_REPORT;
@@ -39,6 +43,7 @@ public final class PrepareLimit {
   /** Returns whether another prepare would exceed the limit. */
   public boolean isReached(int coordinatorCount, long nowMs) {
     return nowMs < expiryMs
-        && pendingCount >= limit + (double) settings.minClusterPrepares() / coordinatorCount;
+        && pendingCount
+            >= Math.max(limit, (double) settings.minClusterPrepares() / coordinatorCount);
   }
 }
