@@ -2,6 +2,7 @@ package io.probekv.sim;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.probekv.core.flow.MemoryBudget;
+import io.probekv.core.flow.RepairBudget;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.peer.PeerMessage;
 import java.util.ArrayDeque;
@@ -21,6 +22,7 @@ public final class SimLoop implements Loop {
   private final SimProcess process;
   private final int index;
   private final MemoryBudget memory;
+  private final RepairBudget repairBudget = new RepairBudget();
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> input = new ArrayDeque<>();
   private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
@@ -67,6 +69,11 @@ public final class SimLoop implements Loop {
   @Override
   public boolean isUnreachable(int serverId) {
     return network.isRefusingConnections(getServerId(), serverId);
+  }
+
+  @Override
+  public RepairBudget getRepairBudget() {
+    return repairBudget;
   }
 
   @Override
@@ -121,6 +128,9 @@ public final class SimLoop implements Loop {
 
   @Override
   public void send(int serverId, PeerMessage message) {
+    if (RepairBudget.isRepair(message)) {
+      chargeRepair(serverId);
+    }
     output.add(new Envelope(getServerId(), serverId, message));
     scheduleTurn();
   }

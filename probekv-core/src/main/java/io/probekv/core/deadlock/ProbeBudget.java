@@ -36,7 +36,8 @@ final class ProbeBudget {
     tokenCount = Math.min(CAPACITY, tokenCount + (nowMs - refilledAtMs) * tokensPerMs);
     refilledAtMs = nowMs;
     long remaining = tokenCount - (long) count * (1 + edgeCount / EDGES_PER_TOKEN);
-    if (remaining < CAPACITY / 2 && loop.getRandom().nextInt(CAPACITY / 2) >= remaining) {
+    if (loop.getRepairBudget().isExhausted(loop.getMonotonicMicros())
+        || (remaining < CAPACITY / 2 && loop.getRandom().nextInt(CAPACITY / 2) >= remaining)) {
       droppedCounter.increment(count);
       return false;
     }

@@ -28,6 +28,8 @@ final class StalledLockMonitor {
   /** A hold is stalled after one to two such intervals, which grow on a congested loop. */
   private static final long STALL_INTERVAL_MS = 50;
 
+  private static final long MAX_STALL_INTERVAL_MS = 250;
+
   private final Loop loop;
   private final LockTable<?> table;
   private final LocalWaitGraph graph;
@@ -52,7 +54,10 @@ final class StalledLockMonitor {
   void tick() {
     long nowMs = loop.getMonotonicMs();
     if (nowMs >= nextSampleMs) {
-      nextSampleMs = nowMs + STALL_INTERVAL_MS + loop.getCongestionAllowanceMs() / 2;
+      nextSampleMs =
+          nowMs
+              + Math.min(
+                  MAX_STALL_INTERVAL_MS, STALL_INTERVAL_MS + loop.getCongestionAllowanceMs() / 2);
       stalledSerial = sampledSerial;
       sampledSerial = table.getLastSerial();
     }

@@ -22,6 +22,7 @@ public final class PeerHealth {
 
   private long unansweredSinceMs = NEVER;
   private long suspectedFromMs = NEVER;
+  private long unavailableFromMs = NEVER;
   private long nextProbeMs = NEVER;
   private boolean isProbed;
 
@@ -30,6 +31,7 @@ public final class PeerHealth {
     if (unansweredSinceMs == NEVER) {
       unansweredSinceMs = nowMs;
       suspectedFromMs = nowMs + allowanceMs + SUSPECTED_AFTER_MS;
+      unavailableFromMs = nowMs + allowanceMs + UNAVAILABLE_AFTER_MS;
       nextProbeMs = suspectedFromMs - SUSPECTED_AFTER_MS / 2;
     }
   }
@@ -37,6 +39,7 @@ public final class PeerHealth {
   public void recordAnswer() {
     unansweredSinceMs = NEVER;
     suspectedFromMs = NEVER;
+    unavailableFromMs = NEVER;
     nextProbeMs = NEVER;
     isProbed = false;
   }
@@ -48,26 +51,32 @@ public final class PeerHealth {
     }
   }
 
+  public boolean isProbeDue(long nowMs) {
+    return nowMs >= nextProbeMs;
+  }
+
   public boolean isSuspected(long nowMs) {
     return nowMs >= suspectedFromMs;
   }
 
   public boolean isUnavailable(long nowMs) {
-    return nowMs - UNAVAILABLE_AFTER_MS >= unansweredSinceMs;
+    return nowMs >= unavailableFromMs;
   }
 
   /**
    * Returns whether a probe is due, and then schedules the next. Probes back off, because all
-   * {@code senderCount} senders probe a peer that is merely slow.
+   * {@code senderCount} senders probe a peer that is merely slow. {@code backoffMs} lengthens the
+   * interval.
    */
-  public boolean tryStartProbe(int senderCount, long nowMs) {
-    if (nowMs < nextProbeMs) {
+  public boolean tryStartProbe(int senderCount, long backoffMs, long nowMs) {
+    if (!isProbeDue(nowMs)) {
       return false;
     }
     long limitMs =
         Math.max(
             10 * MIN_BACKOFF_MS, Math.min(MAX_BACKOFF_MS, BACKOFF_MS_PER_SENDER * senderCount));
-    nextProbeMs = nowMs + Math.min(limitMs, MIN_BACKOFF_MS + (nowMs - unansweredSinceMs) / 3);
+    nextProbeMs =
+        nowMs + backoffMs + Math.min(limitMs, MIN_BACKOFF_MS + (nowMs - unansweredSinceMs) / 3);
     isProbed = true;
     return true;
   }

@@ -16,6 +16,7 @@ final class HostContext {
   final StateMachineFactory factory;
   final ReplicationMetrics metrics;
   final ReplicaListener listener;
+  final RoundTripBaselines roundTripBaselines = new RoundTripBaselines();
 
   /**
    * Counts ticks instead of reading the clock, so that a local pause does not look like a peer's

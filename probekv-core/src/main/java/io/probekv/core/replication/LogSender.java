@@ -75,7 +75,7 @@ final class LogSender {
     this.catchUpId = catchUpId;
     context = replica.context;
     log = replica.log;
-    roundTrip = new RoundTripEstimator(context);
+    roundTrip = new RoundTripEstimator(context, peerId);
     nextIndex = log.getLastIndex() + 1;
     firstValidSequence = replica.drawSequence();
     lastReplyAtMs = context.nowMs;

@@ -1,24 +1,18 @@
 package io.probekv.core.replication;
 
-import io.probekv.core.runtime.Interval;
-
 /** A moving average of the time from a request to its reply, sampled one request at a time. */
 final class RoundTripEstimator {
   private static final double SAMPLE_WEIGHT = 0.25;
 
-  /** The shortest round trip of the last two such periods counts as free of queueing. */
-  private static final int BASELINE_PERIOD_MS = 2000;
-
   private final HostContext context;
-  private final Interval baselineInterval = new Interval(BASELINE_PERIOD_MS);
-  private long minMicros = Long.MAX_VALUE;
-  private long previousMinMicros;
+  private final int peerId;
   private long sampledAtMicros;
   private double estimateMs;
   private long sampledSequence;
   private long sampledAtMs;
 
-  RoundTripEstimator(HostContext context) {
+  RoundTripEstimator(HostContext context, int peerId) {
+    this.peerId = peerId;
     this.context = context;
   }
 
@@ -40,16 +34,9 @@ final class RoundTripEstimator {
           SAMPLE_WEIGHT
               * (Math.min(context.nowMs - sampledAtMs, Timeouts.MAX_ROUND_TRIP_MS) - estimateMs);
       sampledSequence = 0;
-      reportQueueingDelay(context.loop.getMonotonicMicros() - sampledAtMicros);
+      context.loop.recordNetworkDelay(
+          context.roundTripBaselines.recordSample(
+              peerId, context.loop.getMonotonicMicros() - sampledAtMicros, context.nowMs));
     }
-  }
-
-  private void reportQueueingDelay(long roundTripMicros) {
-    if (baselineInterval.tryStart(context.nowMs)) {
-      previousMinMicros = minMicros;
-      minMicros = roundTripMicros;
-    }
-    minMicros = Math.min(minMicros, roundTripMicros);
-    context.loop.recordNetworkDelay(roundTripMicros - Math.min(minMicros, previousMinMicros));
   }
 }

@@ -2,6 +2,7 @@ package io.probekv.core.runtime;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.probekv.core.flow.MemoryBudget;
+import io.probekv.core.flow.RepairBudget;
 import io.probekv.protocol.peer.PeerMessage;
 import java.util.random.RandomGenerator;
 
@@ -57,7 +58,25 @@ public interface Loop {
   }
 
   static long computeCongestionAllowanceMs(long queueingDelayMicros) {
-    return Math.min(400, 8 * queueingDelayMicros / 1000);
+    return Math.min(2000, 8 * queueingDelayMicros / 1000);
+  }
+
+  /** Returns the budget that {@link #send} charges with repair messages to other servers. */
+  default RepairBudget getRepairBudget() {
+    return RepairBudget.UNLIMITED;
+  }
+
+  /** Returns how much longer to wait before repeating a question about a late reply. */
+  default long getRepairBackoffMs() {
+    return Math.max(
+        getCongestionAllowanceMs(), getRepairBudget().getBackoffMs(getMonotonicMicros()));
+  }
+
+  /** Charges the repair budget with a message, unless it stays on this server. */
+  default void chargeRepair(int serverId) {
+    if (serverId != getServerId()) {
+      getRepairBudget().chargeMessage(serverId, getMonotonicMicros());
+    }
   }
 
   /** Returns the total duration of all turns, including their waits for a CPU. */

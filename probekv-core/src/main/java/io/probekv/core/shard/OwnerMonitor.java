@@ -1,6 +1,5 @@
 package io.probekv.core.shard;
 
-import io.probekv.core.runtime.Interval;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -14,7 +13,8 @@ import java.util.Map;
  * coordinator.
  *
  * <p>A transaction whose coordinator is silent or has ended it is released, or resolved if it is
- * prepared. Silence is counted in checks, so a pause of this server expires nothing.
+ * prepared. Silence is counted in rounds, so a pause of this server expires nothing. Under a repair
+ * backoff, some rounds check only the transactions that are new to them.
  */
 final class OwnerMonitor {
   private static final long MIN_CHECKED_AGE_MS = 100;
@@ -24,7 +24,11 @@ final class OwnerMonitor {
   private final Leadership leadership;
   private final LockService locks;
   private final InDoubtResolver resolver;
-  private final Interval checkInterval = new Interval(CHECK_PERIOD_MS);
+  private long nextRoundMs;
+  private long nextRepetitionMs;
+
+  /** Transactions that were created until then have had their first round. */
+  private long checkedUntilMs = Long.MIN_VALUE;
 
   OwnerMonitor(Leadership leadership, LockService locks, InDoubtResolver resolver) {
     this.leadership = leadership;
@@ -34,39 +38,50 @@ final class OwnerMonitor {
 
   void checkOwners() {
     long nowMs = leadership.loop.getMonotonicMs();
-    if (!checkInterval.tryStart(nowMs)) {
+    if (nowMs < nextRoundMs) {
       return;
+    }
+    long allowanceMs = leadership.loop.getCongestionAllowanceMs();
+    nextRoundMs = nowMs + CHECK_PERIOD_MS + allowanceMs / MAX_UNANSWERED_CHECKS;
+    boolean repeatsChecks = nowMs >= nextRepetitionMs;
+    if (repeatsChecks) {
+      nextRepetitionMs = nowMs + CHECK_PERIOD_MS + leadership.loop.getRepairBackoffMs();
     }
     Map<CoordinatorAddress, List<CoordinatorMessage.OwnerStatus>> checks = new LinkedHashMap<>();
     List<ShardTransaction> expired = new ArrayList<>();
-    long minAgeMs = MIN_CHECKED_AGE_MS + leadership.loop.getCongestionAllowanceMs() / 2;
+    long maxCreatedMs = nowMs - MIN_CHECKED_AGE_MS - allowanceMs / 2;
     for (ShardTransaction transaction : locks.getTransactions()) {
       boolean restored = transaction.prepare != null && transaction.request == null;
-      if (!restored && nowMs - transaction.createdMs < minAgeMs) {
+      if (!restored && transaction.createdMs > maxCreatedMs) {
         break;
       }
-      if (transaction.unansweredCheckCount++ >= getCheckLimit(transaction, restored)) {
+      if (transaction.unansweredCheckCount >= getCheckLimit(transaction, restored)) {
         expired.add(transaction);
         continue;
       }
-      if (!restored && transaction.prepare != null && transaction.unansweredCheckCount == 1) {
-        // Under load, a hot shard has a decision pending from every coordinator, and few are lost.
-        continue;
+      // Under load, a hot shard has a decision pending from every coordinator, and few are lost.
+      boolean awaitsDecision = !restored && transaction.prepare != null;
+      boolean isDue = repeatsChecks || transaction.createdMs > checkedUntilMs;
+      if (isDue || transaction.unansweredCheckCount > (awaitsDecision ? 1 : 0)) {
+        transaction.unansweredCheckCount++;
       }
-      TxnId txnId = transaction.getTxnId();
-
-      checks
-          .computeIfAbsent(
-              new CoordinatorAddress(txnId.serverId(), txnId.loopIndex()),
-              unused -> new ArrayList<>())
-          .add(new CoordinatorMessage.OwnerStatus(txnId, listWaitIds(transaction)));
+      if (isDue && !(awaitsDecision && transaction.unansweredCheckCount == 1)) {
+        TxnId txnId = transaction.getTxnId();
+        checks
+            .computeIfAbsent(
+                new CoordinatorAddress(txnId.serverId(), txnId.loopIndex()),
+                unused -> new ArrayList<>())
+            .add(new CoordinatorMessage.OwnerStatus(txnId, listWaitIds(transaction)));
+      }
     }
+    checkedUntilMs = Math.max(checkedUntilMs, maxCreatedMs);
+    int backoffMs = (int) Math.max(0, nextRepetitionMs - nowMs - CHECK_PERIOD_MS);
     checks.forEach(
         (address, owners) ->
             leadership.loop.send(
                 address.serverId(),
                 new CoordinatorMessage.CheckOwners(
-                    address.loopIndex(), leadership.shardId, owners)));
+                    address.loopIndex(), leadership.shardId, owners, backoffMs)));
     expired.forEach(this::expireTransaction);
     resolver.recordInDoubt(expired);
   }
@@ -76,7 +91,7 @@ final class OwnerMonitor {
   }
 
   private int getCheckLimit(ShardTransaction transaction, boolean restored) {
-    if (transaction.unansweredCheckCount > 1
+    if (transaction.unansweredCheckCount > 0
         && leadership.loop.isUnreachable(transaction.getTxnId().serverId())) {
       return 1;
     }

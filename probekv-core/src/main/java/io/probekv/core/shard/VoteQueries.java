@@ -40,7 +40,9 @@ final class VoteQueries {
     target.health.recordRequest(0, nowMs);
     target.health.expediteProbe(nowMs);
     if (target.health.tryStartProbe(
-        leadership.environment.router.getClusterMap().shards().size(), nowMs)) {
+        leadership.environment.router.getClusterMap().shards().size(),
+        leadership.loop.getRepairBackoffMs(),
+        nowMs)) {
       ShardBroadcast.sendToReplicas(leadership.loop, leadership.environment.router, query);
     }
   }
@@ -54,7 +56,7 @@ final class VoteQueries {
     Target target = getTarget(shardId);
     boolean wasSilent = nowMs >= target.answerExpiryMs;
     target.leaderId = leaderId;
-    target.answerExpiryMs = nowMs + ANSWER_LIFETIME_MS;
+    target.answerExpiryMs = nowMs + ANSWER_LIFETIME_MS + leadership.loop.getRepairBackoffMs();
     target.health.recordAnswer();
     return wasSilent;
   }

@@ -176,6 +176,7 @@ public final class Coordinator {
   }
 
   private void reportOwners(int senderId, CoordinatorMessage.CheckOwners check) {
+    links.getLink(check.shardId()).setCheckBackoffMs(check.backoffMs());
     List<TxnId> active = new ArrayList<>();
     List<TxnId> ended = new ArrayList<>();
     for (CoordinatorMessage.OwnerStatus owner : check.owners()) {

@@ -87,6 +87,7 @@ final class ShardCall {
       coordinator.detector.onWaitStarted(operation.transaction, waitId, shardId);
     }
     sendMessage();
+    coordinator.loop.chargeRepair(serverId);
   }
 
   void replaceMessage(ShardMessage.Call replacement) {
@@ -115,7 +116,11 @@ final class ShardCall {
       lastReportMs = links.getRunningMs();
       firstQueuedReportMs = Math.min(firstQueuedReportMs, lastReportMs);
       // A prepare that is still queued shows that its cancellation has not arrived.
-      resendAtMs = lastReportMs + (message instanceof ShardMessage.Cancel ? 0 : RESEND_AFTER_MS);
+      resendAtMs =
+          lastReportMs
+              + (message instanceof ShardMessage.Cancel
+                  ? 0
+                  : RESEND_AFTER_MS + link.getCheckBackoffMs());
       recordAnswer();
     }
   }
@@ -135,7 +140,8 @@ final class ShardCall {
 
   /** Resends the call if that is due, and returns whether it has failed. */
   boolean checkProgress() {
-    boolean isDue = links.getRunningMs() >= resendAtMs;
+    long overdueMs = links.getRunningMs() - resendAtMs;
+    boolean isDue = overdueMs >= 0 && overdueMs >= link.getBackoffMs();
     if (fixedServerId != 0
         ? isDue
         : (coordinator.router.getLeader(shardId) != serverId || (isDue && !link.isSuspected()))) {

@@ -29,12 +29,21 @@ final class ShardLinks {
   private static final long DISK_FULL_RETRY_MS = 1000;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
+  /** A coordinator of a large cluster calls each server about once a second. */
+  private static final long DELAY_REPORT_LIFETIME_MS = 5000;
+
+  /** The queueing delay in one server's latest answer. */
+  private static final class DelayReport {
+    long delayMicros;
+    long expiryMs;
+  }
+
   /** What is known of one shard. */
   final class Link {
     final PrepareLimit prepareLimit = new PrepareLimit(settings);
     private final int shardId;
     private final PeerHealth health = new PeerHealth();
-    private long delayMicros;
+    private long checkBackoffMs;
     private long answeredMs = NEVER;
     private long diskFullUntilMs;
     private int reporterId;
@@ -46,9 +55,29 @@ final class ShardLinks {
 
     /** The longer the queueing delays, the later a missing answer counts as a failure. */
     void recordCall() {
-      health.recordRequest(
-          Loop.computeCongestionAllowanceMs(Math.max(loop.getQueueingDelayMicros(), delayMicros)),
-          runningMs);
+      health.recordRequest(getAllowanceMs(), runningMs);
+    }
+
+    /** Returns how much this server's or the leader's queueing may delay an answer. */
+    long getAllowanceMs() {
+      DelayReport report = reportsByServer.get(router.getLeader(shardId));
+      long reportedMicros = report == null || runningMs >= report.expiryMs ? 0 : report.delayMicros;
+      return Math.max(
+          loop.getCongestionAllowanceMs(), Loop.computeCongestionAllowanceMs(reportedMicros));
+    }
+
+    /** Returns how much longer to wait before repeating a call or a search. */
+    long getBackoffMs() {
+      return Math.max(getAllowanceMs(), loop.getRepairBackoffMs());
+    }
+
+    /** Returns how much later than usual the shard's next report of a queued call is due. */
+    long getCheckBackoffMs() {
+      return checkBackoffMs;
+    }
+
+    void setCheckBackoffMs(long backoffMs) {
+      checkBackoffMs = backoffMs;
     }
 
     void recordAnswer() {
@@ -62,7 +91,9 @@ final class ShardLinks {
         newLeaderUntilMs = runningMs + settings.maxBurstMs();
       }
       reporterId = serverId;
-      delayMicros = reportedMicros;
+      DelayReport report = reportsByServer.computeIfAbsent(serverId, unused -> new DelayReport());
+      report.delayMicros = reportedMicros;
+      report.expiryMs = runningMs + DELAY_REPORT_LIFETIME_MS;
       prepareLimit.recordDelay(reportedMicros, runningMs);
     }
 
@@ -99,7 +130,9 @@ final class ShardLinks {
     }
 
     private void sendDueSearch() {
-      if (health.tryStartProbe(router.getClusterMap().servers().size(), runningMs)) {
+      if (health.isProbeDue(runningMs)
+          && health.tryStartProbe(
+              router.getClusterMap().servers().size(), getBackoffMs(), runningMs)) {
         ShardBroadcast.sendToReplicas(
             loop, router, new ShardMessage.FindLeader(shardId, loop.getLoopIndex()));
       }
@@ -111,6 +144,7 @@ final class ShardLinks {
   private final HybridClock clock;
   private final FlowSettings settings;
   private final Int2ObjectOpenHashMap<Link> linksByShard = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<DelayReport> reportsByServer = new Int2ObjectOpenHashMap<>();
   private final Interval answerInterval = new Interval(ANSWER_PERIOD_MS);
   private boolean mayBeCutOff = true;
   private long runningMs;

@@ -15,11 +15,11 @@ class PeerHealthTest {
     health.recordRequest(0, 5200);
     assertThat(health.isSuspected(5399)).isFalse();
     assertThat(health.isSuspected(5400)).isTrue();
-    assertThat(health.isUnavailable(6999)).isFalse();
-    assertThat(health.isUnavailable(7000)).isTrue();
+    assertThat(health.isUnavailable(7099)).isFalse();
+    assertThat(health.isUnavailable(7100)).isTrue();
     health.recordAnswer();
     assertThat(health.isUnavailable(9000)).isFalse();
-    assertThat(health.tryStartProbe(3, 9000)).isFalse();
+    assertThat(health.tryStartProbe(3, 0, 9000)).isFalse();
   }
 
   @Test
@@ -33,12 +33,21 @@ class PeerHealthTest {
   void onlyTheFirstProbeCanBeExpedited() {
     health.recordRequest(0, 0);
     health.expediteProbe(0);
-    assertThat(health.tryStartProbe(3, 0)).isTrue();
+    assertThat(health.tryStartProbe(3, 0, 0)).isTrue();
     health.expediteProbe(1);
-    assertThat(health.tryStartProbe(3, 1)).isFalse();
+    assertThat(health.tryStartProbe(3, 0, 1)).isFalse();
+  }
+
+  @Test
+  void repairBackoffPostponesOnlyRepeatedProbes() {
+    health.recordRequest(0, 0);
+
+    assertThat(health.tryStartProbe(3, 700, 150)).isTrue();
+    assertThat(health.tryStartProbe(3, 700, 949)).isFalse();
+    assertThat(health.tryStartProbe(3, 700, 950)).isTrue();
   }
 
   private long countProbes(long startMs, long endMs) {
-    return LongStream.range(startMs, endMs).filter(ms -> health.tryStartProbe(400, ms)).count();
+    return LongStream.range(startMs, endMs).filter(ms -> health.tryStartProbe(400, 0, ms)).count();
   }
 }

@@ -152,10 +152,18 @@ public sealed interface CoordinatorMessage extends PeerMessage {
   /** A transaction that has state on a shard, and its calls that are queued for locks there. */
   record OwnerStatus(TxnId txnId, int[] queuedWaitIds) {}
 
-  /** Asks which of {@code owners} are still active. */
+  /**
+   * Asks which of {@code owners} are still active.
+   *
+   * @param backoffMs how much later than usual the next check follows
+   */
   @Tag(87)
-  record CheckOwners(int loopIndex, int shardId, List<OwnerStatus> owners)
+  record CheckOwners(int loopIndex, int shardId, List<OwnerStatus> owners, int backoffMs)
       implements CoordinatorMessage {
+    public CheckOwners(int loopIndex, int shardId, List<OwnerStatus> owners) {
+      this(loopIndex, shardId, owners, 0);
+    }
+
     @Override
     public int getRoutingKey() {
       return loopIndex;

@@ -11,6 +11,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.DropPolicy;
 import io.probekv.core.flow.MemoryBudget;
+import io.probekv.core.flow.RepairBudget;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.peer.PeerMessage;
 import java.security.SecureRandom;
@@ -59,6 +60,7 @@ public final class ServerLoop implements Loop, Executor {
   private final Thread thread;
   private final ManualIoEventLoop eventLoop;
   private final MemoryBudget memory;
+  private final RepairBudget repairBudget = new RepairBudget();
   private final RecentTurns recentTurns = new RecentTurns();
   private final NetworkDelayFilter networkDelay = new NetworkDelayFilter();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -211,6 +213,11 @@ public final class ServerLoop implements Loop, Executor {
   }
 
   @Override
+  public RepairBudget getRepairBudget() {
+    return repairBudget;
+  }
+
+  @Override
   public MemoryBudget getMemory() {
     return memory;
   }
@@ -227,6 +234,9 @@ public final class ServerLoop implements Loop, Executor {
 
   @Override
   public void send(int targetId, PeerMessage message) {
+    if (RepairBudget.isRepair(message)) {
+      chargeRepair(targetId);
+    }
     if (targetId == serverId) {
       enqueueMessage(getTargetLoopIndex(message), serverId, message);
     } else {

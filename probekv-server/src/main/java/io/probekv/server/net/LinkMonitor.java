@@ -1,10 +1,9 @@
 package io.probekv.server.net;
 
+import io.probekv.core.flow.RepairBudget;
 import io.probekv.protocol.peer.CoordinatorMessage;
-import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.RaftMessage;
-import io.probekv.protocol.peer.RelayedMessage;
 import io.probekv.protocol.peer.ShardMessage;
 
 /**
@@ -13,7 +12,10 @@ import io.probekv.protocol.peer.ShardMessage;
  */
 final class LinkMonitor {
   private static final long REPLY_TIMEOUT_MS = 200;
+
+  /** Replicas answer each other several times a second. */
   private static final long RAFT_SILENCE_MS = 1000;
+
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
   private volatile long firstPingMs = NOT_WAITING;
@@ -22,14 +24,16 @@ final class LinkMonitor {
 
   /** Returns whether a ping must accompany {@code message}, and if so records it as sent. */
   boolean tryStartPing(PeerMessage message, long nowMs) {
-    if (nowMs < nextPingMs
-        || (firstPingMs == NOT_WAITING
-            && !indicatesDelay(message)
-            && !isUnansweredRaft(message, nowMs))) {
+    long inputAgeMs = nowMs - lastInputMs;
+    boolean isDue =
+        firstPingMs != NOT_WAITING
+            || (indicatesDelay(message) && inputAgeMs >= REPLY_TIMEOUT_MS)
+            || (message instanceof RaftMessage && inputAgeMs >= RAFT_SILENCE_MS);
+    if (!isDue || nowMs < nextPingMs) {
       return false;
     }
     firstPingMs = Math.min(firstPingMs, nowMs);
-    nextPingMs = nowMs + REPLY_TIMEOUT_MS / 2;
+    nextPingMs = nowMs + REPLY_TIMEOUT_MS / 2 + nowMs - firstPingMs;
     return true;
   }
 
@@ -60,19 +64,10 @@ final class LinkMonitor {
     return nowMs - Math.max(firstPingMs, lastInputMs);
   }
 
-  /** Replicas answer each other several times a second. */
-  private boolean isUnansweredRaft(PeerMessage message, long nowMs) {
-    return message instanceof RaftMessage && nowMs - lastInputMs >= RAFT_SILENCE_MS;
-  }
-
   private static boolean indicatesDelay(PeerMessage message) {
-    return message instanceof DetectorMessage
-        || message instanceof RelayedMessage
-        || message instanceof ShardMessage.FindLeader
+    return RepairBudget.isRepair(message)
         || message instanceof CoordinatorMessage.ShardLocation
-        || message instanceof CoordinatorMessage.CheckOwners
         || message instanceof ShardMessage.OwnerReport
-        || message instanceof ShardMessage.QueryVote
         || message instanceof ShardMessage.VoteReport;
   }
 }

@@ -105,7 +105,7 @@ final class PeerLink {
     if (monitor.isSilent(nowMs) && !isOpen()) {
       startDialing();
     }
-    return monitor.isSilent(nowMs);
+    return monitor.isSilent(nowMs - loop.getCongestionAllowanceMs());
   }
 
   private void receiveMessage(int senderId, PeerMessage message) {

@@ -100,7 +100,10 @@ public final class PeerTransport {
     PeerLink link = getLink(serverId);
     boolean isBroken = settings.blockedPeers().isBlocked(serverId) || link.checkUnreachable();
     boolean isSilent = !isBroken && link.checkSilent(message);
-    boolean needsThirdServer = (isBroken || isSilent) && isRelayable(message);
+    // A silent peer may be only congested. If it is cut off, its connection soon breaks.
+    boolean needsThirdServer =
+        (isBroken || (isSilent && !loop.getRepairBudget().isExhausted(loop.getMonotonicMicros())))
+            && isRelayable(message);
     if (!(needsThirdServer && trySendThroughThirdServer(serverId, message)) && !isBroken) {
       link.sendMessage(message);
     }
@@ -122,13 +125,14 @@ public final class PeerTransport {
     int offset = loop.getRandom().nextInt(servers.size());
     for (int i = 0; i < servers.size(); i++) {
       int serverId = servers.get((offset + i) % servers.size()).id();
-      PeerLink link = serverId == targetId ? null : findLink(serverId);
+      PeerLink link =
+          serverId == targetId || serverId == loop.getServerId() ? null : findLink(serverId);
       if (link != null
           && link.isOpen()
           && !settings.blockedPeers().isBlocked(serverId)
           && !link.isSilent(loop.getMonotonicMs())) {
         byte[] payload = PeerConnection.CODEC.encode(message);
-        sendMessage(serverId, new RelayedMessage(loop.getServerId(), targetId, payload));
+        loop.send(serverId, new RelayedMessage(loop.getServerId(), targetId, payload));
         return true;
       }
     }

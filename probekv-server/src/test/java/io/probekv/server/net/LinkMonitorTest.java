@@ -32,6 +32,14 @@ class LinkMonitorTest {
   }
 
   @Test
+  void linkWithRecentInputNeedsNoPing() {
+    monitor.recordInput(1000);
+
+    assertThat(monitor.tryStartPing(SEARCH, 1199)).isFalse();
+    assertThat(monitor.tryStartPing(SEARCH, 1200)).isTrue();
+  }
+
+  @Test
   void ordinaryCommitTrafficSendsNoPing() {
     assertThat(monitor.tryStartPing(DECISION, 1000)).isFalse();
     assertThat(monitor.isSilent(9000)).isFalse();
