@@ -35,6 +35,7 @@ public final class SimCluster {
   private static final long POLL_INTERVAL_MS = 50;
   private final Simulator simulator;
   private final SimNetwork network;
+  private final RaftMessageInvariants raftInvariants = new RaftMessageInvariants();
   private final Settings settings;
   private final Map<Integer, SimServer> servers = new TreeMap<>();
 
@@ -43,7 +44,7 @@ public final class SimCluster {
     this.simulator = simulator;
     this.settings = settings;
     this.network = new SimNetwork(simulator);
-    network.addFilter(new RaftMessageInvariants());
+    network.addFilter(raftInvariants);
     List<ServerInfo> members = listMembers(settings.serverCount());
     ClusterMap map =
         InitialMap.build(simulator.getRandom().nextLong(), members, settings.shardCount());
@@ -74,6 +75,10 @@ public final class SimCluster {
 
   public SimNetwork getNetwork() {
     return network;
+  }
+
+  public RaftMessageInvariants getRaftInvariants() {
+    return raftInvariants;
   }
 
   public Settings getSettings() {

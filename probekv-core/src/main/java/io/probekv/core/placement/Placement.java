@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,6 +143,14 @@ public final class Placement implements ReplicaListener {
   }
 
   @Override
+  public List<Integer> listKnownMembers(int groupId) {
+    ShardInfo group = router.findGroup(groupId);
+    return group == null
+        ? List.of()
+        : Stream.concat(group.replicas().stream(), group.learners().stream()).toList();
+  }
+
+  @Override
   public void onReplicaRemoved(int groupId) {
     if (agent != null) {
       agent.forgetGroup(groupId);
@@ -192,6 +201,7 @@ public final class Placement implements ReplicaListener {
         }
       }
       agent.advanceReconfiguration(status);
+      agent.repeatLostSplit(status);
       agent.removeIfOrphaned(status);
     }
     int loopIndex = loop.getLoopIndex();

@@ -2,6 +2,7 @@ package io.probekv.core.placement;
 
 import static io.probekv.protocol.cluster.ClusterMap.PLACEMENT_GROUP_ID;
 
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
 import io.probekv.core.runtime.Loop;
@@ -27,6 +28,9 @@ final class PlacementGroup implements StateMachine {
   /** A server that is further behind gets the whole map. */
   private static final int MAX_RETAINED_DELTAS = 512;
 
+  /** Exceeds the ids that a lost log may have reserved for splits that no map shows yet. */
+  private static final int SKIPPED_SHARD_ID_COUNT = 1000;
+
   private static final String DIRECTORY = "placement";
   private static final byte[] STATE_KEY =
       StoreKeys.encodeMetadataKey(PLACEMENT_GROUP_ID, DIRECTORY + "/state");
@@ -49,15 +53,19 @@ final class PlacementGroup implements StateMachine {
   private final Loop loop;
   private final ReplicatedLog log;
   private final PlacementSettings settings;
+  private final ServerMap serverMap;
   private final ArrayDeque<MapDelta> recentDeltas = new ArrayDeque<>();
   private State state;
   private @Nullable PlacementLeader leader;
+  private @Nullable MapRecovery recovery;
   private @Nullable Runnable onProposalApplied;
 
-  PlacementGroup(Loop loop, Store store, ReplicatedLog log, PlacementSettings settings) {
+  PlacementGroup(
+      Loop loop, Store store, ReplicatedLog log, PlacementSettings settings, ServerMap serverMap) {
     this.loop = loop;
     this.log = log;
     this.settings = settings;
+    this.serverMap = serverMap;
     state =
         STATE_CODEC.decode(
             Objects.requireNonNull(store.get(STATE_KEY), "the store holds no placement state"));
@@ -66,13 +74,12 @@ final class PlacementGroup implements StateMachine {
 
   static StoreBatch createInitialState(ClusterMap map) {
     int lastServerId = map.servers().get(map.servers().size() - 1).id();
-    int lastShardId = map.shards().stream().mapToInt(ShardInfo::id).max().orElseThrow();
     return createBatch(
         new State(
             FORMAT_VERSION,
             map,
             lastServerId + 1,
-            lastShardId + 1,
+            getMaxShardId(map) + 1,
             map.servers().size(),
             map.shards().size()));
   }
@@ -101,6 +108,37 @@ final class PlacementGroup implements StateMachine {
 
   @Nullable PlacementLeader getLeader() {
     return leader;
+  }
+
+  /** Returns non-null while this replica leads, but must first recover the map. */
+  @Nullable MapRecovery getRecovery() {
+    return recovery;
+  }
+
+  /** Proposes the recovered map, with a version above all that the lost log can have had. */
+  void advanceRecovery() {
+    ClusterMap newest =
+        recovery == null || onProposalApplied != null ? null : recovery.findNewestMap();
+    if (newest == null) {
+      return;
+    }
+    List<Integer> deletedServerIds =
+        getMap().servers().stream()
+            .map(ServerInfo::id)
+            .filter(id -> newest.findServer(id) == null)
+            .toList();
+    onProposalApplied = () -> {};
+    proposeDelta(
+        new MapDelta(getEpochVersion(), newest.servers(), deletedServerIds, newest.listGroups()),
+        Math.max(state.nextShardId(), getMaxShardId(newest) + 1) + SKIPPED_SHARD_ID_COUNT);
+  }
+
+  private long getEpochVersion() {
+    return LossEpochs.encodeVersion(log.getTerm(), 0);
+  }
+
+  private static int getMaxShardId(ClusterMap map) {
+    return map.shards().stream().mapToInt(ShardInfo::id).max().orElseThrow();
   }
 
   /** Returns the changes after {@code version}, or null if they are no longer retained. */
@@ -147,9 +185,11 @@ final class PlacementGroup implements StateMachine {
     }
     onProposalApplied = onApplied;
     MapDelta delta = new MapDelta(getMap().version() + 1, servers, deletedServerIds, groups);
-    log.propose(
-        COMMAND_CODEC.encode(
-            new Command(FORMAT_VERSION, delta, state.nextShardId() + reservedShardIdCount)));
+    proposeDelta(delta, state.nextShardId() + reservedShardIdCount);
+  }
+
+  private void proposeDelta(MapDelta delta, int nextShardId) {
+    log.propose(COMMAND_CODEC.encode(new Command(FORMAT_VERSION, delta, nextShardId)));
   }
 
   @Override
@@ -157,7 +197,8 @@ final class PlacementGroup implements StateMachine {
     Command command = COMMAND_CODEC.decode(bytes);
     checkFormatVersion(command.formatVersion());
     MapDelta delta = command.delta();
-    if (delta.version() != getMap().version() + 1) {
+    boolean startsEpoch = LossEpochs.decodeIndex(delta.version()) == 0;
+    if (!startsEpoch && delta.version() != getMap().version() + 1) {
       throw new IllegalStateException(
           "map version "
               + delta.version()
@@ -173,7 +214,7 @@ final class PlacementGroup implements StateMachine {
     state =
         new State(
             FORMAT_VERSION,
-            getMap().applyDeltas(List.of(delta)),
+            getMap().withVersion(delta.version() - 1).applyDeltas(List.of(delta)),
             nextServerId,
             command.nextShardId(),
             state.initialServerCount(),
@@ -182,6 +223,13 @@ final class PlacementGroup implements StateMachine {
       recentDeltas.removeFirst();
     }
     recentDeltas.addLast(delta);
+    if (startsEpoch) {
+      // Every server needs the whole map.
+      recentDeltas.clear();
+      if (recovery != null) {
+        onLeadershipGained();
+      }
+    }
     Runnable onApplied = onProposalApplied;
     onProposalApplied = null;
     if (onApplied != null) {
@@ -191,12 +239,18 @@ final class PlacementGroup implements StateMachine {
 
   @Override
   public void onLeadershipGained() {
-    leader = new PlacementLeader(loop, this, settings);
+    if (getMap().version() < getEpochVersion()) {
+      recovery = new MapRecovery(loop, serverMap, getMap());
+    } else {
+      recovery = null;
+      leader = new PlacementLeader(loop, this, settings);
+    }
   }
 
   @Override
   public void onLeadershipLost() {
     leader = null;
+    recovery = null;
     onProposalApplied = null;
   }
 

@@ -1,5 +1,6 @@
 package io.probekv.core.placement;
 
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.ReplicaHost;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -62,8 +63,15 @@ final class ReplicaAgent {
         members.voters(),
         isLeaderKnown ? status.leaderId() : members.voters().get(0),
         members.learners(),
-        members.index(),
+        getConfigVersion(status),
         isLeaderKnown ? status.term() : 0);
+  }
+
+  /** Only a leader's membership is certain to be from the epoch of its term. */
+  private static long getConfigVersion(ReplicaStatus status) {
+    return LossEpochs.encodeVersion(
+        status.role() == ReplicaStatus.Role.LEADER ? status.term() : 0,
+        status.committedMembership().index());
   }
 
   /** Returns the report of a group that this loop leads, or null for any other. */
@@ -95,7 +103,7 @@ final class ReplicaAgent {
       return;
     }
     if (directive instanceof PlacementMessage.Reconfigure change
-        && change.configVersion() == status.committedMembership().index()) {
+        && change.configVersion() == getConfigVersion(status)) {
       if (change.targetReplicas().stream()
           .anyMatch(id -> router.getClusterMap().findServer(id) == null)) {
         router.reportStaleMap();
@@ -158,18 +166,38 @@ final class ReplicaAgent {
     return serverIds.stream().filter(id -> !excluded.contains(id)).findFirst().orElse(0);
   }
 
+  /**
+   * Repeats a split that the map shows and that an accepted loss removed from the log. A child
+   * whose voters are all the parent's has no state left, or the parent would have the split.
+   */
+  void repeatLostSplit(ReplicaStatus status) {
+    if (status.role() != ReplicaStatus.Role.LEADER || !LossEpochs.isAfterLoss(status.term())) {
+      return;
+    }
+    LocalShards.SlotRange range = shards.findRange(status.groupId());
+    if (range == null) {
+      return;
+    }
+    ShardInfo child = router.getClusterMap().findShard(range.endSlot() - 1);
+    if (child.id() != status.groupId()
+        && status.membership().voters().containsAll(child.replicas())) {
+      shards.requestSplit(status.groupId(), child.firstSlot(), child.id());
+    }
+  }
+
   /** Removes a replica that missed its own removal and has no former peer left to tell it so. */
   void removeIfOrphaned(ReplicaStatus status) {
     ShardInfo group = router.findGroup(status.groupId());
+    long configIndex = group == null ? 0 : LossEpochs.decodeIndex(group.configVersion());
     if (group == null
         || group.hasMember(status.serverId())
-        || group.configVersion() < status.membership().index()) {
+        || configIndex < status.membership().index()) {
       orphanedSinceMs.remove(status.groupId());
     } else if (loop.getMonotonicMs()
             - orphanedSinceMs.computeIfAbsent(group.id(), id -> loop.getMonotonicMs())
         >= ORPHAN_TIMEOUT_MS) {
       replicas.removeReplica(
-          group.id(), new Membership(group.configVersion(), group.replicas(), group.learners()));
+          group.id(), new Membership(configIndex, group.replicas(), group.learners()));
     }
   }
 

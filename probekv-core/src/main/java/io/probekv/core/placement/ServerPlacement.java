@@ -33,7 +33,7 @@ final class ServerPlacement {
   }
 
   StateMachine openGroup(Store store, ReplicatedLog log, PlacementSettings settings) {
-    group = new PlacementGroup(loop, store, log, settings);
+    group = new PlacementGroup(loop, store, log, settings, serverMap);
     return group;
   }
 
@@ -54,6 +54,9 @@ final class ServerPlacement {
     client.tick();
     forwarder.tick();
     PlacementLeader leader = findLeader();
+    if (group != null) {
+      group.advanceRecovery();
+    }
     if (leader != null) {
       leader.tick();
     }
@@ -81,7 +84,12 @@ final class ServerPlacement {
 
   private void handleLeaderMessage(int from, PlacementMessage message) {
     PlacementLeader leader = findLeader();
-    if (leader == null) {
+    MapRecovery recovery = group == null ? null : group.getRecovery();
+    if (recovery != null) {
+      if (message instanceof PlacementMessage.ServerReport report) {
+        recovery.recordReport(from, report);
+      }
+    } else if (leader == null) {
       loop.send(from, new PlacementMessage.NotPlacementLeader(serverMap.getMap().placementGroup()));
     } else if (message instanceof PlacementMessage.ServerReport report) {
       leader.handleReport(from, report);

@@ -197,6 +197,11 @@ final class Applier implements ReplicatedLog {
   }
 
   @Override
+  public long getTerm() {
+    return replica.getTerm();
+  }
+
+  @Override
   public int getLeaderId() {
     return replica.getLeaderId();
   }
@@ -246,8 +251,10 @@ final class Applier implements ReplicatedLog {
     // recover.
     long continuityId =
         replica.mayHaveAppliedOnLostDisk(appliedIndex) ? 0 : context.logStore.getContinuityId();
+    // A child that is forked again after a loss must supersede what remains of the first.
+    long term = LossEpochs.getFirstTerm(log.getPosition(appliedIndex).term());
     checkpointer.addFork(
-        ReplicaRecord.createInitial(childGroupId, appliedMembership, continuityId)
+        ReplicaRecord.createInitial(childGroupId, term, appliedMembership, continuityId)
             .withParent(
                 new ForkPoint(replica.groupId, appliedIndex), replica.fencing.getIncarnations()),
         childState);

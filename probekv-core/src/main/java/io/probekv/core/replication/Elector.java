@@ -141,7 +141,9 @@ final class Elector {
     }
     for (int memberId : log.getMembership().getMembers()) {
       if (memberId != context.serverId) {
-        context.loop.send(memberId, new RaftMessage.MembershipCheck(replica.groupId));
+        context.loop.send(
+            memberId,
+            new RaftMessage.MembershipCheck(replica.groupId, log.getMembership().index()));
       }
     }
   }

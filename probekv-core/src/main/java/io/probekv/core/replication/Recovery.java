@@ -34,12 +34,6 @@ final class Recovery {
    */
   private static final int POLL_MS = 1000;
 
-  /**
-   * The terms that are skipped after an accepted loss, so that a lost disk that returns has no
-   * entry that seems to match a new one.
-   */
-  private static final long SKIPPED_TERM_COUNT = 1_000_000;
-
   private final Replica replica;
   private final HostContext context;
   private final RaftLog log;
@@ -141,7 +135,7 @@ final class Recovery {
       return false;
     }
     isLossAccepted = true;
-    replica.observeTerm(replica.getTerm() + SKIPPED_TERM_COUNT);
+    replica.observeTerm(replica.getTerm() + LossEpochs.TERM_COUNT);
     return true;
   }
 
@@ -232,6 +226,10 @@ final class Recovery {
   /** Returns the members to ask, each with the index of the newest membership that lists it. */
   private Map<Integer, Long> getRequiredMembers() {
     Map<Integer, Long> members = new TreeMap<>();
+    // The lost disks may have been the only ones to know of a newer member, which has their log.
+    if (!listLostQuorum().isEmpty()) {
+      context.listener.listKnownMembers(replica.groupId).forEach(id -> members.put(id, 0L));
+    }
     for (Membership membership : listRequiredMemberships()) {
       membership
           .getMembers()

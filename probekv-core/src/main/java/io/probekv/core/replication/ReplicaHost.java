@@ -174,6 +174,7 @@ public final class ReplicaHost {
     ReplicaRecord record =
         ReplicaRecord.createInitial(
             groupId,
+            1,
             new Membership(1, List.copyOf(voters), List.of()),
             context.logStore.getContinuityId());
     busyGroups.add(groupId);

@@ -1,6 +1,7 @@
 package io.probekv.core.replication;
 
 import io.probekv.protocol.cluster.Membership;
+import java.util.List;
 
 /**
  * Observes one loop's replicas. Calls come at the end of a turn, so they may use the {@link
@@ -16,9 +17,17 @@ public interface ReplicaListener {
   /** The local replica of a forked group has started. It is called on the child's loop. */
   default void onGroupForked(int parentGroupId, int childGroupId) {}
 
+  /**
+   * Returns the members of {@code groupId} that are known from outside its log. This call comes at
+   * once.
+   */
+  default List<Integer> listKnownMembers(int groupId) {
+    return List.of();
+  }
+
   /** The local replica was replaced by a tombstone. */
   default void onReplicaRemoved(int groupId) {}
 
-  /** {@code peerId} confirmed an append as durable. Unlike the other calls, this comes at once. */
+  /** {@code peerId} confirmed an append as durable. This call comes at once. */
   default void onAppendAcknowledged(int peerId, long latencyMicros) {}
 }

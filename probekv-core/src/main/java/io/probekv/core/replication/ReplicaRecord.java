@@ -46,11 +46,12 @@ record ReplicaRecord(
   /**
    * A group's initial state counts as entry 1, so that it is more up to date than an empty replica.
    */
-  static ReplicaRecord createInitial(int groupId, Membership membership, long continuityId) {
+  static ReplicaRecord createInitial(
+      int groupId, long term, Membership membership, long continuityId) {
     return new ReplicaRecord(
         VERSION,
         groupId,
-        new LogPosition(1, 1),
+        new LogPosition(term, 1),
         membership.withIndex(1),
         continuityId,
         null,

@@ -7,6 +7,8 @@ public interface ReplicatedLog {
   /** Returns the server that is believed to lead the group, or 0. */
   int getLeaderId();
 
+  long getTerm();
+
   /**
    * Returns whether this replica is the source or target of a leadership transfer that is expected
    * to end soon.

@@ -152,6 +152,10 @@ public record ClusterMap(
     return base.mergeGroups(other.listGroups());
   }
 
+  public ClusterMap withVersion(long newVersion) {
+    return new ClusterMap(clusterId, newVersion, servers, shards, placementGroup);
+  }
+
   /** Applies those of {@code deltas} that continue from this map's version, in order. */
   public ClusterMap applyDeltas(List<MapDelta> deltas) {
     long newVersion = version;

@@ -204,10 +204,11 @@ public sealed interface RaftMessage extends PeerMessage {
       implements RaftMessage, StreamReply {}
 
   /**
-   * Sent by a replica that hears no leader and cannot campaign, to learn whether it was removed.
+   * Sent by a replica that hears no leader and cannot campaign, to learn whether it was removed. It
+   * also recreates lost replicas if only a learner has survived.
    */
   @Tag(12)
-  record MembershipCheck(int groupId) implements RaftMessage {}
+  record MembershipCheck(int groupId, long membershipIndex) implements RaftMessage, ToMember {}
 
   /** As of {@code commitIndex} the group has {@code membership}, which excludes the receiver. */
   @Tag(13)

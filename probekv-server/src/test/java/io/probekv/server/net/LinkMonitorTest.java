@@ -24,7 +24,7 @@ class LinkMonitorTest {
 
   @Test
   void raftMessagesStartPingsOnlyAfterASecondWithoutInput() {
-    PeerMessage message = new RaftMessage.MembershipCheck(1);
+    PeerMessage message = new RaftMessage.MembershipCheck(1, 1);
     monitor.recordInput(1000);
     assertThat(monitor.tryStartPing(message, 1999)).isFalse();
     assertThat(monitor.tryStartPing(message, 2000)).isTrue();

@@ -20,10 +20,13 @@ final class AdminOperations {
   private static final long RETRY_DELAY_MS = 500;
   private final SimCluster cluster;
   private final Simulator simulator;
+  private final String hostPrefix;
   private int joinCount;
   private int pendingJoinCount;
 
-  AdminOperations(SimCluster cluster) {
+  /** The addresses of joined servers start with {@code hostPrefix}. */
+  AdminOperations(SimCluster cluster, String hostPrefix) {
+    this.hostPrefix = hostPrefix;
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
   }
@@ -67,7 +70,8 @@ final class AdminOperations {
   private Runnable joinServer(SimServer sameZoneServer) {
     if (joinCount < MAX_JOINS) {
       pendingJoinCount++;
-      sendJoin(new ClusterRequest.Join(sameZoneServer.getZone(), "joined" + ++joinCount + ":7400"));
+      sendJoin(
+          new ClusterRequest.Join(sameZoneServer.getZone(), hostPrefix + ++joinCount + ":7400"));
     }
     return Fault.NO_UNDO;
   }

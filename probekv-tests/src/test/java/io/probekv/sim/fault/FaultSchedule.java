@@ -43,7 +43,7 @@ final class FaultSchedule {
     simulator = cluster.getSimulator();
     random = simulator.getRandom();
     triggers = new MessageTriggers(cluster);
-    operations = new AdminOperations(cluster);
+    operations = new AdminOperations(cluster, "joined");
     faults.addAll(new NetworkFaults(cluster, triggers).listFaults());
     MachineFaults machineFaults = new MachineFaults(cluster);
     faults.addAll(machineFaults.listFaults());

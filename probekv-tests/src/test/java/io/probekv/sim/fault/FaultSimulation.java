@@ -41,6 +41,13 @@ final class FaultSimulation {
         .forEach(server -> server.setClockSkewMs(simulator.getRandom().nextLong(maxSkewMs + 1)));
     cluster.waitUntilHealthy();
 
+    Runnable checkTransfers =
+        AcceptLossScenario.isSelectedBy(simulator.getSeed())
+            ? AcceptLossScenario.runScenario(cluster, coverage)
+            : () -> {};
+    if (checkTransfers == null) {
+      return;
+    }
     SimLoad load = new SimLoad(cluster);
     FaultSchedule schedule = new FaultSchedule(cluster, load, coverage);
     ExpiryLoad expiryLoad = new ExpiryLoad(cluster, coverage);
@@ -53,6 +60,7 @@ final class FaultSimulation {
     cluster.waitUntilHealthy();
     Attempt finalRead = load.checkHistory();
     expiryLoad.checkKeysExpire();
+    checkTransfers.run();
     EndChecks checks = new EndChecks(cluster);
     cluster.waitUntilResolved("leak", LEAK_TIMEOUT_MS, checks::findLeak);
     cluster.waitUntilResolved(
@@ -95,6 +103,9 @@ final class FaultSimulation {
             : NodeSettings.DEFAULT.withUnsynchronizedClocks();
     if (StripeChurn.isSelectedBy(simulator.getSeed()) && random.nextBoolean()) {
       node = node.withStripes(StripeChurn.EAGER_SETTINGS);
+    }
+    if (AcceptLossScenario.isSelectedBy(simulator.getSeed())) {
+      node = node.withStripes(AcceptLossScenario.NO_STRIPES);
     }
     if (overload != null) {
       node = node.withFlow(overload.drawSettings());

@@ -1,0 +1,35 @@
+package io.probekv.core.replication;
+
+/**
+ * A group's terms are divided into epochs, and each accepted loss starts a later one. Log indexes
+ * repeat after a loss, so a version that outlives the log has the epoch in its high bits.
+ */
+public final class LossEpochs {
+  /**
+   * An accepted loss skips this many terms, so that a lost disk that returns has no entry that
+   * seems to match a new one.
+   */
+  static final long TERM_COUNT = 1_000_000;
+
+  private static final int INDEX_BITS = 48;
+
+  private LossEpochs() {}
+
+  /** Returns a version that exceeds those of all epochs before that of {@code term}. */
+  public static long encodeVersion(long term, long index) {
+    return (term / TERM_COUNT) << INDEX_BITS | index;
+  }
+
+  public static long decodeIndex(long version) {
+    return version & ((1L << INDEX_BITS) - 1);
+  }
+
+  public static boolean isAfterLoss(long term) {
+    return term >= TERM_COUNT;
+  }
+
+  /** Returns the first term of the epoch of {@code term}. */
+  static long getFirstTerm(long term) {
+    return Math.max(1, term - term % TERM_COUNT);
+  }
+}

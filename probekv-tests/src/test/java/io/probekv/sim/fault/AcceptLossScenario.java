@@ -1,0 +1,168 @@
+package io.probekv.sim.fault;
+
+import io.probekv.core.shard.Shard;
+import io.probekv.core.stripe.StripeSettings;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.sim.SimCluster;
+import io.probekv.sim.SimServer;
+import io.probekv.sim.Simulator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Destroys two disks of one group under load, while the third replica may lag, and accepts the
+ * loss. Earlier transactions may then be lost or partly applied, but no later one.
+ */
+final class AcceptLossScenario {
+  static final long FIRST_SEED = 500_000_000_000L;
+
+  /** The planner never reviews a counter, so none is striped before the loss. */
+  static final StripeSettings NO_STRIPES = new StripeSettings(Integer.MAX_VALUE, 0, 0, 0, 1, 0, 1);
+
+  private static final long REPAIR_TIMEOUT_MS = 30_000;
+  private static final long RESUME_TIMEOUT_MS = 120_000;
+
+  private final SimCluster cluster;
+  private final Simulator simulator;
+  private final Coverage coverage;
+  private final TransferLoad load;
+  private final AdminOperations operations;
+  private long restartMs;
+
+  private AcceptLossScenario(SimCluster cluster, Coverage coverage) {
+    this.cluster = cluster;
+    this.coverage = coverage;
+    simulator = cluster.getSimulator();
+    load = new TransferLoad(cluster);
+    operations = new AdminOperations(cluster, "early");
+  }
+
+  static boolean isSelectedBy(long seed) {
+    return seed >= FIRST_SEED && seed < EarlyReleaseFaults.FIRST_SEED;
+  }
+
+  /**
+   * Leaves {@code cluster} healthy, and returns a check to repeat after further faults. Returns
+   * null if some slot has lost its last copy, so that its shard must stay down.
+   */
+  static @Nullable Runnable runScenario(SimCluster cluster, Coverage coverage) {
+    AcceptLossScenario scenario = new AcceptLossScenario(cluster, coverage);
+    scenario.loseDisks();
+    scenario.acceptLoss();
+    if (scenario.hasLostLastCopy()) {
+      coverage.addCount("shards without any copy", 1);
+      return null;
+    }
+    scenario.checkTransfers();
+    return scenario.load::checkBalances;
+  }
+
+  private void loseDisks() {
+    simulator.runForMs(simulator.getRandom().nextLong(1500));
+    List<SimServer> voters =
+        simulator.drawElement(cluster.getMap().listGroups()).replicas().stream()
+            .map(cluster::getServer)
+            .toList();
+    SimServer survivor = simulator.drawElement(voters);
+    List<SimServer> victims = voters.stream().filter(voter -> voter != survivor).toList();
+
+    // After 35 s, other shards have forgotten the outcomes that the survivor lacks.
+    long lagMs = simulator.drawElement(List.of(0, 5, 100, 2000, 2000, 35_000));
+    simulator.traceEvent(() -> "server " + survivor.getId() + " lags for " + lagMs + " ms");
+    load.setMaxIntervalMs(2);
+    simulator.runForMs(100);
+    if (simulator.drawBoolean(0.5)) {
+      survivor.kill();
+    } else {
+      cluster.getNetwork().isolateServer(survivor.getId());
+    }
+    for (int remaining = simulator.getRandom().nextInt(3); remaining > 0; remaining--) {
+      Fault operation = simulator.drawElement(operations.listFaults());
+      simulator.traceEvent(() -> "operation " + operation.name());
+      operation.injector().injectFault(simulator.drawElement(victims));
+    }
+    load.setMaxIntervalMs(lagMs / 20);
+    simulator.runForMs(lagMs);
+    load.setMaxIntervalMs(2);
+    simulator.runForMs(simulator.getRandom().nextLong(Math.min(lagMs, 100) + 1));
+
+    for (SimServer victim : victims) {
+      simulator.traceEvent(() -> "destroy the disk of server " + victim.getId());
+      victim.cutPower();
+      victim.getDisk().wipe();
+    }
+    load.setMaxIntervalMs(300);
+    simulator.runForMs(simulator.drawElement(List.of(0, 1000, 15_000)));
+    cluster.getNetwork().healPartitions();
+    voters.forEach(SimServer::start);
+    restartMs = simulator.getNowMs();
+    coverage.addCount("double disk losses", 1);
+  }
+
+  private void acceptLoss() {
+    cluster.waitUntilResolved(
+        "stopped after accept-loss",
+        RESUME_TIMEOUT_MS,
+        () -> {
+          cluster.getServers().forEach(this::acceptReportedLoss);
+          if (hasLostLastCopy()) {
+            return null;
+          }
+          return operations.getPendingJoinCount() > 0
+              ? "a join is pending, and " + cluster.findHealthProblem()
+              : cluster.findHealthProblem();
+        });
+  }
+
+  /** A replica that receives its shard by snapshot after a split has no copy of the child. */
+  private boolean hasLostLastCopy() {
+    List<Shard> copies =
+        cluster.getServers().stream()
+            .flatMap(server -> server.getNodes().stream())
+            .flatMap(node -> node.getShardHost().getShards().stream())
+            .toList();
+    return simulator.getNowMs() > restartMs + REPAIR_TIMEOUT_MS
+        && cluster.getMap().shards().stream()
+            .anyMatch(shard -> copies.stream().noneMatch(copy -> hasSlot(copy, shard.firstSlot())));
+  }
+
+  private static boolean hasSlot(Shard shard, int slot) {
+    return slot >= shard.getFirstSlot() && slot < shard.getEndSlot();
+  }
+
+  private void checkTransfers() {
+    load.startChecking();
+    load.setMaxIntervalMs(20);
+    load.stopAfterCommits(100);
+    load.checkBalances();
+  }
+
+  private void acceptReportedLoss(SimServer server) {
+    List<Integer> groupIds =
+        server.getStatuses().stream()
+            .filter(status -> status.possibleLoss() != null)
+            .map(ReplicaStatus::groupId)
+            .toList();
+    if (!groupIds.isEmpty()) {
+      simulator.traceEvent(() -> "accept-loss of " + groupIds + " at server " + server.getId());
+      coverage.addCount("accepted losses", groupIds.size());
+      groupIds.forEach(this::forgetCommits);
+      server.openConnection(0).sendRequest(new ClusterRequest.AcceptLoss(groupIds), reply -> {});
+    }
+  }
+
+  /** The loss includes the children of splits that a surviving replica has not applied. */
+  private void forgetCommits(int groupId) {
+    cluster.getRaftInvariants().forgetCommits(groupId);
+    for (SimServer server : cluster.getServers()) {
+      Shard survivor = server.findShard(groupId);
+      for (ShardInfo shard : cluster.getMap().shards()) {
+        if (survivor != null && hasSlot(survivor, shard.firstSlot())) {
+          cluster.getRaftInvariants().forgetCommits(shard.id());
+        }
+      }
+    }
+  }
+}

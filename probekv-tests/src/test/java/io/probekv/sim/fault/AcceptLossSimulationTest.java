@@ -1,0 +1,23 @@
+package io.probekv.sim.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.sim.Simulator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs a fixed batch of the seeds that start with an {@link AcceptLossScenario}. */
+final class AcceptLossSimulationTest {
+  static LongStream listBatchSeeds() {
+    return LongStream.range(AcceptLossScenario.FIRST_SEED, AcceptLossScenario.FIRST_SEED + 16);
+  }
+
+  @ParameterizedTest(name = "bin/simulate --seed {0}")
+  @MethodSource("listBatchSeeds")
+  void keepsGuaranteesAfterAcceptedLoss(long seed) {
+    Coverage coverage = new Coverage();
+    FaultSimulation.runSeed(new Simulator(seed), coverage);
+    assertThat(coverage.getCounts()).containsKey("double disk losses");
+  }
+}
