@@ -43,6 +43,8 @@ waits for T1's lock while T1's commit waits behind it: a deadlock that the detec
 At first any unfinished command counted as a waiter. On cold, overloaded servers that aborted 16,921 transactions for
 52,914 commits. Now it must be in a lock queue, as far as the origin can tell.
 
+[Stalls](resp-stalls.md) has the rule that later replaced this one.
+
 Reply coalescing, which held a reply up to 20 ms for the rest of its pipeline, would have held locks that long. It
 was removed: a payment is now two commands, not five.
 

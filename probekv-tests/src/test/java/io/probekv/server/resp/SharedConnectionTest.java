@@ -45,13 +45,12 @@ class SharedConnectionTest {
   void commitBehindMoreCreditsThanTheQueueLimitReleasesThem(String credit, int count) {
     String token = shared.beginTransaction("GETFORUPDATE merchant");
     sendCommands(count, index -> credit);
-    CompletableFuture<String> commit = shared.sendCommand("TXN.COMMIT " + token + " SET done 1");
+    CompletableFuture<String> commit = sendCommit(token);
     resp.simulator.runForMs(200);
 
     assertThat(observer.runCommand("GET done")).isEqualTo("1");
     assertThat(resp.awaitReply(commit)).isEqualTo("+OK");
-    assertThat(awaitCodes()).containsOnly("+OK");
-    assertBalanceCountsConfirmedCredits();
+    assertCredits("+OK");
   }
 
   @ParameterizedTest
@@ -59,33 +58,31 @@ class SharedConnectionTest {
   void commitBehindAnyNumberOfCreditsIsReadWithinTwoSeconds(boolean beginsHere) {
     String token = (beginsHere ? shared : observer).beginTransaction("GETFORUPDATE merchant");
     sendCommands(26_000, index -> CREDIT);
-    CompletableFuture<String> commit = shared.sendCommand("TXN.COMMIT " + token + " SET done 1");
+    CompletableFuture<String> commit = sendCommit(token);
     resp.simulator.runForMs(1_900);
 
     assertThat(observer.runCommand("GET done")).isEqualTo("1");
     assertThat(resp.awaitReply(commit)).isEqualTo("+OK");
-    assertThat(awaitCodes()).containsOnly("+OK", "-ABORTED");
-    assertBalanceCountsConfirmedCredits();
+    assertCredits("+OK", "-ABORTED");
   }
 
   @Test
   void holderWhoseCommitIsBehindTooManyPlainWritesIsAborted() {
     String token = shared.beginTransaction("GETFORUPDATE merchant");
     sendCommands(30_000, index -> "ADD merchant 1");
-    CompletableFuture<String> commit = shared.sendCommand("TXN.COMMIT " + token + " SET done 1");
+    CompletableFuture<String> commit = sendCommit(token);
     resp.simulator.runForMs(1_000);
 
     assertThat(observer.runCommand("GET merchant")).isNotEqualTo("nil");
     assertThat(resp.awaitReply(commit)).startsWith("-ABORTED");
-    assertThat(awaitCodes()).containsOnly("+OK");
-    assertBalanceCountsConfirmedCredits();
+    assertCredits("+OK");
   }
 
   @Test
   void settlementBesideAStreamOfCreditsFailsNone() {
     String token = shared.beginTransaction("GETFORUPDATE merchant");
     sendStream(500, 4, index -> CREDIT);
-    CompletableFuture<String> commit = shared.sendCommand("TXN.COMMIT " + token + " SET done 1");
+    CompletableFuture<String> commit = sendCommit(token);
     sendStream(200, 4, index -> CREDIT);
 
     assertThat(resp.awaitReply(commit)).isEqualTo("+OK");
@@ -105,8 +102,7 @@ class SharedConnectionTest {
     }
 
     assertThat(shared.runCommand("TXN.COMMIT " + token + " SET bank 1")).isEqualTo("+OK");
-    assertThat(awaitCodes()).containsOnly("+OK", "-ABORTED");
-    assertBalanceCountsConfirmedCredits();
+    assertCredits("+OK", "-ABORTED");
   }
 
   @ParameterizedTest
@@ -181,6 +177,15 @@ class SharedConnectionTest {
       sendCommands(countPerMs, templates);
       resp.simulator.runForMs(1);
     }
+  }
+
+  private CompletableFuture<String> sendCommit(String token) {
+    return shared.sendCommand("TXN.COMMIT " + token + " SET done 1");
+  }
+
+  private void assertCredits(String... expectedCodes) {
+    assertThat(awaitCodes()).containsOnly(expectedCodes);
+    assertBalanceCountsConfirmedCredits();
   }
 
   private List<String> awaitCodes() {

@@ -1,0 +1,70 @@
+# Lock waits and queues on a RESP connection
+
+## Problem
+
+Commands are read and answered in order, so a lock wait stalls the whole connection, and no detector sees that. The server
+stopped reading at 1 MiB of queued commands, about 2,000 credits, with the lock holder's commit still in the socket. The one
+existing rule covered only a holder's delayed reply, and behind `TXN.EXEC` it aborted the holder.
+
+The missing rule: a lock wait may delay only commands that would wait for the same lock. `StallMonitor` replaces
+`LockHolderMonitor`.
+
+## Options
+
+Only the chosen ones were built. The others were rejected on paper.
+
+| Option | Assessment |
+|---|---|
+| A larger queue alone | Any size can be filled. |
+| A short lock timeout for every `TXN.EXEC` | A 500 ms settlement would fail every credit to its merchant, although they delay nobody. |
+| Keep reading, and refuse what does not fit | One locked key would fail the rest of a bulk load at parsing speed. |
+| Abort the holder | A settlement beside a stream of credits never commits. Kept only behind plain writes, which stock clients do not retry. |
+| Read up to 8 MiB behind a wait | Chosen. The usual cases then fail nothing. |
+| Abort the waiters once they delay another command or fill that queue | Chosen. The code is `ABORTED`, since `LOCK_TIMEOUT` promises that the limit has passed. |
+| Shards report a wait sooner than 250 ms | More packets in trouble. Instead the connection remembers the aborted commands' keys for 1 s. |
+
+Shards do not say which key is locked, and all payments share a fee key. So a queued command "needs the same lock" if it has
+every key that all running commands share, and a commit clears its own keys of suspicion. A command that is ordered after an
+aborted one is aborted too, or a debit would store a decline for want of the credit before it.
+
+## Results
+
+Three local servers with two loops and 1 GiB, on shared CPUs. One run before and two after, so only large differences count.
+
+| On one connection | Before | After | Due to |
+|---|---|---|---|
+| Lock, 3,000 credits, commit | `TXN_TIMEOUT` after 30 s | Applied after 51 and 101 ms; no credit fails | The longer queue |
+| The same with 40,000 | Not run | 557 and 649 ms; 32,187 credits `ABORTED` | Aborts |
+| A 500 ms settlement beside 4,000 credits a second | The commit takes 19.9 s | 111 and 127 ms; no credit fails | The longer queue |
+| It reads a second key | `ABORTED` | 288 and 323 ms; 1,184 and 1,392 credits `ABORTED` | Aborts |
+| A merchant with 1% of the traffic is locked for 5 s: p50 and p99 of the others | 2,602 and 4,961 ms | 18 and 278; 21 and 164 ms | Aborts, and remembered keys |
+
+A plain write still delays its connection for up to 1.3 s each time. A holder that began on another connection, and whose
+commit is behind over 8 MiB of plain writes to its key, is not found before its idle timeout.
+
+## Rollback
+
+A `TXN.ROLLBACK` waited for the commit ahead of it. Starting it at once would break pipelines such as a read and then a
+rollback, so it cancels a commit that is 50 ms old. Behind a waiting read it counts as a delayed command.
+
+## Memory
+
+1,000 connections that each pipelined 10,000 `SET`s exhausted a 1 GiB heap within 25 s. The code had three causes, which were
+removed together:
+
+- A read of 64 KiB was parsed whole, into ten times its size. Parsing now stops between commands, and a read is 16 KiB.
+- The limit of 1 MiB was per connection, so the budget closed connections, which reconnected. They now share a quarter of the budget.
+- A closed connection's queues stayed reachable from timers and running jobs. They are now cleared inside the close, not in the later
+  `channelInactive`. Cancellations still wait for that, because the coordinator is not reentrant.
+
+With that alone, 2,000 connections of `TXN.EXEC` survived, but 112,000 running commands filled the budget: 395 succeeded in 31 s, and
+11,886 connections were closed. A limit of 2,048 running commands per loop, plus 2 per connection, gave 796,000 in 26 s and closed none.
+
+| Connections to one server | Live heap afterwards, with the cache | Closed by the server |
+|---|---|---|
+| 1,000 and 2,000 of `SET` | 426 and 466 MiB | 0 |
+| 2,000 of `GET`, `PING`, `TXN.EXEC`, `TXN.BEGIN` | 103, 65, 357, 222 MiB | 0 |
+| 2,000 of `SET` that reconnect every 300 ms | 159 MiB | |
+
+Three alternating runs of `redis-benchmark` show no cost beyond their noise. With `-c 16 -P 64`, in thousands a second, `SET` went from
+225, 184 and 297 to 176, 266 and 280, and `GET` from 293, 355 and 493 to 284, 561 and 482.
