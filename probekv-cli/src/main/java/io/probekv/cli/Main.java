@@ -13,6 +13,8 @@ import io.probekv.cli.bench.BenchCommand;
 import io.probekv.cli.bench.DemoCommand;
 import io.probekv.cli.check.CheckCommand;
 import io.probekv.cli.cluster.ClusterCommand;
+import io.probekv.cli.feed.ChangesCommand;
+import io.probekv.cli.feed.FeedCommand;
 import io.probekv.cli.locks.ContentionCommand;
 import io.probekv.cli.locks.DeadlocksCommand;
 import io.probekv.cli.locks.KillCommand;
@@ -61,6 +63,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       SplitCommand.class,
       VouchCommand.class,
       AcceptLossCommand.class,
+      FeedCommand.class,
+      ChangesCommand.class,
       BackupCommand.class,
       VerifyBackupCommand.class,
       RestoreCommand.class,

@@ -121,6 +121,10 @@ final class ClientLoop implements Executor {
         });
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   ClientRuntime getRuntime() {
     return runtime;
   }

@@ -1,6 +1,9 @@
 package io.probekv.client;
 
 import io.netty.channel.EventLoopGroup;
+import io.probekv.client.feed.FeedAdmin;
+import io.probekv.client.feed.FeedOptions;
+import io.probekv.client.feed.Subscription;
 import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;
@@ -285,6 +288,29 @@ public final class ProbeKvClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> writeAsync(List<? extends Write> writes) {
     return runTransactionAsync(createWrite(writes));
+  }
+
+  /** Subscribes to every transaction that begins from now on. */
+  public Subscription subscribe() {
+    return subscribe(FeedOptions.DEFAULT);
+  }
+
+  /**
+   * Subscribes to the change feed.
+   *
+   * @throws ProbeKvException {@code ERR} if the feed is off. With a cursor, the first poll reports
+   *     that.
+   */
+  public Subscription subscribe(FeedOptions options) {
+    return ClientThreads.awaitResult(() -> subscribeAsync(options));
+  }
+
+  public CompletableFuture<Subscription> subscribeAsync(FeedOptions options) {
+    return Subscription.open(new LoopFeedTransport(selectLoop()), options);
+  }
+
+  public FeedAdmin getFeedAdmin() {
+    return new FeedAdmin(new LoopFeedTransport(selectLoop()));
   }
 
   /** Returns the newest map that the client has seen, which may be stale. */

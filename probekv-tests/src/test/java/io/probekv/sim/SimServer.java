@@ -50,6 +50,10 @@ public final class SimServer {
     return info.id();
   }
 
+  public String getAddress() {
+    return info.address();
+  }
+
   public String getZone() {
     return info.zone();
   }

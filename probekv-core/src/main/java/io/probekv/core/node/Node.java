@@ -137,6 +137,10 @@ public final class Node {
         && group.id() % loop.getLoopCount() == loop.getLoopIndex();
   }
 
+  Loop getLoop() {
+    return loop;
+  }
+
   public Coordinator getCoordinator() {
     return coordinator;
   }
@@ -191,6 +195,8 @@ public final class Node {
       onReply.accept(Reply.Failure.of(ErrorCode.ERR, error));
     } else if (request instanceof ClusterRequest.GetMap) {
       onReply.accept(new ClusterReply.CurrentMap(loop.getServerId(), getRouter().getClusterMap()));
+    } else if (request instanceof ClusterRequest.Feed feed) {
+      FeedDispatcher.dispatchRequest(loop, context, feed, onReply);
     } else if (request instanceof ClusterRequest.Vouch) {
       replicaHost.vouchForServer(onReply);
     } else if (request instanceof ClusterRequest.AcceptLoss acceptance) {

@@ -2,6 +2,7 @@ package io.probekv.protocol.client;
 
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ServerState;
+import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 
@@ -47,4 +48,16 @@ public sealed interface ClusterRequest extends Request {
    */
   @Tag(39)
   record AcceptLoss(List<Integer> groupIds) implements ClusterRequest {}
+
+  /**
+   * Addresses the change feed of the shard that starts at {@code firstSlot}. The reply is {@link
+   * ClusterReply.Feed}.
+   */
+  @Tag(48)
+  record Feed(int firstSlot, FeedRequest request) implements ClusterRequest {
+    /** Returns whether it changes the operator's settings. */
+    public boolean isAdministration() {
+      return request instanceof FeedRequest.SetRetention;
+    }
+  }
 }

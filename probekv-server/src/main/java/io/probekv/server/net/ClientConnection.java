@@ -205,6 +205,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (request instanceof InspectRequest.Kill
         || (request instanceof ClusterRequest
             && !(request instanceof ClusterRequest.GetMap
+                || (request instanceof ClusterRequest.Feed feed && !feed.isAdministration())
                 || request instanceof ClusterRequest.GetIdentity))) {
       String text = request.toString();
       LOG.info(

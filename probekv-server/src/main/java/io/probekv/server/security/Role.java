@@ -62,6 +62,9 @@ public enum Role {
     if (request instanceof TxnRequest.Execute || request instanceof TxnRequest.TryLock) {
       return READ_WRITE;
     }
+    if (request instanceof ClusterRequest.Feed feed) {
+      return feed.isAdministration() ? ADMIN : READ_ONLY;
+    }
     if (request instanceof TxnRequest.Scan scan) {
       return getRoleToBegin(scan.begin());
     }

@@ -48,6 +48,7 @@ final class FaultSimulation {
     if (checkTransfers == null) {
       return;
     }
+    FeedLoad feed = FeedLoad.isSelectedBy(simulator.getSeed()) ? new FeedLoad(cluster) : null;
     SimLoad load = new SimLoad(cluster);
     FaultSchedule schedule = new FaultSchedule(cluster, load, coverage);
     ExpiryLoad expiryLoad = new ExpiryLoad(cluster, coverage);
@@ -59,6 +60,10 @@ final class FaultSimulation {
     }
     cluster.waitUntilHealthy();
     Attempt finalRead = load.checkHistory();
+    if (feed != null) {
+      feed.checkFeed(load.getHistory(), finalRead, coverage);
+      feed.close();
+    }
     expiryLoad.checkKeysExpire();
     checkTransfers.run();
     EndChecks checks = new EndChecks(cluster);

@@ -18,8 +18,13 @@ final class FaultSimulationTest {
         LongStream.range(EarlyReleaseFaults.FIRST_SEED, EarlyReleaseFaults.FIRST_SEED + 30));
   }
 
+  static LongStream listFeedSeeds() {
+    return LongStream.range(FeedLoad.FIRST_SEED, FeedLoad.FIRST_SEED + 12)
+        .flatMap(seed -> LongStream.of(seed, EarlyReleaseFaults.FIRST_SEED + seed));
+  }
+
   @ParameterizedTest(name = "seed {0}")
-  @MethodSource("listBatchSeeds")
+  @MethodSource({"listBatchSeeds", "listFeedSeeds"})
   @CsvFileSource(resources = "/failed-seeds.csv")
   void keepsGuaranteesUnderFaults(long seed) {
     assertThatCode(() -> FaultSimulation.runSeed(new Simulator(seed), new Coverage()))

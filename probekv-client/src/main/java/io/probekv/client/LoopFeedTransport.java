@@ -1,0 +1,100 @@
+package io.probekv.client;
+
+import io.probekv.client.feed.FeedTransport;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.feed.FeedReply;
+import io.probekv.protocol.feed.FeedRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Sends feed requests over the connections of one client loop. */
+final class LoopFeedTransport implements FeedTransport {
+  private static final long RETRY_DELAY_MICROS = 50_000;
+
+  private final ClientLoop loop;
+
+  LoopFeedTransport(ClientLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public ClusterMap getClusterMap() {
+    return loop.getRoutingTable().getMap();
+  }
+
+  @Override
+  public long getNowMicros() {
+    return loop.getNowMicros();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
+  public void schedule(long delayMicros, Runnable task) {
+    loop.schedule(delayMicros, task);
+  }
+
+  @Override
+  public boolean isClosed() {
+    return loop.isClosed();
+  }
+
+  @Override
+  public <T> T awaitResult(Supplier<CompletableFuture<T>> operation, Runnable onInterrupt) {
+    return ClientThreads.awaitResult(operation, onInterrupt);
+  }
+
+  @Override
+  public void sendRequest(int firstSlot, FeedRequest request, Listener listener) {
+    sendRequest(new ClusterRequest.Feed(firstSlot, request), listener, true);
+  }
+
+  private void sendRequest(ClusterRequest.Feed request, Listener listener, boolean followsAtOnce) {
+    Connection connection = loop.selectConnection(request.firstSlot());
+    if (connection == null) {
+      listener.onFailure(ClientThreads.CLIENT_CLOSED);
+      return;
+    }
+    connection.send(
+        request, true, reply -> handleReply(request, listener, followsAtOnce, connection, reply));
+  }
+
+  private void handleReply(
+      ClusterRequest.Feed request,
+      Listener listener,
+      boolean followsAtOnce,
+      Connection connection,
+      Reply reply) {
+    FeedReply answer = reply instanceof ClusterReply.Feed feed ? feed.reply() : null;
+    if (answer instanceof FeedReply.Result result) {
+      listener.onResult(result);
+      return;
+    }
+    Reply.Failure failure =
+        reply instanceof Reply.Failure received
+            ? received
+            : Reply.Failure.of(
+                ErrorCode.UNAVAILABLE,
+                "found no leader of the shard that starts at slot " + request.firstSlot());
+    if (failure.code() != ErrorCode.OVERLOADED) {
+      loop.suspectCoordinator(request.firstSlot(), connection.getAddress());
+    }
+    if (answer instanceof FeedReply.Redirect redirect && redirect.leaderId() != 0) {
+      loop.getRoutingTable().recordLeader(request.firstSlot(), redirect.leaderId());
+      if (followsAtOnce) {
+        sendRequest(request, listener, false);
+        return;
+      }
+    }
+    if (listener.onFailure(failure)) {
+      loop.schedule(RETRY_DELAY_MICROS, () -> sendRequest(request, listener, true));
+    }
+  }
+}

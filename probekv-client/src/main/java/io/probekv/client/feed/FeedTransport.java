@@ -1,0 +1,39 @@
+package io.probekv.client.feed;
+
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.feed.FeedReply;
+import io.probekv.protocol.feed.FeedRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * What the feed classes use of one client loop. Not part of the public API. Other threads may call
+ * only {@link #execute}, {@link #awaitResult} and {@link #getClusterMap}.
+ */
+public interface FeedTransport {
+  /** Receives the answer to one request, on the loop. */
+  interface Listener {
+    void onResult(FeedReply.Result result);
+
+    /** Returns whether to send the request again after a delay. */
+    boolean onFailure(Reply.Failure failure);
+  }
+
+  ClusterMap getClusterMap();
+
+  long getNowMicros();
+
+  void execute(Runnable task);
+
+  /** Runs {@code task} after {@code delayMicros}, or as soon as the client closes. */
+  void schedule(long delayMicros, Runnable task);
+
+  boolean isClosed();
+
+  /** Starts {@code operation} and blocks until it ends. */
+  <T> T awaitResult(Supplier<CompletableFuture<T>> operation, Runnable onInterrupt);
+
+  /** Sends {@code request} to the leader of the shard that starts at {@code firstSlot}. */
+  void sendRequest(int firstSlot, FeedRequest request, Listener listener);
+}

@@ -1,0 +1,55 @@
+package io.probekv.client;
+
+import io.probekv.core.txn.ReplySink;
+import io.probekv.protocol.client.Request;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.sim.SimCluster;
+import io.probekv.sim.SimConnection;
+import io.probekv.sim.SimLoop;
+import io.probekv.sim.SimNetwork;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates production clients of a {@link SimCluster}. Partitions do not affect their links. */
+public final class SimClusterClients {
+  private final SimCluster cluster;
+  private final SimLoop clientLoop;
+
+  public SimClusterClients(SimCluster cluster) {
+    this.cluster = cluster;
+    clientLoop = new SimNetwork(cluster.getSimulator()).startProcess(0, 1).getLoop(0);
+  }
+
+  public ProbeKvClient createClient(ClusterMap map) {
+    return new SimClient(clientLoop, map, this::openLink).getClient();
+  }
+
+  /** Runs the simulation until {@code call} ends, and returns its result or throws its failure. */
+  public <T> T awaitResult(CompletableFuture<T> call) {
+    cluster.getSimulator().runUntil("the call's end", 60_000, call::isDone);
+    return ClientThreads.awaitResult(() -> call);
+  }
+
+  private SimClient.Link openLink(String address, ReplySink replies, Runnable onReset) {
+    SimConnection connection =
+        cluster.getServers().stream()
+            .filter(server -> address.equals(server.getAddress()))
+            .reduce((earlier, later) -> later)
+            .orElseThrow()
+            .openConnection(0);
+    return new SimClient.Link() {
+      @Override
+      public void sendRequest(long requestId, Request request) {
+        connection.sendRequest(
+            request,
+            reply ->
+                clientLoop.submitTask(
+                    connection.isOpen() ? () -> replies.sendReply(requestId, reply) : onReset));
+      }
+
+      @Override
+      public void close() {
+        connection.close();
+      }
+    };
+  }
+}

@@ -1,0 +1,149 @@
+package io.probekv.sim.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.bench.history.Attempt;
+import io.probekv.bench.history.FeedAudit;
+import io.probekv.bench.history.History;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.SimClusterClients;
+import io.probekv.client.TransactionOptions;
+import io.probekv.client.feed.FeedBatch;
+import io.probekv.client.feed.FeedCommit;
+import io.probekv.client.feed.FeedCursor;
+import io.probekv.client.feed.FeedOptions;
+import io.probekv.client.feed.FeedSummary;
+import io.probekv.client.feed.Subscription;
+import io.probekv.protocol.Key;
+import io.probekv.sim.SimCluster;
+import io.probekv.sim.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Consumers that divide the change feed among themselves during the faults. They pause, and restart
+ * from their saved cursors. Together they must receive exactly the recorded history.
+ */
+final class FeedLoad {
+  /** In each million seeds, a quarter of a million from this one have a feed. */
+  static final long FIRST_SEED = 500_000;
+
+  private static final double RESTART_PROBABILITY = 0.02;
+  private static final double PAUSE_PROBABILITY = 0.03;
+
+  private final SimCluster cluster;
+  private final Simulator simulator;
+  private final SimClusterClients clients;
+  private final ProbeKvClient client;
+  private final List<Reader> readers = new ArrayList<>();
+  private final FeedCursor startCursor;
+
+  private final class Reader {
+    final List<FeedCommit> commits = new ArrayList<>();
+    FeedOptions options;
+    Subscription subscription;
+    long resolvedTimestamp;
+    Throwable failure;
+
+    Reader(FeedOptions options) {
+      this.options = options.withCursor(startCursor.toString());
+      subscribe();
+    }
+
+    void subscribe() {
+      subscription = client.subscribeAsync(options).join();
+      poll();
+    }
+
+    void poll() {
+      var unused =
+          subscription
+              .pollAsync(Duration.ofSeconds(1))
+              .whenComplete(
+                  (batch, error) -> {
+                    failure = error;
+                    if (error == null) {
+                      saveBatch(batch);
+                    }
+                  });
+    }
+
+    void saveBatch(FeedBatch batch) {
+      commits.addAll(batch.listCommits());
+      options = options.withCursor(batch.getCursor());
+      resolvedTimestamp = batch.getResolvedTimestamp();
+      long pauseMs =
+          simulator.drawBoolean(PAUSE_PROBABILITY) ? simulator.getRandom().nextLong(8000) : 0;
+      if (simulator.drawBoolean(RESTART_PROBABILITY)) {
+        subscription.close();
+        simulator.scheduleMs(pauseMs, this::subscribe);
+      } else {
+        simulator.scheduleMs(pauseMs, this::poll);
+      }
+    }
+  }
+
+  FeedLoad(SimCluster cluster) {
+    this.cluster = cluster;
+    simulator = cluster.getSimulator();
+    clients = new SimClusterClients(cluster);
+    client = clients.createClient(cluster.getMap());
+    FeedSummary summary =
+        clients.awaitResult(client.getFeedAdmin().setRetentionAsync(Duration.ofDays(1), false));
+    startCursor = new FeedCursor(cluster.getMap().clusterId(), summary.startTimestamp());
+    int partitionCount = simulator.getRandom().nextInt(1, 4);
+    for (int index = 0; index < partitionCount; index++) {
+      readers.add(new Reader(FeedOptions.DEFAULT.withPartition(index, partitionCount)));
+    }
+  }
+
+  static boolean isSelectedBy(long seed) {
+    return Math.floorMod(seed, 1_000_000) / 250_000 == 2;
+  }
+
+  /** Checks what the consumers received, and what a new one receives from the stored feed. */
+  List<FeedCommit> checkFeed(History history, Attempt finalRead, Coverage coverage) {
+    long endTimestamp = readTimestamp();
+    Reader lateReader = new Reader(FeedOptions.DEFAULT);
+    List<FeedCommit> commits = new ArrayList<>();
+    for (Reader reader : readers) {
+      commits.addAll(awaitCommits(reader, endTimestamp));
+    }
+    commits.sort(Comparator.comparingLong(FeedCommit::timestamp));
+    FeedAudit.checkFeed(history, finalRead, commits);
+    FeedAudit.checkFeed(history, finalRead, awaitCommits(lateReader, endTimestamp));
+    coverage.addCount("commits in the feed", commits.size());
+    return commits;
+  }
+
+  void close() {
+    client.close();
+  }
+
+  /** Returns a timestamp at or after every commit. */
+  private long readTimestamp() {
+    return clients
+        .awaitResult(
+            client.runTransactionAsync(
+                TransactionOptions.READ_ONLY,
+                transaction -> transaction.scanPage(Key.of(""), new byte[0], 1)))
+        .snapshotTimestamp();
+  }
+
+  private List<FeedCommit> awaitCommits(Reader reader, long timestamp) {
+    cluster.waitUntilResolved(
+        "stalled feed",
+        60_000,
+        () ->
+            reader.failure != null || reader.resolvedTimestamp >= timestamp
+                ? null
+                : "a consumer is at "
+                    + reader.resolvedTimestamp
+                    + ": "
+                    + reader.subscription.findDelayReason());
+    assertThat(reader.failure).isNull();
+    return reader.commits;
+  }
+}
