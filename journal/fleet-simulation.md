@@ -146,3 +146,17 @@ operations at the same times and the same machine pauses, so that the ratio is 1
 Two cases of `SlowServerTest` depend on their seed, with and without TCP's costs. The evacuation of a server with slow loops
 is in [the planner's journal](placement-planner.md). Three machines that are seven times slower change a term in 2 of 20
 seeds, probably because their pauses can exceed an election timeout; that case was left as it is.
+
+### 400 servers from idle
+
+`bin/simulate timeline --clients 60 --rate 0:2,0-150000:5,150000:5,150000:5` on the servers of `c272b4d`, once, with no
+constant adjusted. It took three minutes on 16 cores, and was stopped before its audit. The real run had a ramp of 15 s and
+lasted 220 s.
+
+| At 150,000/s | Committed/s | p50, ms | p99, s | Failed | Packets per payment |
+|---|---|---|---|---|---|
+| Real | 135,000 to 146,000 | About 200 | 5 to 30 | 3 to 10% | 19 to 21 |
+| Simulated, 5 to 10 s after the ramp | 140,601 | 193 | 6.8 | 6.3% | 22 |
+
+The busiest server's packet queue saturated from about 70,000/s on, and elections followed. Of the 22 packets, 4.3 were pings
+and 1.7 the detector's.
