@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Expires a leader's keys by logging {@link ExpiryCutoff}s. A cutoff is ordered like a transaction
- * that deletes them, and it skips the keys that a lock holder has read.
+ * that deletes them, and it skips the values that a lock holder has read.
  *
  * <p>Lock holders use the last proposed cutoff without waiting, because their prepare or the
  * confirmation of their locks follows it in the log. See journal/shard-time.md.
@@ -214,21 +214,21 @@ final class ExpiryService {
       return;
     }
     long shardTime = state.readShardTime();
-    List<Key> dueLockedKeys = new ArrayList<>(0);
+    List<ExpiryCutoff.LockedValue> dueValues = new ArrayList<>(0);
     for (LockedKey locked : lockedKeysByExpiry) {
       if (locked.expiry > shardTime) {
         break;
       }
-      if (dueLockedKeys.size() == MAX_LOCKED_KEYS) {
+      if (dueValues.size() == MAX_LOCKED_KEYS) {
         shardTime = locked.expiry - 1;
         break;
       }
-      dueLockedKeys.add(locked.key);
+      dueValues.add(new ExpiryCutoff.LockedValue(locked.key, locked.expiry));
     }
-    if (shardTime == cutoff.shardTime() && dueLockedKeys.equals(cutoff.lockedKeys())) {
+    if (shardTime == cutoff.shardTime() && dueValues.equals(cutoff.lockedValues())) {
       return;
     }
-    cutoff = new ExpiryCutoff(leadership.clock.nextTimestamp(), shardTime, dueLockedKeys);
+    cutoff = new ExpiryCutoff(leadership.clock.nextTimestamp(), shardTime, dueValues);
     cutoffProposedMs = leadership.loop.getMonotonicMs();
     unappliedCutoffs.add(cutoff);
     leadership.log.appendCommand(

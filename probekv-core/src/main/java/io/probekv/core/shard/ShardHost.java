@@ -98,6 +98,9 @@ public final class ShardHost {
       environment.pins.readPage(read);
       return;
     }
+    if (message instanceof ShardMessage.ReadSnapshot read && environment.pins.tryReadKeys(read)) {
+      return;
+    }
     if (message instanceof ShardMessage.Release release) {
       environment.pins.releasePins(release.txnId());
     } else if (message instanceof ShardMessage.OwnerReport report) {

@@ -7,10 +7,14 @@ import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.SnapshotTooOldException;
 import io.probekv.core.storage.Store;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,14 +38,17 @@ final class SnapshotPins {
   /** Pages that are read at once. Each occupies a thread, and up to 2 MiB. */
   private static final int MAX_ACTIVE_READS = 4;
 
+  private record ReadResult(CoordinatorMessage.Response response, long sizeBytes) {}
+
   private static final class Owner {
-    /** The page reads that are queued or active, by wait id. A resent one is ignored. */
+    /** The reads that are queued or active, by wait id. A resent one is ignored. */
     final Set<Integer> pendingWaitIds = new HashSet<>();
 
     int activeReadCount;
     boolean isReleased;
 
     final Map<Integer, PinnedSnapshot> snapshotsByWaitId = new HashMap<>();
+    final Map<Integer, ShardMessage.PinSnapshot> pinsByWaitId = new HashMap<>();
     final int shardId;
     int unansweredCheckCount;
 
@@ -79,10 +87,9 @@ final class SnapshotPins {
       return false;
     }
     PinnedSnapshot snapshot = data.pinSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
-    owners
-        .computeIfAbsent(pin.txnId(), unused -> new Owner(pin.shardId()))
-        .snapshotsByWaitId
-        .put(pin.waitId(), snapshot);
+    Owner owner = owners.computeIfAbsent(pin.txnId(), unused -> new Owner(pin.shardId()));
+    owner.snapshotsByWaitId.put(pin.waitId(), snapshot);
+    owner.pinsByWaitId.put(pin.waitId(), pin);
     pinCount++;
     return true;
   }
@@ -99,9 +106,42 @@ final class SnapshotPins {
               "lost the scan's snapshot on server " + loop.getServerId()));
       return;
     }
+    queueRead(read, () -> collectPage(snapshot, read));
+  }
+
+  /**
+   * Serves {@code read} if its transaction has pinned its keys here for a scan of many slots. The
+   * version cache may no longer have the snapshot. Returns false if it has not.
+   */
+  boolean tryReadKeys(ShardMessage.ReadSnapshot read) {
+    Owner owner = owners.isEmpty() ? null : owners.get(read.txnId());
+    if (owner == null || read.mode() != ShardMessage.SnapshotMode.READ_AT) {
+      return false;
+    }
+    for (Map.Entry<Integer, ShardMessage.PinSnapshot> entry : owner.pinsByWaitId.entrySet()) {
+      if (coversRead(entry.getValue(), read)) {
+        PinnedSnapshot snapshot =
+            Objects.requireNonNull(owner.snapshotsByWaitId.get(entry.getKey()));
+        queueRead(read, () -> collectValues(snapshot, read));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A scan of one hash tag leaves its reads to the leader, whose stripe planner counts them. */
+  private static boolean coversRead(ShardMessage.PinSnapshot pin, ShardMessage.ReadSnapshot read) {
+    return pin.timestamp() == read.timestamp()
+        && pin.endSlot() - pin.firstSlot() > 1
+        && read.keys().stream()
+            .allMatch(key -> key.getSlot() >= pin.firstSlot() && key.getSlot() < pin.endSlot());
+  }
+
+  /** {@code reader} runs off the loop. */
+  private void queueRead(ShardMessage.Call read, Supplier<ReadResult> reader) {
     Owner owner = Objects.requireNonNull(owners.get(read.txnId()));
     if (owner.pendingWaitIds.add(read.waitId())) {
-      queuedReads.add(() -> startRead(owner, snapshot, read));
+      queuedReads.add(() -> startRead(owner, read, reader));
       startQueuedReads();
     }
   }
@@ -112,42 +152,65 @@ final class SnapshotPins {
     }
   }
 
-  private void startRead(Owner owner, PinnedSnapshot snapshot, ShardMessage.ReadPage read) {
+  private void startRead(Owner owner, ShardMessage.Call read, Supplier<ReadResult> reader) {
     if (owner.isReleased) {
       return;
     }
     activeReadCount++;
     owner.activeReadCount++;
     store.read(
-        () ->
-            snapshot.readPage(
-                read.prefix(), read.bounds(), read.cursor(), read.endSlot(), read.limit()),
-        page -> {
+        reader,
+        result -> {
           activeReadCount--;
           owner.activeReadCount--;
           owner.pendingWaitIds.remove(read.waitId());
           if (owner.isReleased) {
             closeIfIdle(owner);
-          } else {
-            sendPage(read, page);
+          } else if (readBudget.trySpend(result.sizeBytes(), result.sizeBytes())) {
+            // Otherwise the coordinator sends the call again, which keeps a long scan alive.
+            loop.send(read.txnId().serverId(), result.response());
           }
           startQueuedReads();
         });
   }
 
-  private void sendPage(ShardMessage.ReadPage read, PinnedSnapshot.Page page) {
+  private static ReadResult collectPage(PinnedSnapshot snapshot, ShardMessage.ReadPage read) {
+    PinnedSnapshot.Page page =
+        snapshot.readPage(
+            read.prefix(), read.bounds(), read.cursor(), read.endSlot(), read.limit());
     long pageBytes =
         page.entries().stream()
             .mapToLong(entry -> entry.key().getBytes().length + entry.value().length)
             .sum();
-    if (!readBudget.trySpend(pageBytes, pageBytes)) {
-      // The coordinator sends the call again, which keeps a long scan alive.
-      return;
-    }
-    loop.send(
-        read.txnId().serverId(),
+    return new ReadResult(
         new CoordinatorMessage.PageRead(
-            read.txnId(), read.waitId(), page.entries(), page.nextCursor()));
+            read.txnId(), read.waitId(), page.entries(), page.nextCursor()),
+        pageBytes);
+  }
+
+  private static ReadResult collectValues(PinnedSnapshot snapshot, ShardMessage.ReadSnapshot read) {
+    int keyCount = read.keys().size();
+    List<byte @Nullable []> values = new ArrayList<>(keyCount);
+    byte[] kinds = new byte[keyCount];
+    long[] ttlsMs = new long[keyCount];
+    long valueBytes = 0;
+    for (int i = 0; i < keyCount; i++) {
+      ScanEntry entry = snapshot.readEntry(read.keys().get(i));
+      values.add(entry == null ? null : entry.value());
+      kinds[i] = (entry == null ? ValueKind.PLAIN : entry.kind()).toByte();
+      ttlsMs[i] = entry == null ? 0 : entry.ttlMs();
+      valueBytes += entry == null ? 0 : entry.value().length;
+      if (valueBytes > Limits.MAX_REPLY_BYTES) {
+        String excess =
+            Limits.describeExcess("reply size in bytes", valueBytes, Limits.MAX_REPLY_BYTES);
+        return new ReadResult(
+            new CoordinatorMessage.Rejected(read.txnId(), read.waitId(), ErrorCode.ERR, excess), 0);
+      }
+    }
+    return new ReadResult(
+        new CoordinatorMessage.Completed(
+            read.txnId(), read.waitId(), read.timestamp(), values, kinds, ttlsMs),
+        valueBytes);
   }
 
   void releasePins(TxnId txnId) {

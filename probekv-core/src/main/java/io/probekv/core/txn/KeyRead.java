@@ -17,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A read of keys on any number of shards, which returns the values in the order of the keys. */
@@ -101,15 +103,21 @@ abstract class KeyRead extends Operation {
       sender.sendKeys(map.findShard(keys.get(0).getSlot()).id(), keys);
       return;
     }
-    Map<Integer, IntArrayList> indexesByShard = new LinkedHashMap<>();
+    sendToTargets(slot -> map.findShard(slot).id(), sender::sendKeys);
+  }
+
+  /** Sends one call to each target that {@code findTarget} returns for the slot of a key. */
+  final <T> void sendToTargets(
+      IntFunction<T> findTarget, BiFunction<T, List<Key>, ShardCall> sendKeys) {
+    Map<T, IntArrayList> indexesByTarget = new LinkedHashMap<>();
     for (int i = 0; i < keys.size(); i++) {
-      indexesByShard
-          .computeIfAbsent(map.findShard(keys.get(i).getSlot()).id(), unused -> new IntArrayList())
+      indexesByTarget
+          .computeIfAbsent(findTarget.apply(keys.get(i).getSlot()), unused -> new IntArrayList())
           .add(i);
     }
-    indexesByShard.forEach(
-        (shardId, indexes) ->
-            sender.sendKeys(shardId, indexes.intStream().mapToObj(keys::get).toList()).keyIndexes =
+    indexesByTarget.forEach(
+        (target, indexes) ->
+            sendKeys.apply(target, indexes.intStream().mapToObj(keys::get).toList()).keyIndexes =
                 indexes);
   }
 

@@ -60,8 +60,8 @@ abstract class Operation {
     return startCall(new ShardCall(this, message, 0, true));
   }
 
-  final void sendCallToServer(int serverId, ShardMessage.Call message) {
-    startCall(new ShardCall(this, message, serverId, false));
+  final ShardCall sendCallToServer(int serverId, ShardMessage.Call message) {
+    return startCall(new ShardCall(this, message, serverId, false));
   }
 
   /** Returns the code with which a shard's rejection of a call ends the transaction. */

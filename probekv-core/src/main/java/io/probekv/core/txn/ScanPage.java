@@ -5,6 +5,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * striped counters without having asked every shard, it chooses again with their stripes' shards.
  */
 final class ScanPage extends Operation {
+  /** Most transactions end sooner, and never visit the stripes of a counter that they skip. */
+  private static final long PREFETCH_DELAY_MS = 100;
+
   private final TxnRequest.Scan scan;
   private final Snapshot snapshot;
 
@@ -90,6 +94,9 @@ final class ScanPage extends Operation {
           stripes.addAll(striped.listStripes());
         }
       }
+      if (scan.prefix().hasHashTag() && !pinned.stripedKeys().isEmpty()) {
+        coordinator.loop.schedule(PREFETCH_DELAY_MS, this::prefetchCounters);
+      }
     } else {
       timestamp = Math.max(timestamp, ((CoordinatorMessage.Completed) response).timestamp());
       coordinator.links.observeShardClock(timestamp);
@@ -130,20 +137,50 @@ final class ScanPage extends Operation {
       readPage(Objects.requireNonNull(pin));
       return;
     }
-    // The stripes' history may be gone by the time of the page that has their counter.
+    // Unless every slot is pinned, the stripes' history may be gone by the page of their counter.
     new SnapshotRead(
             transaction,
             requestId,
             counters,
+            snapshot.mapAllSlots(),
             (read, reply) -> {
-              for (int i = 0; i < counters.size(); i++) {
-                snapshot.counterValues.put(
-                    counters.get(i), ((TxnReply.Values) reply).values().get(i));
-                snapshot.unreadCounters.remove(counters.get(i));
-              }
+              snapshot.recordCounters(counters, (TxnReply.Values) reply);
               continueScan();
             })
         .run();
+  }
+
+  /**
+   * Reads the hash tag's other striped counters for later scans, while their stripes have history.
+   * It is a transaction of its own, because a shard that this scan does not need must not fail it.
+   */
+  private void prefetchCounters() {
+    if (transaction.hasEnded()) {
+      return;
+    }
+    if (!snapshot.hasTimestamp()) {
+      coordinator.loop.schedule(PREFETCH_DELAY_MS, this::prefetchCounters);
+      return;
+    }
+    List<Key> counters =
+        snapshot.unreadCounters.stream()
+            .filter(key -> key.getSlot() == scan.prefix().getSlot())
+            .toList();
+    if (counters.isEmpty()) {
+      return;
+    }
+    Transaction prefetch = coordinator.beginTransaction(transaction.session, TxnOptions.READ_ONLY);
+    prefetch.sink = (unused, reply) -> {};
+    prefetch.getSnapshot().setTimestamp(snapshot.getTimestamp());
+    new SnapshotRead(
+            prefetch,
+            requestId,
+            counters,
+            (read, reply) -> {
+              snapshot.recordCounters(counters, (TxnReply.Values) reply);
+              prefetch.end(reply);
+            })
+        .start(null);
   }
 
   private void sendPage(CoordinatorMessage.PageRead read) {

@@ -1,13 +1,17 @@
 package io.probekv.core.txn;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.client.TxnReply;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +80,30 @@ final class Snapshot {
   void forEachPin(Consumer<Pin> action) {
     pins.forEach(action);
     discardedPins.forEach(action);
+  }
+
+  /**
+   * Returns a pin for every slot, by the first slot that it serves, or none if a slot has no pin.
+   */
+  NavigableMap<Integer, Pin> mapAllSlots() {
+    NavigableMap<Integer, Pin> pinsByFirstSlot = new TreeMap<>();
+    for (int slot = 0; slot < Key.SLOT_COUNT; ) {
+      Pin pin = findPin(slot);
+      if (pin == null) {
+        return Collections.emptyNavigableMap();
+      }
+      pinsByFirstSlot.put(slot, pin);
+      slot = pin.endSlot();
+    }
+    return pinsByFirstSlot;
+  }
+
+  /** Records the {@code values} of the pinned striped {@code counters}. */
+  void recordCounters(List<Key> counters, TxnReply.Values values) {
+    for (int i = 0; i < counters.size(); i++) {
+      counterValues.put(counters.get(i), values.values().get(i));
+      unreadCounters.remove(counters.get(i));
+    }
   }
 
   /** Returns the widest pin that has {@code slot}, or null. */

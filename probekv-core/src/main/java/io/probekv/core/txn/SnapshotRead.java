@@ -4,7 +4,9 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.function.BiConsumer;
 
 /**
@@ -19,12 +21,25 @@ final class SnapshotRead extends KeyRead {
   private boolean hasChosenWithStripes;
   private long timestamp;
 
+  /** The pins to read from, by their first slot. If it is empty, the leaders' caches serve. */
+  private final NavigableMap<Integer, Snapshot.Pin> pins;
+
   SnapshotRead(
       Transaction transaction,
       long requestId,
       List<Key> keys,
       BiConsumer<Operation, Reply> onValues) {
+    this(transaction, requestId, keys, Collections.emptyNavigableMap(), onValues);
+  }
+
+  SnapshotRead(
+      Transaction transaction,
+      long requestId,
+      List<Key> keys,
+      NavigableMap<Integer, Snapshot.Pin> pins,
+      BiConsumer<Operation, Reply> onValues) {
     super(transaction, requestId, keys);
+    this.pins = pins;
     this.onValues = onValues;
   }
 
@@ -85,15 +100,17 @@ final class SnapshotRead extends KeyRead {
 
   private void sendReads(ShardMessage.SnapshotMode newMode) {
     mode = newMode;
-    sendToShards(
-        (shardId, shardKeys) ->
-            sendCall(
-                new ShardMessage.ReadSnapshot(
-                    shardId,
-                    transaction.getTxnId(),
-                    transaction.allocateWaitId(),
-                    newMode,
-                    timestamp,
-                    shardKeys)));
+    if (pins.isEmpty()) {
+      sendToShards((shardId, shardKeys) -> sendCall(createRead(shardId, shardKeys)));
+    } else {
+      sendToTargets(
+          slot -> pins.floorEntry(slot).getValue(),
+          (pin, pinKeys) -> sendCallToServer(pin.serverId(), createRead(pin.shardId(), pinKeys)));
+    }
+  }
+
+  private ShardMessage.ReadSnapshot createRead(int shardId, List<Key> shardKeys) {
+    return new ShardMessage.ReadSnapshot(
+        shardId, transaction.getTxnId(), transaction.allocateWaitId(), mode, timestamp, shardKeys);
   }
 }

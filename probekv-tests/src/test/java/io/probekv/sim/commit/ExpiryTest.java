@@ -201,6 +201,36 @@ class ExpiryTest extends TwoShardFixture {
   }
 
   @Test
+  void keyWhoseTtlWasShortenedByALateDecisionDoesNotReturn() {
+    writeExpiringKey(firstKey, 500);
+    SimTransaction writer = beginTransaction(coordinator);
+    awaitValues(writer.readForUpdate(firstKey));
+    Runnable resume =
+        holdMessages(
+            message ->
+                message instanceof ShardMessage.Decide
+                    || message instanceof ShardMessage.QueryVote);
+    assertThat(
+            cluster.awaitReply(
+                writer.commit(new Write.Put(firstKey, new byte[1], 50), createPut(secondKey, "1"))))
+        .isEqualTo(OK);
+    List<SimTransaction> snapshots = new ArrayList<>();
+    // The first is before the expiry time of the value that the writer read, and the second after.
+    for (int delayMs : List.of(250, 450)) {
+      simulator.runForMs(delayMs);
+      SimTransaction snapshot = observer.openConnection(0).beginTransaction(TxnOptions.READ_ONLY);
+      awaitValues(snapshot.readKeys(cluster.findKey(1, "other")));
+      snapshots.add(snapshot);
+    }
+    resume.run();
+    heldMessages.forEach(network::deliverMessage);
+
+    for (SimTransaction snapshot : snapshots) {
+      assertThat(awaitValues(snapshot.readKeys(firstKey))).containsOnlyNulls();
+    }
+  }
+
+  @Test
   void moreLockedKeysThanOneCutoffListsAllSurvive() {
     Key[] keys =
         IntStream.range(0, 100).mapToObj(i -> cluster.findKey(1, i + "-")).toArray(Key[]::new);

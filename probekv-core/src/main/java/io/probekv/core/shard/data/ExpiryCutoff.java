@@ -10,15 +10,34 @@ import org.jspecify.annotations.Nullable;
  * every replica and every repeat of a snapshot read agrees.
  *
  * @param shardTime values with an expiry time at or before this shard time have expired
- * @param lockedKeys exceptions: a lock holder has read them, and must keep seeing them
+ * @param lockedValues exceptions: a lock holder has read them, and must keep seeing them
  */
-public record ExpiryCutoff(@Fixed long timestamp, long shardTime, List<Key> lockedKeys) {
+public record ExpiryCutoff(@Fixed long timestamp, long shardTime, List<LockedValue> lockedValues) {
+  /**
+   * The value of {@code key} that has the expiry time {@code expiry}. The holder's own write of the
+   * key is not exempt: it may have expired under an earlier cutoff, and would return.
+   */
+  public record LockedValue(Key key, long expiry) {
+    /** Exempts every value of the key, as the cutoffs of format 2 did. */
+    public static final long ANY_EXPIRY = StoredValues.NO_EXPIRY;
+  }
+
   /** Expires nothing. */
   public static final ExpiryCutoff INITIAL = new ExpiryCutoff(0, 0, List.of());
 
   /** Returns whether a value of {@code key} with the expiry time {@code expiry} has expired. */
   public boolean isExpired(Key key, long expiry) {
-    return expiry != StoredValues.NO_EXPIRY && expiry <= shardTime && !lockedKeys.contains(key);
+    return expiry != StoredValues.NO_EXPIRY && expiry <= shardTime && !isLocked(key, expiry);
+  }
+
+  private boolean isLocked(Key key, long expiry) {
+    for (LockedValue locked : lockedValues) {
+      if ((locked.expiry() == expiry || locked.expiry() == LockedValue.ANY_EXPIRY)
+          && locked.key().equals(key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns {@code stored}, or null if it has expired. */

@@ -62,6 +62,24 @@ public final class PinnedSnapshot {
     return new Page(page.entries, position);
   }
 
+  /** Returns the entry of {@code key}, or null if it is missing or has expired. */
+  public @Nullable ScanEntry readEntry(Key key) {
+    byte[] storeKey = StoreKeys.encodeDataKey(key);
+    Optional<byte[]> earlier = earlierValues.get(storeKey);
+    return createEntry(key, earlier == null ? view.get(storeKey) : earlier.orElse(null));
+  }
+
+  private @Nullable ScanEntry createEntry(Key key, byte @Nullable [] stored) {
+    byte[] value = StoredValues.decodeValue(cutoff.filterExpired(key, stored));
+    return value == null
+        ? null
+        : new ScanEntry(
+            key,
+            value,
+            StoredValues.computeTtlMs(stored, cutoff.shardTime()),
+            StoredValues.getKind(stored));
+  }
+
   public void close() {
     view.close();
   }
@@ -165,14 +183,9 @@ public final class PinnedSnapshot {
       }
       lastVisitedKey = storeKey;
       visitedBytes += storeKey.length + (stored == null ? 0 : stored.length);
-      byte[] value = StoredValues.decodeValue(cutoff.filterExpired(key, stored));
-      if (value != null && !key.isStripe()) {
-        entries.add(
-            new ScanEntry(
-                key,
-                value,
-                StoredValues.computeTtlMs(stored, cutoff.shardTime()),
-                StoredValues.getKind(stored)));
+      ScanEntry entry = key.isStripe() ? null : createEntry(key, stored);
+      if (entry != null) {
+        entries.add(entry);
       }
       return true;
     }

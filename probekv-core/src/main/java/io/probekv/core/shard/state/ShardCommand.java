@@ -19,7 +19,9 @@ public sealed interface ShardCommand {
     public static final Codec<Batch> CODEC = Codec.of(Batch.class);
 
     public Batch {
-      ShardMetadata.requireKnownVersion(formatVersion);
+      if (formatVersion != Format2.VERSION) {
+        ShardMetadata.requireKnownVersion(formatVersion);
+      }
     }
 
     public Batch(List<ShardCommand> commands) {
@@ -28,7 +30,9 @@ public sealed interface ShardCommand {
 
     /** Decodes a log entry of this or an earlier format. */
     public static Batch decodeEntry(byte[] entry) {
-      return Format1.hasVersion(entry) ? Format1.decodeBatch(entry) : CODEC.decode(entry);
+      return Format1.hasVersion(entry)
+          ? Format1.decodeBatch(entry)
+          : Format2.upgradeBatch(CODEC.decode(entry));
     }
   }
 
@@ -119,8 +123,12 @@ public sealed interface ShardCommand {
   record Split(int splitSlot, int childShardId) implements ShardCommand {}
 
   /** Expires the keys that {@code cutoff} covers. */
-  @Tag(7)
+  @Tag(8)
   record Expire(ExpiryCutoff cutoff) implements ShardCommand {}
+
+  /** Occurs only in entries of format 2, and is decoded as an {@link Expire}. */
+  @Tag(7)
+  record Format2Expire(Format2.Cutoff cutoff) implements ShardCommand {}
 
   /** Sets the change feed's retention, or renews the lease {@code leaseId}. 0 removes either. */
   @Tag(16)

@@ -25,7 +25,7 @@ record ShardMetadata(
     List<ShardCommand.Prepare> prepares,
     List<ShardCommand.Outcome> unloggedOutcomes,
     List<ShardCommand.Fence> fences) {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final String DIRECTORY = "shard";
 
   private static final Codec<ShardMetadata> CODEC = Codec.of(ShardMetadata.class);
@@ -71,7 +71,10 @@ record ShardMetadata(
   static ShardMetadata readFrom(Store store, int shardId) {
     byte[] bytes =
         Objects.requireNonNull(store.get(getStoreKey(shardId)), "no metadata for shard " + shardId);
-    return Format1.hasVersion(bytes) ? Format1.decodeMetadata(bytes) : CODEC.decode(bytes);
+    if (Format1.hasVersion(bytes)) {
+      return Format1.decodeMetadata(bytes);
+    }
+    return Format2.hasVersion(bytes) ? Format2.decodeMetadata(bytes) : CODEC.decode(bytes);
   }
 
   void writeTo(StoreWriter writer, int shardId) {

@@ -1,0 +1,85 @@
+package io.probekv.core.shard.state;
+
+import io.probekv.core.shard.data.ExpiryCutoff;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.StripedKey;
+import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.Fixed;
+import java.util.List;
+
+/**
+ * Reads the log entries and metadata of shard format 2, whose cutoffs name locked keys without
+ * their expiry times. These declarations must never change.
+ */
+public final class Format2 {
+  static final int VERSION = 2;
+
+  private static final Codec<Metadata> METADATA_CODEC = Codec.of(Metadata.class);
+
+  /** An {@link ExpiryCutoff} that exempts every value of {@code lockedKeys}. */
+  public record Cutoff(@Fixed long timestamp, long shardTime, List<Key> lockedKeys) {
+    ExpiryCutoff upgrade() {
+      return new ExpiryCutoff(
+          timestamp,
+          shardTime,
+          lockedKeys.stream()
+              .map(key -> new ExpiryCutoff.LockedValue(key, ExpiryCutoff.LockedValue.ANY_EXPIRY))
+              .toList());
+    }
+  }
+
+  private record Metadata(
+      int formatVersion,
+      int firstSlot,
+      int endSlot,
+      long floor,
+      long ceiling,
+      long maxTimestamp,
+      long forgottenTimestamp,
+      long shardTime,
+      Cutoff cutoff,
+      long earliestExpiry,
+      List<StripedKey> stripedKeys,
+      List<ShardCommand.Prepare> prepares,
+      List<ShardCommand.Outcome> unloggedOutcomes,
+      List<ShardCommand.Fence> fences) {}
+
+  private Format2() {}
+
+  /** Returns whether the metadata in {@code bytes} starts with this version. */
+  static boolean hasVersion(byte[] bytes) {
+    return bytes.length > 0 && bytes[0] == VERSION;
+  }
+
+  /** Returns {@code batch}, which has this or the current version, in the current version. */
+  static ShardCommand.Batch upgradeBatch(ShardCommand.Batch batch) {
+    return batch.formatVersion() != VERSION
+        ? batch
+        : new ShardCommand.Batch(batch.commands().stream().map(Format2::upgradeCommand).toList());
+  }
+
+  private static ShardCommand upgradeCommand(ShardCommand command) {
+    return command instanceof ShardCommand.Format2Expire expire
+        ? new ShardCommand.Expire(expire.cutoff().upgrade())
+        : command;
+  }
+
+  static ShardMetadata decodeMetadata(byte[] bytes) {
+    Metadata metadata = METADATA_CODEC.decode(bytes);
+    return new ShardMetadata(
+        ShardMetadata.FORMAT_VERSION,
+        metadata.firstSlot(),
+        metadata.endSlot(),
+        metadata.floor(),
+        metadata.ceiling(),
+        metadata.maxTimestamp(),
+        metadata.forgottenTimestamp(),
+        metadata.shardTime(),
+        metadata.cutoff().upgrade(),
+        metadata.earliestExpiry(),
+        metadata.stripedKeys(),
+        metadata.prepares(),
+        metadata.unloggedOutcomes(),
+        metadata.fences());
+  }
+}
