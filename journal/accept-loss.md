@@ -29,6 +29,14 @@ The missing rule: **the loss may take data, but not what the map has published.*
 - The placement leader adopts the newest map before it does anything else, and skips 1,000 shard ids.
 - A parent repeats a lost split with the same child id. The child starts in the parent's epoch, so what remains of the first child loses every comparison.
 - A learner's `MembershipCheck` recreates missing replicas. A child that survived only on a learner was never reported as stopped.
+- A parent does not move until its lost split is repeated (1 of 1,000 seeds moved first).
+
+## A healthy shard's deposed leader
+
+One seed in 1,000 stopped a server with "has outcomes X and -1". A leader applied a commit ahead of its log and was deposed. The other
+participant's prepare was lost, so the successor logged an abort. With the commit in a checkpoint, every restart would stop again.
+Logging outcomes before applying them would add a replication round to every lock. Instead that replica discards its state and takes
+a snapshot. Seeds without an accepted loss still fail if a replica does so.
 
 ## Limits
 

@@ -133,6 +133,9 @@ final class ReplicaAgent {
       targets.remove(groupId);
       return;
     }
+    if (findLostChild(status) != null) {
+      return;
+    }
     Membership members = status.membership();
     int surplusLearnerId = findFirstNotIn(members.learners(), target.replicas());
     int missingVoterId = findFirstNotIn(target.replicas(), members.voters());
@@ -166,23 +169,30 @@ final class ReplicaAgent {
     return serverIds.stream().filter(id -> !excluded.contains(id)).findFirst().orElse(0);
   }
 
-  /**
-   * Repeats a split that the map shows and that an accepted loss removed from the log. A child
-   * whose voters are all the parent's has no state left, or the parent would have the split.
-   */
   void repeatLostSplit(ReplicaStatus status) {
+    ShardInfo child = findLostChild(status);
+    if (child != null) {
+      shards.requestSplit(status.groupId(), child.firstSlot(), child.id());
+    }
+  }
+
+  /**
+   * Returns a child that the map shows, and whose split an accepted loss removed from the log. If
+   * its voters are all the parent's, it has no state left, or the parent would have the split.
+   */
+  private @Nullable ShardInfo findLostChild(ReplicaStatus status) {
     if (status.role() != ReplicaStatus.Role.LEADER || !LossEpochs.isAfterLoss(status.term())) {
-      return;
+      return null;
     }
     LocalShards.SlotRange range = shards.findRange(status.groupId());
     if (range == null) {
-      return;
+      return null;
     }
     ShardInfo child = router.getClusterMap().findShard(range.endSlot() - 1);
-    if (child.id() != status.groupId()
-        && status.membership().voters().containsAll(child.replicas())) {
-      shards.requestSplit(status.groupId(), child.firstSlot(), child.id());
-    }
+    return child.id() != status.groupId()
+            && status.membership().voters().containsAll(child.replicas())
+        ? child
+        : null;
   }
 
   /** Removes a replica that missed its own removal and has no former peer left to tell it so. */

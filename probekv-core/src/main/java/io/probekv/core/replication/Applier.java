@@ -32,6 +32,7 @@ final class Applier implements ReplicatedLog {
   private long loadedIndex;
 
   private long lookaheadIndex;
+  private @Nullable String discardReason;
   private boolean isStepPending;
   private boolean isServing;
   private boolean isClosed;
@@ -166,6 +167,9 @@ final class Applier implements ReplicatedLog {
         unappliedBytes -= entry.payload().length;
       }
       stateMachine.applyCommand(appliedIndex, entry.payload());
+      if (discardReason != null) {
+        replica.discardState(discardReason);
+      }
     } else if (membership != null) {
       appliedMembership = membership;
       // Only the store proves that the change committed. Without it, recovery waits for removed
@@ -243,6 +247,11 @@ final class Applier implements ReplicatedLog {
   @Override
   public void requestCheckpoint(Runnable onWritten) {
     checkpointer.requestCheckpoint(onWritten);
+  }
+
+  @Override
+  public void discardState(String reason) {
+    discardReason = reason;
   }
 
   @Override

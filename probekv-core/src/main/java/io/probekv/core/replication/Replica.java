@@ -417,6 +417,17 @@ final class Replica {
     context.logStore.sync(receiver::scheduleAcknowledgement);
   }
 
+  /** The replica keeps its log and its vote, as it does during any snapshot. */
+  void discardState(String reason) {
+    LOGGER.warn("Server {} discards its state of group {}: {}", context.serverId, groupId, reason);
+    context.metrics.discardedStates.increment();
+    becomeFollower();
+    if (!state.tryClearForSnapshot(state.getRanges(), () -> {})) {
+      throw new IllegalStateException(
+          "group " + groupId + " cannot discard its state during a split: " + reason);
+    }
+  }
+
   private void setLeaderId(int newLeaderId) {
     if (newLeaderId != leaderId) {
       leaderId = newLeaderId;

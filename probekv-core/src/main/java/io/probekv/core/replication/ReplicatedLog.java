@@ -37,6 +37,12 @@ public interface ReplicatedLog {
   void requestCheckpoint(Runnable onWritten);
 
   /**
+   * Replaces this replica's state by a snapshot, from within {@link StateMachine#applyCommand},
+   * because it contradicts the command. The state machine is closed once that call returns.
+   */
+  void discardState(String reason);
+
+  /**
    * Creates the group {@code childGroupId} with this group's members, from within {@link
    * StateMachine#applyCommand}. {@code childState} is written atomically with this group's next
    * checkpoint, and the child's replica starts once both are durable.

@@ -15,6 +15,7 @@ final class ReplicationMetrics {
   private static final String PREFIX = "probekv.replication.";
   final Counter elections;
   final Counter recoveries;
+  final Counter discardedStates;
   final Counter installedSnapshots;
   final Counter sentSnapshotBytes;
   private final AtomicLong replicaCount;
@@ -27,6 +28,7 @@ final class ReplicationMetrics {
     MeterRegistry meters = loop.getMeters();
     elections = meters.counter(PREFIX + "elections");
     recoveries = meters.counter(PREFIX + "recoveries");
+    discardedStates = meters.counter(PREFIX + "states.discarded");
     installedSnapshots = meters.counter(PREFIX + "snapshots.installed");
     sentSnapshotBytes = meters.counter(PREFIX + "snapshots.sent.bytes");
     replicaCount = registerGauge(loop, "replicas");

@@ -118,6 +118,11 @@ public final class Shard implements StateMachine {
     for (int i = 0; i < commands.size(); i++) {
       if (commands.get(i) instanceof ShardCommand.Split split) {
         log.forkGroup(split.childShardId(), state.applySplit(split));
+      } else if (proposal == null
+          && commands.get(i) instanceof ShardCommand.Outcome outcome
+          && contradictsEarlyOutcome(outcome)) {
+        log.discardState("it applied another outcome of transaction " + outcome.txnId());
+        return;
       } else {
         state.applyCommand(commands.get(i), log.getLastCommandAppendMicros());
       }
@@ -125,6 +130,19 @@ public final class Shard implements StateMachine {
         proposal.callbacks.get(i).run();
       }
     }
+  }
+
+  /**
+   * A deposed leader may have applied an outcome that it never logged. Its successor decides
+   * differently only if another participant's vote was in an accepted loss.
+   */
+  private boolean contradictsEarlyOutcome(ShardCommand.Outcome logged) {
+    return !state.isUndecided(logged.txnId())
+        && state.listUnloggedOutcomes().stream()
+            .anyMatch(
+                early ->
+                    early.txnId().equals(logged.txnId())
+                        && early.commitTimestamp() != logged.commitTimestamp());
   }
 
   /** A leader has loaded the keys of its own commands. */

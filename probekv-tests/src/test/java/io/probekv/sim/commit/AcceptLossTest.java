@@ -1,0 +1,149 @@
+package io.probekv.sim.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ServerState;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.SimServer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Two disks of a group are lost after its third replica has missed some entries. */
+final class AcceptLossTest extends TwoShardFixture {
+  @Test
+  void deposedLeaderDiscardsACommitThatItsSuccessorAborted() {
+    SimServer deposed = getLeader(1);
+    List<SimServer> victims = stopSurvivor(2, observer);
+    Runnable resume = holdMessages(message -> message instanceof ShardMessage.Decide);
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    resume.run();
+    listFollowers(1).forEach(follower -> network.blockLink(deposed.getId(), follower.getId()));
+    heldMessages.forEach(network::deliverMessage);
+    simulator.runForMs(10);
+    assertThat(deposed.findShard(1).readAppliedValue(firstKey)).isNotNull();
+    network.isolateServer(deposed.getId());
+
+    destroyDisks(victims, observer);
+    acceptLosses();
+    assertThat(readBothKeys()).containsOnlyNulls();
+    network.healPartitions();
+    simulator.runForMs(5000);
+    assertThat(deposed.findShard(1).readAppliedValue(firstKey)).isNull();
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    simulator.runForMs(1000);
+    assertThat(deposed.findShard(1).readAppliedValue(firstKey)).asString().isEqualTo("1");
+  }
+
+  @Test
+  void lostSplitIsRepeatedWithTheSurvivingData() {
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    simulator.runForMs(500);
+    List<SimServer> victims = stopSurvivor(2, observer);
+    splitAt(secondKey.getSlot());
+    destroyDisks(victims, observer);
+    acceptLosses();
+    cluster.waitUntilHealthy();
+    simulator.runForMs(2000);
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    assertThat(readBothKeys()).containsExactly("2", "2");
+  }
+
+  @Test
+  void placementGroupReusesNoServerIdOrShardId() {
+    SimServer survivor = listFollowers(0).get(0);
+    List<SimServer> victims = stopSurvivor(0, survivor);
+    int firstJoinedId = joinServer("a", "first:7400");
+    int otherShardId = cluster.getMap().shards().get(0).hasMember(survivor.getId()) ? 2 : 1;
+    Key key = otherShardId == 1 ? firstKey : secondKey;
+    splitAt(key.getSlot());
+    destroyDisks(victims, survivor);
+    acceptLosses();
+    cluster.waitUntilHealthy();
+
+    assertThat(joinServer("a", "second:7400")).isEqualTo(firstJoinedId + 1);
+    splitAt(key.getSlot() + 1);
+    for (SimServer server : cluster.getServers()) {
+      assertThat(server.getMap().servers()).hasSize(8);
+      assertThat(server.getMap().shards())
+          .extracting(ShardInfo::id)
+          .hasSize(4)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void memberThatTheSurvivorDoesNotKnowKeepsEveryCommit() {
+    List<SimServer> victims = stopSurvivor(2, observer);
+    ClusterRequest drain =
+        new ClusterRequest.SetServerState(coordinator.getId(), ServerState.DRAINING);
+    assertThat(sendRequest(drain)).isEqualTo(OK);
+    simulator.runUntil(
+        "a new voter",
+        30_000,
+        () -> !cluster.findLeaderStatus(2).committedMembership().isMember(coordinator.getId()));
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    simulator.runForMs(3000);
+    SimServer newVoter =
+        listFollowers(2).stream()
+            .filter(server -> server != observer && !victims.contains(server))
+            .findFirst()
+            .orElseGet(() -> getLeader(2));
+    newVoter.kill();
+    destroyDisks(victims, observer);
+    simulator.runForMs(5000);
+    assertThat(victims)
+        .allMatch(
+            server -> server.findStatus(2) == null || server.findStatus(2).possibleLoss() == null);
+    newVoter.start();
+    cluster.waitUntilHealthy();
+    assertThat(readBothKeys()).containsExactly("1", "1");
+  }
+
+  /** Stops {@code survivor}, and returns the other voters of {@code groupId}. */
+  private List<SimServer> stopSurvivor(int groupId, SimServer survivor) {
+    survivor.kill();
+    return cluster.findLeaderStatus(groupId).membership().voters().stream()
+        .map(cluster::getServer)
+        .filter(server -> server != survivor)
+        .toList();
+  }
+
+  private void destroyDisks(List<SimServer> victims, SimServer survivor) {
+    victims.forEach(SimServer::cutPower);
+    victims.forEach(server -> server.getDisk().wipe());
+    victims.forEach(SimServer::start);
+    survivor.start();
+  }
+
+  private void acceptLosses() {
+    simulator.runForMs(3000);
+    IntStream.rangeClosed(0, 3).forEach(cluster.getRaftInvariants()::forgetCommits);
+    for (SimServer server : cluster.getServers()) {
+      List<Integer> groupIds = server.getStatuses().stream().map(ReplicaStatus::groupId).toList();
+      cluster.awaitReply(
+          server.openConnection(0).sendRequest(new ClusterRequest.AcceptLoss(groupIds)));
+    }
+    simulator.runForMs(5000);
+  }
+
+  private void splitAt(int slot) {
+    assertThat(sendRequest(new ClusterRequest.Split(slot))).isEqualTo(OK);
+    simulator.runForMs(3000);
+  }
+
+  private int joinServer(String zone, String address) {
+    Reply reply = sendRequest(new ClusterRequest.Join(zone, address));
+    return cluster.addServer((ClusterReply.Joined) reply).getId();
+  }
+
+  private Reply sendRequest(ClusterRequest request) {
+    return cluster.awaitReply(getLeader(0).openConnection(0).sendRequest(request));
+  }
+}
