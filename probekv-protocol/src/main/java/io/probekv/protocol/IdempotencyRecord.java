@@ -74,12 +74,23 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
    * @throws RequestException {@code IDEMPOTENCY_MISMATCH} if it is no record
    */
   public static @Nullable Outcome decodeOutcome(Key key, byte @Nullable [] value, ValueKind kind) {
-    if (value == null) {
-      return null;
+    if (value != null && kind == ValueKind.UNTYPED) {
+      throw createMismatch(key, "a value of disk format 1, which may not be an idempotency record");
     }
-    return decodeAnyRecord(key, value, kind).type == ResultType.CONDITION_FAILED
-        ? Outcome.DECLINED
-        : Outcome.COMMITTED;
+    return value == null ? null : decodeAnyRecord(key, value, kind).getOutcome();
+  }
+
+  /**
+   * Returns the outcome in a {@code value} of kind {@link ValueKind#RECORD}, or null if it is
+   * malformed.
+   */
+  public static @Nullable Outcome findOutcome(byte[] value) {
+    IdempotencyRecord record = tryDecode(value);
+    return record == null ? null : record.getOutcome();
+  }
+
+  private Outcome getOutcome() {
+    return type == ResultType.CONDITION_FAILED ? Outcome.DECLINED : Outcome.COMMITTED;
   }
 
   private static IdempotencyRecord decodeAnyRecord(Key key, byte[] value, ValueKind kind) {

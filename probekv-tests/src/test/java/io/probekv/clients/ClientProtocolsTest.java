@@ -49,6 +49,13 @@ class ClientProtocolsTest {
   }
 
   @Nested
+  class StockClient extends StockClientScenarios {
+    StockClient() {
+      super(sharedCluster);
+    }
+  }
+
+  @Nested
   class JavaClient extends JavaClientScenarios {
     JavaClient() {
       super(sharedCluster);

@@ -7,6 +7,7 @@ import io.probekv.protocol.retry.RetryPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt at plain commands of one connection that commit together. It ends in exactly one
@@ -29,7 +30,8 @@ final class AutocommitAttempt {
   private int keyCount;
   private long sizeBytes;
   private boolean cancelled;
-  private Runnable onCancel = () -> {};
+  private boolean aborted;
+  private @Nullable PlainTransaction transaction;
 
   AutocommitAttempt(
       ClientIdentity client,
@@ -59,14 +61,30 @@ final class AutocommitAttempt {
     return cancelled;
   }
 
-  void setCancelListener(Runnable listener) {
-    onCancel = listener;
+  /** Records the {@code started} transaction that runs the attempt. */
+  void attachTransaction(PlainTransaction started) {
+    transaction = started;
+    if (aborted) {
+      started.cancel();
+    }
+  }
+
+  boolean isQueuedForLock() {
+    return transaction != null && transaction.isQueuedForLock();
+  }
+
+  /** Makes the attempt fail with {@code ABORTED}, unless its writes can no longer be cancelled. */
+  void abort() {
+    aborted = true;
+    if (transaction != null) {
+      transaction.cancel();
+    }
   }
 
   /** Drops the attempt's writes, unless they can no longer be cancelled. */
   void cancel() {
     cancelled = true;
-    onCancel.run();
+    abort();
   }
 
   private void recordKeys(DataCommand command) {

@@ -49,7 +49,10 @@ final class AutocommitExecutor {
   /** Later commands of the batch on these keys fail at once, or each would add a timeout. */
   private final Map<Key, Reply.Failure> timeoutsByKey = new HashMap<>();
 
-  private Runnable cancelAttempt = () -> {};
+  private @Nullable AutocommitAttempt currentAttempt;
+
+  /** Null while a batch runs. */
+  private @Nullable RetryLoop currentRetries;
 
   /** The policy of the failed batch, whose deadline its first command keeps. */
   private @Nullable RetryPolicy startedPolicy;
@@ -120,7 +123,7 @@ final class AutocommitExecutor {
               reply -> {
                 attempt.sendRollback();
                 if (reply instanceof TxnReply.Page page) {
-                  output.accept(scan.encodePage(page, service.loop.getRandom()));
+                  output.accept(scan.encodePage(page, client.address(), service.loop.getRandom()));
                 } else {
                   call.handleFailure((Reply.Failure) reply);
                 }
@@ -132,7 +135,27 @@ final class AutocommitExecutor {
 
   /** Drops the commands that have not committed. */
   void cancel() {
-    cancelAttempt.run();
+    if (currentAttempt != null) {
+      currentAttempt.cancel();
+    }
+    if (currentRetries != null) {
+      currentRetries.cancel();
+    }
+  }
+
+  /**
+   * Ends the running command or block with {@code cause}, unless it commits. Returns false for a
+   * batch, whose lock wait is short.
+   */
+  boolean tryAbort(Reply.Failure cause) {
+    if (currentRetries != null) {
+      currentRetries.abort(cause);
+    }
+    return currentRetries != null;
+  }
+
+  boolean isQueuedForLock() {
+    return currentAttempt != null && currentAttempt.isQueuedForLock();
   }
 
   private RetryPolicy createPolicy() {
@@ -175,7 +198,7 @@ final class AutocommitExecutor {
                 onFailure.run();
               }
             });
-    cancelAttempt = attempt::cancel;
+    currentAttempt = attempt;
     service.groupCommitter.submitBatch(attempt);
   }
 
@@ -190,8 +213,9 @@ final class AutocommitExecutor {
           AutocommitAttempt attempt =
               new AutocommitAttempt(
                   client, commands, policy, LOCK_TIMEOUT_MS, onSuccess, call::handleFailure);
+          currentAttempt = attempt;
           service.groupCommitter.submitCommand(attempt);
-          return attempt::cancel;
+          return attempt::abort;
         },
         onFailure);
   }
@@ -204,7 +228,7 @@ final class AutocommitExecutor {
             policy,
             starter,
             (failure, lastAbort) -> onFailure.accept(explainTimeout(failure, lastAbort)));
-    cancelAttempt = retries::cancel;
+    currentRetries = retries;
     retries.startAttempt();
   }
 

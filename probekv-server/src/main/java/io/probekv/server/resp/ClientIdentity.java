@@ -7,4 +7,8 @@ import io.probekv.server.security.Role;
  *
  * @param name set by {@code CLIENT SETNAME}; the default label of transactions
  */
-record ClientIdentity(String user, Role role, String name, String address) {}
+record ClientIdentity(String user, Role role, String name, String address) {
+  ClientIdentity withName(String label) {
+    return new ClientIdentity(user, role, label, address);
+  }
+}

@@ -83,11 +83,11 @@ final class CommandInterpreter {
     if (multiBlock != null) {
       return createJobInMulti(multiBlock, command, client);
     }
-    if (name.startsWith("TXN.")) {
-      return TransactionCommandParser.parseCommand(command, client, ageClock.nextTimestamp());
-    }
     if (DataCommandParser.isPlainCommand(name)) {
       return new Job.Plain(client, DataCommandParser.parseCommand(command));
+    }
+    if (name.startsWith("TXN.")) {
+      return TransactionCommandParser.parseCommand(command, client, ageClock.nextTimestamp());
     }
     if (name.equals("SCAN")) {
       return new Job.Scan(client, new KeyScan(new ArgumentReader(command)));

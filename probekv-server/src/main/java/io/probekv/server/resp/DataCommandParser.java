@@ -1,6 +1,8 @@
 package io.probekv.server.resp;
 
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Outcome;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteBuffer;
 import io.probekv.server.resp.DataCommand.Access;
@@ -18,6 +20,7 @@ final class DataCommandParser {
           Map.entry("GET", DataCommandParser::parseGet),
           Map.entry("MGET", DataCommandParser::parseMultiGet),
           Map.entry("EXISTS", DataCommandParser::parseExists),
+          Map.entry("TXN.OUTCOME", DataCommandParser::parseOutcome),
           Map.entry("SET", DataCommandParser::parseSet),
           Map.entry(
               "SETEX", arguments -> createBlindWrite(List.of(arguments.readExpiringPut("EX")))),
@@ -61,9 +64,7 @@ final class DataCommandParser {
 
   private static DataCommand parseGet(ArgumentReader arguments) {
     return new DataCommand(
-        Access.READ,
-        List.of(arguments.readKey()),
-        (states, buffer) -> new RespValue.BulkString(states.get(0).value()));
+        Access.READ, List.of(arguments.readKey()), (states, buffer) -> states.get(0).encodeValue());
   }
 
   private static DataCommand parseMultiGet(ArgumentReader arguments) {
@@ -71,15 +72,24 @@ final class DataCommandParser {
         Access.READ,
         arguments.readKeys(),
         (states, buffer) ->
-            new RespValue.Aggregate(
-                states.stream()
-                    .<RespValue>map(state -> new RespValue.BulkString(state.value()))
-                    .toList()));
+            new RespValue.Aggregate(states.stream().map(KeyState::encodeValue).toList()));
   }
 
   private static DataCommand parseExists(ArgumentReader arguments) {
     return new DataCommand(
         Access.READ, arguments.readKeys(), (states, buffer) -> countPresent(states));
+  }
+
+  private static DataCommand parseOutcome(ArgumentReader arguments) {
+    Key key = arguments.readKey();
+    return new DataCommand(
+        Access.READ,
+        List.of(key),
+        (states, buffer) -> {
+          Outcome outcome =
+              IdempotencyRecord.decodeOutcome(key, states.get(0).value(), states.get(0).kind());
+          return outcome == null ? RespValue.NULL : new RespValue.SimpleString(outcome.name());
+        });
   }
 
   private static DataCommand parseSet(ArgumentReader arguments) {

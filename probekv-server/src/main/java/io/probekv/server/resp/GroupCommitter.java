@@ -103,7 +103,7 @@ final class GroupCommitter {
               onEnd.run();
               members.forEach(member -> reportFailure(members, member, failure));
             });
-    members.forEach(member -> member.setCancelListener(transaction::cancel));
+
     transaction.start(
         new TxnOptions(
             false,
@@ -113,6 +113,7 @@ final class GroupCommitter {
             false,
             false,
             timeoutMs));
+    members.forEach(member -> member.attachTransaction(transaction));
   }
 
   private static void distributeReplies(List<AutocommitAttempt> members, List<RespValue> replies) {

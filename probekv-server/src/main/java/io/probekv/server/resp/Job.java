@@ -25,9 +25,18 @@ sealed interface Job {
   /** {@code TXN.BEGIN}. */
   record Begin(ClientIdentity client, BeginOptions options) implements Job {}
 
-  /** {@code TXN.EXEC}. */
+  /**
+   * {@code TXN.EXEC}.
+   *
+   * @param client has the command's label as its name
+   * @param timeoutMs from the command's arrival, or 0 if it set none
+   */
   record Execute(
-      ClientIdentity client, Key idempotencyKey, long recordTtlMs, List<Operation> operations)
+      ClientIdentity client,
+      Key idempotencyKey,
+      long recordTtlMs,
+      int timeoutMs,
+      List<Operation> operations)
       implements Job {}
 
   /**

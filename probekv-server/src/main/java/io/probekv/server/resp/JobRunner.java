@@ -1,13 +1,9 @@
 package io.probekv.server.resp;
 
-import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
-import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.protocol.peer.TxnToken;
-import io.probekv.protocol.retry.RetryPolicy;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -17,9 +13,6 @@ import java.util.function.Consumer;
 
 /** Starts the jobs of one connection, and reports the reply of each. */
 final class JobRunner {
-  /** Covers a failover. A client that gives up sooner can safely send the command again. */
-  private static final int EXECUTE_TIMEOUT_MS = 10_000;
-
   private final RespService service;
   private final long connectionId;
   private final BiConsumer<ReplySlot, RespValue> onReply;
@@ -47,6 +40,7 @@ final class JobRunner {
             reply -> onReply.accept(unanswered.next(), reply));
     List<DataCommand> commands = new ArrayList<>(slots.size());
     slots.forEach(slot -> commands.add(((Job.Plain) slot.job).command()));
+    slots.get(0).attachExecutor(executor);
     slots.get(slots.size() - 1).cancelTask = executor::cancel;
     executor.executeBatch(
         commands,
@@ -62,6 +56,7 @@ final class JobRunner {
     if (slot.refusal != null) {
       callback.accept(slot.refusal);
     } else if (slot.failedBatch != null) {
+      slot.attachExecutor(slot.failedBatch);
       slot.failedBatch.executeAlone(((Job.Plain) slot.job).command());
     } else if (slot.job instanceof Job.Block block) {
       createExecutor(slot, block.client()).executeBlock(block.commands());
@@ -77,7 +72,11 @@ final class JobRunner {
                   onReply.accept(
                       slot, encodeBeginReply(Objects.requireNonNull(slot.token), reply)));
     } else if (slot.job instanceof Job.Execute execute) {
-      slot.retries = startExecute(slot, execute, callback);
+      ExecuteCall call =
+          new ExecuteCall(
+              service, execute, service.loop.getMonotonicMs() - slot.arrivedAtMs, callback);
+      slot.lockWaitCheck = call::isQueuedForLock;
+      slot.retries = call.start();
       slot.cancelTask = slot.retries::cancel;
     } else {
       Job.Step step = (Job.Step) slot.job;
@@ -123,6 +122,7 @@ final class JobRunner {
   private AutocommitExecutor createExecutor(ReplySlot slot, ClientIdentity client) {
     AutocommitExecutor executor =
         new AutocommitExecutor(service, client, reply -> onReply.accept(slot, reply));
+    slot.attachExecutor(executor);
     slot.cancelTask = executor::cancel;
     return executor;
   }
@@ -134,58 +134,8 @@ final class JobRunner {
           failure.code().isRetryable() ? "; begin again with RETRY " + token.format() : "";
       return RespValue.encodeReply(Reply.Failure.of(failure.code(), failure.message() + hint));
     }
-    List<RespValue> elements = RespValue.encodeValues(((TxnReply.Values) reply).values());
+    List<RespValue> elements = RespValue.encodeValues((TxnReply.Values) reply);
     elements.add(0, RespValue.encodeText(token.format()));
     return new RespValue.Aggregate(elements);
-  }
-
-  private RetryLoop startExecute(ReplySlot slot, Job.Execute execute, Consumer<Reply> callback) {
-    RetryLoop retries =
-        new RetryLoop(
-            service.loop,
-            service.createRetryPolicy(
-                execute.client(), EXECUTE_TIMEOUT_MS, EXECUTE_TIMEOUT_MS, true),
-            call -> startExecuteAttempt(slot, execute, call, callback),
-            (failure, lastAbort) -> callback.accept(allowForResend(failure)));
-    retries.startAttempt();
-    return retries;
-  }
-
-  private Runnable startExecuteAttempt(
-      ReplySlot slot, Job.Execute execute, RetryLoop call, Consumer<Reply> onOutcome) {
-    RetryPolicy policy = call.getPolicy();
-    int timeoutMs = policy.getRemainingMs(service.loop.getMonotonicMicros());
-    CoordinatorAccess attempt = service.attempts.createAttempt(execute.client());
-    slot.lockWaitCheck = attempt::isQueuedForLock;
-    attempt.sendRequest(
-        new TxnRequest.Execute(
-            CoordinatorAccess.HANDLE,
-            new TxnOptions(
-                false, policy.getAge(), 0, execute.client().name(), true, false, timeoutMs),
-            execute.idempotencyKey(),
-            execute.recordTtlMs(),
-            execute.operations()),
-        reply -> {
-          if (reply instanceof Reply.Failure failure
-              && failure.code() != ErrorCode.CONDITION_FAILED
-              && failure.code() != ErrorCode.IDEMPOTENCY_MISMATCH) {
-            call.handleFailure(failure);
-          } else {
-            policy.recordCommit();
-            onOutcome.accept(reply);
-          }
-        });
-    return attempt::sendRollback;
-  }
-
-  /**
-   * Clients resend silently, so an earlier copy of the command may have committed. {@code
-   * TXN_TIMEOUT} is final and would deny that.
-   */
-  private static Reply.Failure allowForResend(Reply.Failure failure) {
-    return failure.code() == ErrorCode.TXN_TIMEOUT
-        ? Reply.Failure.of(
-            ErrorCode.OUTCOME_UNKNOWN, "send the command again; " + failure.message())
-        : failure;
   }
 }

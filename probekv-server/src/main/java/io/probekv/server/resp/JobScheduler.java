@@ -68,6 +68,7 @@ final class JobScheduler {
   private final ReadWindow readWindow;
   private final CommandQuota quota;
   private final StallMonitor stallMonitor;
+  private final PlainWriteMonitor plainWrites;
 
   /** Every slot whose reply is not yet written, in command order. */
   private final ArrayDeque<ReplySlot> slots = new ArrayDeque<>();
@@ -95,7 +96,8 @@ final class JobScheduler {
     this.runner = new JobRunner(service, connectionId, this::completeJob, this::splitBatch);
     this.readWindow = new ReadWindow(service.replyBudget, this::advance);
     this.quota = new CommandQuota(service.commandPool);
-    this.stallMonitor = new StallMonitor(loop, runner, slots, quota, this::advance);
+    this.plainWrites = new PlainWriteMonitor(loop, runner, slots);
+    this.stallMonitor = new StallMonitor(loop, runner, slots, quota, plainWrites, this::advance);
   }
 
   /** Adds a job, which starts in a later {@link #advance}. */
@@ -203,6 +205,7 @@ final class JobScheduler {
     if (slot.job instanceof Job.Step) {
       lastStepByToken.remove(slot.token, slot);
     }
+    plainWrites.recordReply(slot);
     output.writeReply(slot.reply, slot.resp3);
     return true;
   }
@@ -235,7 +238,8 @@ final class JobScheduler {
     if (!slot.equals(slots.peek())) {
       return false;
     }
-    if (slot.job instanceof Job.Plain plain && slot.failedBatch == null) {
+    slot.refusal = plainWrites.findRefusal(slot);
+    if (slot.job instanceof Job.Plain plain && slot.failedBatch == null && slot.refusal == null) {
       return tryStartBatch(plain);
     }
     if (!tryAdmit(List.of(slot), false)) {
@@ -280,9 +284,11 @@ final class JobScheduler {
     long sizeBytes = 0;
     long keyCount = 0;
     boolean isFull = false;
+    boolean isFirstSuspect = plainWrites.isSuspect(slots.element());
     for (ReplySlot slot : slots) {
       if (!(slot.job instanceof Job.Plain plain)
-          || plain.command().access() != first.command().access()) {
+          || plain.command().access() != first.command().access()
+          || (!batch.isEmpty() && (isFirstSuspect || plainWrites.isSuspect(slot)))) {
         break;
       }
       sizeBytes += slot.sizeBytes;

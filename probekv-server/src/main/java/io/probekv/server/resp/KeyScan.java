@@ -7,7 +7,6 @@ import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Stock clients parse the cursor as an integer, which cannot hold a key. So a cursor is a slot,
  * and a page ends between slots if it can. If one slot fills the page, the cursor also has the id
  * of a position that this process remembers. A server that does not know the id reads the slot from
- * its start in the largest page: Redis's guarantee allows repeats, but no omission.
+ * its start in the largest page: Redis's guarantee allows repeats, but no omission. A slot that
+ * does not fit that page is restarted only a few times, so that every scan ends.
  */
 final class KeyScan {
   private static final int DEFAULT_COUNT = 10;
@@ -27,20 +27,18 @@ final class KeyScan {
   /** With a slot's 16 bits, a cursor is exact as a JavaScript number. */
   private static final int POSITION_ID_BITS = 37;
 
-  /** Bounds the cost of a match. */
-  private static final int MAX_PATTERN_BYTES_AFTER_PREFIX = 128;
-
-  private static final int MAX_POSITIONS = 1024;
+  /** The low bits of an id count how often its slot was restarted. */
+  private static final int MAX_RESTART_COUNT = 3;
 
   /** Shared by all loops, because a pool's connections are on any of them. */
-  private static final Long2ObjectLinkedOpenHashMap<byte[]> POSITIONS_BY_CURSOR =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private static final ScanPositions POSITIONS = new ScanPositions(24 << 20);
 
   private final long cursor;
   private final GlobPattern pattern;
   private final Key prefix;
   private final int count;
   private final boolean includesStrings;
+  private final byte @Nullable [] position;
 
   /** Parses {@code cursor [MATCH pattern] [COUNT n] [TYPE type]}. */
   KeyScan(ArgumentReader arguments) {
@@ -60,14 +58,7 @@ final class KeyScan {
     prefix = Key.wrap(pattern.getLiteralPrefix());
     count = (int) Math.min(requestedCount, Limits.MAX_SCAN_PAGE_KEYS);
     includesStrings = type.equals("STRING");
-    int remainingBytes = patternBytes.length - prefix.getBytes().length;
-    if (remainingBytes > MAX_PATTERN_BYTES_AFTER_PREFIX) {
-      throw arguments.createError(
-          Limits.describeExcess(
-              "pattern length from its first wildcard",
-              remainingBytes,
-              MAX_PATTERN_BYTES_AFTER_PREFIX));
-    }
+    position = POSITIONS.findPosition(cursor);
   }
 
   int getCount() {
@@ -75,17 +66,16 @@ final class KeyScan {
   }
 
   TxnRequest createRequest(TxnOptions options) {
-    byte[] position = findPosition(cursor);
-    boolean isUnknown = position == null && cursor % (1L << POSITION_ID_BITS) != 0;
+
     return new TxnRequest.Scan(
         CoordinatorAccess.HANDLE,
         options,
         prefix,
         position != null ? position : StoreKeys.encodeDataKey(getFirstSlot(), prefix.getBytes()),
-        isUnknown ? Limits.MAX_SCAN_PAGE_KEYS : count);
+        isRestart() ? Limits.MAX_SCAN_PAGE_KEYS : count);
   }
 
-  RespValue encodePage(TxnReply.Page page, RandomGenerator random) {
+  RespValue encodePage(TxnReply.Page page, String address, RandomGenerator random) {
     byte[] next = page.nextCursor();
     int nextSlot = next == null ? Key.SLOT_COUNT : StoreKeys.decodeSlot(next, 0);
     boolean endsInFirstSlot = nextSlot == getFirstSlot();
@@ -100,8 +90,21 @@ final class KeyScan {
     }
     long nextCursor = next == null ? 0 : (long) nextSlot << POSITION_ID_BITS;
     if (next != null && endsInFirstSlot) {
-      nextCursor += random.nextLong(1, 1L << POSITION_ID_BITS);
-      storePosition(nextCursor, next);
+      long restartCount = (cursor & MAX_RESTART_COUNT) + (isRestart() ? 1 : 0);
+      if (restartCount > MAX_RESTART_COUNT) {
+        return new RespValue.SimpleError(
+            "ERR this server does not know the cursor, and the scan has restarted a large hash tag "
+                + MAX_RESTART_COUNT
+                + " times; send all its calls to one server, or use TXN.SCAN");
+      }
+      long slotCursor = nextCursor;
+      do {
+        nextCursor =
+            slotCursor
+                + (random.nextLong(MAX_RESTART_COUNT + 1, 1L << POSITION_ID_BITS)
+                    & ~MAX_RESTART_COUNT)
+                + restartCount;
+      } while (!POSITIONS.tryAddPosition(nextCursor, next, cursor, address));
     }
     return new RespValue.Aggregate(
         List.of(RespValue.encodeText(Long.toString(nextCursor)), new RespValue.Aggregate(keys)));
@@ -111,14 +114,7 @@ final class KeyScan {
     return prefix.hasHashTag() ? prefix.getSlot() : (int) (cursor >>> POSITION_ID_BITS);
   }
 
-  private static synchronized byte @Nullable [] findPosition(long cursor) {
-    return POSITIONS_BY_CURSOR.get(cursor);
-  }
-
-  private static synchronized void storePosition(long cursor, byte[] position) {
-    POSITIONS_BY_CURSOR.put(cursor, position);
-    if (POSITIONS_BY_CURSOR.size() > MAX_POSITIONS) {
-      POSITIONS_BY_CURSOR.removeFirst();
-    }
+  private boolean isRestart() {
+    return position == null && cursor % (1L << POSITION_ID_BITS) != 0;
   }
 }

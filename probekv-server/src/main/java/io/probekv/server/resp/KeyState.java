@@ -13,4 +13,8 @@ record KeyState(byte @Nullable [] value, long ttlMs, ValueKind kind) {
   boolean exists() {
     return value != null;
   }
+
+  RespValue encodeValue() {
+    return RespValue.encodeValue(value, kind);
+  }
 }

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlainTransaction {
   private static final Reply.Failure CANCELLED =
-      Reply.Failure.of(ErrorCode.ABORTED, "a client of the shared transaction disconnected");
+      Reply.Failure.of(
+          ErrorCode.ABORTED, "a client of the shared transaction disconnected or gave up");
 
   private final CoordinatorAccess coordinator;
   private final List<DataCommand> commands;
@@ -68,6 +69,10 @@ final class PlainTransaction {
   void cancel() {
     cancelled = true;
     coordinator.sendRollback();
+  }
+
+  boolean isQueuedForLock() {
+    return coordinator.isQueuedForLock();
   }
 
   /** What to commit, and what to run once that has succeeded. */

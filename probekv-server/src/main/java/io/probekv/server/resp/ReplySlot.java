@@ -1,9 +1,13 @@
 package io.probekv.server.resp;
 
+import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.protocol.peer.TxnToken;
+import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One job, from the arrival of its command until its reply is written. */
@@ -46,6 +50,9 @@ final class ReplySlot {
   /** The connection's next command with the same token. */
   @Nullable ReplySlot successor;
 
+  /** The executor of a plain command or block that has started. */
+  @Nullable AutocommitExecutor executor;
+
   /** The executor of a failed batch, which runs this command alone. */
   @Nullable AutocommitExecutor failedBatch;
 
@@ -83,6 +90,11 @@ final class ReplySlot {
     return step instanceof TokenMessage.Scan scan ? scan.limit() : 0;
   }
 
+  void attachExecutor(AutocommitExecutor started) {
+    executor = started;
+    lockWaitCheck = started::isQueuedForLock;
+  }
+
   boolean isCommit() {
     return job instanceof Job.Step step && step.step() instanceof TokenMessage.Commit;
   }
@@ -103,6 +115,16 @@ final class ReplySlot {
         || (job instanceof Job.Plain plain && plain.command().access() != DataCommand.Access.READ);
   }
 
+  /** Returns the keys of a plain write, and none for any other job. */
+  Set<Key> listPlainWriteKeys() {
+    if (!isPlainWrite()) {
+      return Set.of();
+    }
+    List<DataCommand> commands =
+        job instanceof Job.Block block ? block.commands() : List.of(((Job.Plain) job).command());
+    return commands.stream().flatMap(DataCommand::streamKeys).collect(Collectors.toSet());
+  }
+
   /** Returns whether the job is a {@code TXN.} command that can wait for a lock. */
   boolean mayTakeLocks() {
     return job instanceof Job.Execute || isCommit() || isLockingRead();
@@ -111,6 +133,12 @@ final class ReplySlot {
   /** Returns whether the job would begin a locking transaction, and has not started. */
   boolean isRefusable() {
     return reply == null && !isRunning && !(job instanceof Job.Step) && mayTakeLocks();
+  }
+
+  boolean isPastDeadline(long nowMs) {
+    return job instanceof Job.Execute execute
+        && execute.timeoutMs() > 0
+        && nowMs - arrivedAtMs >= execute.timeoutMs();
   }
 
   /** Returns whether the job takes locks that its transaction keeps after the reply. */

@@ -26,8 +26,10 @@ final class RespParser {
   private static final int MAX_LINE_BYTES = 16 << 10;
   private static final int MAX_NAME_BYTES = 64;
 
-  /** {@code TXN.EXEC} has four words before its operations, and each operation up to four. */
-  private static final int MAX_ARGUMENT_COUNT = 4 * Limits.MAX_TRANSACTION_KEYS + 4;
+  /**
+   * {@code TXN.EXEC} has up to eight words before its operations, and each operation up to four.
+   */
+  private static final int MAX_ARGUMENT_COUNT = 4 * Limits.MAX_TRANSACTION_KEYS + 8;
 
   private static final int KEPT_WORD_COUNT = 2;
   private static final int MAX_SKIPPED_ARGUMENT_COUNT = 1 << 20;

@@ -2,9 +2,12 @@ package io.probekv.server.resp;
 
 import io.netty.buffer.ByteBuf;
 import io.probekv.protocol.Decimals;
+import io.probekv.protocol.IdempotencyRecord;
+import io.probekv.protocol.Outcome;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import java.nio.charset.StandardCharsets;
@@ -45,9 +48,20 @@ sealed interface RespValue {
     return new Int64(value ? 1 : 0);
   }
 
-  static List<RespValue> encodeValues(List<byte @Nullable []> values) {
-    List<RespValue> elements = new ArrayList<>(values.size() + 1);
-    values.forEach(value -> elements.add(new BulkString(value)));
+  /**
+   * Shows an idempotency record as its outcome, because many clients decode every value as text.
+   */
+  static RespValue encodeValue(byte @Nullable [] value, ValueKind kind) {
+    Outcome outcome =
+        value != null && kind == ValueKind.RECORD ? IdempotencyRecord.findOutcome(value) : null;
+    return outcome == null ? new BulkString(value) : encodeText(outcome.name());
+  }
+
+  static List<RespValue> encodeValues(TxnReply.Values read) {
+    List<RespValue> elements = new ArrayList<>(read.values().size() + 1);
+    for (int i = 0; i < read.values().size(); i++) {
+      elements.add(encodeValue(read.values().get(i), read.getKind(i)));
+    }
     return elements;
   }
 
@@ -57,13 +71,13 @@ sealed interface RespValue {
       return new SimpleError(failure.code() + " " + failure.message());
     }
     if (reply instanceof TxnReply.Values values) {
-      return new Aggregate(encodeValues(values.values()));
+      return new Aggregate(encodeValues(values));
     }
     if (reply instanceof TxnReply.Page page) {
       List<RespValue> keysAndValues = new ArrayList<>();
       for (ScanEntry entry : page.entries()) {
         keysAndValues.add(new BulkString(entry.key().getBytes()));
-        keysAndValues.add(new BulkString(entry.value()));
+        keysAndValues.add(encodeValue(entry.value(), entry.kind()));
       }
       String cursor =
           page.nextCursor() == null ? NO_CURSOR : HexFormat.of().formatHex(page.nextCursor());

@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A wait is ended once it has delayed a command that could have finished, or has filled the
  * {@link CommandQuota}. Commands that would wait for the same lock do not count. A job that is only
- * slow causes no abort, which would add work to an overload. Stock clients do not retry a plain
- * write, so behind one the delayed lock holders are aborted instead. See journal/resp-stalls.md.
+ * slow causes no abort, which would add work to an overload. Plain writes have their own {@link
+ * PlainWriteMonitor}. See journal/resp-stalls.md.
  */
 final class StallMonitor {
-  private static final long MAX_DELAY_MS = 200;
+  static final long MAX_DELAY_MS = 200;
 
   /** Applies to a command with one of the {@link SuspectKeys}. */
-  private static final long MAX_SUSPECT_DELAY_MS = 50;
+  static final long MAX_SUSPECT_DELAY_MS = 50;
 
   private static final long MIN_CHECK_INTERVAL_MS = 25;
 
@@ -37,22 +37,25 @@ final class StallMonitor {
   private static final Reply.Failure WAITER_CAUSE =
       Reply.Failure.of(
           ErrorCode.ABORTED, "a lock wait delayed the other commands of this connection");
-  private static final Reply.Failure HOLDER_CAUSE =
-      Reply.Failure.of(
-          ErrorCode.ABORTED,
-          "a plain write on this connection delayed a lock holder for " + MAX_DELAY_MS + " ms");
 
   private final Loop loop;
   private final JobRunner runner;
   private final Queue<ReplySlot> slots;
   private final CommandQuota quota;
   private final Runnable onChecked;
-  private final SuspectKeys suspectKeys = new SuspectKeys();
+  private final SuspectKeys suspectKeys = new SuspectKeys(1_000);
+  private final PlainWriteMonitor plainWrites;
   private boolean checkScheduled;
 
   /** {@code slots} is a live view of the connection's unwritten replies, in command order. */
   StallMonitor(
-      Loop loop, JobRunner runner, Queue<ReplySlot> slots, CommandQuota quota, Runnable onChecked) {
+      Loop loop,
+      JobRunner runner,
+      Queue<ReplySlot> slots,
+      CommandQuota quota,
+      PlainWriteMonitor plainWrites,
+      Runnable onChecked) {
+    this.plainWrites = plainWrites;
     this.loop = loop;
     this.runner = runner;
     this.slots = slots;
@@ -95,8 +98,8 @@ final class StallMonitor {
         isBlocked || (runningMs >= MAX_SUSPECT_DELAY_MS && runner.hasOpenTransactions()));
     if (isBlocked) {
       abortWaiters(isSuspect(first) ? MAX_SUSPECT_DELAY_MS : MAX_DELAY_MS);
-    } else if (first.isPlainWrite() && runningMs >= MAX_DELAY_MS) {
-      abortHolders();
+    } else if (first.isPlainWrite()) {
+      plainWrites.checkWrite(first, runningMs, !quota.hasRoom());
     }
     onChecked.run();
   }
@@ -114,7 +117,10 @@ final class StallMonitor {
       if (isBlocked(slot)) {
         waiters.add(slot);
         addKeyUses(slot, blockedUses);
-      } else if (slot.isRefusable() && (isFull || wouldWait(slot, commonKeys, blockedUses))) {
+      } else if (slot.isRefusable()
+          && (isFull
+              || (!slot.isPastDeadline(loop.getMonotonicMs())
+                  && wouldWait(slot, commonKeys, blockedUses)))) {
         followers.add(slot);
         addKeyUses(slot, blockedUses);
       } else if (getDelayMs(slot) >= maxDelayMs) {
@@ -133,20 +139,6 @@ final class StallMonitor {
       suspectKeys.addKeys(keys, loop.getMonotonicMs());
       slot.refusal = WAITER_CAUSE;
       runner.abortJob(slot, WAITER_CAUSE);
-    }
-  }
-
-  private void abortHolders() {
-    List<ReplySlot> holders =
-        slots.stream()
-            .filter(slot -> slot.isAwaitedByLockHolder() && getDelayMs(slot) >= MAX_DELAY_MS)
-            .toList();
-    for (ReplySlot slot : holders) {
-      slot.reply = RespValue.encodeReply(HOLDER_CAUSE);
-      runner.abortJob(slot, HOLDER_CAUSE);
-    }
-    if (!quota.hasRoom()) {
-      runner.abortLockHolders(HOLDER_CAUSE);
     }
   }
 

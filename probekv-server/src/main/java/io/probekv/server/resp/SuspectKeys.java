@@ -10,11 +10,17 @@ import java.util.Set;
  * connection for as long. Only hashes are kept, which bounds the memory.
  */
 final class SuspectKeys {
-  private static final long LIFETIME_MS = 1_000;
+
   private static final int MAX_KEY_COUNT = 1_024;
 
   /** The oldest entry is first. */
   private final Int2LongLinkedOpenHashMap addedAtMsByHash = new Int2LongLinkedOpenHashMap(0);
+
+  private final long lifetimeMs;
+
+  SuspectKeys(long lifetimeMs) {
+    this.lifetimeMs = lifetimeMs;
+  }
 
   boolean isEmpty() {
     return addedAtMsByHash.isEmpty();
@@ -38,7 +44,7 @@ final class SuspectKeys {
   }
 
   void removeExpired(long nowMs) {
-    while (!isEmpty() && nowMs - addedAtMsByHash.get(addedAtMsByHash.firstIntKey()) > LIFETIME_MS) {
+    while (!isEmpty() && nowMs - addedAtMsByHash.get(addedAtMsByHash.firstIntKey()) > lifetimeMs) {
       addedAtMsByHash.removeFirstLong();
     }
   }

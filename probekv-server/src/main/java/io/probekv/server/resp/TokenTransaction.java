@@ -78,7 +78,9 @@ final class TokenTransaction {
           } else if (recordIndex < read.keys().size()) {
             sendRead(null, read);
           } else {
-            completeCall(new TxnReply.Values(result.values().subList(0, recordIndex), 0));
+            completeCall(
+                new TxnReply.Values(
+                    result.values().subList(0, recordIndex), 0, false, result.kinds()));
           }
         });
   }

@@ -14,11 +14,13 @@ import io.probekv.protocol.peer.TxnToken;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.CRC32C;
 
 /** The syntax of the {@code TXN.} commands. */
 final class TransactionCommandParser {
   private static final int DEFAULT_SCAN_COUNT = 100;
+  private static final Set<String> EXECUTE_OPTIONS = Set.of("EX", "PX", "TIMEOUT", "LABEL");
   private static final String OVERVIEW =
       "a transaction is TXN.BEGIN [option...] [GETFORUPDATE key...], which returns a token, then"
           + " TXN.GET token key... or TXN.GETFORUPDATE token key..., and then TXN.COMMIT token"
@@ -54,15 +56,24 @@ final class TransactionCommandParser {
   private static Job parseExecute(ArgumentReader arguments, ClientIdentity client) {
     Key idempotencyKey = arguments.readKey();
     long recordTtlMs = 0;
+    int timeoutMs = 0;
+    String label = client.name();
     String keyword = arguments.readKeyword("operation");
-    if (keyword.equals("EX") || keyword.equals("PX")) {
-      recordTtlMs = arguments.readTtlMs(keyword);
-      keyword = arguments.readKeyword("operation");
+    for (; EXECUTE_OPTIONS.contains(keyword); keyword = arguments.readKeyword("operation")) {
+      switch (keyword) {
+        case "TIMEOUT" -> timeoutMs = arguments.readPositiveInt(keyword);
+        case "LABEL" -> label = arguments.readText("label");
+        default -> recordTtlMs = arguments.readTtlMs(keyword);
+      }
     }
     List<Operation> operations = new ArrayList<>();
     operations.add(parseOperation(keyword, arguments));
     return new Job.Execute(
-        client, idempotencyKey, recordTtlMs, appendOperations(arguments, operations));
+        client.withName(label),
+        idempotencyKey,
+        recordTtlMs,
+        timeoutMs,
+        appendOperations(arguments, operations));
   }
 
   private static Job parseStepCommand(RespCommand command, ClientIdentity client) {

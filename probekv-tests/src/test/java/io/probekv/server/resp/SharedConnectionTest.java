@@ -161,6 +161,74 @@ class SharedConnectionTest {
     assertBalanceCountsConfirmedCredits();
   }
 
+  @Test
+  void retryOfASettlementReadsMoreKeysBehindPlainCredits() {
+    List<String> outcomes = new ArrayList<>();
+    for (int attemptIndex = 0; attemptIndex < 3; attemptIndex++) {
+      String token = shared.beginTransaction("GETFORUPDATE merchant");
+      sendStream(100, 2, index -> "ADD merchant 1");
+      CompletableFuture<String> read = shared.sendCommand("TXN.GETFORUPDATE " + token + " bank");
+      sendStream(500, 2, index -> "ADD merchant 1");
+      assertThat(read).isDone();
+      outcomes.add(shared.runCommand("TXN.COMMIT " + token + " SET bank 1").split(" ", -1)[0]);
+    }
+
+    assertThat(outcomes).containsExactly("-ABORTED", "+OK", "+OK");
+    assertThat(awaitCodes()).containsOnly("+OK", "-LOCK_TIMEOUT");
+    assertBalanceCountsConfirmedCredits();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ADD shop# 1", "TXN.EXEC id# ADD shop# 1", "PING"})
+  void plainWritesToALockedMerchantDelayOtherCommandsBriefly(String other) {
+    String token = observer.beginTransaction("GETFORUPDATE merchant");
+    sendStream(4_000, 2, index -> index % 100 == 0 ? "ADD merchant 1" : other);
+    awaitCodes();
+    observer.runCommand("TXN.ROLLBACK " + token);
+
+    for (Call call : calls) {
+      assertThat(call.code.join())
+          .startsWith(call.command.contains("merchant") ? "-LOCK_TIMEOUT" : "+");
+    }
+    assertThat(calls).allMatch(call -> call.latencyMs < 600);
+    assertThat(calls.subList(2_000, calls.size())).allMatch(call -> call.latencyMs < 150);
+    assertThat(shared.runCommand("INCR merchant")).isEqualTo(":1");
+  }
+
+  @Test
+  void plainWriteWaitsForItsLockAheadOfItsOwnPipeline() {
+    String token = observer.beginTransaction("GETFORUPDATE merchant");
+    sendCommands(3, List.of("ADD merchant 1", "SET other 1", "PING")::get);
+    resp.simulator.runForMs(1_000);
+    observer.runCommand("TXN.ROLLBACK " + token);
+
+    assertThat(awaitCodes()).containsExactly("+OK", "+OK", "+PONG");
+  }
+
+  @Test
+  void timeoutOfAnExecuteCountsFromItsArrival() {
+    observer.beginTransaction("GETFORUPDATE merchant");
+
+    sendCommands(3, index -> "TXN.EXEC id# TIMEOUT 100 SET merchant 1");
+
+    assertThat(awaitCodes()).containsOnly("-TXN_TIMEOUT");
+    assertThat(calls).allMatch(call -> call.latencyMs >= 100 && call.latencyMs < 200);
+  }
+
+  @Test
+  void repeatThatTimesOutReportsTheRecordedOutcome() {
+    assertThat(shared.runCommand("TXN.EXEC {m}paid ADD {m}balance 1")).isEqualTo("+OK");
+    assertThat(shared.runCommand("TXN.EXEC {m}declined ADDMIN {m}balance -2 0"))
+        .startsWith("-CONDITION_FAILED");
+    observer.beginTransaction("GETFORUPDATE {m}balance");
+
+    assertThat(shared.runCommand("TXN.EXEC {m}paid TIMEOUT 50 ADD {m}balance 1")).isEqualTo("+OK");
+    assertThat(shared.runCommand("TXN.EXEC {m}declined TIMEOUT 50 ADDMIN {m}balance -2 0"))
+        .startsWith("-CONDITION_FAILED");
+    assertThat(shared.runCommand("TXN.EXEC {m}paid TIMEOUT 50 ADD {m}balance 2"))
+        .startsWith("-IDEMPOTENCY_MISMATCH");
+  }
+
   /** Sends {@code count} commands in one write. Each {@code #} becomes the command's index. */
   private void sendCommands(int count, IntFunction<String> templates) {
     int firstIndex = calls.size();
