@@ -175,17 +175,16 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   }
 
   private void forwardProbe(TrackedTransaction txn, ProbeAttachment header, List<WaitEdge> path) {
-    if (txn.hasMorePendingWaits(DetectorLimits.PROBE_WIDTH)) {
-      // Each of its grants would start another probe, for a small part of its waits.
+    if (txn.hasMorePendingWaits(header.width())) {
       return;
     }
     List<PendingWait> waits = txn.listPendingWaits();
-    int pathCount = Math.min(waits.size(), header.width());
+    int pathCount = waits.size();
     if (pathCount == 0 || !probeBudget.tryAcquire(pathCount, path.size())) {
       return;
     }
     probeBudget.recordSent(pathCount);
-    for (PendingWait wait : waits.subList(0, pathCount)) {
+    for (PendingWait wait : waits) {
       sendToShard(
           new DetectorMessage.WaiterProbe(
               wait.shardId, txn.getTxnId(), wait.waitId, header.divideWidth(pathCount), path));

@@ -12,8 +12,8 @@ final class DetectorLimits {
   static final int MAX_PROBE_EDGES = 64;
 
   /**
-   * The most paths that one probe follows. Wider probes flood a dense graph, in which shortcuts
-   * cost less.
+   * The most paths that one probe follows. It ends where it would need more: in a dense graph,
+   * probes that follow a sample of the paths saturate the loops on which shortcuts depend.
    */
   static final int PROBE_WIDTH = 8;
 

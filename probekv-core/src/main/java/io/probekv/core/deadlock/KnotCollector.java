@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * reply is ignored for a while.
  */
 final class KnotCollector {
-  /** A longer time would base nominations on transactions that have ended. */
-  private static final long MAX_SHORTCUT_AGE_MS = DetectorLimits.REFRESH_INTERVAL_MS * 3 / 2;
-
   /**
    * Every second search takes only the shortcuts that have lasted this long. Cycles through
    * transactions that soon end fail their validation, and could hide a lasting one indefinitely.
@@ -37,7 +34,13 @@ final class KnotCollector {
   /** Longer than the shortcuts that name a failed table remain. */
   private static final long EXCLUSION_MS = 2L * DetectorLimits.SHORTCUT_TTL_MS;
 
-  private record Collected(Shortcut shortcut, long firstTimeMs, long lastTimeMs) {}
+  /** {@code intervalMs} is the longest between two arrivals. It grows when a loop is saturated. */
+  private record Collected(Shortcut shortcut, long firstTimeMs, long lastTimeMs, long intervalMs) {
+    /** An overdue shortcut would base nominations on transactions that have ended. */
+    boolean isCurrent(long nowMs) {
+      return nowMs - lastTimeMs <= intervalMs * 3 / 2;
+    }
+  }
 
   private record Output(LockId receiver, Set<LockId> locks, List<Shortcut> shortcuts) {}
 
@@ -71,8 +74,13 @@ final class KnotCollector {
     long nowMs = loop.getMonotonicMs();
     shortcuts.merge(
         Shortcuts.getKey(shortcut),
-        new Collected(shortcut, nowMs, nowMs),
-        (previous, next) -> new Collected(shortcut, previous.firstTimeMs(), nowMs));
+        new Collected(shortcut, nowMs, nowMs, DetectorLimits.REFRESH_INTERVAL_MS),
+        (previous, next) ->
+            new Collected(
+                shortcut,
+                previous.firstTimeMs(),
+                nowMs,
+                Math.max(previous.intervalMs(), nowMs - previous.lastTimeMs())));
   }
 
   void handlePart(DetectorMessage.KnotPart part) {
@@ -133,7 +141,7 @@ final class KnotCollector {
     searchesLastingShortcuts = !searchesLastingShortcuts;
     return new KnotSearch(
         shortcuts.values().stream()
-            .filter(next -> nowMs - next.lastTimeMs() <= MAX_SHORTCUT_AGE_MS)
+            .filter(next -> next.isCurrent(nowMs))
             .filter(next -> next.lastTimeMs() - next.firstTimeMs() >= minDurationMs)
             .map(Collected::shortcut)
             .toList());

@@ -175,7 +175,8 @@ public final class ShardDetector {
 
   /**
    * Closes a cycle if a member of {@code path} blocks {@code waiters}, which have one owner.
-   * Otherwise extends the path to each holder whose age is at most the probe's priority.
+   * Otherwise extends the path to each holder whose age is at most the probe's priority, unless
+   * those exceed its width.
    */
   private void extendProbe(List<Waiter> waiters, ProbeAttachment header, List<WaitEdge> path) {
     if (waiters.isEmpty()) {
@@ -192,6 +193,7 @@ public final class ShardDetector {
     }
     List<WaitEdge> edges = listProbeEdges(waiters, header);
     if (edges.isEmpty()
+        || edges.size() > header.width()
         || path.size() + 1 >= getMaxEdgeCount(header)
         || !probeBudget.tryAcquire(edges.size(), path.size())) {
       return;
@@ -208,7 +210,9 @@ public final class ShardDetector {
     }
   }
 
-  /** Returns one edge to each eligible holder of a lock with few, up to the probe's width. */
+  /**
+   * Returns one edge to each eligible holder of a lock with few, up to the probe's width plus one.
+   */
   private List<WaitEdge> listProbeEdges(List<Waiter> waiters, ProbeAttachment header) {
     Map<LockOwner, WaitEdge> edges = new LinkedHashMap<>();
     for (Waiter waiter : waiters) {
@@ -217,7 +221,7 @@ public final class ShardDetector {
         LockOwner holder = hold.getOwner();
         if (holder != waiter.getOwner()
             && holder.getAge() <= header.priority()
-            && edges.size() < header.width()) {
+            && edges.size() <= header.width()) {
           edges.putIfAbsent(holder, graph.createHolderEdge(waiter, hold));
         }
       }
