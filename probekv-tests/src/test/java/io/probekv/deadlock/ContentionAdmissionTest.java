@@ -152,7 +152,6 @@ class ContentionAdmissionTest {
     fixture.awaitGrant(deep.lockExclusive(Key.of("second")));
     fixture.awaitGrant(deep.lockExclusive(poolShardKey));
     deep.rollBack();
-    fixture.simulator.runForMs(10);
     SimServer leader = fixture.cluster.getServer(fixture.cluster.getLeaderId(1));
     int staleLeaderId =
         fixture.cluster.getServers().stream()

@@ -253,22 +253,9 @@ public final class Shard implements StateMachine {
     int leaderId = log.getLeaderId();
     if (message instanceof ShardMessage.FindLeader find) {
       searches.recordSearch(senderId, find.loopIndex());
-    } else if (leaderId != 0
-        && leaderId != environment.loop.getServerId()
-        && isForwardable(senderId, message)) {
-      environment.loop.send(leaderId, message);
     }
+    environment.forwardRelease(senderId, message, leaderId);
     environment.redirectSender(senderId, message, CoordinatorMessage.Location.FOLLOWER, leaderId);
-  }
-
-  /**
-   * These messages free locks and are sent only once. Requiring the coordinator as sender prevents
-   * forwarding loops.
-   */
-  private static boolean isForwardable(int senderId, ShardMessage message) {
-    return (message instanceof ShardMessage.Decide decide && decide.txnId().serverId() == senderId)
-        || (message instanceof ShardMessage.Release release
-            && release.txnId().serverId() == senderId);
   }
 
   /** An idle shard logs nothing more, so nothing else would write the last deletions. */
@@ -279,6 +266,11 @@ public final class Shard implements StateMachine {
   void tick() {
     if (leader != null) {
       leader.tick();
+    }
+    // Bulk writes are refused at twice this amount, which they reach before the periodic
+    // checkpoint.
+    if (state.getData().getDirtyBytes() > MAX_DIRTY_BYTES / 4) {
+      requestCheckpoint();
     }
     if (!isBacklogged()) {
       state.sweepExpiredKeys(

@@ -120,6 +120,20 @@ final class ShardEnvironment {
     }
   }
 
+  /**
+   * Passes a message that frees locks, and is sent only once, to {@code leaderId} unless that is 0.
+   * Requiring the coordinator as sender prevents forwarding loops.
+   */
+  void forwardRelease(int senderId, ShardMessage message, int leaderId) {
+    boolean isForwardable =
+        (message instanceof ShardMessage.Decide decide && decide.txnId().serverId() == senderId)
+            || (message instanceof ShardMessage.Release release
+                && release.txnId().serverId() == senderId);
+    if (isForwardable && leaderId != 0 && leaderId != loop.getServerId()) {
+      loop.send(leaderId, message);
+    }
+  }
+
   void sendLocation(
       int serverId,
       int routingKey,

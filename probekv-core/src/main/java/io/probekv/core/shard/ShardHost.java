@@ -110,6 +110,8 @@ public final class ShardHost {
     if (shard != null) {
       shard.handleMessage(senderId, message);
     } else {
+      environment.forwardRelease(
+          senderId, message, environment.router.getLeader(message.shardId()));
       environment.redirectSender(senderId, message, CoordinatorMessage.Location.MOVED, 0);
     }
   }

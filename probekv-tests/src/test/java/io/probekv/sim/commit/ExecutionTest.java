@@ -76,11 +76,8 @@ final class ExecutionTest extends TwoShardFixture {
   void deletionOfMoreUncachedBytesThanOneReplySucceeds() {
     List<Key> keys =
         IntStream.range(0, 40).mapToObj(i -> Key.of("{" + recordKey + "}" + i)).toList();
-    for (Key key : keys) {
-      commitWrite(observer, new Write.Put(key, new byte[Limits.MAX_VALUE_BYTES], 0));
-      // Bulk writes are refused while the store is behind.
-      simulator.runForMs(500);
-    }
+    keys.forEach(
+        key -> commitWrite(observer, new Write.Put(key, new byte[Limits.MAX_VALUE_BYTES], 0)));
     simulator.runForMs(60_000);
     cluster.getServers().forEach(SimServer::kill);
     cluster.getServers().forEach(SimServer::start);
