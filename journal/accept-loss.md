@@ -29,7 +29,9 @@ The missing rule: **the loss may take data, but not what the map has published.*
 - The placement leader adopts the newest map before it does anything else, and skips 1,000 shard ids.
 - A parent repeats a lost split with the same child id. The child starts in the parent's epoch, so what remains of the first child loses every comparison.
 - A learner's `MembershipCheck` recreates missing replicas. A child that survived only on a learner was never reported as stopped.
-- A parent does not move until its lost split is repeated (1 of 1,000 seeds moved first).
+- Until its lost split is repeated, a parent does not move, and refuses calls for the child's slots. In 1 of 1,000 seeds a transaction
+  locked such a key by an old map, and prepared by a new one. It waited for the child's vote, and the split waited for it. My first guess, the
+  move, was only a consequence. A leader whose own map lacks the child can still prepare such a transaction; no seed has done so.
 
 ## A healthy shard's deposed leader
 
@@ -40,7 +42,9 @@ a snapshot. Seeds without an accepted loss still fail if a replica does so.
 
 ## Limits
 
-- In about 1% of seeds a child has no copy left: the survivor got the parent by snapshot, which deleted the child's keys. It stays down.
+With stripes off until the loss is accepted, 1,500 of 1,500 seeds pass.
+
+- In 5 of them a child has no copy left: the survivor got the parent by snapshot, which deleted the child's keys. It stays down.
 - A child that has a voter outside its parent's is not forked again, because it may be alive. Parent and child then claim one range on the
   servers that they share, and one of them stays down. No seed has reached this; it is from reading the code.
 - A server that joined just before the loss, is in no other server's map, and is down for the 10 s, is forgotten.

@@ -53,6 +53,10 @@ final class Splitter {
   private ShardCommand.@Nullable Split pendingSplit;
   private Phase phase = Phase.DRAINING;
   private long deadlineMs;
+
+  /** Below the leader's own end slot if an accepted loss has removed a split from the log. */
+  private int mappedEndSlot;
+
   private long nextAttemptMs = Long.MIN_VALUE;
 
   /**
@@ -65,6 +69,7 @@ final class Splitter {
     this.leadership = leadership;
     this.participant = participant;
     this.locks = participant.getLocks();
+    mappedEndSlot = readMappedEndSlot();
   }
 
   void requestSplit(ShardCommand.Split split) {
@@ -88,6 +93,10 @@ final class Splitter {
 
   /** Returns whether {@code call} was deferred or refused. */
   boolean interceptCall(ShardMessage.LockingCall call) {
+    if (mappedEndSlot < leadership.endSlot && usesSlotOfLostChild(call)) {
+      participant.refuseCall(call, REFUSAL_REASON);
+      return true;
+    }
     if (pendingSplit == null || Leadership.getMaxSlot(call) < pendingSplit.splitSlot()) {
       return false;
     }
@@ -103,7 +112,25 @@ final class Splitter {
     return true;
   }
 
+  /** A transaction that is prepared here and waits for the child's vote would block its split. */
+  private boolean usesSlotOfLostChild(ShardMessage.LockingCall call) {
+    ShardTransaction transaction = locks.findTransaction(call.txnId());
+    int maxSlot =
+        Math.max(Leadership.getMaxSlot(call), transaction == null ? 0 : transaction.maxSlot);
+    return maxSlot >= mappedEndSlot && maxSlot < leadership.endSlot;
+  }
+
+  private int readMappedEndSlot() {
+    return leadership
+        .environment
+        .router
+        .getClusterMap()
+        .findShard(leadership.state.getFirstSlot())
+        .endSlot();
+  }
+
   void tick() {
+    mappedEndSlot = readMappedEndSlot();
     ShardCommand.Split split = pendingSplit;
     if (split == null) {
       return;
