@@ -1,14 +1,14 @@
 # The duration of CI
 
-CI took about 15 minutes, on any number of cores: one JVM ran one test at a time. On 16 cores it now takes 332 s, including
-27 s to install tools (one run).
+CI took about 15 minutes, on any number of cores: one JVM ran one test at a time. On 16 cores it now takes 286 s from a
+clean build. An earlier run, which also downloaded tools for 27 s, took 332 s.
 
 | Stage | Seconds | Method |
 |---|---|---|
-| Lint, and the unit tests of six modules | 110 | Three Maven threads. From eight cores on, Maven gets the optimizing compiler and a parallel collector. |
-| Tests with real processes | 102 | One JVM per four cores |
-| 1,033 simulated tests | 40 | One JVM, with concurrent methods. On one core they took about 500 s. |
-| Examples, stock clients and the independent check | 53 | Two clusters at once, from eight cores on |
+| Lint, and the unit tests of six modules | 94 | Three Maven threads. From eight cores on, Maven gets the optimizing compiler and a parallel collector. |
+| Tests with real processes | 107 | One JVM per four cores |
+| 1,100 simulated tests | 35 | One JVM, with concurrent methods. On one core they took about 500 s. |
+| Examples, stock clients and the independent check | 50 | Two clusters at once, from eight cores on |
 
 The simulated tests could overlap with the others, but they saturate every core, and the others have real timeouts. One JVM
 for all of them also compiles the simulator once instead of once per fork. The overlap was not tried.
