@@ -59,3 +59,17 @@ slot has one. A scan of one hash tag pins one slot, and its counters' stripes ar
 | Sum them in a separate transaction after 100 ms | Kept. Short transactions pay nothing, and a failure affects only a later scan of such a counter. |
 
 A later scan of slots that no earlier scan covered still needs the version cache for its first page.
+
+## The fault simulation
+
+The history checker orders declines, but its random transactions had not produced either sequence. `TimestampLoad` repeats
+both on fresh keys. Its first version drew every coordinator at random, which spread the leading clock, and caught the
+missing confirmation in 1 of 66 seeds. It now connects to each key's leader.
+
+| Code | Failing seeds from 750,000 |
+|---|---|
+| Without the confirmation round and the coordinator's observation | 20 of 100 |
+| With the exemption by key | 56 of 100 |
+| As fixed | 0 of 600, with 7,849 checks of read order and 9,614 of a shortened TTL |
+
+The simulation does not check the second scan, because under faults `UNAVAILABLE` is a valid reply. `LateScanTest` does.

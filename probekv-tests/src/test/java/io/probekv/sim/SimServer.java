@@ -109,6 +109,10 @@ public final class SimServer {
     this.loopCount = loopCount;
   }
 
+  public long getClockSkewMs() {
+    return clockSkewMs;
+  }
+
   /** Makes the wall clock jump. The skew outlives a restart. */
   public void setClockSkewMs(long skewMs) {
     clockSkewMs = skewMs;

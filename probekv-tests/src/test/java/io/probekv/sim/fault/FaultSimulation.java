@@ -54,7 +54,14 @@ final class FaultSimulation {
     ExpiryLoad expiryLoad = new ExpiryLoad(cluster, coverage);
     StripeChurn churn =
         StripeChurn.isSelectedBy(simulator.getSeed()) ? new StripeChurn(cluster) : null;
+    TimestampLoad timestampLoad =
+        TimestampLoad.isSelectedBy(simulator.getSeed())
+            ? new TimestampLoad(cluster, coverage)
+            : null;
     schedule.runFaults();
+    if (timestampLoad != null) {
+      timestampLoad.stop();
+    }
     if (churn != null) {
       churn.stop();
     }

@@ -23,8 +23,12 @@ final class FaultSimulationTest {
         .flatMap(seed -> LongStream.of(seed, EarlyReleaseFaults.FIRST_SEED + seed));
   }
 
+  static LongStream listTimestampSeeds() {
+    return LongStream.range(TimestampLoad.FIRST_SEED, TimestampLoad.FIRST_SEED + 16);
+  }
+
   @ParameterizedTest(name = "seed {0}")
-  @MethodSource({"listBatchSeeds", "listFeedSeeds"})
+  @MethodSource({"listBatchSeeds", "listFeedSeeds", "listTimestampSeeds"})
   @CsvFileSource(resources = "/failed-seeds.csv")
   void keepsGuaranteesUnderFaults(long seed) {
     assertThatCode(() -> FaultSimulation.runSeed(new Simulator(seed), new Coverage()))
