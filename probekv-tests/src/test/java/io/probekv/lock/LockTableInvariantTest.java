@@ -17,13 +17,16 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the table's invariants after each step of seeded random histories. */
 class LockTableInvariantTest {
   private record PendingAdd(LockOwner owner, long delta, long floor) {}
 
-  @Test
-  void holdersNeverConflictAndNoGrantableHeadWaitsAndNothingLeaks() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdersNeverConflictAndNoGrantableHeadWaitsAndNothingLeaks(boolean inheritsAges) {
     for (int seed = 0; seed < 200; seed++) {
       LockTableFixture fixture = new LockTableFixture(seed);
       List<LockOwner> owners = new ArrayList<>();
@@ -32,6 +35,14 @@ class LockTableInvariantTest {
       }
       for (int step = 0; step < 500; step++) {
         runRandomStep(fixture, owners, step);
+        if (inheritsAges) {
+          long age = fixture.simulator.getRandom().nextInt(-8, 8);
+          fixture
+              .simulator
+              .drawElement(owners)
+              .listWaiters()
+              .forEach(waiter -> fixture.table.inheritAge(waiter, age));
+        }
         fixture.table.getLocks().forEach(LockTableInvariantTest::checkLock);
       }
       owners.forEach(owner -> fixture.table.releaseAll(owner));
@@ -105,7 +116,11 @@ class LockTableInvariantTest {
                     == holds.stream().anyMatch(hold -> hold.getOwner() == waiter.getOwner()))
         .isSortedAccordingTo(Comparator.comparing(Waiter::isUpgrade).reversed());
     if (!waiters.isEmpty()) {
-      Waiter head = waiters.get(0);
+      // A compatible head with an inherited age may leave the holders to drain for a later waiter.
+      Waiter head =
+          waiters.get(0).hasInheritedAge()
+              ? waiters.stream().filter(Waiter::conflictsWithHolders).findFirst().orElseThrow()
+              : waiters.get(0);
       assertThat(holds)
           .anyMatch(
               hold ->

@@ -171,16 +171,16 @@ class LockTableTest {
   }
 
   @Test
-  void waitersThatBlockOthersPassTheHeadAtMost16Times() {
+  void waitersThatBlockOthersPassTheHeadAtMostEightTimes() {
     LockOwner holder = requestLock("holder", EXCLUSIVE, GRANTED);
     requestLock("head", EXCLUSIVE, QUEUED);
-    for (int i = 0; i < 17; i++) {
+    for (int i = 0; i < 9; i++) {
       LockOwner blocker = requestLock("blocker", EXCLUSIVE, QUEUED);
       blocker.setFlag(LockOwner.Flag.BLOCKS_OTHERS);
       table.releaseAll(holder);
       holder = blocker;
     }
-    assertThat(fixture.endedWaits.indexOf("head GRANTED")).isEqualTo(16);
+    assertThat(fixture.endedWaits.indexOf("head GRANTED")).isEqualTo(8);
   }
 
   @Test

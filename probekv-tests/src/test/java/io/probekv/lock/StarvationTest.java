@@ -11,6 +11,7 @@ import io.probekv.core.lock.Waiter;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +43,46 @@ class StarvationTest {
                   next.setFlag(LockOwner.Flag.BLOCKS_OTHERS);
                   table.releaseAll(holder);
                 }))
-        .isEqualTo(16);
+        .isEqualTo(8);
+  }
+
+  @Test
+  void inheritedAgesDoNotStarveAWriter() {
+    assertThat(countBypasses(EXCLUSIVE, this::replaceByInheritance)).isEqualTo(16);
+  }
+
+  @Test
+  void readersWithInheritedAgesDoNotStarveAWriter() {
+    assertThat(countBypasses(SHARED, this::replaceByInheritance)).isEqualTo(2 + 16);
+  }
+
+  @Test
+  void readerWithAnInheritedAgeStartsNoThirdGeneration() {
+    LockOwner holder = exhaustGenerations(oldest);
+    LockOwner reader = requestLock(SHARED);
+
+    table.inheritAge(getWaiter(reader), oldest.getAge() - 1);
+    assertThat(fixture.endedWaits).isEmpty();
+
+    List.of(holder, reader).forEach(table::releaseAll);
+    assertThat(fixture.endedWaits).containsExactly("younger GRANTED", "oldest GRANTED");
+  }
+
+  @Test
+  void retriedVictimDoesNotJoinTheReadersThatBlockAnOlderWriter() {
+    LockOwner victim = requestLock(SHARED);
+    table.acquire(oldest, 1, KEY, EXCLUSIVE);
+    LockOwner reader = requestLock(SHARED);
+    table.reorderForCycle(getWaiter(reader));
+    table.releaseAll(victim);
+    LockOwner retry = new LockOwner(new TxnId(2, 0, 2, 1), victim.getAge(), "retry");
+    table.acquire(retry, 1, KEY, SHARED);
+
+    table.reorderForCycle(getWaiter(retry));
+    table.releaseAll(reader);
+
+    assertThat(fixture.endedWaits)
+        .containsExactly("younger GRANTED", "retry BYPASS_REFUSED", "oldest GRANTED");
   }
 
   @Test
@@ -69,9 +109,27 @@ class StarvationTest {
 
   @Test
   void oldestReaderJoinsTheHoldersWhateverYoungerWritersWait() {
-    exhaustGenerations(fixture.createOwner("writer"));
+    for (int attempt = 0; attempt < 10; attempt++) {
+      LockOwner writer = fixture.createOwner("writer");
+      LockOwner holder = exhaustGenerations(writer);
 
-    assertThat(table.acquire(oldest, 1, KEY, SHARED)).isEqualTo(AcquireResult.GRANTED);
+      assertThat(table.acquire(oldest, 1, KEY, SHARED)).isEqualTo(AcquireResult.GRANTED);
+
+      List.of(holder, oldest, writer).forEach(table::releaseAll);
+      assertThat(fixture.endedWaits).containsExactly("writer GRANTED");
+    }
+  }
+
+  @Test
+  void oldestReaderIsNotRefusedForAWriterWithALowerInheritedAge() {
+    LockOwner writer = fixture.createOwner("writer");
+    exhaustGenerations(writer);
+    table.inheritAge(getWaiter(writer), oldest.getAge() - 1);
+    table.acquire(oldest, 1, KEY, SHARED);
+
+    table.reorderForCycle(getWaiter(oldest));
+
+    assertThat(fixture.endedWaits).containsExactly("oldest GRANTED");
   }
 
   @Test
@@ -94,6 +152,8 @@ class StarvationTest {
     table.acquire(oldest, 1, KEY, EXCLUSIVE);
 
     assertThat(table.acquire(reader, 1, KEY, SHARED)).isEqualTo(AcquireResult.QUEUED);
+    table.reorderForCycle(getWaiter(reader));
+    assertThat(fixture.endedWaits).containsExactly("reader BYPASS_REFUSED");
   }
 
   /**
@@ -126,6 +186,11 @@ class StarvationTest {
       holder = next;
     }
     throw new AssertionError("the oldest request was passed 1000 times");
+  }
+
+  private void replaceByInheritance(LockOwner holder, LockOwner next) {
+    table.inheritAge(getWaiter(next), oldest.getAge() - 1);
+    table.releaseAll(holder);
   }
 
   private LockOwner requestLock(LockMode mode) {

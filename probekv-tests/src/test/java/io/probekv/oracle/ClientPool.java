@@ -36,7 +36,6 @@ final class ClientPool {
   private long lastAge;
   private int runningClientCount;
   private boolean isStopping;
-  private boolean isRetrying = true;
 
   /** {@code onOutcome} receives the label and the final reply of every attempt. */
   ClientPool(SimCluster cluster, Supplier<LockPlan> drawPlan, BiConsumer<String, Reply> onOutcome) {
@@ -56,11 +55,6 @@ final class ClientPool {
   /** Starts no new transaction. Open ones are still retried until they finish. */
   void stopClients() {
     isStopping = true;
-  }
-
-  /** Lets open attempts finish, without retrying those that fail. */
-  void stopRetries() {
-    isRetrying = false;
   }
 
   int getRunningClientCount() {
@@ -179,9 +173,8 @@ final class ClientPool {
       if (!(reply instanceof Reply.Failure failure)) {
         commitLatenciesMicros.add(simulator.getNowMicros() - startMicros);
         startTransaction();
-      } else if (isRetrying
-          && (retriesAfterRollback
-              || (failure.code().isRetryable() && failure.code() != ErrorCode.LOCK_TIMEOUT))) {
+      } else if (retriesAfterRollback
+          || (failure.code().isRetryable() && failure.code() != ErrorCode.LOCK_TIMEOUT)) {
         long backoffMicros =
             simulator
                 .getRandom()

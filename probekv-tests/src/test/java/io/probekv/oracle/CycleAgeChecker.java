@@ -9,28 +9,35 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
 
 /**
  * Samples the graph and checks the age of every cycle among reachable servers. A cycle is as old as
  * its newest edge.
  */
 final class CycleAgeChecker {
-  /** Which waiters have edges to the holders of their lock. */
+  /** Which edges form a cycle. */
   enum CycleKind {
-    /** All, including those that are compatible with the holders and wait behind another. */
+    /** From each waiter to the conflicting holders and to the conflicting waiters before it. */
+    QUEUE_ORDER,
+    /** From each waiter to the holders, even if it is compatible and only waits behind another. */
     ANY,
-    /** Those that conflict with the holders. */
+    /** From each waiter to the conflicting holders. */
     HARD
   }
 
   private static final long MAX_CYCLE_AGE_MS = 2000;
   private static final long SAMPLE_INTERVAL_MS = 20;
 
+  /** Queue-order edges are quadratic in the number of clients. */
+  private static final int MAX_QUEUE_ORDER_CLIENT_COUNT = 48;
+
   private final Simulator simulator;
   private final ClusterObserver observer;
   private final IntPredicate isReachable;
   private final Findings findings;
-  private final int linkDelayMs;
+  private final RandomWorkload workload;
+  private final QueueDependencies dependencies = new QueueDependencies();
   private final Map<CycleKind, Long> longestCycleMs = new EnumMap<>(CycleKind.class);
 
   // The first sample of each hold and waiter, and of each waiter's conflict.
@@ -42,12 +49,12 @@ final class CycleAgeChecker {
       ClusterObserver observer,
       IntPredicate isReachable,
       Findings findings,
-      int linkDelayMs) {
+      RandomWorkload workload) {
     this.simulator = simulator;
     this.observer = observer;
     this.isReachable = isReachable;
     this.findings = findings;
-    this.linkDelayMs = linkDelayMs;
+    this.workload = workload;
   }
 
   /** Samples now, and then periodically. */
@@ -79,14 +86,17 @@ final class CycleAgeChecker {
     }
     sinceMs = nextSinceMs;
     conflictSinceMs = nextConflictSinceMs;
-    checkForOlderCycle(CycleKind.ANY, locks, sinceMs);
-    checkForOlderCycle(CycleKind.HARD, locks, conflictSinceMs);
+    checkForOlderCycle(CycleKind.ANY, ageMs -> buildGraph(locks, sinceMs, ageMs));
+    checkForOlderCycle(CycleKind.HARD, ageMs -> buildGraph(locks, conflictSinceMs, ageMs));
+    if (workload.clientCount() <= MAX_QUEUE_ORDER_CLIENT_COUNT) {
+      dependencies.sampleEdges(locks, sinceMs::containsKey, nowMs);
+      checkForOlderCycle(CycleKind.QUEUE_ORDER, ageMs -> dependencies.buildGraph(nowMs - ageMs));
+    }
   }
 
-  private void checkForOlderCycle(
-      CycleKind kind, List<Lock> locks, Map<Object, Long> waiterSinceMs) {
+  /** Returns the edges to holders that are at least {@code ageMs} old. */
+  private WaitForGraph buildGraph(List<Lock> locks, Map<Object, Long> waiterSinceMs, long ageMs) {
     long nowMs = simulator.getNowMs();
-    long ageMs = longestCycleMs.getOrDefault(kind, 0L) + SAMPLE_INTERVAL_MS;
     WaitForGraph graph = new WaitForGraph();
     for (Lock lock : locks) {
       graph.addLock(
@@ -94,12 +104,18 @@ final class CycleAgeChecker {
           waiter -> nowMs - waiterSinceMs.getOrDefault(waiter, nowMs) >= ageMs,
           hold -> nowMs - sinceMs.getOrDefault(hold, nowMs) >= ageMs);
     }
-    List<Object> cycle = graph.findCycle();
+    return graph;
+  }
+
+  private void checkForOlderCycle(CycleKind kind, LongFunction<WaitForGraph> buildGraphOfAge) {
+    long nowMs = simulator.getNowMs();
+    long ageMs = longestCycleMs.getOrDefault(kind, 0L) + SAMPLE_INTERVAL_MS;
+    List<Object> cycle = buildGraphOfAge.apply(ageMs).findCycle();
     if (cycle.isEmpty()) {
       return;
     }
     longestCycleMs.put(kind, ageMs);
-    findings.recordCycleAge(kind + " on " + linkDelayMs + " ms links", ageMs);
+    findings.recordCycleAge(kind + " on " + workload.linkDelayMs() + " ms links", ageMs);
     // The cycle may begin and end up to one interval outside its samples.
     if (ageMs + SAMPLE_INTERVAL_MS == MAX_CYCLE_AGE_MS) {
       findings.recordViolation(

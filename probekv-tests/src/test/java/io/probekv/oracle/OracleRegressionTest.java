@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted forms of the failures that the oracle has found. */
 final class OracleRegressionTest {
@@ -23,6 +25,7 @@ final class OracleRegressionTest {
 
   private final SimCluster cluster = SimCluster.startCluster(1, new SimCluster.Settings(3, 2));
   private final Simulator simulator = cluster.getSimulator();
+  private final ClusterObserver observer = new ClusterObserver(cluster);
   private final Key firstKey = cluster.findKey(1, "first");
   private final Key secondKey = cluster.findKey(2, "second");
 
@@ -65,20 +68,81 @@ final class OracleRegressionTest {
     for (int age = 2; age < 1002; age++) {
       // Each request reaches its coordinator's own shard first.
       SimTransaction waiter = beginTransaction(cluster.getLeaderId(1 + age % 2), age);
-      commits.add(
-          waiter
-              .readForUpdate(firstKey, secondKey)
-              .thenCompose(
-                  reply ->
-                      reply instanceof Reply.Failure
-                          ? CompletableFuture.completedFuture(reply)
-                          : waiter.commit()));
+      commits.add(readAndCommit(waiter, firstKey, secondKey));
     }
     simulator.runForMs(100);
 
     cluster.awaitReply(holder.rollback());
 
     assertThat(commits).map(cluster::awaitReply).noneMatch(Reply.Failure.class::isInstance);
+  }
+
+  @Test
+  void longQueuesWithOppositeOrdersAreReorderedWithoutAVictim() {
+    cluster.awaitReply(beginTransaction(1, 1).readForUpdate(firstKey, secondKey));
+    List<CompletableFuture<Reply>> reads = new ArrayList<>();
+    for (int age = 2; age < 102; age++) {
+      reads.add(
+          beginTransaction(cluster.getLeaderId(1 + age % 2), age)
+              .readForUpdate(firstKey, secondKey));
+    }
+
+    simulator.runForMs(MAX_CYCLE_AGE_MS);
+
+    assertThat(findQueueOrderCycle()).isEmpty();
+    assertThat(reads).noneMatch(CompletableFuture::isDone);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void holderPassesTheOlderWaiterThatItBlocksWithoutAVictim(int chainLength) {
+    SimTransaction stalled = beginTransaction(1, 1);
+    cluster.awaitReply(stalled.readForUpdate(firstKey));
+    List<Key> keys = new ArrayList<>();
+    List<SimTransaction> chain = new ArrayList<>();
+    for (int i = 0; i < chainLength; i++) {
+      keys.add(cluster.findKey(2, "chain" + i));
+      chain.add(beginTransaction(1 + i % 3, 10 + i));
+      cluster.awaitReply(chain.get(i).readForUpdate(keys.get(i)));
+    }
+    keys.add(firstKey);
+    List<CompletableFuture<Reply>> commits = new ArrayList<>();
+    commits.add(readAndCommit(beginTransaction(2, 2), firstKey, keys.get(0)));
+    for (int i = 0; i < chainLength; i++) {
+      // Shared requests, because an exclusive one of a blocker would go first in any order.
+      SimTransaction member = chain.get(i);
+      commits.add(
+          member.readKeys(keys.get(i + 1)).thenCompose(reply -> commitAfter(member, reply)));
+    }
+    simulator.runForMs(20);
+    assertThat(findQueueOrderCycle()).isNotEmpty();
+
+    simulator.runForMs(MAX_CYCLE_AGE_MS - 20);
+
+    assertThat(findQueueOrderCycle()).isEmpty();
+    cluster.awaitReply(stalled.rollback());
+    assertThat(commits).map(cluster::awaitReply).noneMatch(Reply.Failure.class::isInstance);
+  }
+
+  private List<Object> findQueueOrderCycle() {
+    QueueDependencies dependencies = new QueueDependencies();
+    dependencies.sampleEdges(
+        observer.listTables().stream()
+            .flatMap(table -> table.locks().getContendedLocks().stream())
+            .toList(),
+        unused -> true,
+        0);
+    return dependencies.buildGraph(0).findCycle();
+  }
+
+  private static CompletableFuture<Reply> readAndCommit(SimTransaction transaction, Key... keys) {
+    return transaction.readForUpdate(keys).thenCompose(reply -> commitAfter(transaction, reply));
+  }
+
+  private static CompletableFuture<Reply> commitAfter(SimTransaction transaction, Reply read) {
+    return read instanceof Reply.Failure
+        ? CompletableFuture.completedFuture(read)
+        : transaction.commit();
   }
 
   private SimTransaction beginTransaction(int serverId, long age) {

@@ -76,8 +76,7 @@ final class OracleSimulation {
     ClusterObserver observer = new ClusterObserver(cluster, taskMicros);
     VictimChecker victims = new VictimChecker(observer, findings);
     LeaderFaults faults = new LeaderFaults(cluster, observer);
-    new CycleAgeChecker(simulator, observer, faults::isReachable, findings, workload.linkDelayMs())
-        .sampleGraph();
+    new CycleAgeChecker(simulator, observer, faults::isReachable, findings, workload).sampleGraph();
     ClientPool clients =
         new ClientPool(cluster, () -> workload.drawPlan(simulator), victims::checkOutcome);
     long initialTermSum = sumTerms();
@@ -94,10 +93,6 @@ final class OracleSimulation {
     clients.startClients(workload.clientCount());
     simulator.runForMs(LOAD_DURATION_MS);
     clients.stopClients();
-    if (isLarge) {
-      // On slow links, hundreds of retrying clients need many minutes to commit one after another.
-      clients.stopRetries();
-    }
     if (!tryDrainClients(clients)) {
       findings.recordViolation(
           "unfinished attempts at " + simulator.getNowMs() + " ms: " + clients.getOpenLabels());

@@ -60,7 +60,7 @@ final class WaitForGraph {
     }
   }
 
-  private void addEdge(Object source, Object target) {
+  void addEdge(Object source, Object target) {
     Vertex from = vertices.computeIfAbsent(source, Vertex::new);
     Vertex to = vertices.computeIfAbsent(target, Vertex::new);
     from.successors.add(to);

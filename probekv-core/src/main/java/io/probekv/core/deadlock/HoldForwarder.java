@@ -60,6 +60,7 @@ final class HoldForwarder {
       TrackedTransaction txn = findTransaction.apply(hold.hold().txnId());
       if (txn != null) {
         txn.isBlocker = true;
+        txn.effectiveAge = Math.min(txn.effectiveAge, hold.inheritedAge());
         if (hold.lock() != null && txn.countStalledHold(period) > MAX_NARROW_HOLD_COUNT) {
           txn.hasManyStalledHolds = true;
         }
@@ -99,7 +100,9 @@ final class HoldForwarder {
           for (PendingWait wait : waits) {
             waitsByShard
                 .computeIfAbsent(wait.shardId, unused -> new ArrayList<>())
-                .add(new BlockingWait(txn.getTxnId(), wait.waitId, forwardedHolds));
+                .add(
+                    new BlockingWait(
+                        txn.getTxnId(), wait.waitId, txn.effectiveAge, forwardedHolds));
           }
         });
     outbox.flushShortcuts();
@@ -136,7 +139,9 @@ final class HoldForwarder {
     }
     shortcutCounter.increment(holds.size());
     return new BlockingHold(
-        new Shortcut.StalledHold(txn.getTxnId(), vertex.serial(), LockMode.EXCLUSIVE), vertex);
+        new Shortcut.StalledHold(txn.getTxnId(), vertex.serial(), LockMode.EXCLUSIVE),
+        vertex,
+        txn.effectiveAge);
   }
 
   /**

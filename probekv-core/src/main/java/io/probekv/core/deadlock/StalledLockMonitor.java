@@ -1,6 +1,7 @@
 package io.probekv.core.deadlock;
 
 import io.micrometer.core.instrument.Counter;
+import io.probekv.core.lock.AgeInheritance;
 import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockOwner.Flag;
@@ -83,6 +84,7 @@ final class StalledLockMonitor {
       boolean mayBeOnCycle =
           lock.getWaiters().stream().anyMatch(next -> next.getOwner().mayBlockOthers());
       LockId lockId = mayBeOnCycle ? graph.getLockId(lock) : null;
+      AgeInheritance inheritance = AgeInheritance.computeForLock(lock);
       for (Hold hold : lock.listHolds()) {
         if (hold.getSerial() <= stalledSerial) {
           var stalled =
@@ -90,7 +92,7 @@ final class StalledLockMonitor {
                   hold.getOwner().getTxnId(), hold.getSerial(), hold.getMode());
           holdsByCoordinator
               .computeIfAbsent(stalled.txnId().incarnation(), unused -> new ArrayList<>())
-              .add(new BlockingHold(stalled, lockId));
+              .add(new BlockingHold(stalled, lockId, inheritance.getInheritedAge(hold)));
         }
       }
     }
@@ -100,8 +102,14 @@ final class StalledLockMonitor {
     }
   }
 
-  /** Links each hold of {@code wait} to each stalled lock for which its call is queued. */
+  /**
+   * Passes the effective age of {@code wait} to its waiters, and links each of its holds to each
+   * stalled lock for which its call is still queued.
+   */
   void addBlockingWait(long holdRound, DetectorMessage.BlockingWait wait) {
+    graph
+        .listWaiters(wait.txnId(), wait.waitId())
+        .forEach(waiter -> table.inheritAge(waiter, wait.effectiveAge()));
     for (Waiter waiter : graph.listWaiters(wait.txnId(), wait.waitId())) {
       waiter.getOwner().setFlag(Flag.BLOCKS_OTHERS);
       if (waiter.getLock().isHeldSince(stalledSerial)) {

@@ -33,6 +33,8 @@ public class TrackedTransaction {
   boolean isDetectionEnded;
   // The largest of its own age and the priorities of the probes that have reached it.
   long probePriority;
+  // The least of its own age and those that its stalled holds have inherited.
+  long effectiveAge;
   boolean hasManyStalledHolds;
   @Nullable LockId vertex;
   private int stalledHoldCount;
@@ -43,6 +45,7 @@ public class TrackedTransaction {
     this.age = age;
     this.label = label;
     this.probePriority = age;
+    this.effectiveAge = age;
   }
 
   public final TxnId getTxnId() {

@@ -4,13 +4,16 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.LockMode;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Every rule that decides which request for a contended lock goes next. A queue has its upgrades
- * first and is otherwise sorted by age, so all queues agree on their order. Four rules pass its
- * head: blockers first, convoys, floor batches and cycles. journal/grant-order.md has their gains.
+ * first and is otherwise sorted by {@linkplain AgeInheritance effective age}, so all queues agree
+ * on their order. Four rules pass its head: blockers first, convoys, floor batches and cycles.
+ * journal/grant-order.md has their gains.
  *
  * <p>Whatever the ages, a lock's earliest waiter is passed by a bounded number of handovers, and
  * its head by two generations of younger holders, and by adds at doubling intervals.
@@ -24,13 +27,19 @@ final class GrantPolicy {
     NORMAL
   }
 
-  /** How far a waiter has been passed since it first became the head. */
+  /**
+   * How far a waiter has been passed since it first became the head. One that displaces it shares
+   * its state, so that successive heads do not renew the bound.
+   */
   static final class HeadState {
     private final long sinceMs;
     private final long sinceSerial;
 
     /** The last serial of the second generation of holders, or 0 until a cycle has needed it. */
     private long secondGenerationSerial;
+
+    /** The ages of the first generation's readers that have left, which their retries keep. */
+    private Set<Long> releasedAges = Set.of();
 
     /** When adds last passed it, and how long the next ones wait. */
     private long addsPassedMs;
@@ -48,6 +57,7 @@ final class GrantPolicy {
   static final Comparator<Waiter> URGENCY_ORDER =
       Comparator.comparingInt((Waiter waiter) -> -waiter.urgency).thenComparing(QUEUE_ORDER);
   private static final int MAX_PASSING_HANDOVERS = 16;
+  private static final int MAX_URGENT_PASSES = 8;
   private static final long MIN_ADD_DELAY_MS = 200;
   private static final int BLOCKER_URGENCY = 1 << 30;
 
@@ -62,7 +72,7 @@ final class GrantPolicy {
   private static int compareWaiters(Waiter first, Waiter second) {
     int order = first.priority.compareTo(second.priority);
     if (order == 0) {
-      order = compareAges(first.owner, second.owner);
+      order = compareEffectiveAges(first.owner, first.effectiveAge, second);
     }
     return order != 0 ? order : Long.compare(first.serial, second.serial);
   }
@@ -79,6 +89,11 @@ final class GrantPolicy {
         + (waiter.owner.hasFlag(LockOwner.Flag.BLOCKS_OTHERS) ? BLOCKER_URGENCY : 0);
   }
 
+  private static int compareEffectiveAges(LockOwner owner, long effectiveAge, Waiter other) {
+    int order = Long.compare(effectiveAge, other.effectiveAge);
+    return order != 0 ? order : compareAges(owner, other.owner);
+  }
+
   private static int compareAges(LockOwner first, LockOwner second) {
     int order = Long.compare(first.getAge(), second.getAge());
     return order != 0 ? order : first.getTxnId().compareTo(second.getTxnId());
@@ -87,14 +102,16 @@ final class GrantPolicy {
   /** Returns whether a new request of {@code owner} may join the holders without being queued. */
   boolean allowsJoin(Lock lock, LockOwner owner) {
     Waiter head = Objects.requireNonNull(lock.getHead());
-    return ((head.priority == Priority.NORMAL && compareAges(owner, head.owner) < 0)
+    return ((head.priority == Priority.NORMAL
+                && compareEffectiveAges(owner, owner.getAge(), head) < 0)
             || isConvoy(lock))
         && lock.findWaiter(owner) == null;
   }
 
   /** Ends the waits that can end now. */
   void grantWaiters(Lock lock) {
-    if (lock.firstHold == null) {
+    boolean isHandover = lock.firstHold == null;
+    if (isHandover) {
       handOverLock(lock);
     }
     Waiter head = lock.getHead();
@@ -102,16 +119,42 @@ final class GrantPolicy {
     // lock from ever being free, and then no debit could be declined.
     while (head != null
         && (head.isUpgrade() || lock.isCompatible(head.mode, null))
+        && (isHandover || mayJoinAsHead(head))
         && scheduler.tryEndWait(head)) {
       head = lock.getHead();
     }
     recordHead(lock);
   }
 
+  /** Beyond the bypass limit, a head with an inherited age waits for the next handover. */
+  private boolean mayJoinAsHead(Waiter head) {
+    if (head.isUpgrade() || !head.hasInheritedAge()) {
+      return true;
+    }
+    recordHead(head.lock);
+    return tryAdmitToGeneration(head);
+  }
+
   void recordHead(Lock lock) {
     Waiter head = lock.getHead();
     if (head != null && head.headState == null) {
-      head.headState = new HeadState(loop.getMonotonicMs(), scheduler.lastSerial);
+      Waiter next = lock.requireQueue().waiters.higher(head);
+      head.headState =
+          next != null && next.headState != null
+              ? next.headState
+              : new HeadState(loop.getMonotonicMs(), scheduler.lastSerial);
+    }
+  }
+
+  /** Takes a hold that is about to be released. */
+  void recordRelease(Hold hold) {
+    Waiter head = hold.mode == LockMode.SHARED ? hold.lock.getHead() : null;
+    HeadState state = head == null ? null : head.headState;
+    if (state != null && hold.serial <= state.sinceSerial) {
+      if (state.releasedAges.isEmpty()) {
+        state.releasedAges = new HashSet<>();
+      }
+      state.releasedAges.add(hold.owner.getAge());
     }
   }
 
@@ -128,7 +171,9 @@ final class GrantPolicy {
     // Older transactions that are refused elsewhere keep returning, so age alone could starve it.
     if (earliest.handoverCount++ >= MAX_PASSING_HANDOVERS && earliest != head) {
       scheduler.tryEndWait(earliest);
-    } else if (urgent.urgency > head.urgency && earliest.handoverCount <= MAX_PASSING_HANDOVERS) {
+    } else if (urgent.urgency > head.urgency
+        && earliest.handoverCount <= MAX_PASSING_HANDOVERS
+        && head.urgentPassCount++ < MAX_URGENT_PASSES) {
       scheduler.tryEndWait(urgent);
     } else if (head.isAdd() && scheduler.hasCounter(lock)) {
       grantFloorBatch(lock, head);
@@ -182,7 +227,7 @@ final class GrantPolicy {
       getState(head).addsPassedMs = loop.getMonotonicMs();
       return true;
     }
-    if (head.isAdd()
+    if ((head.isAdd() && head.conflictsWithHolders())
         || head.isUpgrade()
         || lock.firstHold == null
         || lock.firstHold.mode != LockMode.ADD) {
@@ -209,7 +254,8 @@ final class GrantPolicy {
 
   /**
    * Cycles: a waiter that is compatible with the holders may join them to leave a cycle, while a
-   * holder of the head's first or second generation remains.
+   * holder of the head's first or second generation remains, unless it is the retry of a reader of
+   * the first. It always may if it passes no older transaction.
    */
   boolean tryAdmitToGeneration(Waiter waiter) {
     Waiter head = Objects.requireNonNull(waiter.lock.getHead());
@@ -221,8 +267,12 @@ final class GrantPolicy {
     if (oldestHold.serial > state.sinceSerial && state.secondGenerationSerial == 0) {
       state.secondGenerationSerial = scheduler.lastSerial;
     }
-    return oldestHold.serial <= Math.max(state.sinceSerial, state.secondGenerationSerial)
-        || compareAges(waiter.owner, head.owner) <= 0;
+    return (oldestHold.serial <= Math.max(state.sinceSerial, state.secondGenerationSerial)
+            && !state.releasedAges.contains(waiter.owner.getAge()))
+        || waiter.lock.getWaiters().stream()
+            .noneMatch(
+                other ->
+                    other.conflictsWithHolders() && compareAges(other.owner, waiter.owner) < 0);
   }
 
   private static HeadState getState(Waiter head) {

@@ -82,8 +82,17 @@ final class GrantScheduler {
     return hasEnded;
   }
 
+  void inheritAge(Waiter waiter, long age) {
+    WaitQueue queue = waiter.lock.queue;
+    if (age < waiter.effectiveAge && queue != null && queue.containsWaiter(waiter)) {
+      queue.moveWaiter(waiter, waiter.priority, age);
+      grantWaiters(waiter.lock);
+    }
+  }
+
   private void releaseHold(Hold hold) {
     Lock lock = hold.lock;
+    policy.recordRelease(hold);
     lock.removeHold(hold);
     if (lock.queue != null && lock.firstHold == null) {
       lock.queue.recordHandover(loop.getMonotonicMicros());

@@ -122,6 +122,14 @@ public final class LockTable<O extends LockOwner> {
     return scheduler.reorderForCycle(waiter);
   }
 
+  /**
+   * Lowers the effective age of {@code waiter} to {@code age}, which can end its wait. It does
+   * nothing if the wait has ended.
+   */
+  public void inheritAge(Waiter waiter, long age) {
+    scheduler.inheritAge(waiter, age);
+  }
+
   /** Sets the callback for an owner whose {@code HANDOVER_PENDING} flag has just been set. */
   public void setHandoverListener(Consumer<LockOwner> handoverListener) {
     scheduler.handoverListener = handoverListener;

@@ -38,6 +38,10 @@ final class WaitQueue {
     return arrivalOrder.iterator().next();
   }
 
+  boolean containsWaiter(Waiter waiter) {
+    return arrivalOrder.contains(waiter);
+  }
+
   void addWaiter(Waiter waiter) {
     waiters.add(waiter);
     arrivalOrder.add(waiter);
@@ -62,9 +66,14 @@ final class WaitQueue {
   }
 
   void changePriority(Waiter waiter, GrantPolicy.Priority priority) {
+    moveWaiter(waiter, priority, waiter.effectiveAge);
+  }
+
+  void moveWaiter(Waiter waiter, GrantPolicy.Priority priority, long effectiveAge) {
     waiters.remove(waiter);
     urgentWaiters.remove(waiter);
     waiter.priority = priority;
+    waiter.effectiveAge = effectiveAge;
     waiters.add(waiter);
     updateUrgency(waiter);
   }

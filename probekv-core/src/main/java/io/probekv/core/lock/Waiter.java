@@ -22,6 +22,12 @@ public final class Waiter {
   GrantPolicy.Priority priority = GrantPolicy.Priority.NORMAL;
   int urgency;
 
+  /** Its owner's age, or a lower one that it has {@linkplain AgeInheritance inherited}. */
+  long effectiveAge;
+
+  /** How often a more urgent waiter got the lock while this one was the head. */
+  int urgentPassCount;
+
   /** The handovers of its lock since it became the earliest waiter. */
   int handoverCount;
 
@@ -36,6 +42,7 @@ public final class Waiter {
     this.serial = serial;
     this.queuedAtMs = queuedAtMs;
     this.mode = mode;
+    this.effectiveAge = owner.getAge();
     this.isExclusiveRequest = mode == LockMode.EXCLUSIVE;
     this.isAddRequest = mode == LockMode.ADD;
   }
@@ -75,6 +82,10 @@ public final class Waiter {
   /** Returns whether it conflicts with the holders, rather than only waiting behind the head. */
   public boolean conflictsWithHolders() {
     return !lock.isCompatible(mode, null);
+  }
+
+  public boolean hasInheritedAge() {
+    return effectiveAge < owner.getAge();
   }
 
   public LockMode getMode() {

@@ -2,6 +2,7 @@ package io.probekv.protocol.peer;
 
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +58,10 @@ public sealed interface DetectorMessage extends PeerMessage {
    * A stalled hold on {@code lock}.
    *
    * @param lock null if no waiter of the lock can block another, so that it cannot be on a cycle
+   * @param inheritedAge less than the effective age of every waiter that the hold blocks
    */
-  record BlockingHold(Shortcut.StalledHold hold, Shortcut.@Nullable LockId lock) {}
+  record BlockingHold(
+      Shortcut.StalledHold hold, Shortcut.@Nullable LockId lock, @Fixed long inheritedAge) {}
 
   /** One period's stalled holds on one shard, whose transactions have one coordinator. */
   @Tag(124)
@@ -69,8 +72,13 @@ public sealed interface DetectorMessage extends PeerMessage {
     }
   }
 
-  /** The call {@code waitId} of a transaction that has {@code holds} and blocks others. */
-  record BlockingWait(TxnId txnId, int waitId, List<BlockingHold> holds) {}
+  /**
+   * The call {@code waitId} of a transaction that has {@code holds} and blocks others.
+   *
+   * @param effectiveAge the least of its own age and the ages that it has inherited
+   */
+  record BlockingWait(
+      TxnId txnId, int waitId, @Fixed long effectiveAge, List<BlockingHold> holds) {}
 
   /** Forwards {@link BlockingHolds} to a shard on which their transactions wait. */
   @Tag(126)
