@@ -30,7 +30,7 @@ class KnotFailoverTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void nextShardTakesOverAndBreaksTheCyclesWithinTwoSeconds(int seed) {
+  void nextShardTakesOverAndBreaksTheCyclesWithinOneSecond(int seed) {
     DeadlockFixture fixture = DeadlockFixture.createWithFixedLeaders(seed);
     fixture
         .cluster
@@ -73,7 +73,7 @@ class KnotFailoverTest {
     long startMs = fixture.simulator.getNowMs();
 
     assertThat(fixture.awaitErrorCodes(victims)).containsOnly(ErrorCode.DEADLOCK);
-    assertThat(fixture.simulator.getNowMs() - startMs).isLessThan(2000);
+    assertThat(fixture.simulator.getNowMs() - startMs).isLessThan(1000);
     assertThat(collectors).anyMatch(collector -> collector.serverId() == stoppedServerId);
   }
 

@@ -79,7 +79,7 @@ class SaturationTest {
       var step = new Shortcut.Step(hold, index, 2, index, LockMode.EXCLUSIVE, true, target);
       List<Shortcut> shortcuts = List.of(new Shortcut(turn, source, List.of(step)));
       detector.handleMessage(
-          1, new DetectorMessage.KnotPart(source, source, source, 0, List.of(), shortcuts));
+          1, new DetectorMessage.KnotPart(source, source, source, 0, 0, List.of(), shortcuts));
       detector.tick();
       simulator.runForMs(turnMs);
     }

@@ -53,6 +53,10 @@ final class KnotCollector {
   private long replyDeadlineMs = Long.MAX_VALUE;
   private long excludedEpoch;
   private long excludedUntilMs;
+
+  /** A reported exclusion is not reported again, or two shards could renew each other's. */
+  private boolean isOwnTimeout;
+
   private @Nullable KnotSearch search;
   private long nextSearchMs;
   private boolean searchesLastingShortcuts;
@@ -90,6 +94,7 @@ final class KnotCollector {
       excludedUntilMs = 0;
     }
     if (!part.shortcuts().isEmpty()) {
+      adoptExclusion(part.timedOutEpoch());
       notifyTable(part.sender());
     }
     // Time in transit is not counted, so without halving two shards could renew each other's TTL.
@@ -116,6 +121,7 @@ final class KnotCollector {
               output.receiver(),
               collector,
               (int) (collectorUntilMs - nowMs),
+              isOwnTimeout && nowMs < excludedUntilMs ? excludedEpoch : 0,
               List.copyOf(output.locks()),
               output.shortcuts()));
     }
@@ -147,18 +153,37 @@ final class KnotCollector {
             .toList());
   }
 
+  /** Spares this shard a reply timeout of its own, which would add to that of the sender. */
+  private void adoptExclusion(long epoch) {
+    long nowMs = loop.getMonotonicMs();
+    if (epoch != 0 && epoch != tableId.epoch() && nowMs >= excludedUntilMs) {
+      excludedEpoch = epoch;
+      excludedUntilMs = nowMs + DetectorLimits.SHORTCUT_TTL_MS;
+      isOwnTimeout = false;
+      if (collector.epoch() == epoch) {
+        resetCollector();
+      }
+    }
+  }
+
+  /** A collector does not expire while its reply is due, or it would never time out. */
   private void expireCollector() {
     long nowMs = loop.getMonotonicMs();
     if (nowMs >= replyDeadlineMs) {
       excludedEpoch = collector.epoch();
       excludedUntilMs = nowMs + EXCLUSION_MS;
+      isOwnTimeout = true;
+      resetCollector();
+    } else if (collector.epoch() == tableId.epoch()
+        || (nowMs >= collectorUntilMs && replyDeadlineMs == Long.MAX_VALUE)) {
+      resetCollector();
     }
-    if (nowMs >= Math.min(replyDeadlineMs, collectorUntilMs)
-        || collector.epoch() == tableId.epoch()) {
-      replyDeadlineMs = Long.MAX_VALUE;
-      collector = tableId;
-      collectorUntilMs = nowMs + DetectorLimits.SHORTCUT_TTL_MS;
-    }
+  }
+
+  private void resetCollector() {
+    replyDeadlineMs = Long.MAX_VALUE;
+    collector = tableId;
+    collectorUntilMs = loop.getMonotonicMs() + DetectorLimits.SHORTCUT_TTL_MS;
   }
 
   private void raiseCollector(LockId candidate, int ttlMs) {

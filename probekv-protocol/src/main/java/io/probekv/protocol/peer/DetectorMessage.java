@@ -95,6 +95,7 @@ public sealed interface DetectorMessage extends PeerMessage {
    * @param receiver any lock of the receiving table
    * @param collector any lock of the highest-ranked table that the sender knows in the knot
    * @param collectorTtlMs how long that knowledge remains valid
+   * @param timedOutEpoch a collector that the sender ignores after its own reply timeout, or 0
    * @param locks the receiver's locks at which shortcuts of the knot end
    * @param shortcuts shortcuts for the collector, which replies with an empty part
    */
@@ -104,6 +105,7 @@ public sealed interface DetectorMessage extends PeerMessage {
       Shortcut.LockId receiver,
       Shortcut.LockId collector,
       int collectorTtlMs,
+      @Fixed long timedOutEpoch,
       List<Shortcut.LockId> locks,
       List<Shortcut> shortcuts)
       implements ToShard {
