@@ -52,7 +52,7 @@ groups:
         annotations:
           summary: "A transaction on {{ $labels.instance }} blocks others. 'probekv status' names it."
       - alert: ProbeKvHighLatency
-        expr: histogram_quantile(0.99, rate(probekv_transaction_duration_seconds_bucket[2m])) > 0.05
+        expr: histogram_quantile(0.99, rate(probekv_transaction_duration_seconds_bucket[2m])) > 0.05 or histogram_quantile(0.99, rate(probekv_resp_command_duration_seconds_bucket[2m])) > 0.05
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -90,4 +90,10 @@ public final class Limits {
   public static String describeExcess(String quantity, long actual, long limit) {
     return quantity + " " + actual + " exceeds the limit of " + limit;
   }
+
+  /** What a truncated read returns of a value. Any counter fits, striped or not. */
+  public static final int TRUNCATED_VALUE_BYTES = 32;
+
+  /** What one truncated read may load from a shard's disk. */
+  public static final int MAX_TRUNCATED_LOAD_BYTES = 128 << 20;
 }

@@ -5,17 +5,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.probekv.cli.ServerReplies;
+import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.cli.cluster.LocalServer;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.LockReport;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URL;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -226,8 +235,90 @@ abstract class StockClientScenarios {
     assertThat(client.scan("0", parameters).getResult()).containsExactly(stem + 199);
   }
 
+  @Test
+  void existsAndDeleteDoNotFetchLargeValues() {
+    String[] keys =
+        IntStream.range(0, 17).mapToObj(index -> "{large}:" + index).toArray(String[]::new);
+    String value = "v".repeat(1 << 20);
+    Arrays.stream(keys).forEach(key -> client.setex(key, 600, value));
+
+    assertThat(client.exists(keys)).isEqualTo(17);
+    assertThat(client.exists(keys[0], "{large}:missing", keys[0])).isEqualTo(2);
+    assertThat(client.ttl(keys[0])).isPositive();
+    assertThat(client.del(keys)).isEqualTo(17);
+    assertThat(client.exists(keys)).isZero();
+  }
+
+  @Test
+  void histogramsIncludeTheWaitBehindAnEarlierCommand() throws IOException {
+    List<String> names =
+        List.of("probekv_transaction_duration_seconds", "probekv_resp_command_duration_seconds");
+    long[] earlierCounts = {countSlowSamples(names.get(0)), countSlowSamples(names.get(1))};
+    beginTransaction(other, "GETFORUPDATE histogram:merchant");
+    Pipeline pipeline = client.pipelined();
+    for (int index = 0; index <= 50; index++) {
+      pipeline.sendCommand(
+          () -> SafeEncoder.encode("TXN.EXEC"),
+          "histogram:id" + index,
+          "ADD",
+          index == 0 ? "histogram:merchant" : "histogram:shop",
+          "1");
+    }
+
+    long commitCount =
+        pipeline.syncAndReturnAll().stream().filter(byte[].class::isInstance).count();
+
+    assertThat(commitCount).isPositive();
+    assertThat(countSlowSamples(names.get(0)) - earlierCounts[0])
+        .isGreaterThanOrEqualTo(commitCount);
+    assertThat(countSlowSamples(names.get(1)) - earlierCounts[1]).isGreaterThanOrEqualTo(51);
+  }
+
+  @Test
+  void connectionWithAbandonedTransactionsLeavesRoomForOthers() throws IOException {
+    try (LocalCluster small =
+            LocalCluster.startTemporary(
+                ClusterSettings.createSmall(1, 1)
+                    .withServerArguments("--max-open-transactions=1000"));
+        Jedis leaking = connect(small.getServer(1))) {
+      Pipeline pipeline = leaking.pipelined();
+      IntStream.range(0, 1_100)
+          .forEach(
+              index -> pipeline.sendCommand(() -> SafeEncoder.encode("TXN.BEGIN"), new String[0]));
+
+      assertThat(pipeline.syncAndReturnAll().get(1_099).toString())
+          .contains("OVERLOADED this connection has");
+
+      // Connections are assigned to the loops in turn.
+      for (int index = 0; index < 4; index++) {
+        try (Jedis next = connect(small.getServer(1))) {
+          assertThat(
+                  runCommand(
+                      next, "TXN.COMMIT " + beginTransaction(next, "GETFORUPDATE a") + " ADD a 1"))
+              .isEqualTo("OK");
+        }
+      }
+    }
+  }
+
+  /** Returns how many samples of a histogram of server 1 exceed 100 ms. */
+  private long countSlowSamples(String name) throws IOException {
+    URL url = URI.create("http://" + cluster.getServer(1).httpAddress() + "/metrics").toURL();
+    try (InputStream input = url.openConnection(Proxy.NO_PROXY).getInputStream()) {
+      Matcher counts =
+          Pattern.compile("(?s)" + name + "_bucket\\{le=\"0.1\"} (\\d+).*" + name + "_count (\\d+)")
+              .matcher(new String(input.readAllBytes(), StandardCharsets.UTF_8));
+      assertThat(counts.find()).isTrue();
+      return Long.parseLong(counts.group(2)) - Long.parseLong(counts.group(1));
+    }
+  }
+
   private Jedis connect(int serverId) {
-    InetSocketAddress address = Addresses.parseAddress(cluster.getServer(serverId).respAddress());
+    return connect(cluster.getServer(serverId));
+  }
+
+  private static Jedis connect(LocalServer server) {
+    InetSocketAddress address = Addresses.parseAddress(server.respAddress());
     return new Jedis(address.getHostString(), address.getPort(), 30_000);
   }
 

@@ -4,6 +4,7 @@ import io.probekv.core.shard.data.ShardData;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
@@ -52,8 +53,12 @@ final class CallLoader {
       onRefused.accept(ErrorCode.OVERLOADED, "has too many reads waiting for its disk");
       return;
     }
-    data.loadKeys(
+    int maxBytes =
+        call.truncatesValues() ? Limits.MAX_TRUNCATED_LOAD_BYTES : Limits.MAX_REPLY_BYTES;
+    leadership.environment.keyLoader.loadKeys(
+        data,
         keys,
+        maxBytes,
         isComplete -> {
           if (leadership.log.isClosed()) {
             leadership.environment.redirectCall(call);
@@ -61,7 +66,7 @@ final class CallLoader {
               || (call instanceof ShardMessage.Prepare prepare && hasCachedConditions(prepare))) {
             onLoaded.run();
           } else {
-            onRefused.accept(ErrorCode.ERR, ShardEnvironment.OVERSIZED_READ);
+            onRefused.accept(ErrorCode.ERR, ShardEnvironment.describeOversizedRead(maxBytes));
           }
         });
   }

@@ -14,15 +14,13 @@ import io.probekv.protocol.Limits;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all shards of one loop share. */
 final class ShardEnvironment {
-  static final String OVERSIZED_READ =
-      "refused a read whose values exceed the limit of " + Limits.MAX_REPLY_BYTES + " bytes";
-
   final Loop loop;
   final ShardRouter router;
   final BooleanSupplier isDiskFull;
@@ -54,6 +52,10 @@ final class ShardEnvironment {
     this.pins = new SnapshotPins(loop, keyLoader.getStore(), readBudget);
   }
 
+  static String describeOversizedRead(int maxBytes) {
+    return "refused a read whose values exceed the limit of " + maxBytes + " bytes";
+  }
+
   void sendResponse(CoordinatorMessage.Response response) {
     loop.send(response.txnId().serverId(), response);
   }
@@ -80,10 +82,13 @@ final class ShardEnvironment {
     long totalBytes = 0;
     for (Key key : keys) {
       byte[] value = StoredValues.decodeValue(reader.readKey(key));
+      if (call.truncatesValues() && value != null && value.length > Limits.TRUNCATED_VALUE_BYTES) {
+        value = Arrays.copyOf(value, Limits.TRUNCATED_VALUE_BYTES);
+      }
       int valueBytes = value == null ? 0 : value.length;
       totalBytes += valueBytes;
       if (totalBytes > Limits.MAX_REPLY_BYTES) {
-        rejectCall(call, ErrorCode.ERR, OVERSIZED_READ);
+        rejectCall(call, ErrorCode.ERR, describeOversizedRead(Limits.MAX_REPLY_BYTES));
         return null;
       }
       if (!readBudget.trySpend(valueBytes, totalBytes)) {

@@ -34,6 +34,12 @@ public final class ClientSession implements ReplySink {
   /** The killed transactions whose next request is yet to learn of it. */
   private Set<Long> killedHandles = Set.of();
 
+  ClientQuota quota = new ClientQuota();
+
+  /** Whether its reads return only the first {@link Limits#TRUNCATED_VALUE_BYTES} of each value. */
+  boolean truncatesValues;
+
+  boolean recordsDuration = true;
   private boolean closed;
 
   ClientSession(
@@ -42,6 +48,23 @@ public final class ClientSession implements ReplySink {
     this.accessesStripes = accessesStripes;
     this.coordinator = coordinator;
     this.connection = connection;
+  }
+
+  /** Charges its transactions to a connection that has several sessions. */
+  public void setQuota(ClientQuota connectionQuota) {
+    quota = connectionQuota;
+  }
+
+  /**
+   * Makes its reads show only whether a key exists, and its lifetime. Their keys must be distinct.
+   */
+  public void truncateValues() {
+    truncatesValues = true;
+  }
+
+  /** Leaves the duration of its transactions to the caller, who knows when they arrived. */
+  public void omitDuration() {
+    recordsDuration = false;
   }
 
   public void handleRequest(long requestId, TxnRequest request) {
@@ -77,7 +100,7 @@ public final class ClientSession implements ReplySink {
       }
     } else if (request instanceof TxnRequest.Scan scan) {
       Transaction transaction = resolveTransaction(requestId, scan.handle(), scan.begin(), sink);
-      if (transaction != null) {
+      if (transaction != null && admitScan(transaction, requestId, scan.prefix())) {
         new ScanPage(transaction, requestId, scan)
             .start(RequestChecks.checkScan(transaction, scan));
       }
@@ -110,12 +133,25 @@ public final class ClientSession implements ReplySink {
   /** Returns whether the request may go on. Otherwise it has been answered. */
   private static boolean adoptGrants(
       Transaction transaction, long requestId, TxnRequest.GrantCarrier request) {
-    Reply.Failure failure = transaction.adoptGrants(request.grants());
+    return mayContinue(transaction, requestId, transaction.adoptGrants(request.grants()));
+  }
+
+  private static boolean mayContinue(
+      Transaction transaction, long requestId, Reply.@Nullable Failure failure) {
     if (failure != null) {
       transaction.abort(failure);
       transaction.sink.sendReply(requestId, failure);
     }
     return failure == null;
+  }
+
+  /** Returns whether the scan may go on. Otherwise it has been answered. */
+  private static boolean admitScan(Transaction transaction, long requestId, Key prefix) {
+    String excess = transaction.quotaUse.addScan(!prefix.hasHashTag());
+    return mayContinue(
+        transaction,
+        requestId,
+        excess == null ? null : transaction.createFailure(ErrorCode.OVERLOADED, excess));
   }
 
   private void lockDirectly(long requestId, TxnRequest.TryLock request) {
@@ -267,6 +303,7 @@ public final class ClientSession implements ReplySink {
             ? coordinator.admission.findRefusal(
                 coordinator.getOpenTransactionCount(), options.timeoutMs())
             : Reply.Failure.of(ErrorCode.ERR, problem);
+    refusal = refusal == null ? quota.findRefusal(coordinator) : refusal;
     if (refusal == null || (accessesStripes && refusal.code() == ErrorCode.OVERLOADED)) {
       Transaction transaction = coordinator.beginTransaction(this, options);
       transaction.sink = sink;

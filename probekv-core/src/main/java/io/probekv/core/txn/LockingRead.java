@@ -47,7 +47,8 @@ final class LockingRead extends KeyRead {
                   transaction.startLockWait(waitId, shardId, first, timeoutMs),
                   mode,
                   transaction.options.readsUncommitted(),
-                  shardKeys));
+                  shardKeys,
+                  transaction.session.truncatesValues));
         });
   }
 

@@ -111,6 +111,12 @@ final class SnapshotRead extends KeyRead {
 
   private ShardMessage.ReadSnapshot createRead(int shardId, List<Key> shardKeys) {
     return new ShardMessage.ReadSnapshot(
-        shardId, transaction.getTxnId(), transaction.allocateWaitId(), mode, timestamp, shardKeys);
+        shardId,
+        transaction.getTxnId(),
+        transaction.allocateWaitId(),
+        mode,
+        timestamp,
+        shardKeys,
+        transaction.session.truncatesValues);
   }
 }

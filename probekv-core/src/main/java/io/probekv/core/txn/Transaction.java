@@ -66,6 +66,7 @@ final class Transaction extends TrackedTransaction {
   /** Receives the reply to its latest request. */
   ReplySink sink;
 
+  final ClientQuota.Use quotaUse;
   private final long startMicros;
   private final MemoryCharge charge;
   private long operationBytes;
@@ -88,6 +89,7 @@ final class Transaction extends TrackedTransaction {
     this.session = session;
     this.sink = session;
     this.options = options;
+    quotaUse = session.quota.beginUse();
     charge = new MemoryCharge(coordinator.loop.getMemory());
     this.startMicros = coordinator.loop.getMonotonicMicros();
   }
@@ -234,6 +236,7 @@ final class Transaction extends TrackedTransaction {
   private void addOperationBytes(long delta) {
     operationBytes += delta;
     charge.setBytes(ended ? 0 : Costs.BASE_BYTES + lockedKeys.estimateCost() + operationBytes);
+    quotaUse.setBytes(charge.getBytes());
   }
 
   /**
@@ -434,6 +437,7 @@ final class Transaction extends TrackedTransaction {
     calls.forEach(ShardCall::releasePrepareLimit);
     calls.clear();
     charge.setBytes(0);
+    quotaUse.release();
     coordinator.removeTransaction(this);
     session.removeTransaction(this);
     if (!aborting) {
@@ -446,7 +450,9 @@ final class Transaction extends TrackedTransaction {
                   pin.serverId(), new ShardMessage.Release(pin.shardId(), getTxnId())));
     }
     if (!(reply instanceof Reply.Failure failure)) {
-      coordinator.metrics.recordCommit(coordinator.loop.getMonotonicMicros() - startMicros);
+      if (session.recordsDuration) {
+        coordinator.metrics.recordCommit(coordinator.loop.getMonotonicMicros() - startMicros);
+      }
     } else if (failure.code() != ErrorCode.ERR || !operations.isEmpty()) {
       // A rollback that interrupts no request is not a failure.
       coordinator.metrics.recordFailure(failure.code());

@@ -3,9 +3,8 @@ package io.probekv.core.txn;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.probekv.core.runtime.LatencyTimers;
 import io.probekv.protocol.ErrorCode;
-import java.time.Duration;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -13,8 +12,6 @@ import java.util.concurrent.TimeUnit;
 
 /** A coordinator's meters. */
 final class TxnMetrics {
-  private static final long[] LATENCY_BUCKETS_MS = {1, 2, 5, 10, 20, 50, 100, 250, 1000, 5000};
-
   private final Map<ErrorCode, Counter> failureCounters = new EnumMap<>(ErrorCode.class);
   private final Timer latency;
 
@@ -23,13 +20,7 @@ final class TxnMetrics {
       failureCounters.put(
           code, meters.counter("probekv.transactions.aborted", "code", code.name()));
     }
-    latency =
-        Timer.builder("probekv.transaction.duration")
-            .serviceLevelObjectives(
-                Arrays.stream(LATENCY_BUCKETS_MS)
-                    .mapToObj(Duration::ofMillis)
-                    .toArray(Duration[]::new))
-            .register(meters);
+    latency = LatencyTimers.getTransactionTimer(meters);
   }
 
   void recordCommit(long durationMicros) {

@@ -25,6 +25,11 @@ public sealed interface ShardMessage extends PeerMessage {
 
   /** A message that the coordinator resends until it gets a {@link CoordinatorMessage.Response}. */
   sealed interface Call extends ShardMessage {
+    /** Returns whether the call needs only the start of each value that it reads. */
+    default boolean truncatesValues() {
+      return false;
+    }
+
     TxnId txnId();
 
     /** Identifies the call within its transaction. */
@@ -63,8 +68,20 @@ public sealed interface ShardMessage extends PeerMessage {
       LockOptions options,
       LockMode mode,
       boolean readsUncommitted,
-      List<Key> keys)
-      implements LockingCall {}
+      List<Key> keys,
+      boolean truncatesValues)
+      implements LockingCall {
+    public Acquire(
+        int shardId,
+        TxnId txnId,
+        int waitId,
+        LockOptions options,
+        LockMode mode,
+        boolean readsUncommitted,
+        List<Key> keys) {
+      this(shardId, txnId, waitId, options, mode, readsUncommitted, keys, false);
+    }
+  }
 
   /**
    * Locks the keys of {@code writes} and {@code conditions}, checks the conditions, and logs the
@@ -135,8 +152,14 @@ public sealed interface ShardMessage extends PeerMessage {
       int waitId,
       SnapshotMode mode,
       @Fixed long timestamp,
-      List<Key> keys)
-      implements Call {}
+      List<Key> keys,
+      boolean truncatesValues)
+      implements Call {
+    public ReadSnapshot(
+        int shardId, TxnId txnId, int waitId, SnapshotMode mode, long timestamp, List<Key> keys) {
+      this(shardId, txnId, waitId, mode, timestamp, keys, false);
+    }
+  }
 
   /**
    * Keeps the slots from {@code firstSlot} up to {@code endSlot} readable at {@code timestamp}

@@ -116,7 +116,7 @@ final class AutocommitExecutor {
         createPolicy(),
         call -> {
           int timeoutMs = call.getPolicy().getRemainingMs(service.loop.getMonotonicMicros());
-          CoordinatorAccess attempt = service.attempts.createAttempt(client);
+          CoordinatorAccess attempt = service.createCommandAttempt(client);
           attempt.sendRequest(
               scan.createRequest(
                   new TxnOptions(true, 0, 0, client.name(), false, false, timeoutMs)),

@@ -1,5 +1,6 @@
 package io.probekv.server.resp;
 
+import io.probekv.core.txn.ClientQuota;
 import io.probekv.server.security.Role;
 
 /**
@@ -7,8 +8,8 @@ import io.probekv.server.security.Role;
  *
  * @param name set by {@code CLIENT SETNAME}; the default label of transactions
  */
-record ClientIdentity(String user, Role role, String name, String address) {
+record ClientIdentity(String user, Role role, String name, String address, ClientQuota quota) {
   ClientIdentity withName(String label) {
-    return new ClientIdentity(user, role, label, address);
+    return new ClientIdentity(user, role, label, address, quota);
   }
 }

@@ -2,6 +2,7 @@ package io.probekv.server.resp;
 
 import static io.probekv.server.resp.RespValue.encodeText;
 
+import io.probekv.core.txn.ClientQuota;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.RequestException;
 import io.probekv.server.security.Authenticator;
@@ -28,6 +29,7 @@ final class ConnectionCommands {
   private final Authenticator authenticator;
   private final long connectionId;
   private final String address;
+  private final ClientQuota quota = new ClientQuota();
   private @Nullable ClientIdentity client;
   private String clientName = "";
   private boolean resp3;
@@ -44,7 +46,7 @@ final class ConnectionCommands {
   }
 
   void setUser(String user, Role role) {
-    client = new ClientIdentity(user, role, clientName, address);
+    client = new ClientIdentity(user, role, clientName, address, quota);
   }
 
   boolean isResp3() {

@@ -19,6 +19,12 @@ interface CoordinatorAccess {
    */
   void sendRequest(TxnRequest request, Consumer<Reply> callback);
 
+  /** Leaves its duration to the command that it is a part of. */
+  void omitDuration();
+
+  /** Makes its reads, whose keys must be distinct, return only the start of each value. */
+  void truncateValues();
+
   /** Ends the attempt. The reply of a pending commit tells whether it was cancelled. */
   void sendRollback();
 

@@ -11,10 +11,20 @@ import java.util.stream.Stream;
  * alone, in a batch and in {@code MULTI}, and may be run again after an abort.
  *
  * @param writes the puts and blind adds that {@code body} may buffer
+ * @param needsValues false if {@code body} uses only whether each key exists, and its lifetime
  */
-record DataCommand(Access access, List<Key> readKeys, List<Write> writes, Body body) {
+record DataCommand(
+    Access access, List<Key> readKeys, List<Write> writes, Body body, boolean needsValues) {
+  DataCommand(Access access, List<Key> readKeys, List<Write> writes, Body body) {
+    this(access, readKeys, writes, body, !readKeys.isEmpty());
+  }
+
   DataCommand(Access access, List<Key> readKeys, Body body) {
     this(access, readKeys, List.of(), body);
+  }
+
+  DataCommand withoutValues() {
+    return new DataCommand(access, readKeys, writes, body, false);
   }
 
   /** Returns the most values that the reply can have. No command that writes returns one. */

@@ -77,7 +77,8 @@ final class DataCommandParser {
 
   private static DataCommand parseExists(ArgumentReader arguments) {
     return new DataCommand(
-        Access.READ, arguments.readKeys(), (states, buffer) -> countPresent(states));
+            Access.READ, arguments.readKeys(), (states, buffer) -> countPresent(states))
+        .withoutValues();
   }
 
   private static DataCommand parseOutcome(ArgumentReader arguments) {
@@ -122,16 +123,17 @@ final class DataCommandParser {
   private static DataCommand createConditionalPut(
       Write put, boolean mustExist, RespValue writtenReply, RespValue skippedReply) {
     return new DataCommand(
-        Access.READ_FOR_UPDATE,
-        List.of(put.key()),
-        List.of(put),
-        (states, buffer) -> {
-          if (states.get(0).exists() != mustExist) {
-            return skippedReply;
-          }
-          buffer.append(put);
-          return writtenReply;
-        });
+            Access.READ_FOR_UPDATE,
+            List.of(put.key()),
+            List.of(put),
+            (states, buffer) -> {
+              if (states.get(0).exists() != mustExist) {
+                return skippedReply;
+              }
+              buffer.append(put);
+              return writtenReply;
+            })
+        .withoutValues();
   }
 
   private static DataCommand parseMultiSet(ArgumentReader arguments) {
@@ -145,16 +147,17 @@ final class DataCommandParser {
   private static DataCommand parseDelete(ArgumentReader arguments) {
     List<Key> keys = List.copyOf(new LinkedHashSet<>(arguments.readKeys()));
     return new DataCommand(
-        Access.READ_FOR_UPDATE,
-        keys,
-        (states, buffer) -> {
-          for (int i = 0; i < keys.size(); i++) {
-            if (states.get(i).exists()) {
-              buffer.append(new Write.Delete(keys.get(i)));
-            }
-          }
-          return countPresent(states);
-        });
+            Access.READ_FOR_UPDATE,
+            keys,
+            (states, buffer) -> {
+              for (int i = 0; i < keys.size(); i++) {
+                if (states.get(i).exists()) {
+                  buffer.append(new Write.Delete(keys.get(i)));
+                }
+              }
+              return countPresent(states);
+            })
+        .withoutValues();
   }
 
   private static DataCommand parseAdd(ArgumentReader arguments) {

@@ -63,7 +63,7 @@ final class ExecuteCall {
   private Runnable startAttempt(RetryLoop call) {
     RetryPolicy policy = call.getPolicy();
     int timeoutMs = policy.getRemainingMs(service.loop.getMonotonicMicros());
-    CoordinatorAccess started = service.attempts.createAttempt(execute.client());
+    CoordinatorAccess started = service.createCommandAttempt(execute.client());
     attempt = started;
     started.sendRequest(
         new TxnRequest.Execute(
@@ -102,8 +102,7 @@ final class ExecuteCall {
       return;
     }
     service
-        .attempts
-        .createAttempt(execute.client())
+        .createCommandAttempt(execute.client())
         .sendRequest(
             new TxnRequest.Get(List.of(execute.idempotencyKey()), RECORD_READ_TIMEOUT_MS),
             reply ->

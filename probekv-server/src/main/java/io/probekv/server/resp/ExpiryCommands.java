@@ -82,15 +82,16 @@ final class ExpiryCommands {
 
   static DataCommand parseTtl(ArgumentReader arguments, long unitMs) {
     return new DataCommand(
-        Access.READ,
-        List.of(arguments.readKey()),
-        (states, buffer) -> {
-          KeyState state = states.get(0);
-          if (state.ttlMs() == 0) {
-            return new RespValue.Int64(state.exists() ? -1 : -2);
-          }
-          return new RespValue.Int64((state.ttlMs() + unitMs / 2) / unitMs);
-        });
+            Access.READ,
+            List.of(arguments.readKey()),
+            (states, buffer) -> {
+              KeyState state = states.get(0);
+              if (state.ttlMs() == 0) {
+                return new RespValue.Int64(state.exists() ? -1 : -2);
+              }
+              return new RespValue.Int64((state.ttlMs() + unitMs / 2) / unitMs);
+            })
+        .withoutValues();
   }
 
   /** Keeps the kind, so that an idempotency record stays one. */

@@ -67,6 +67,7 @@ final class JobScheduler {
   private final JobRunner runner;
   private final ReadWindow readWindow;
   private final CommandQuota quota;
+  private final CommandMetrics metrics;
   private final StallMonitor stallMonitor;
   private final PlainWriteMonitor plainWrites;
 
@@ -93,6 +94,7 @@ final class JobScheduler {
   JobScheduler(RespService service, long connectionId, Output output) {
     this.loop = service.loop;
     this.output = output;
+    this.metrics = service.metrics;
     this.runner = new JobRunner(service, connectionId, this::completeJob, this::splitBatch);
     this.readWindow = new ReadWindow(service.replyBudget, this::advance);
     this.quota = new CommandQuota(service.commandPool);
@@ -102,7 +104,7 @@ final class JobScheduler {
 
   /** Adds a job, which starts in a later {@link #advance}. */
   void enqueueJob(Job job, long sizeBytes, boolean resp3) {
-    ReplySlot slot = new ReplySlot(job, sizeBytes, resp3, loop.getMonotonicMs());
+    ReplySlot slot = new ReplySlot(job, sizeBytes, resp3, loop.getMonotonicMicros());
     slots.add(slot);
     quota.addBufferedBytes(sizeBytes);
     keyQueues.addSlot(slot);
@@ -206,6 +208,7 @@ final class JobScheduler {
       lastStepByToken.remove(slot.token, slot);
     }
     plainWrites.recordReply(slot);
+    metrics.recordReply(slot);
     output.writeReply(slot.reply, slot.resp3);
     return true;
   }

@@ -14,7 +14,10 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,21 +51,50 @@ final class PlainTransaction {
   void start(TxnOptions options) {
     List<Key> keys = new ArrayList<>();
     boolean hasWrites = false;
+    boolean needsValues = false;
     for (DataCommand command : commands) {
       keys.addAll(command.readKeys());
+      needsValues |= command.needsValues();
       hasWrites |= command.access() != DataCommand.Access.READ;
     }
     if (keys.isEmpty()) {
       evaluateAndCommit(options, new TxnReply.Values(List.of(), 0));
-    } else if (hasWrites) {
+      return;
+    }
+    if (!needsValues) {
+      coordinator.truncateValues();
+    }
+    List<Key> requestedKeys =
+        needsValues || keys.size() > Limits.MAX_TRANSACTION_KEYS
+            ? keys
+            : List.copyOf(new LinkedHashSet<>(keys));
+    if (hasWrites) {
       sendRequest(
-          new TxnRequest.Read(HANDLE, options, true, keys),
-          reply -> evaluateAndCommit(null, (TxnReply.Values) reply));
+          new TxnRequest.Read(HANDLE, options, true, requestedKeys),
+          reply -> evaluateAndCommit(null, repeatValues((TxnReply.Values) reply, keys)));
     } else {
       sendRequest(
-          new TxnRequest.Get(keys, options.timeoutMs()),
-          reply -> evaluateCommands((TxnReply.Values) reply).report().run());
+          new TxnRequest.Get(requestedKeys, options.timeoutMs()),
+          reply -> evaluateCommands(repeatValues((TxnReply.Values) reply, keys)).report().run());
     }
+  }
+
+  /** Returns a value for each of {@code keys}, given one for each distinct key or for all. */
+  private static TxnReply.Values repeatValues(TxnReply.Values read, List<Key> keys) {
+    if (read.values().size() == keys.size()) {
+      return read;
+    }
+    Map<Key, Integer> indexesByKey = new HashMap<>();
+    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    byte[] kinds = new byte[keys.size()];
+    long[] ttlsMs = new long[keys.size()];
+    for (int i = 0; i < keys.size(); i++) {
+      int index = indexesByKey.computeIfAbsent(keys.get(i), unused -> indexesByKey.size());
+      values.add(read.values().get(index));
+      kinds[i] = read.getKind(index).toByte();
+      ttlsMs[i] = read.getTtlMs(index);
+    }
+    return new TxnReply.Values(values, read.leaderId(), false, kinds, ttlsMs, null);
   }
 
   /** Fails the attempt with {@code ABORTED}, unless its commit can no longer be cancelled. */
@@ -103,7 +135,8 @@ final class PlainTransaction {
         WriteBuffer.View view = buffer.createView(command.readKeys());
         // The coordinator bounds stored values, but a buffered value can be copied many times too.
         for (Write write : view.writes()) {
-          copiedBytes += write instanceof Write.Put put ? put.value().length : 0;
+          copiedBytes +=
+              command.needsValues() && write instanceof Write.Put put ? put.value().length : 0;
         }
         if (copiedBytes > Limits.MAX_REPLY_BYTES) {
           throw new RequestException(

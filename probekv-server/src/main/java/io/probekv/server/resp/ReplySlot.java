@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplySlot {
   final Job job;
   final boolean resp3;
+  final long arrivedAtMicros;
   final long arrivedAtMs;
 
   /** The heap that the command retains. */
@@ -61,8 +62,9 @@ final class ReplySlot {
 
   long prepaidBytes;
 
-  ReplySlot(Job job, long sizeBytes, boolean resp3, long arrivedAtMs) {
-    this.arrivedAtMs = arrivedAtMs;
+  ReplySlot(Job job, long sizeBytes, boolean resp3, long arrivedAtMicros) {
+    this.arrivedAtMicros = arrivedAtMicros;
+    this.arrivedAtMs = arrivedAtMicros / 1000;
     this.changedAtMs = arrivedAtMs;
     this.job = job;
     this.sizeBytes = sizeBytes;

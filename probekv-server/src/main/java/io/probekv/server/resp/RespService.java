@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 /** What the RESP connections of one loop share. It does no I/O, so it runs in the simulator too. */
 final class RespService {
   final Loop loop;
-  final CoordinatorAccess.Factory attempts;
+  final CommandMetrics metrics;
   final GroupCommitter groupCommitter;
   final ReplyBudget replyBudget;
   final CommandQuota.Pool commandPool;
@@ -20,6 +20,7 @@ final class RespService {
   /** Gives the ages of new transactions, which a token must contain from the start. */
   final HybridClock ageClock;
 
+  private final CoordinatorAccess.Factory attempts;
   private final RetryBudget retryBudget = new RetryBudget();
 
   /** {@code isMember} tells whether a server id is in the cluster map. */
@@ -30,12 +31,20 @@ final class RespService {
       RandomGenerator secureRandom) {
     this.loop = loop;
     this.attempts = attempts;
-    groupCommitter = new GroupCommitter(loop, attempts);
+    groupCommitter = new GroupCommitter(loop, this::createCommandAttempt);
+    metrics = new CommandMetrics(loop);
     replyBudget = new ReplyBudget(loop);
     commandPool = new CommandQuota.Pool(loop);
     tokenTable = new TokenTable(attempts);
     tokenRouter = new TokenRouter(loop, tokenTable, isMember, secureRandom);
     ageClock = new HybridClock(loop::getWallClockMicros);
+  }
+
+  /** Creates an attempt of a command that is a whole transaction, which its scheduler times. */
+  CoordinatorAccess createCommandAttempt(ClientIdentity client) {
+    CoordinatorAccess attempt = attempts.createAttempt(client);
+    attempt.omitDuration();
+    return attempt;
   }
 
   /** Returns the policy of a call that starts now; see {@link RetryPolicy.Settings}. */

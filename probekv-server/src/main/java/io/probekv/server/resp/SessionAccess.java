@@ -31,6 +31,9 @@ final class SessionAccess implements CoordinatorAccess {
             ? null
             : coordinator.openSession(
                 this::handleReply, new ClientOrigin(client.user(), client.address()));
+    if (session != null) {
+      session.setQuota(client.quota());
+    }
   }
 
   @Override
@@ -43,6 +46,20 @@ final class SessionAccess implements CoordinatorAccess {
       handleReply(AWAITED_REQUEST_ID, LoopContext.NOT_STARTED);
     } else {
       session.handleRequest(AWAITED_REQUEST_ID, request);
+    }
+  }
+
+  @Override
+  public void omitDuration() {
+    if (session != null) {
+      session.omitDuration();
+    }
+  }
+
+  @Override
+  public void truncateValues() {
+    if (session != null) {
+      session.truncateValues();
     }
   }
 

@@ -90,6 +90,12 @@ final class FakeCoordinator implements CoordinatorAccess.Factory {
     }
 
     @Override
+    public void omitDuration() {}
+
+    @Override
+    public void truncateValues() {}
+
+    @Override
     public void sendRollback() {
       rolledBack = true;
     }

@@ -217,6 +217,12 @@ public class RespFuzzTest {
       }
 
       @Override
+      public void omitDuration() {}
+
+      @Override
+      public void truncateValues() {}
+
+      @Override
       public void sendRollback() {
         openCount -= open ? 1 : 0;
         open = false;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeyLoader {
   /** Is told on the loop when a load ends. */
   public interface Listener {
-    /** {@code isComplete} is false if loading stopped at {@link Limits#MAX_REPLY_BYTES}. */
+    /** {@code isComplete} is false if loading stopped at its limit in bytes. */
     void onLoaded(boolean isComplete);
   }
 
@@ -49,12 +49,14 @@ public final class KeyLoader {
     final ShardData data;
     final ArrayDeque<Key> unreadKeys;
     final int keyCount;
+    final int maxBytes;
     final Listener listener;
     int readCount;
     long loadedBytes;
     boolean isQueued;
 
-    Load(ShardData data, List<Key> keys, Listener listener) {
+    Load(ShardData data, List<Key> keys, int maxBytes, Listener listener) {
+      this.maxBytes = maxBytes;
       this.data = data;
       this.unreadKeys = new ArrayDeque<>(keys);
       this.keyCount = keys.size();
@@ -62,7 +64,7 @@ public final class KeyLoader {
     }
 
     boolean needsRead() {
-      return !unreadKeys.isEmpty() && loadedBytes <= Limits.MAX_REPLY_BYTES && !data.isClosed();
+      return !unreadKeys.isEmpty() && loadedBytes <= maxBytes && !data.isClosed();
     }
   }
 
@@ -97,8 +99,13 @@ public final class KeyLoader {
   }
 
   void loadKeys(ShardData data, List<Key> keys, Listener listener) {
+    loadKeys(data, keys, Limits.MAX_REPLY_BYTES, listener);
+  }
+
+  /** Loads {@code keys} of {@code data}, until their values exceed {@code maxBytes}. */
+  public void loadKeys(ShardData data, List<Key> keys, int maxBytes, Listener listener) {
     LoadQueue queue = selectQueue(keys.size());
-    Load load = new Load(data, keys, listener);
+    Load load = new Load(data, keys, maxBytes, listener);
     queue.keyCount += load.keyCount;
     enqueueLoad(queue, load);
     startReads(queue);
@@ -186,7 +193,7 @@ public final class KeyLoader {
     }
     startReads(queue);
     if (hasEnded && !load.data.isClosed()) {
-      load.listener.onLoaded(load.loadedBytes <= Limits.MAX_REPLY_BYTES);
+      load.listener.onLoaded(load.loadedBytes <= load.maxBytes);
     }
   }
 }
