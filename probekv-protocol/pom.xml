@@ -8,18 +8,7 @@
   </parent>
   <artifactId>probekv-protocol</artifactId>
   <description>Identifiers, messages, codecs, error codes and the cluster map</description>
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <archive>
-            <manifestEntries>
-              <Automatic-Module-Name>io.probekv.protocol</Automatic-Module-Name>
-            </manifestEntries>
-          </archive>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
+  <properties>
+    <surefire.useModulePath>false</surefire.useModulePath>
+  </properties>
 </project>

@@ -6,40 +6,58 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.handler.ssl.DelegatingSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.probekv.protocol.Key;
-import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.testprogram.MinimalProgram;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An error on the client's own threads ends the call that it affects. */
 class BackgroundErrorTest extends FakeClusterFixture {
-  /** Runs in a JVM that has only the modules that the client needs. */
-  static final class MinimalProgram {
-    public static void main(String[] arguments) {
-      try (ProbeKvClient client = ProbeKvClient.connect(arguments[0])) {
-        client.write(List.of(new Write.Delete(Key.of("k"))));
-      }
-    }
+  @Test
+  void clientWorksWithoutTheModuleJdkNet(@TempDir Path directory) throws Exception {
+    runMinimalProgram(
+        directory,
+        "--limit-modules=java.base,java.logging",
+        "--class-path=" + System.getProperty("java.class.path"));
   }
 
   @Test
-  void clientWorksWithoutTheModuleJdkNet(@TempDir Path directory) throws Exception {
+  void clientWorksOnTheModulePath(@TempDir Path directory) throws Exception {
+    Map<Boolean, String> pathsByIsModule =
+        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+            .collect(
+                Collectors.partitioningBy(
+                    entry ->
+                        entry.matches(
+                            ".*(/netty-|/jspecify-|/target/classes|/probekv-protocol-).*"),
+                    Collectors.joining(File.pathSeparator)));
+    runMinimalProgram(
+        directory,
+        "--module-path=" + pathsByIsModule.get(true),
+        "--limit-modules=io.probekv.client",
+        "--add-modules=io.probekv.client",
+        "--class-path=" + pathsByIsModule.get(false));
+  }
+
+  private void runMinimalProgram(Path directory, String... javaOptions) throws Exception {
     Path logFile = directory.resolve("output");
+    List<String> command =
+        new ArrayList<>(
+            List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx64m"));
+    command.addAll(List.of(javaOptions));
+    command.addAll(List.of(MinimalProgram.class.getName(), leader.getAddress()));
     Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--limit-modules=java.base,java.logging",
-                "-Xmx64m",
-                "-cp",
-                System.getProperty("java.class.path"),
-                MinimalProgram.class.getName(),
-                leader.getAddress())
+        new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile())
             .start();

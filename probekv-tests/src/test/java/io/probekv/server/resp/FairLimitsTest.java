@@ -22,6 +22,17 @@ class FairLimitsTest {
   }
 
   @Test
+  void abandonedLocksDoNotUseUpTheMemoryBudget() {
+    String reply = "";
+    for (int index = 0; !reply.startsWith("-"); index++) {
+      reply = leaking.runCommand("TXN.BEGIN GETFORUPDATE " + index + "k".repeat(4_000));
+    }
+
+    assertThat(reply).startsWith("-OVERLOADED this connection has").contains("memory budget");
+    assertThat(other.runCommand("TXN.EXEC id ADD a 1")).isEqualTo("+OK");
+  }
+
+  @Test
   void abandonedScansDoNotUseUpThePinnedSnapshots() {
     String reply = "";
     int scanCount = 0;
