@@ -5,6 +5,7 @@ import static io.probekv.cli.OptionChecks.requireRange;
 import io.probekv.client.transport.Addresses;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.PlacementSettings;
+import io.probekv.core.stripe.StripeSettings;
 import io.probekv.core.txn.TxnSettings;
 import io.probekv.server.Server;
 import io.probekv.server.ServerSettings;
@@ -105,6 +106,13 @@ final class ServerCommand implements Callable<Integer> {
       paramLabel = "MIB",
       description = "Key cache inside the Java heap; by default a quarter to half of it.")
   int cacheMb = Math.max(HEAP_MB / 4, Math.min(HEAP_MB / 2, HEAP_MB - WORKING_HEAP_MB));
+
+  @Option(
+      names = "--striping",
+      arity = "1",
+      paramLabel = "true|false",
+      description = "Whether hot counters are spread over shards; false is for comparisons.")
+  boolean usesStriping = true;
 
   @Option(
       names = "--storage-memory-mb",
@@ -258,6 +266,7 @@ final class ServerCommand implements Callable<Integer> {
     requireRange("--rebuild-delay-ms", rebuildDelayMs, 1000, MAX_TIMEOUT_MS);
     PlacementSettings placement = PlacementSettings.DEFAULT;
     return NodeSettings.DEFAULT
+        .withStripes(usesStriping ? StripeSettings.DEFAULT : StripeSettings.DISABLED)
         .withCacheBytes(((long) cacheMb << 20) / loopCount)
         .withTxn(
             new TxnSettings(
@@ -265,7 +274,8 @@ final class ServerCommand implements Callable<Integer> {
                 idleTimeoutMs,
                 maxDurationMs,
                 TxnSettings.DEFAULT.commitTimeoutMs(),
-                maxOpenTransactions))
+                maxOpenTransactions,
+                TxnSettings.DEFAULT.addWaitMs()))
         .withPlacement(
             new PlacementSettings(
                 rebuildDelayMs,

@@ -47,6 +47,7 @@ public final class Limits {
       return describeExcess("key length", write.key().getBytes().length, MAX_KEY_BYTES);
     }
     if (write.key().isStripe()
+        || write instanceof Write.AddStripes
         || (write instanceof Write.Put put && put.kind() == ValueKind.STRIPED)) {
       return STRIPE_ACCESS;
     }

@@ -19,6 +19,12 @@ public record StripedCounter(long homeValue, int stripeCount) {
   public static final long MAX_STRIPE_VALUE = 1L << 50;
 
   /**
+   * Escrow sees a stripe's value plus this, so that its overflow check enforces the upper bound. As
+   * the floor of an add to a stripe, it keeps the stripe at 0 or above.
+   */
+  public static final long STRIPE_BIAS = Long.MAX_VALUE - MAX_STRIPE_VALUE;
+
+  /**
    * Bounds a home value to which adds still commute. Pending adds take it further, by at most 2^61
    * if there are fewer than 2^25.
    */
@@ -54,7 +60,11 @@ public record StripedCounter(long homeValue, int stripeCount) {
 
   /** Returns whether {@code add} may apply to the home value without a lock on the stripes. */
   public static boolean canAddToHome(Write.Add add) {
-    return add.delta() >= -MAX_DELTA_MAGNITUDE && add.delta() <= MAX_DELTA_MAGNITUDE;
+    return isValidDelta(add.delta());
+  }
+
+  public static boolean isValidDelta(long delta) {
+    return delta >= -MAX_DELTA_MAGNITUDE && delta <= MAX_DELTA_MAGNITUDE;
   }
 
   /** Returns whether {@code add} may apply to any one stripe. */

@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Write extends Operation {
   long NO_FLOOR = Long.MIN_VALUE;
 
+  /** Returns the add for which this write is locked, or null if it needs the exclusive lock. */
+  default @Nullable Add asAdd() {
+    return null;
+  }
+
   /** Stores a value that lives for at least {@code ttlMs}, or forever if that is 0. */
   @Tag(0)
   record Put(Key key, byte[] value, long ttlMs, ValueKind kind) implements Write {
@@ -29,6 +34,11 @@ public sealed interface Write extends Operation {
   /** Adds {@code delta} to a counter, on condition that the result is at least {@code floor}. */
   @Tag(2)
   record Add(Key key, long delta, @Fixed long floor) implements Write {
+    @Override
+    public Add asAdd() {
+      return this;
+    }
+
     /** Returns why this add cannot apply to {@code value}, or null if it can. */
     public @Nullable String findViolation(byte @Nullable [] value) {
       OptionalLong counter = Decimals.parseLong(value);
@@ -53,6 +63,18 @@ public sealed interface Write extends Operation {
               : "ADDMIN " + key + " " + delta + " " + floor)
           + " failed: "
           + reason;
+    }
+  }
+
+  /**
+   * Lists {@code stripeCount} stripes in a home value that lists {@code currentCount}. It commutes
+   * with adds. No client may send it.
+   */
+  @Tag(3)
+  record AddStripes(Key key, int currentCount, int stripeCount) implements Write {
+    @Override
+    public Add asAdd() {
+      return new Add(key, 0, NO_FLOOR);
     }
   }
 }

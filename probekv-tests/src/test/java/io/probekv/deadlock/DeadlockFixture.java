@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.PlacementSettings;
+import io.probekv.core.txn.TxnSettings;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
@@ -77,7 +78,8 @@ final class DeadlockFixture {
 
   static DeadlockFixture createWithFixedLeaders(
       long seed, int oneWayDelayMs, int serverCount, int shardCount) {
-    return new DeadlockFixture(seed, oneWayDelayMs, createFixedSettings(serverCount, shardCount));
+    return new DeadlockFixture(
+        seed, oneWayDelayMs, createFixedSettings(serverCount, shardCount, TxnSettings.DEFAULT));
   }
 
   /**
@@ -91,18 +93,32 @@ final class DeadlockFixture {
     return fixture;
   }
 
-  private static SimCluster.Settings createFixedSettings(int serverCount, int shardCount) {
+  /**
+   * Has fixed leaders too. Every commit holds its adds while it waits, as its last attempt does.
+   */
+  static DeadlockFixture createWithoutWithdrawals(long seed, int oneWayDelayMs) {
+    return new DeadlockFixture(
+        seed,
+        oneWayDelayMs,
+        createFixedSettings(
+            SERVER_COUNT, SERVER_COUNT, TxnSettings.DEFAULT.withAddWaitMs(Integer.MAX_VALUE)));
+  }
+
+  private static SimCluster.Settings createFixedSettings(
+      int serverCount, int shardCount, TxnSettings txn) {
     PlacementSettings defaults = PlacementSettings.DEFAULT;
     return new SimCluster.Settings(
         serverCount,
         shardCount,
         1,
-        NodeSettings.DEFAULT.withPlacement(
-            new PlacementSettings(
-                defaults.rebuildDelayMs(),
-                defaults.warmUpMs(),
-                defaults.balanceIntervalMs(),
-                false)));
+        NodeSettings.DEFAULT
+            .withTxn(txn)
+            .withPlacement(
+                new PlacementSettings(
+                    defaults.rebuildDelayMs(),
+                    defaults.warmUpMs(),
+                    defaults.balanceIntervalMs(),
+                    false)));
   }
 
   /** Begins a transaction on a random server. Each is younger than those begun before it. */

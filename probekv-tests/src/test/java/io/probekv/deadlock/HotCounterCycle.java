@@ -48,7 +48,7 @@ final class HotCounterCycle {
 
   HotCounterCycle(long seed, int oneWayDelayMs, Stall stall, int holderCount) {
     this.holderCount = holderCount;
-    fixture = DeadlockFixture.createWithFixedLeaders(seed, oneWayDelayMs);
+    fixture = DeadlockFixture.createWithoutWithdrawals(seed, oneWayDelayMs);
     counter = fixture.cluster.findKey(1, "counter");
     stalledKeys = new Key[holderCount / HOLDERS_PER_STALLED_KEY];
     Arrays.setAll(stalledKeys, i -> fixture.cluster.findKey(STALLED_SHARD_ID, "stalled" + i));

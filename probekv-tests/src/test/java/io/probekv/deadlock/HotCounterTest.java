@@ -47,7 +47,8 @@ class HotCounterTest {
 
   @Test
   void cycleThroughTheLastOf300StalledAddHoldersBreaksWithOneVictim() {
-    DeadlockFixture fixture = DeadlockFixture.createWithFixedLeaders(1);
+    DeadlockFixture fixture =
+        DeadlockFixture.createWithoutWithdrawals(1, DeadlockFixture.FAST_LINK_MS);
     Key counter = fixture.cluster.findKey(1, "counter");
     Key stalledKey = fixture.cluster.findKey(2, "stalled");
     Key writerKey = fixture.cluster.findKey(3, "writer");
@@ -65,7 +66,8 @@ class HotCounterTest {
 
   @Test
   void addThatAllHoldersWaitForPassesASettlementAfterTheConvoyRuleHasEnded() {
-    DeadlockFixture fixture = DeadlockFixture.createWithFixedLeaders(1);
+    DeadlockFixture fixture =
+        DeadlockFixture.createWithoutWithdrawals(1, DeadlockFixture.FAST_LINK_MS);
     Key counter = fixture.cluster.findKey(1, "counter");
     Key firstKey = fixture.cluster.findKey(2, "first");
     Key secondKey = fixture.cluster.findKey(3, "second");

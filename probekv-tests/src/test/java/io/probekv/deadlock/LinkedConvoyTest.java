@@ -2,7 +2,6 @@ package io.probekv.deadlock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import java.util.ArrayList;
@@ -23,13 +22,14 @@ class LinkedConvoyTest {
   void queuesOfLinkedCountersDrainWithinTwoSecondsAfterAStall() {
     ScriptedTransaction gate = fixture.beginHolder(gateKey);
     List<ScriptedTransaction> backlog = runLoad(STALL_MS, true);
-    assertThat(backlog).filteredOn(next -> !next.hasEnded()).size().isGreaterThan(500);
+    // The 5% that need the gate wait for it, and delay no other transaction.
+    assertThat(backlog).filteredOn(next -> !next.hasEnded()).size().isBetween(300, 700);
 
     gate.rollBack();
     runLoad(2000, false);
 
     assertThat(backlog).filteredOn(next -> !next.hasEnded()).size().isZero();
-    assertThat(backlog).map(ScriptedTransaction::getErrorCode).isSubsetOf(null, ErrorCode.ABORTED);
+    assertThat(backlog).map(ScriptedTransaction::getErrorCode).containsOnlyNulls();
   }
 
   /** Each millisecond has three adds to two counters, and each tenth a settlement. */

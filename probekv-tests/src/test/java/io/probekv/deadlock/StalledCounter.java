@@ -29,9 +29,6 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
   private static final Key KEY = Key.of("counter");
   private static final int WAITER_COUNT = 10_000;
 
-  /** After 3 s, the doubling interval at which adds pass the settlement exceeds the stall. */
-  private static final int WARMUP_TICK_COUNT = 125;
-
   private static final int TICK_MS = 25;
   private static final int STALL_TICK_COUNT = 80;
 
@@ -86,7 +83,7 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
     }
     table.releaseAll(firstHolder);
     owners.add(settlement);
-    runWarmup();
+
     for (int i = 0; i < writerCount; i++) {
       owners.add(requestLock(LockMode.EXCLUSIVE, true));
     }
@@ -146,19 +143,6 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
 
   private static boolean isWaiting(TxnId holder, double waitingShare) {
     return holder.sequence() % 100 < 100 * waitingShare;
-  }
-
-  /** Leaves the holders and waiters unchanged. Its messages count against the stall's limit. */
-  private void runWarmup() {
-    LockOwner add = requestLock(LockMode.ADD, false);
-    for (int i = 0; i < WARMUP_TICK_COUNT; i++) {
-      runTick();
-      if (add.hasHolds()) {
-        table.releaseAll(add);
-        add = requestLock(LockMode.ADD, false);
-      }
-    }
-    table.releaseAll(add);
   }
 
   private void runTick() {

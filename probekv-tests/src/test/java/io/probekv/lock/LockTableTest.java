@@ -203,23 +203,19 @@ class LockTableTest {
   }
 
   @Test
-  void addsPassAnExclusiveWaiterAtDoublingIntervalsAfterItsConvoy() {
+  void noAddPassesAnExclusiveWaiterAfterItsConvoy() {
     LockOwner first = requestAdd("first", 1, Write.NO_FLOOR, AcquireResult.GRANTED);
     requestLock("settlement", LockMode.EXCLUSIVE, AcquireResult.QUEUED);
     advancePastConvoyDelay();
-    requestAdd("stalled", 1, Write.NO_FLOOR, AcquireResult.GRANTED);
+    LockOwner stalled = requestAdd("stalled", 1, Write.NO_FLOOR, AcquireResult.GRANTED);
     table.releaseAll(first);
 
-    for (long delayMs : new long[] {200, 400}) {
-      requestAdd("add", 1, Write.NO_FLOOR, AcquireResult.QUEUED);
-      fixture.simulator.runForMs(delayMs - 50);
-      table.tick();
-      assertThat(fixture.endedWaits).isEmpty();
-      fixture.simulator.runForMs(50);
-      table.tick();
-      assertThat(fixture.endedWaits).containsExactly("add GRANTED");
-      fixture.endedWaits.clear();
-    }
+    requestAdd("add", 1, Write.NO_FLOOR, AcquireResult.QUEUED);
+    fixture.simulator.runForMs(5000);
+    table.tick();
+    assertThat(fixture.endedWaits).isEmpty();
+    table.releaseAll(stalled);
+    assertThat(fixture.endedWaits).containsExactly("settlement GRANTED");
   }
 
   private void advancePastConvoyDelay() {

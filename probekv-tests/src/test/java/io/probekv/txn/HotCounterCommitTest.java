@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.PlacementSettings;
-import io.probekv.core.stripe.StripeSettings;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
@@ -28,13 +27,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One of 96 coordinators pays into an unstriped counter, so its least prepare limit is 22. */
+/** One of 96 coordinators pays into a counter, so its least prepare limit is 22. */
 class HotCounterCommitTest {
   private static final int MIN_PREPARE_LIMIT = 22;
   private static final int HOT_SHARD_ID = 1;
   private static final int COLD_SHARD_ID = 2;
-  private static final StripeSettings NO_STRIPES =
-      new StripeSettings(Integer.MAX_VALUE, 4, 4, 64, 2000, 100, 256);
+
   private static final Reply OK = new Reply.Ok();
 
   private final SimCluster cluster =
@@ -44,9 +42,7 @@ class HotCounterCommitTest {
               12,
               2,
               8,
-              NodeSettings.DEFAULT
-                  .withStripes(NO_STRIPES)
-                  .withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
+              NodeSettings.DEFAULT.withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
 
   private final Simulator simulator = cluster.getSimulator();
   private final SimConnection connection =

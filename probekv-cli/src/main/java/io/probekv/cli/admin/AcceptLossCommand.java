@@ -68,7 +68,10 @@ public final class AcceptLossCommand implements Callable<Integer> {
       return 1;
     }
     resumeShards(report, stopped);
-    printLine("Resumed the shards " + stoppedIds + ".");
+    printLine(
+        "Resumed the shards "
+            + stoppedIds
+            + ". They serve after 2 s, or 50 ms for each server if that is longer.");
     return 0;
   }
 

@@ -20,7 +20,9 @@ public final class DropPolicy {
   }
 
   private static boolean addsWork(PeerMessage message) {
-    return (message instanceof ShardMessage.Call && !(message instanceof ShardMessage.Cancel))
+    return (message instanceof ShardMessage.Call
+            && !(message instanceof ShardMessage.Cancel
+                || message instanceof ShardMessage.Withdraw))
         || (message instanceof CoordinatorMessage.Response
             && !(message instanceof CoordinatorMessage.Voted));
   }

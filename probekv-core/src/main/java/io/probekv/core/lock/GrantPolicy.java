@@ -16,7 +16,7 @@ import java.util.Set;
  * journal/grant-order.md has their gains.
  *
  * <p>Whatever the ages, a lock's earliest waiter is passed by a bounded number of handovers, and
- * its head by two generations of younger holders, and by adds at doubling intervals.
+ * its head by two generations of younger holders.
  */
 final class GrantPolicy {
   /** The part of the order that precedes age. */
@@ -41,13 +41,8 @@ final class GrantPolicy {
     /** The ages of the first generation's readers that have left, which their retries keep. */
     private Set<Long> releasedAges = Set.of();
 
-    /** When adds last passed it, and how long the next ones wait. */
-    private long addsPassedMs;
-
-    private long addDelayMs = MIN_ADD_DELAY_MS;
-
     private HeadState(long sinceMs, long sinceSerial) {
-      this.addsPassedMs = sinceMs;
+
       this.sinceMs = sinceMs;
       this.sinceSerial = sinceSerial;
     }
@@ -58,7 +53,7 @@ final class GrantPolicy {
       Comparator.comparingInt((Waiter waiter) -> -waiter.urgency).thenComparing(QUEUE_ORDER);
   private static final int MAX_PASSING_HANDOVERS = 16;
   private static final int MAX_URGENT_PASSES = 8;
-  private static final long MIN_ADD_DELAY_MS = 200;
+
   private static final int BLOCKER_URGENCY = 1 << 30;
 
   private final Loop loop;
@@ -214,32 +209,6 @@ final class GrantPolicy {
         && oldestHold.mode != LockMode.EXCLUSIVE
         && oldestHold.serial <= getState(head).sinceSerial
         && loop.getMonotonicMs() - getState(head).sinceMs >= LockTable.CONVOY_DELAY_MS;
-  }
-
-  /**
-   * Returns whether the compatible waiters pass the head now. After a convoy, adds do so at
-   * doubling intervals: the holders may be queued at other counters, whose heads wait for these
-   * adds' locks.
-   */
-  boolean startConvoy(Lock lock) {
-    Waiter head = Objects.requireNonNull(lock.getHead());
-    if (isConvoy(lock)) {
-      getState(head).addsPassedMs = loop.getMonotonicMs();
-      return true;
-    }
-    if ((head.isAdd() && head.conflictsWithHolders())
-        || head.isUpgrade()
-        || lock.firstHold == null
-        || lock.firstHold.mode != LockMode.ADD) {
-      return false;
-    }
-    HeadState state = getState(head);
-    if (loop.getMonotonicMs() - state.addsPassedMs < state.addDelayMs) {
-      return false;
-    }
-    state.addsPassedMs = loop.getMonotonicMs();
-    state.addDelayMs *= 2;
-    return true;
   }
 
   void grantConvoy(Lock lock) {

@@ -35,14 +35,16 @@ final class GrantScheduler {
     this.policy = new GrantPolicy(loop, this);
   }
 
-  void releaseAll(LockOwner owner) {
+  void releaseAfter(LockOwner owner, long serial) {
     List<Waiter> cancelled = owner.hasWaiters() ? owner.listWaiters() : null;
     if (cancelled != null) {
       cancelled.forEach(this::removeWaiter);
     }
-    Hold firstHold = owner.firstHold;
-    owner.firstHold = null;
-    for (Hold hold = firstHold; hold != null; hold = hold.nextOfOwner) {
+    // An owner's holds are linked newest first.
+    for (Hold hold = owner.firstHold;
+        hold != null && hold.serial > serial;
+        hold = owner.firstHold) {
+      owner.firstHold = hold.nextOfOwner;
       releaseHold(hold);
     }
     if (cancelled != null) {
@@ -60,8 +62,7 @@ final class GrantScheduler {
   void tick() {
     for (Lock lock :
         contendedLocks.stream()
-            .filter(
-                next -> next.requireQueue().hasNonExclusiveWaiters() && policy.startConvoy(next))
+            .filter(next -> next.requireQueue().hasNonExclusiveWaiters() && policy.isConvoy(next))
             .toList()) {
       policy.grantConvoy(lock);
       grantWaiters(lock);

@@ -37,6 +37,11 @@ public final class Hold {
     return serial;
   }
 
+  /** Returns the pending add of a hold in {@code ADD} mode. */
+  public long getDelta() {
+    return delta;
+  }
+
   public LockMode getMode() {
     return mode;
   }

@@ -92,7 +92,14 @@ public final class LockTable<O extends LockOwner> {
 
   /** Cancels the waits of {@code owner} and releases its locks. */
   public void releaseAll(LockOwner owner) {
-    scheduler.releaseAll(owner);
+    scheduler.releaseAfter(owner, 0);
+  }
+
+  /**
+   * Cancels the waits of {@code owner}, and releases its holds with serials above {@code serial}.
+   */
+  public void releaseAfter(LockOwner owner, long serial) {
+    scheduler.releaseAfter(owner, serial);
   }
 
   /**

@@ -12,6 +12,7 @@ import io.probekv.core.shard.ShardHost;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.stripe.StripeHints;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
@@ -82,6 +83,7 @@ public final class Node {
     // a failed one.
     replicaHost.restrictDeferredFollowers(
         () -> getRouter().getClusterMap().servers().size() > ClusterMap.REPLICATION_FACTOR);
+    replicaHost.setLossDelay(() -> StripeHints.computeLeaseMs(getRouter().getClusterMap()));
     context.registerNode(loop.getLoopIndex(), this);
   }
 

@@ -5,6 +5,7 @@ import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** What the replicas of one loop share. */
 final class HostContext {
@@ -31,6 +32,7 @@ final class HostContext {
   long campaignBackoffUntilMs;
 
   BooleanSupplier allowsDeferredFollowers = () -> true;
+  LongSupplier getLossDelayMs = () -> 0;
 
   /** The next transfer prefers another server, so that a hand-over spreads its leaderships. */
   int lastTransferTargetId;

@@ -52,6 +52,7 @@ final class Recovery {
 
   private boolean isVouched;
   private boolean isLossAccepted;
+  private long lossResumeMs = Long.MAX_VALUE;
   private int sourceId;
   private long catchUpId;
   private long sourceContactAtMs;
@@ -135,6 +136,7 @@ final class Recovery {
       return false;
     }
     isLossAccepted = true;
+    lossResumeMs = context.nowMs + context.getLossDelayMs.getAsLong();
     replica.observeTerm(replica.getTerm() + LossEpochs.TERM_COUNT);
     return true;
   }
@@ -254,7 +256,7 @@ final class Recovery {
             && context.nowMs - startedAtMs >= POLL_MS;
     if (getRequiredMembers().containsKey(context.serverId)
         && (ignoresSilentMembers || getSilentMembers().isEmpty())
-        && (isLossAccepted || listLostQuorum().isEmpty())) {
+        && (context.nowMs >= lossResumeMs || listLostQuorum().isEmpty())) {
       lowerTarget(getBestPosition());
     }
     finishIfCaughtUp();

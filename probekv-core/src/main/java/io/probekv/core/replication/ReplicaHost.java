@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,11 @@ public final class ReplicaHost {
    */
   public void restrictDeferredFollowers(BooleanSupplier isAllowed) {
     context.allowsDeferredFollowers = isAllowed;
+  }
+
+  /** Sets how long a group waits after it has accepted a loss, so that its leases expire. */
+  public void setLossDelay(LongSupplier getLossDelayMs) {
+    context.getLossDelayMs = getLossDelayMs;
   }
 
   /** Opens the replicas found on disk. */

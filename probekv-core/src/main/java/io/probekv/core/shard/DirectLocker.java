@@ -131,6 +131,7 @@ final class DirectLocker {
               request.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED);
       values.add(StoredValues.decodeValue(attributes.recordValue(data.readLatest(key))));
     }
+    transaction.readSerial = locks.getTable().getLastSerial();
     return new TxnReply.Locked(
         new TxnReply.Values(
             values,

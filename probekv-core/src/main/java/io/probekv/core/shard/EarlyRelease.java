@@ -155,7 +155,7 @@ final class EarlyRelease {
     // CONDITION_FAILED is final, so it must not follow from a write that may abort.
     ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
     for (Write write : prepare.writes()) {
-      if (write instanceof Write.Add && hasUncommittedWrite(write.key())) {
+      if (write.asAdd() != null && hasUncommittedWrite(write.key())) {
         return write.key();
       }
     }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,16 +141,20 @@ final class ExpiryService {
     return mustWait ? LockMode.EXCLUSIVE : requested;
   }
 
-  void releaseKeys(TxnId readerId) {
-    Set<LockedKey> keys = lockedKeysByReader.isEmpty() ? null : lockedKeysByReader.remove(readerId);
+  /** Lets those keys that {@code readerId} has read and that are {@code isUnlocked} expire. */
+  void releaseKeys(TxnId readerId, Predicate<Key> isUnlocked) {
+    Set<LockedKey> keys = lockedKeysByReader.isEmpty() ? null : lockedKeysByReader.get(readerId);
     if (keys == null) {
       return;
     }
-    for (LockedKey locked : keys) {
-      if (--locked.readerCount == 0) {
+    for (LockedKey locked : List.copyOf(keys)) {
+      if (isUnlocked.test(locked.key) && keys.remove(locked) && --locked.readerCount == 0) {
         lockedKeys.remove(locked.key);
         lockedKeysByExpiry.remove(locked);
       }
+    }
+    if (keys.isEmpty()) {
+      lockedKeysByReader.remove(readerId);
     }
   }
 

@@ -85,12 +85,16 @@ final class InDoubtResolver {
   }
 
   private void sendQuery(ShardTransaction transaction, int shardId) {
+    if (transaction.prepare == null) {
+      // Its coordinator has returned, and has withdrawn the attempt.
+      return;
+    }
     queries.sendQuery(
         new ShardMessage.QueryVote(
             shardId,
             leadership.shardId,
             transaction.getTxnId(),
-            Objects.requireNonNull(transaction.prepare).startTimestamp()));
+            transaction.prepare.startTimestamp()));
   }
 
   /** Takes note of all transactions whose coordinator is currently gone. */
@@ -154,7 +158,9 @@ final class InDoubtResolver {
 
     // A queued prepare keeps waiting while its coordinator answers this shard. The sender asks
     // again.
-    if (transaction == null || transaction.phase != ShardTransaction.Phase.PREPARING) {
+    if (transaction == null
+        || transaction.phase != ShardTransaction.Phase.PREPARING
+        || transaction.getStartTimestamp() != query.startTimestamp()) {
       participant
           .getVoter()
           .forceVote(
@@ -171,7 +177,11 @@ final class InDoubtResolver {
     leadership.loop.send(
         serverId,
         new ShardMessage.VoteReport(
-            query.senderShardId(), leadership.shardId, query.txnId(), vote));
+            query.senderShardId(),
+            leadership.shardId,
+            query.txnId(),
+            query.startTimestamp(),
+            vote));
   }
 
   void handleReport(int senderId, ShardMessage.VoteReport report) {
@@ -185,7 +195,9 @@ final class InDoubtResolver {
       return;
     }
     ShardTransaction transaction = locks.findTransaction(report.txnId());
-    if (transaction == null || transaction.phase != ShardTransaction.Phase.PREPARED) {
+    if (transaction == null
+        || transaction.phase != ShardTransaction.Phase.PREPARED
+        || transaction.getStartTimestamp() != report.startTimestamp()) {
       return;
     }
     if (report.vote() instanceof Vote.Prepared prepared) {

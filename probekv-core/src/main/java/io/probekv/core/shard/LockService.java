@@ -7,6 +7,7 @@ import io.probekv.core.lock.AcquireResult;
 import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockTable;
+import io.probekv.core.lock.Waiter;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.stripe.StripePlanner;
 import io.probekv.protocol.Decimals;
@@ -44,6 +45,10 @@ final class LockService
 
     /** The transaction has been released. */
     void onCallFailed(ShardMessage.LockingCall call, ErrorCode code, String reason);
+
+    /** The attempt {@code request} must be withdrawn. Its locks are not yet released. */
+    void onPrepareBlocked(
+        ShardTransaction transaction, ShardMessage.Prepare request, Vote.Withdrawn cause);
   }
 
   private record EndedWait(
@@ -70,7 +75,7 @@ final class LockService
     this.leadership = leadership;
     this.listener = listener;
     table = new LockTable<>(leadership.loop, this);
-    stripes = new StripeGuard(leadership);
+    stripes = new StripeGuard(leadership, table, this::readCounter);
     earlyRelease = new EarlyRelease(leadership, table);
     admission = new ContentionAdmission(leadership, table, this);
     detector = new ShardDetector(leadership.loop, leadership.shardId, table, this);
@@ -202,7 +207,9 @@ final class LockService
       // the prepared transaction.
       removeWaits(transaction);
     }
-    if (call instanceof ShardMessage.Acquire acquire && admission.deferCall(transaction, acquire)) {
+    if (call instanceof ShardMessage.Acquire acquire
+        && acquire.reservedAdd() == null
+        && admission.deferCall(transaction, acquire)) {
       addWait(transaction, call);
     } else {
       loadAndRequestLocks(transaction, call, null);
@@ -299,11 +306,17 @@ final class LockService
       ShardMessage.LockingCall call,
       ShardTransaction.@Nullable Wait deferral) {
     int queuedKeyCount = 0;
-    if (call instanceof ShardMessage.Acquire acquire) {
+    boolean isClientCall = !call.options().label().equals(StripePlanner.RESTRIPE_LABEL);
+    if (call instanceof ShardMessage.Acquire acquire && acquire.reservedAdd() != null) {
+      // If the add fails, the next attempt is declined.
+      AcquireResult result = requestAdd(transaction, call, acquire.reservedAdd());
+      transaction.reservedAdd = acquire.reservedAdd();
+      queuedKeyCount = result == AcquireResult.QUEUED ? 1 : 0;
+    } else if (call instanceof ShardMessage.Acquire acquire) {
       transaction.readsUncommitted = acquire.readsUncommitted();
       for (Key key : acquire.keys()) {
         hotKeys.recordRequest(key);
-        if (!call.options().label().equals(StripePlanner.RESTRIPE_LABEL)) {
+        if (isClientCall) {
           stripes.getPlanner().recordRead(key);
         }
         if (acquire.readsUncommitted()) {
@@ -321,15 +334,16 @@ final class LockService
           prepare.conditions().isEmpty() ? Set.of() : collectConditionKeys(prepare);
       for (Write write : prepare.writes()) {
         hotKeys.recordRequest(write.key());
-        if (write instanceof Write.Add add) {
+        Write.Add add = write.asAdd();
+        if (isClientCall && add != null) {
           stripes.getPlanner().recordAdd(call.txnId(), add);
-        } else if (prepare.lockToken() == 0) {
+        } else if (isClientCall && prepare.lockToken() == 0) {
           stripes.getPlanner().recordRead(write.key());
         }
         boolean hasCondition = !conditionKeys.isEmpty() && conditionKeys.remove(write.key());
         AcquireResult result =
-            write instanceof Write.Add add && !hasCondition
-                ? table.acquireAdd(transaction, call.waitId(), add.key(), add.delta(), add.floor())
+            add != null && !hasCondition
+                ? requestAdd(transaction, call, add)
                 : table.acquire(transaction, call.waitId(), write.key(), LockMode.EXCLUSIVE);
         if (result == AcquireResult.CONDITION_FAILED) {
           declineAdd(transaction, prepare, write.key());
@@ -352,9 +366,25 @@ final class LockService
     }
     ShardTransaction.Wait wait = deferral != null ? deferral : addWait(transaction, call);
     wait.queuedKeyCount = Math.max(1, queuedKeyCount);
-    if (queuedKeyCount > 0) {
+    if (queuedKeyCount == 0) {
+      return;
+    }
+    if (call instanceof ShardMessage.Prepare prepare && prepare.maxAddWaitMs() > 0) {
+      waitsByDeadline.remove(wait);
+      wait.isWithdrawable = true;
+      wait.deadlineMs = leadership.loop.getMonotonicMs() + prepare.maxAddWaitMs();
+      waitsByDeadline.add(wait);
+    } else {
       detector.onRequestQueued(transaction, call.waitId(), call.options().probes());
     }
+  }
+
+  private AcquireResult requestAdd(
+      ShardTransaction transaction, ShardMessage.LockingCall call, Write.Add add) {
+    return add.equals(transaction.reservedAdd)
+            && table.getHeldMode(transaction, add.key()) == LockMode.ADD
+        ? AcquireResult.GRANTED
+        : table.acquireAdd(transaction, call.waitId(), add.key(), add.delta(), add.floor());
   }
 
   private static Set<Key> collectConditionKeys(ShardMessage.Prepare prepare) {
@@ -369,12 +399,13 @@ final class LockService
   private void declineAdd(ShardTransaction transaction, ShardMessage.Prepare prepare, Key key) {
     // A decline needs the whole value, so an account at its floor must not be striped.
     stripes.getPlanner().recordRead(key);
+    if (stripes.isPart(key)) {
+      listener.onPrepareBlocked(transaction, prepare, new Vote.Withdrawn(null, List.of(key)));
+      return;
+    }
     for (Write write : prepare.writes()) {
       if (write instanceof Write.Add add && add.key().equals(key)) {
-        Vote.Refused decline =
-            stripes.isPart(key)
-                ? stripes.refuseWrite(prepare.txnId(), key)
-                : createDecline(transaction, add.describeCrossedFloor());
+        Vote.Refused decline = createDecline(transaction, add.describeCrossedFloor());
         failCall(transaction, prepare, decline.code(), decline.message());
       }
     }
@@ -407,11 +438,26 @@ final class LockService
     transactions.remove(transaction.getTxnId());
     removeWaits(transaction);
     admission.releasePermit(transaction.getTxnId());
-    leadership.expiry.releaseKeys(transaction.getTxnId());
+    leadership.expiry.releaseKeys(transaction.getTxnId(), key -> true);
     table.releaseAll(transaction);
-    if (transaction.blockedReads != null) {
-      transaction.blockedReads.forEach(SnapshotReader.BlockedRead::onWriterReleased);
+    transaction.wakeBlockedReads();
+  }
+
+  /**
+   * Frees the locks that {@code transaction} took for its aborted attempts up to {@code
+   * startTimestamp}, and keeps those that have served reads.
+   */
+  void releaseAttempt(ShardTransaction transaction, long startTimestamp) {
+    transaction.resetAttempt(startTimestamp);
+    if (transaction.readSerial == 0) {
+      releaseTransaction(transaction);
+      return;
     }
+    removeWaits(transaction);
+    table.releaseAfter(transaction, transaction.readSerial);
+    leadership.expiry.releaseKeys(
+        transaction.getTxnId(), key -> table.getHeldMode(transaction, key) == null);
+    transaction.wakeBlockedReads();
   }
 
   @Override
@@ -427,9 +473,10 @@ final class LockService
     if (earlyRelease.hasUncommittedWrite(key) || !leadership.state.getData().isCached(key)) {
       return OptionalLong.empty();
     }
-    if (stripes.isPart(key)) {
-      return stripes.readPart(key);
-    }
+    return stripes.isPart(key) ? stripes.readPart(key) : readPlainCounter(key);
+  }
+
+  private OptionalLong readPlainCounter(Key key) {
     byte[] stored = leadership.state.getData().readLatest(key);
     if (StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY) {
       return Decimals.parseLong(StoredValues.decodeValue(stored));
@@ -447,13 +494,32 @@ final class LockService
     processEndedWaits();
     admission.tick();
     while (!waitsByDeadline.isEmpty() && waitsByDeadline.first().deadlineMs <= nowMs) {
-      ShardTransaction.Wait wait = waitsByDeadline.first();
+      expireWait(waitsByDeadline.first());
+    }
+  }
+
+  private void expireWait(ShardTransaction.Wait wait) {
+    if (!wait.isWithdrawable) {
       failCall(
           wait.transaction,
           wait.call,
           ErrorCode.LOCK_TIMEOUT,
           "did not grant a lock within " + wait.call.options().timeoutMs() + " ms");
+      return;
     }
+    List<Waiter> waiters = wait.transaction.listWaiters();
+    if (waiters.isEmpty()) {
+      // An earlier withdrawal of this tick has granted its locks, or it waits for no transaction.
+      waitsByDeadline.remove(wait);
+      wait.isWithdrawable = false;
+      wait.deadlineMs += wait.call.options().timeoutMs();
+      waitsByDeadline.add(wait);
+      return;
+    }
+    listener.onPrepareBlocked(
+        wait.transaction,
+        (ShardMessage.Prepare) wait.call,
+        new Vote.Withdrawn(waiters.get(0).getLock().getKey(), List.of()));
   }
 
   /** Sends the coordinators of unanswered calls to look for the next leader. */
@@ -477,8 +543,9 @@ final class LockService
       if (wait == null) {
         continue;
       }
-      if (ended.result() == AcquireResult.CONDITION_FAILED) {
-        declineAdd(transaction, (ShardMessage.Prepare) wait.call, ended.key());
+      if (ended.result() == AcquireResult.CONDITION_FAILED
+          && wait.call instanceof ShardMessage.Prepare prepare) {
+        declineAdd(transaction, prepare, ended.key());
       } else if (ended.result() == AcquireResult.BYPASS_REFUSED) {
         failCall(
             transaction,

@@ -79,7 +79,7 @@ final class Participant implements LockService.Listener {
   }
 
   void handleLockingCall(ShardMessage.LockingCall call) {
-    ShardTransaction transaction = locks.findTransaction(call.txnId());
+    ShardTransaction transaction = findTransaction(call);
     if (isRepeatedCall(transaction, call)) {
       return;
     }
@@ -108,7 +108,7 @@ final class Participant implements LockService.Listener {
 
   /** Fails {@code call} with {@code ABORTED}, unless it repeats an earlier call. */
   void refuseCall(ShardMessage.LockingCall call, String reason) {
-    ShardTransaction transaction = locks.findTransaction(call.txnId());
+    ShardTransaction transaction = findTransaction(call);
     if (!isRepeatedCall(transaction, call)) {
       failCall(transaction, call, new Vote.Refused(ErrorCode.ABORTED, reason));
     }
@@ -146,6 +146,18 @@ final class Participant implements LockService.Listener {
     }
   }
 
+  @Override
+  public void onPrepareBlocked(
+      ShardTransaction transaction, ShardMessage.Prepare request, Vote.Withdrawn cause) {
+    voter.withdrawPrepare(transaction, request, cause);
+  }
+
+  private @Nullable ShardTransaction findTransaction(ShardMessage.LockingCall call) {
+    return call instanceof ShardMessage.Prepare request
+        ? voter.endEarlierAttempt(call.txnId(), request.startTimestamp())
+        : locks.findTransaction(call.txnId());
+  }
+
   /**
    * Returns whether {@code call} is already in progress or obsolete, and repeats the vote if there
    * is one.
@@ -155,9 +167,12 @@ final class Participant implements LockService.Listener {
     if (call instanceof ShardMessage.Prepare request) {
       return voter.answerRepeatedPrepare(transaction, request);
     }
-    return transaction != null
-        && (transaction.phase != ShardTransaction.Phase.READING
-            || transaction.findWait(call.waitId()) != null);
+    if (transaction != null && transaction.phase != ShardTransaction.Phase.READING) {
+      // Either the call is obsolete, or this leader missed the withdrawal of the attempt.
+      environment.rejectCall(call, ErrorCode.UNAVAILABLE, LOCKS_LOST);
+      return true;
+    }
+    return transaction != null && transaction.findWait(call.waitId()) != null;
   }
 
   private void failCall(
@@ -207,9 +222,7 @@ final class Participant implements LockService.Listener {
 
   private @Nullable String findPrepareRefusalReason(
       @Nullable ShardTransaction transaction, ShardMessage.Prepare request) {
-    if (voter.isLoggingFence(request.txnId())) {
-      return Voter.CANCELLED.message();
-    }
+
     if (request.lockToken() != 0
         && (transaction == null || transaction.lockToken != request.lockToken())) {
       return LOCKS_LOST;
@@ -228,11 +241,15 @@ final class Participant implements LockService.Listener {
   }
 
   private void sendValues(ShardTransaction transaction, ShardMessage.Acquire acquire) {
-    ValueAttributes attributes = new ValueAttributes(leadership.state, acquire.keys().size());
+    List<Key> keys = acquire.reservedAdd() == null ? acquire.keys() : List.of();
+    if (!keys.isEmpty()) {
+      transaction.readSerial = locks.getTable().getLastSerial();
+    }
+    ValueAttributes attributes = new ValueAttributes(leadership.state, keys.size());
     List<byte @Nullable []> values =
         environment.readValues(
             acquire,
-            acquire.keys(),
+            keys,
             key -> attributes.recordValue(locks.getEarlyRelease().readLatest(transaction, key)));
     if (values != null) {
       for (int i = 0; i < attributes.getKinds().length; i++) {
@@ -261,9 +278,11 @@ final class Participant implements LockService.Listener {
     transaction.charge.setBytes(
         Costs.estimateOperations(prepare.writes()) + Costs.estimateKeys(prepare.readKeys()));
     transaction.maxSlot = leadership.endSlot - 1;
+    locks.getStripes().recordPrepare(transaction, prepare.writes());
     LockTable<ShardTransaction> table = locks.getTable();
     for (Write write : prepare.writes()) {
-      if (write instanceof Write.Add add) {
+      Write.Add add = write.asAdd();
+      if (add != null) {
         table.restoreLock(transaction, add.key(), LockMode.ADD, add.delta(), add.floor());
       } else {
         table.restoreLock(transaction, write.key(), LockMode.EXCLUSIVE, 0, Write.NO_FLOOR);

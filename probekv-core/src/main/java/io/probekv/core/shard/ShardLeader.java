@@ -69,7 +69,7 @@ final class ShardLeader {
 
   void handleMessage(int senderId, ShardMessage message) {
     if (message instanceof ShardMessage.Decide decide) {
-      participant.getVoter().decideTransaction(decide.txnId(), decide.commitTimestamp());
+      participant.getVoter().handleDecision(decide);
     } else if (message instanceof ShardMessage.LockingCall call) {
       if (call instanceof ShardMessage.Acquire acquire) {
         leadership.state.getData().prefetchKeys(acquire.keys());
@@ -85,6 +85,10 @@ final class ShardLeader {
       locks.getAdmission().handleMessage(senderId, permit);
     } else if (message instanceof ShardMessage.Cancel cancel) {
       participant.getVoter().cancelPrepare(cancel);
+    } else if (message instanceof ShardMessage.Withdraw withdraw) {
+      participant.getVoter().handleWithdrawal(withdraw);
+    } else if (message instanceof ShardMessage.QueryStripes query) {
+      locks.getStripes().getPlanner().sendHint(senderId, query.loopIndex(), query.key());
     } else if (message instanceof ShardMessage.RefuseQueuedPrepare request) {
       participant.refuseQueuedPrepare(request.txnId());
     } else if (message instanceof ShardMessage.ConfirmLocks confirm) {
@@ -117,7 +121,7 @@ final class ShardLeader {
     locks.tick();
     participant.getVoter().abortStalledDependents();
     owners.checkOwners();
-    locks.getStripes().getPlanner().tick(leadership.endSlot, resolver.getInDoubtCount() > 0);
+    locks.getStripes().getPlanner().tick(leadership.endSlot);
     collector.tick();
     splitter.tick();
     snapshots.expireReads();

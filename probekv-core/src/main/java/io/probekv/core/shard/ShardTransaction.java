@@ -5,6 +5,7 @@ import io.probekv.core.lock.LockOwner;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * A transaction's state in a leader's memory.
  *
  * <p>It goes through the phases in order, and may be released or skip to {@code ABORTING}. From
- * {@code PROPOSED} on, only its outcome releases it.
+ * {@code PROPOSED} on, only its outcome releases it. The withdrawal of an attempt to commit takes
+ * it back to {@code READING}.
  */
 final class ShardTransaction extends LockOwner {
   enum Phase {
@@ -45,9 +47,12 @@ final class ShardTransaction extends LockOwner {
   static final class Wait {
     final ShardTransaction transaction;
     final ShardMessage.LockingCall call;
-    final long deadlineMs;
+    long deadlineMs;
     int queuedKeyCount;
     boolean hasReloaded;
+
+    /** Whether its deadline withdraws the attempt, instead of failing the transaction. */
+    boolean isWithdrawable;
 
     Wait(ShardTransaction transaction, ShardMessage.LockingCall call, long deadlineMs) {
       this.transaction = transaction;
@@ -68,6 +73,15 @@ final class ShardTransaction extends LockOwner {
 
   /** Set from {@code PREPARING} on, unless the transaction was restored from the log. */
   ShardMessage.@Nullable Prepare request;
+
+  /** Every hold that has served a read has at most this serial. It is 0 before the first read. */
+  long readSerial;
+
+  /** The start timestamp of its last attempt that was withdrawn, or 0. */
+  long withdrawnTimestamp;
+
+  /** The add whose lock it has requested ahead of its next attempt. */
+  Write.@Nullable Add reservedAdd;
 
   /** Set from {@code PROPOSED} on. */
   ShardCommand.@Nullable Prepare prepare;
@@ -105,6 +119,33 @@ final class ShardTransaction extends LockOwner {
   /** Returns whether its prepare is in the log, but this leader cannot state the vote yet. */
   boolean isVotePending() {
     return prepare != null && phase != Phase.PREPARED;
+  }
+
+  /** Returns the start timestamp of its current attempt to commit, or 0 without one. */
+  long getStartTimestamp() {
+    if (prepare != null) {
+      return prepare.startTimestamp();
+    }
+    return request == null ? 0 : request.startTimestamp();
+  }
+
+  /** Forgets its attempts up to {@code startTimestamp}. */
+  void resetAttempt(long startTimestamp) {
+    phase = Phase.READING;
+    withdrawnTimestamp = startTimestamp;
+    request = null;
+    prepare = null;
+    reservedAdd = null;
+    recoveredVotes = null;
+    inDoubtCheckCount = 0;
+  }
+
+  void wakeBlockedReads() {
+    Set<SnapshotReader.BlockedRead> reads = blockedReads;
+    blockedReads = null;
+    if (reads != null) {
+      reads.forEach(SnapshotReader.BlockedRead::onWriterReleased);
+    }
   }
 
   void addReadStripedKey(Key key) {

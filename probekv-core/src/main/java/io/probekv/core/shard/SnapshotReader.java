@@ -60,7 +60,8 @@ final class SnapshotReader {
     }
 
     void onWriterReleased() {
-      while (!writers.isEmpty() && writers.getLast().released) {
+      while (!writers.isEmpty()
+          && (writers.getLast().released || writers.getLast().prepare == null)) {
         writers.removeLast();
       }
       if (writers.isEmpty()) {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A prepare with dependencies is logged at once, but has no vote until they have all committed,
  * and is refused if one aborts. Every leader derives the same vote from the log and those outcomes.
+ *
+ * <p>A vote is on one attempt of a transaction, which its start timestamp identifies.
  */
 final class Voter {
   static final Vote.Refused CANCELLED =
@@ -34,7 +36,12 @@ final class Voter {
           "aborted the transaction because the previous writer of a key aborted or is in doubt");
   private static final Vote.Refused REPEATED_DECLINE =
       new Vote.Refused(ErrorCode.UNAVAILABLE, "declined the transaction, but its reply was lost");
+  private static final Vote.Refused WITHDRAWN =
+      new Vote.Refused(ErrorCode.UNAVAILABLE, "withdrew this attempt to commit");
+  private static final Vote.Withdrawn REPEATED_WITHDRAWAL = new Vote.Withdrawn(null, List.of());
   private static final int MAX_UNAPPLIED_FENCES = 10_000;
+
+  private record AttemptId(TxnId txnId, long startTimestamp) {}
 
   private record DependencyOutcome(
       ShardTransaction dependent, ShardTransaction writer, boolean committed) {}
@@ -44,7 +51,7 @@ final class Voter {
   private final LockService locks;
   private final EarlyRelease earlyRelease;
   private final Counter dependencyAbortCounter;
-  private final Set<TxnId> unappliedFences = new HashSet<>();
+  private final Set<AttemptId> unappliedFences = new HashSet<>();
 
   /** A work queue, because a chain of dependencies can be too long for recursion. */
   private final ArrayDeque<DependencyOutcome> dependencyOutcomes = new ArrayDeque<>();
@@ -58,15 +65,11 @@ final class Voter {
         leadership.loop.getMeters().counter("probekv.transactions.dependency.aborts");
   }
 
-  boolean isLoggingFence(TxnId txnId) {
-    return !unappliedFences.isEmpty() && unappliedFences.contains(txnId);
-  }
-
   /** Logs {@code request}, whose locks are all granted. */
   void logPrepare(ShardTransaction transaction, ShardMessage.Prepare request) {
-    Key refusedKey = locks.getStripes().findRefusedKey(transaction, request, locks.getTable());
-    if (refusedKey != null) {
-      refusePrepare(request, locks.getStripes().refuseWrite(request.txnId(), refusedKey));
+    List<Key> refusedKeys = locks.getStripes().listRefusedKeys(transaction, request);
+    if (!refusedKeys.isEmpty()) {
+      withdrawPrepare(transaction, request, new Vote.Withdrawn(null, refusedKeys));
       return;
     }
     PrepareBuilder builder = new PrepareBuilder(request, leadership);
@@ -79,6 +82,7 @@ final class Voter {
     ShardCommand.Prepare prepare = builder.buildPrepare(transaction.dependencies);
     transaction.phase = ShardTransaction.Phase.PROPOSED;
     transaction.prepare = prepare;
+    locks.getStripes().recordPrepare(transaction, prepare.writes());
     leadership.feed.describePrepare(request, prepare);
     leadership.log.appendCommand(
         prepare, builder.getPayloadBytes(), () -> onPrepareApplied(transaction, prepare));
@@ -106,7 +110,70 @@ final class Voter {
         vote -> sendVote(request, vote.equals(REPEATED_DECLINE) ? declined : vote, false));
   }
 
+  /** Refuses the attempt {@code request}, which is not logged, so that it can be repeated. */
+  void withdrawPrepare(
+      ShardTransaction transaction, ShardMessage.Prepare request, Vote.Withdrawn cause) {
+    abortAttempt(transaction, request.startTimestamp());
+    forceVote(
+        new ShardCommand.Fence(request.txnId(), request.startTimestamp(), WITHDRAWN),
+        vote -> sendVote(request, vote.equals(WITHDRAWN) ? cause : vote, false));
+  }
+
+  /** Answers once a late copy of the attempt's prepare would be refused. */
+  void handleWithdrawal(ShardMessage.Withdraw withdraw) {
+    long startTimestamp = withdraw.startTimestamp();
+    ShardTransaction transaction = locks.findTransaction(withdraw.txnId());
+    if (transaction != null
+        && transaction.withdrawnTimestamp < startTimestamp
+        && transaction.getStartTimestamp() <= startTimestamp) {
+      abortAttempt(transaction, startTimestamp);
+    }
+    forceVote(
+        new ShardCommand.Fence(withdraw.txnId(), startTimestamp, WITHDRAWN),
+        vote -> sendVote(withdraw, vote, false));
+  }
+
+  /**
+   * Returns the transaction {@code txnId}, without any attempt before {@code startTimestamp}. A
+   * coordinator starts an attempt only after a durable refusal of the one before.
+   */
+  @Nullable ShardTransaction endEarlierAttempt(TxnId txnId, long startTimestamp) {
+    ShardTransaction transaction = locks.findTransaction(txnId);
+    long currentTimestamp = transaction == null ? 0 : transaction.getStartTimestamp();
+    if (transaction == null || currentTimestamp == 0 || currentTimestamp >= startTimestamp) {
+      return transaction;
+    }
+    abortAttempt(transaction, currentTimestamp);
+    return transaction.released ? null : transaction;
+  }
+
+  /** Aborts the attempts up to {@code startTimestamp}, and keeps the read locks if it can. */
+  private void abortAttempt(ShardTransaction transaction, long startTimestamp) {
+    if (transaction.hasAbortedDependency
+        || transaction.releasesEarly
+        || transaction.phase == ShardTransaction.Phase.ABORTING) {
+      decideTransaction(transaction.getTxnId(), ShardMessage.ABORTED);
+      return;
+    }
+    logOutcome(transaction, ShardMessage.ABORTED);
+    locks.releaseAttempt(transaction, startTimestamp);
+    transaction.notifyVoteListeners(WITHDRAWN);
+  }
+
+  void handleDecision(ShardMessage.Decide decide) {
+    ShardTransaction transaction = locks.findTransaction(decide.txnId());
+    // A deposed leader may still have an earlier attempt.
+    if (decide.commitTimestamp() == ShardMessage.ABORTED
+        || (transaction != null && transaction.getStartTimestamp() == decide.startTimestamp())) {
+      decideTransaction(decide.txnId(), decide.commitTimestamp());
+    }
+  }
+
   void cancelPrepare(ShardMessage.Cancel cancel) {
+    ShardTransaction transaction = locks.findTransaction(cancel.txnId());
+    if (transaction != null && transaction.prepare == null) {
+      locks.releaseTransaction(transaction);
+    }
     forceVote(
         new ShardCommand.Fence(cancel.txnId(), cancel.startTimestamp(), CANCELLED),
         vote -> sendVote(cancel, vote, false));
@@ -118,6 +185,12 @@ final class Voter {
    */
   boolean answerRepeatedPrepare(
       @Nullable ShardTransaction transaction, ShardMessage.Prepare request) {
+    if ((transaction != null && transaction.getStartTimestamp() > request.startTimestamp())
+        || (!unappliedFences.isEmpty()
+            && unappliedFences.contains(
+                new AttemptId(request.txnId(), request.startTimestamp())))) {
+      return true;
+    }
     // The lost response may have carried a blocking notice, so the repeated one always does.
     if (transaction != null
         && (transaction.phase == ShardTransaction.Phase.PREPARING || transaction.isVotePending())) {
@@ -138,12 +211,18 @@ final class Voter {
    * may be no answer while the vote is pending; the sender asks again.
    */
   void forceVote(ShardCommand.Fence fence, Consumer<Vote> onVote) {
-    ShardTransaction transaction = locks.findTransaction(fence.txnId());
+    ShardTransaction transaction = endEarlierAttempt(fence.txnId(), fence.startTimestamp());
+    if (transaction != null && transaction.getStartTimestamp() > fence.startTimestamp()) {
+      onVote.accept(WITHDRAWN);
+      return;
+    }
     if (transaction != null && transaction.isVotePending()) {
       transaction.addVoteListener(onVote);
       return;
     }
-    if (transaction != null && transaction.prepare == null) {
+    if (transaction != null
+        && transaction.prepare == null
+        && transaction.withdrawnTimestamp < fence.startTimestamp()) {
       locks.releaseTransaction(transaction);
     }
     Vote vote = state.findVote(fence.txnId(), fence.startTimestamp());
@@ -151,13 +230,14 @@ final class Voter {
       onVote.accept(vote);
       return;
     }
-    if (unappliedFences.size() >= MAX_UNAPPLIED_FENCES || !unappliedFences.add(fence.txnId())) {
+    AttemptId attemptId = new AttemptId(fence.txnId(), fence.startTimestamp());
+    if (unappliedFences.size() >= MAX_UNAPPLIED_FENCES || !unappliedFences.add(attemptId)) {
       return;
     }
     leadership.log.appendCommand(
         fence,
         () -> {
-          unappliedFences.remove(fence.txnId());
+          unappliedFences.remove(attemptId);
           onVote.accept(fence.vote());
         });
   }
@@ -177,12 +257,17 @@ final class Voter {
       // so the locks stay, and recovery learns the outcome again.
       return;
     }
-    if (transaction.prepare != null) {
-      state.applyOutcomeEarly(txnId, commitTimestamp);
-      // Appending before the release puts the outcome ahead of every record that relies on it.
-      leadership.log.appendLazily(new ShardCommand.Outcome(txnId, commitTimestamp));
-    }
+    logOutcome(transaction, commitTimestamp);
     finishTransaction(transaction, committed);
+  }
+
+  /** Precedes the release, which puts the outcome ahead of every record that relies on it. */
+  private void logOutcome(ShardTransaction transaction, long commitTimestamp) {
+    if (transaction.prepare != null) {
+      state.applyOutcomeEarly(transaction.getTxnId(), commitTimestamp);
+      leadership.log.appendLazily(
+          new ShardCommand.Outcome(transaction.getTxnId(), commitTimestamp));
+    }
   }
 
   /**
@@ -244,7 +329,9 @@ final class Voter {
     if (prepare.isCommit()) {
       publishVote(transaction, new Vote.Committed(prepare.timestamp()), false);
       finishTransaction(transaction, true);
-    } else if (!transaction.released && transaction.phase == ShardTransaction.Phase.PROPOSED) {
+    } else if (!transaction.released
+        && transaction.phase == ShardTransaction.Phase.PROPOSED
+        && transaction.getStartTimestamp() == prepare.startTimestamp()) {
       transaction.phase = ShardTransaction.Phase.DEPENDENT;
       tryCastVote(transaction);
     }
@@ -332,7 +419,7 @@ final class Voter {
         new CoordinatorMessage.Voted(
             call.txnId(),
             call.waitId(),
-            vote,
+            vote.equals(WITHDRAWN) ? REPEATED_WITHDRAWAL : vote,
             blocksOthers,
             leadership.loop.getQueueingDelayMicros()));
   }

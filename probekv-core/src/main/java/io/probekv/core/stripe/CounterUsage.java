@@ -1,27 +1,36 @@
 package io.probekv.core.stripe;
 
 import io.probekv.protocol.StripedCounter;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.cluster.ClusterMap;
 
 /**
- * The recent adds and reads of one counter at its home leader, and the stripes that they justify.
+ * The recent use of one counter at its home leader, and the stripes that it justifies. A counter is
+ * plain, <em>spread</em> over the few stripes that its rate calls for, or <em>covering</em>: with a
+ * stripe on every shard, so that an add brings no participant into its transaction.
  */
 final class CounterUsage {
-  /** The counts are halved at twice this age, and prove that a counter is idle from this age on. */
-  private static final long WINDOW_PERIODS = 60;
-
-  /** Fewer reads may be chance. */
-  private static final int MIN_READS_TO_MERGE = 4;
-
   private static final int MAX_SPREAD_STRIPE_COUNT = 31;
-  private static final double RELAXATION_FACTOR = 3;
-  private static final double MIN_START_PROBABILITY = 0.125;
 
-  double addCount;
-  double readCount;
-  int targetCount;
+  /** Covering saves one participant an add, and costs a read all shards. */
+  private static final int MIN_ADDS_PER_READ_AND_SHARD = 4;
 
-  /** The stripes that its rate of adds alone calls for. */
-  int spreadCount;
+  // With this many servers, each add comes in its own packet, and this many parts' rate saturates
+  // a loop. The counter then needs stripes, unless it has fewer adds per read than this.
+  private static final int MIN_SATURATING_SERVER_COUNT = 10;
+  private static final int SATURATING_PART_COUNT = 4;
+  private static final int MIN_SATURATING_ADDS_PER_READ = 10;
+
+  // The home value should cover the debits of this long, and this many of the largest.
+  private static final long RESERVE_MS = 2000;
+  private static final int RESERVE_DEBIT_COUNT = 4;
+
+  private static final long MIN_PERIOD_MS = 100;
+  private static final long MIN_OBSERVATION_MS = 2000;
+  private static final long IDLE_MS = 60_000;
+
+  /** It limits nothing until the first review. */
+  int targetCount = StripedCounter.MAX_STRIPE_COUNT;
 
   /** The stripe count that the coordinators were last told to use. */
   int announcedCount;
@@ -29,71 +38,131 @@ final class CounterUsage {
   /** The restripes that were requested since the stripe count last changed. */
   int requestCount;
 
-  private long sinceMs;
+  private final ReadAllowance spreadAllowance;
+  private final ReadAllowance coveringAllowance;
+  private final long trackedSinceMs;
+  private long lastCreditMs;
+  private long totalCreditCount;
+  private double creditsPerSecond;
+  private int spreadCount;
 
-  CounterUsage(long nowMs, int stripeCount) {
-    sinceMs = nowMs;
-    targetCount = stripeCount;
+  /** Whether some coordinators lacked the announced count during this period. */
+  private boolean isSettling;
+
+  // Of the current period. The amounts are doubles so that no add can overflow them.
+  private long periodStartMs;
+  private int creditCount;
+  private int readCount;
+  private double debitSum;
+  private double largestDebit;
+  private long highestFloor = Write.NO_FLOOR;
+
+  CounterUsage(long nowMs, int stripeCount, ClusterMap map) {
+    trackedSinceMs = nowMs;
+    periodStartMs = nowMs;
+    lastCreditMs = nowMs;
     announcedCount = stripeCount;
+    spreadCount = Math.min(stripeCount, MAX_SPREAD_STRIPE_COUNT);
+    spreadAllowance = new ReadAllowance(stripeCount > 0);
+    coveringAllowance =
+        new ReadAllowance(
+            stripeCount > MAX_SPREAD_STRIPE_COUNT
+                || stripeCount >= computeCoveringCount(map.shards().size()));
   }
 
-  /**
-   * Returns the probability that it gets its first stripes in this period. That blocks its adds,
-   * and takes long if they also wait for a hotter counter. So on a large cluster hot counters take
-   * turns, the hottest first.
-   */
-  double getStartProbability(int shardCount) {
-    double heat = (spreadCount + 1.0) / (MAX_SPREAD_STRIPE_COUNT + 1);
-    return spreadCount == 0 || shardCount <= MAX_SPREAD_STRIPE_COUNT + 1
-        ? 1
-        : Math.max(MIN_START_PROBABILITY, heat * heat * heat);
+  void recordRead() {
+    readCount++;
   }
 
-  /** Returns whether its adds are too rare ever to justify a stripe. */
+  void recordAdd(Write.Add add) {
+    if (StripedCounter.canAddToStripe(add)) {
+      creditCount++;
+    } else {
+      double debit = Math.max(0, -(double) add.delta());
+      debitSum += debit;
+      largestDebit = Math.max(largestDebit, debit);
+      highestFloor = Math.max(highestFloor, add.floor());
+    }
+  }
+
+  void recordAnnouncement(int stripeCount) {
+    announcedCount = stripeCount;
+    requestCount = 0;
+    isSettling = true;
+  }
+
+  boolean hasFloor() {
+    return highestFloor != Write.NO_FLOOR;
+  }
+
+  /** Returns whether debits like this period's would soon take {@code homeValue} to their floor. */
+  boolean isNearFloor(long homeValue, long nowMs) {
+    double reserve =
+        Math.max(RESERVE_DEBIT_COUNT * largestDebit, debitSum * RESERVE_MS / getPeriodMs(nowMs));
+    return (double) homeValue - highestFloor < reserve;
+  }
+
+  /** Returns whether the credits of a plain key are too rare to justify a stripe. */
   boolean isCold(StripeSettings settings, long nowMs) {
-    return nowMs - sinceMs >= 2L * settings.periodMs()
-        && addCount * 1000 * RELAXATION_FACTOR
-            < (double) settings.minAddsPerSecond() * (nowMs - sinceMs);
+    long ageMs = nowMs - trackedSinceMs;
+    return ageMs >= MIN_OBSERVATION_MS
+        && (totalCreditCount * 1000 < settings.minAddsPerSecond() * ageMs || isIdle(nowMs));
   }
 
-  void updateTarget(StripeSettings settings, int shardCount, long nowMs) {
-    long ageMs = Math.max(settings.periodMs(), nowMs - sinceMs);
-    long windowMs = WINDOW_PERIODS * settings.periodMs();
-    spreadCount = computeSpreadCount(settings, addCount, ageMs);
-    int justifiedCount = computeStripeCount(settings, shardCount, ageMs, 1);
-    if (justifiedCount > targetCount) {
-      targetCount = justifiedCount;
-    } else if (readCount >= MIN_READS_TO_MERGE || ageMs >= windowMs) {
-      targetCount =
-          Math.min(targetCount, computeStripeCount(settings, shardCount, ageMs, RELAXATION_FACTOR));
-    }
-    if (ageMs >= 2 * windowMs) {
-      addCount /= 2;
-      readCount /= 2;
-      sinceMs = nowMs - ageMs / 2;
-    }
+  boolean isIdle(long nowMs) {
+    return nowMs - lastCreditMs >= IDLE_MS;
   }
 
-  private int computeStripeCount(
-      StripeSettings settings, int shardCount, long ageMs, double relaxation) {
-    double adds = addCount * relaxation;
-    // One read more than seen: a short observation proves nothing about a rare read.
-    double reads = readCount + 1;
-    double seconds = ageMs / 1000.0;
-    int coveringCount = Math.min(StripedCounter.MAX_STRIPE_COUNT, computeCoveringCount(shardCount));
-    if (adds >= settings.minAddsPerSecond() * seconds
-        && adds >= reads * shardCount * settings.minAddsPerReadAndShard()
-        && reads * coveringCount <= settings.maxStripeReadsPerSecond() * seconds * relaxation) {
-      return coveringCount;
+  /** Ends a period, and sets {@link #targetCount}. */
+  void updateTarget(StripeSettings settings, ClusterMap map, long nowMs) {
+    double seconds = getPeriodMs(nowMs) / 1000.0;
+    int shardCount = map.shards().size();
+    int coveringCount = Math.min(settings.maxStripeCount(), computeCoveringCount(shardCount));
+    // Each stripe gets about as many credits as the home key.
+    double credits =
+        (double) creditCount * (isSettling ? 1 : Math.min(announcedCount + 1, shardCount));
+    creditsPerSecond = (creditsPerSecond + credits / seconds) / 2;
+    double rareReadCount =
+        Math.min(credits / settings.minAddsPerRead(), seconds * settings.maxReadsPerSecond());
+    boolean isSaturating =
+        map.servers().size() >= MIN_SATURATING_SERVER_COUNT
+            && creditsPerSecond >= SATURATING_PART_COUNT * settings.addsPerSecondPerStripe();
+    if (!spreadAllowance.updateTokens(
+        isSaturating ? credits / MIN_SATURATING_ADDS_PER_READ : rareReadCount, readCount)) {
+      spreadCount = 0;
+    } else if (creditCount > settings.addsPerSecondPerStripe() * seconds) {
+      double partCount = Math.ceil(credits / seconds / settings.addsPerSecondPerStripe());
+      spreadCount =
+          Math.max(
+              spreadCount,
+              computeCoveringCount((int) Math.min(MAX_SPREAD_STRIPE_COUNT + 1, partCount)));
     }
-    return adds >= reads * settings.minAddsPerRead()
-        ? Math.min(coveringCount, computeSpreadCount(settings, adds, ageMs))
-        : 0;
+    double coveringReadCount =
+        Math.min(
+            credits / (MIN_ADDS_PER_READ_AND_SHARD * shardCount),
+            seconds * settings.maxStripeReadsPerSecond() / Math.max(1, coveringCount));
+    targetCount =
+        coveringAllowance.updateTokens(Math.min(rareReadCount, coveringReadCount), readCount)
+            ? coveringCount
+            : Math.min(coveringCount, spreadCount);
+    startPeriod(nowMs);
   }
 
-  private static int computeSpreadCount(StripeSettings settings, double adds, long ageMs) {
-    double partCount = Math.ceil(adds * 1000 / ageMs / settings.addsPerSecondPerStripe());
-    return computeCoveringCount((int) Math.min(MAX_SPREAD_STRIPE_COUNT + 1, partCount));
+  private void startPeriod(long nowMs) {
+    totalCreditCount += creditCount;
+    lastCreditMs = creditCount > 0 ? nowMs : lastCreditMs;
+    periodStartMs = nowMs;
+    isSettling = false;
+    creditCount = 0;
+    readCount = 0;
+    debitSum = 0;
+    largestDebit = 0;
+    highestFloor = Write.NO_FLOOR;
+  }
+
+  /** The first period of a counter is only partly observed, and too short a one is no sample. */
+  private long getPeriodMs(long nowMs) {
+    return Math.max(MIN_PERIOD_MS, nowMs - periodStartMs);
   }
 
   /** Returns the stripes that put a part into each of {@code rangeCount} equal ranges of slots. */

@@ -6,42 +6,60 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * What one coordinator believes about striped counters, and its choice of a stripe for each add. A
- * wrong belief costs an {@code ABORTED}, never a wrong result: the shards check every write.
+ * wrong belief costs another attempt of a commit, because the shards check every write.
+ *
+ * <p>A stripe cannot check that its home key still lists it, which fails only if the home shard
+ * accepts a loss of data. So a hint is a lease, and such a shard resumes after it has expired.
  */
 public final class StripeHints {
   private static final int MAX_HINT_COUNT = 1 << 16;
 
-  /** How long a part of a counter that refused an add gets no further one. It covers the retry. */
-  private static final long REFUSAL_MS = 5000;
+  // A lease grows with the cluster, so that a home leader's rate of renewals does not.
+  private static final long MIN_LEASE_MS = 2000;
+  private static final long LEASE_MS_PER_SERVER = 50;
+
+  private static final long RENEWAL_RETRY_MS = 250;
 
   /** Bounds the search for a participant that has a stripe. */
   private static final int MAX_CANDIDATE_WRITES = 4;
 
-  private static final int NO_PART = -1;
+  /** Bounds the search for a stripe whose shard answers. */
+  private static final int MAX_RANDOM_CANDIDATES = 8;
 
   private static final class Hint {
     int stripeCount;
-    long homeRefusedUntilMs;
-    long stripesRefusedUntilMs;
+    long expiryMs;
+    long renewalMs;
   }
 
   private final Loop loop;
   private final ShardRouter router;
+  private final IntPredicate isShardSuspected;
   private final Map<Key, Hint> hintsByKey = new HashMap<>();
 
-  public StripeHints(Loop loop, ShardRouter router) {
+  public StripeHints(Loop loop, ShardRouter router, IntPredicate isShardSuspected) {
     this.loop = loop;
     this.router = router;
+    this.isShardSuspected = isShardSuspected;
+  }
+
+  /** Returns for how long a coordinator uses stripes after their home leader has confirmed them. */
+  public static long computeLeaseMs(ClusterMap map) {
+    return Math.max(MIN_LEASE_MS, LEASE_MS_PER_SERVER * map.servers().size());
   }
 
   public void handleHint(CoordinatorMessage.StripeHint message) {
@@ -55,25 +73,23 @@ public final class StripeHints {
                 message.stripeCount(),
                 CoordinatorMessage.StripeHint.Cause.NOTICE));
       }
-      return;
-    }
-    if (hintsByKey.size() == MAX_HINT_COUNT) {
-      hintsByKey.clear();
-    }
-    Hint hint = hintsByKey.computeIfAbsent(message.key().getHomeKey(), unused -> new Hint());
-    hint.stripeCount = message.stripeCount();
-    if (message.cause() == CoordinatorMessage.StripeHint.Cause.REFUSAL) {
-      long untilMs = loop.getMonotonicMs() + REFUSAL_MS;
-      if (message.key().isStripe()) {
-        hint.stripesRefusedUntilMs = untilMs;
-      } else {
-        hint.homeRefusedUntilMs = untilMs;
+    } else if (message.stripeCount() == 0) {
+      removeHint(message.key());
+    } else {
+      if (hintsByKey.size() == MAX_HINT_COUNT) {
+        hintsByKey.clear();
       }
+      Hint hint = hintsByKey.computeIfAbsent(message.key(), unused -> new Hint());
+      long leaseMs = computeLeaseMs(router.getClusterMap());
+      hint.stripeCount = message.stripeCount();
+      hint.expiryMs = loop.getMonotonicMs() + leaseMs;
+      // The coordinators that got one broadcast must not renew together.
+      hint.renewalMs = hint.expiryMs - leaseMs / 4 - loop.getRandom().nextLong(leaseMs / 4);
     }
   }
 
-  /** Takes note that a locking read found {@code key} without stripes. */
-  public void recordPlainKey(Key key) {
+  /** Forgets the stripes of the home key {@code key}. */
+  public void removeHint(Key key) {
     if (!hintsByKey.isEmpty()) {
       hintsByKey.remove(key);
     }
@@ -81,59 +97,74 @@ public final class StripeHints {
 
   /** Returns whether {@code operation} needs the whole value of a counter that may be striped. */
   public boolean needsAllStripes(Operation operation) {
-    Hint hint = hintsByKey.isEmpty() ? null : hintsByKey.get(operation.key());
-    return hint != null
-        && !(operation instanceof Write.Add add
-            && (canUseHome(hint, add) || canUseStripes(hint, add)));
+    return !hintsByKey.isEmpty()
+        && !(operation instanceof Write.Add add && StripedCounter.canAddToHome(add))
+        && hintsByKey.containsKey(operation.key());
   }
 
   /**
-   * Returns {@code writes} with each add to a striped counter moved to a stripe, if possible on a
-   * shard that takes part anyway.
+   * Returns {@code writes} with each credit of a striped counter moved to a stripe, if possible on
+   * a shard that takes part anyway. Those to {@code homeKeys} stay at home.
    */
-  public List<Write> routeAdds(List<Write> writes) {
+  public List<Write> routeAdds(List<Write> writes, Set<Key> homeKeys) {
     if (hintsByKey.isEmpty()) {
       return writes;
     }
     List<Write> routed = new ArrayList<>(writes.size());
     List<Write.Add> movableAdds = new ArrayList<>(2);
     for (Write write : writes) {
-      Hint hint = write instanceof Write.Add ? hintsByKey.get(write.key()) : null;
-      if (hint != null && canUseStripes(hint, (Write.Add) write)) {
-        movableAdds.add((Write.Add) write);
+      if (write instanceof Write.Add add
+          && StripedCounter.canAddToStripe(add)
+          && useLease(add.key())
+          && !homeKeys.contains(add.key())) {
+        movableAdds.add(add);
       } else {
         routed.add(write);
       }
     }
     for (Write.Add add : movableAdds) {
-      routed.add(new Write.Add(choosePart(add, routed), add.delta(), add.floor()));
+      routed.add(new Write.Add(choosePart(add.key(), routed), add.delta(), add.floor()));
     }
     return routed;
   }
 
-  private Key choosePart(Write.Add add, List<Write> otherWrites) {
-    Hint hint = Objects.requireNonNull(hintsByKey.get(add.key()));
-    int firstIndex = canUseHome(hint, add) ? 0 : 1;
-    int index = NO_PART;
-    for (int i = 0;
-        i < Math.min(otherWrites.size(), MAX_CANDIDATE_WRITES) && index == NO_PART;
-        i++) {
-      ShardInfo shard = router.getClusterMap().findShard(otherWrites.get(i).key().getSlot());
-      int lowestIndex = add.key().findLowestStripeIndex(shard.firstSlot(), shard.endSlot());
-      index = lowestIndex >= firstIndex && lowestIndex <= hint.stripeCount ? lowestIndex : NO_PART;
+  /** Returns whether {@code key} has a current hint, and asks for its renewal if that is due. */
+  private boolean useLease(Key key) {
+    Hint hint = hintsByKey.get(key);
+    if (hint == null) {
+      return false;
     }
-    return add.key()
-        .getStripe(
-            index != NO_PART ? index : loop.getRandom().nextInt(firstIndex, hint.stripeCount + 1));
+    long nowMs = loop.getMonotonicMs();
+    if (nowMs >= hint.renewalMs) {
+      hint.renewalMs = nowMs + RENEWAL_RETRY_MS;
+      int shardId = findShard(key).id();
+      int leaderId = router.getLeader(shardId);
+      if (leaderId != 0) {
+        loop.send(leaderId, new ShardMessage.QueryStripes(shardId, loop.getLoopIndex(), key));
+      }
+    }
+    return nowMs < hint.expiryMs;
   }
 
-  private boolean canUseHome(Hint hint, Write.Add add) {
-    return StripedCounter.canAddToHome(add) && loop.getMonotonicMs() >= hint.homeRefusedUntilMs;
+  private Key choosePart(Key key, List<Write> otherWrites) {
+    int stripeCount = Objects.requireNonNull(hintsByKey.get(key)).stripeCount;
+    for (int i = 0; i < Math.min(otherWrites.size(), MAX_CANDIDATE_WRITES); i++) {
+      ShardInfo shard = findShard(otherWrites.get(i).key());
+      int index = key.findLowestStripeIndex(shard.firstSlot(), shard.endSlot());
+      if (index <= stripeCount) {
+        return key.getStripe(index);
+      }
+    }
+    for (int i = 0; i < MAX_RANDOM_CANDIDATES; i++) {
+      Key part = key.getStripe(loop.getRandom().nextInt(stripeCount + 1));
+      if (!isShardSuspected.test(findShard(part).id())) {
+        return part;
+      }
+    }
+    return key;
   }
 
-  private boolean canUseStripes(Hint hint, Write.Add add) {
-    return hint.stripeCount > 0
-        && StripedCounter.canAddToStripe(add)
-        && loop.getMonotonicMs() >= hint.stripesRefusedUntilMs;
+  private ShardInfo findShard(Key key) {
+    return router.getClusterMap().findShard(key.getSlot());
   }
 }

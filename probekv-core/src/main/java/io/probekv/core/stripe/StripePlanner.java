@@ -4,31 +4,36 @@ import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Function;
 
 /**
- * Decides the stripe count of each counter whose home key a shard leader has, and tells the
- * coordinators. This server's coordinator runs the transactions that create and merge stripes.
+ * Decides the stripe count of each counter whose home key a shard leader has, keeps its home value
+ * above its debits, and tells the coordinators. This server's coordinator runs the transactions.
  *
  * <p>Coordinators hear of a stripe after its creation, and of its withdrawal one period before its
  * merge.
  */
 public final class StripePlanner {
-  /** The label of the transactions that create and merge stripes. Their reads do not count. */
+  /** The label of the transactions that change stripes. Their accesses do not count. */
   public static final String RESTRIPE_LABEL = "probekv-restripe";
 
-  /** Bounds the shard's index of striped keys, which every checkpoint and scan includes. */
+  /**
+   * Bounds the shard's index of striped keys, which every checkpoint and scan includes. Above the
+   * lower count, idle counters are merged.
+   */
   private static final int MAX_STRIPED_KEY_COUNT = 1024;
 
+  private static final int MAX_IDLE_KEY_COUNT = 896;
   private static final int MAX_TRACKED_KEY_COUNT = 2 * MAX_STRIPED_KEY_COUNT;
   private static final int MAX_KEY_BYTES = 256;
-  private static final int MAX_FAILED_REQUESTS = 3;
+  private static final int MAX_FAILED_REQUESTS = 15;
 
   /**
    * One in this many adds starts tracking its key, or sends a hint. The gaps are random, because a
@@ -40,44 +45,50 @@ public final class StripePlanner {
   private final ShardRouter router;
   private final StripeSettings settings;
   private final Map<Key, Integer> stripeCounts;
+  private final Function<Key, OptionalLong> readHomeValue;
   private final Map<Key, CounterUsage> usageByKey = new LinkedHashMap<>();
   private final Interval reviewInterval;
   private int addsUntilSample = SAMPLE_PERIOD;
 
   /**
    * Creates the planner of a shard. {@code stripeCounts} is a view of its committed striped keys.
+   *
+   * @param readHomeValue returns a counter's value without its stripes, if that is cached
    */
   public StripePlanner(
-      Loop loop, ShardRouter router, StripeSettings settings, Map<Key, Integer> stripeCounts) {
+      Loop loop,
+      ShardRouter router,
+      StripeSettings settings,
+      Map<Key, Integer> stripeCounts,
+      Function<Key, OptionalLong> readHomeValue) {
     this.loop = loop;
     this.router = router;
     this.settings = settings;
     this.stripeCounts = stripeCounts;
+    this.readHomeValue = readHomeValue;
     reviewInterval = new Interval(settings.periodMs());
-    stripeCounts.keySet().forEach(this::startTracking);
   }
 
   /** Counts an access that needs the whole value of {@code key}. */
   public void recordRead(Key key) {
     CounterUsage usage = usageByKey.get(key);
     if (usage != null) {
-      usage.readCount++;
+      usage.recordRead();
     }
   }
 
   /** Counts {@code add}, and may tell the coordinator of {@code txnId} of its key's stripes. */
   public void recordAdd(TxnId txnId, Write.Add add) {
-    if (add.key().isStripe() || !StripedCounter.canAddToStripe(add)) {
+    if (add.key().isStripe()) {
       return;
     }
     boolean isSampled = --addsUntilSample == 0;
     addsUntilSample = isSampled ? loop.getRandom().nextInt(1, 2 * SAMPLE_PERIOD) : addsUntilSample;
     CounterUsage usage = usageByKey.get(add.key());
     if (usage != null) {
-      // The stripes get as many adds as the home key each.
-      usage.addCount += Math.min(usage.announcedCount + 1, router.getClusterMap().shards().size());
+      usage.recordAdd(add);
       if (isSampled && usage.announcedCount > 0) {
-        sendHint(txnId, add.key(), CoordinatorMessage.StripeHint.Cause.NOTICE);
+        sendHint(txnId.serverId(), txnId.loopIndex(), add.key());
       }
     } else if (isSampled
         && usageByKey.size() < MAX_TRACKED_KEY_COUNT
@@ -86,22 +97,16 @@ public final class StripePlanner {
     }
   }
 
-  /** Tells the coordinator of {@code txnId} what this leader knows of {@code key}. */
-  public void sendHint(TxnId txnId, Key key, CoordinatorMessage.StripeHint.Cause cause) {
-    CounterUsage usage = usageByKey.get(key);
+  /** Tells one coordinator how many stripes of {@code key} it may use, which renews its lease. */
+  public void sendHint(int serverId, int loopIndex, Key key) {
     loop.send(
-        txnId.serverId(),
+        serverId,
         new CoordinatorMessage.StripeHint(
-            txnId.loopIndex(), key, usage == null ? 0 : usage.announcedCount, cause));
+            loopIndex, key, getUsableCount(key), CoordinatorMessage.StripeHint.Cause.NOTICE));
   }
 
-  /**
-   * Reviews the counters below {@code endSlot}, once a period. A split has moved the others.
-   *
-   * @param hasTransactionInDoubt a restripe in doubt would block its counter, so only a counter
-   *     that needs stripes for its rate then gets them. That rate may be the cause of the doubt.
-   */
-  public void tick(int endSlot, boolean hasTransactionInDoubt) {
+  /** Reviews the counters below {@code endSlot}, once a period. A split has moved the others. */
+  public void tick(int endSlot) {
     if (reviewInterval.tryStart(loop.getMonotonicMs())) {
       stripeCounts.keySet().forEach(this::startTracking);
       usageByKey
@@ -109,53 +114,71 @@ public final class StripePlanner {
           .removeIf(
               entry ->
                   entry.getKey().getSlot() >= endSlot
-                      || !reviewCounter(entry.getKey(), entry.getValue(), hasTransactionInDoubt));
+                      || !reviewCounter(entry.getKey(), entry.getValue()));
     }
+  }
+
+  private int getUsableCount(Key key) {
+    CounterUsage usage = usageByKey.get(key);
+    int stripeCount = stripeCounts.getOrDefault(key, 0);
+    return usage == null ? stripeCount : Math.min(stripeCount, usage.targetCount);
   }
 
   private void startTracking(Key key) {
-    usageByKey.computeIfAbsent(
-        key, unused -> new CounterUsage(loop.getMonotonicMs(), stripeCounts.getOrDefault(key, 0)));
+    if (!usageByKey.containsKey(key)) {
+      usageByKey.put(
+          key,
+          new CounterUsage(
+              loop.getMonotonicMs(), stripeCounts.getOrDefault(key, 0), router.getClusterMap()));
+    }
   }
 
   /** Takes the next step toward the counter's target. Returns whether to keep tracking it. */
-  private boolean reviewCounter(Key key, CounterUsage usage, boolean hasTransactionInDoubt) {
+  private boolean reviewCounter(Key key, CounterUsage usage) {
+    long nowMs = loop.getMonotonicMs();
     int stripeCount = stripeCounts.getOrDefault(key, 0);
-    usage.updateTarget(settings, router.getClusterMap().shards().size(), loop.getMonotonicMs());
-    int usableCount = Math.min(stripeCount, usage.targetCount);
+    OptionalLong homeValue = usage.hasFloor() ? readHomeValue.apply(key) : OptionalLong.empty();
+    boolean needsFunds = homeValue.isPresent() && usage.isNearFloor(homeValue.getAsLong(), nowMs);
+    if (needsFunds) {
+      // Funding visits the stripes like a read. So a counter that stays near its floor is plain.
+      usage.recordRead();
+    }
+    usage.updateTarget(settings, router.getClusterMap(), nowMs);
+    if (stripeCounts.size() > MAX_IDLE_KEY_COUNT && usage.isIdle(nowMs)) {
+      usage.targetCount = 0;
+    }
+    int usableCount = getUsableCount(key);
     boolean isWithdrawing = usableCount < usage.announcedCount;
     if (usableCount != usage.announcedCount) {
-      usage.announcedCount = usableCount;
-      usage.requestCount = 0;
+      usage.recordAnnouncement(usableCount);
       broadcastHint(key, usableCount);
     }
-    if (stripeCount == 0 && usage.isCold(settings, loop.getMonotonicMs())) {
-      return false;
-    }
-    int targetCount =
-        hasTransactionInDoubt
-            ? Math.max(stripeCount, Math.min(usage.targetCount, usage.spreadCount))
-            : usage.targetCount;
-    if (targetCount != stripeCount
-        && !isWithdrawing
-        && (stripeCount > 0
-            || (stripeCounts.size() < MAX_STRIPED_KEY_COUNT
-                && loop.getRandom().nextDouble()
-                    < usage.getStartProbability(router.getClusterMap().shards().size())))) {
-      // A key may have an expiry time or no integer. Only new adds justify further requests.
-      if (targetCount > stripeCount && usage.requestCount++ == MAX_FAILED_REQUESTS) {
+    if (stripeCount == 0) {
+      if (usage.isCold(settings, nowMs)) {
         return false;
       }
-      int step =
-          Math.max(
-              -settings.maxStripesPerStep(),
-              Math.min(settings.maxStripesPerStep(), targetCount - stripeCount));
-      loop.send(
-          loop.getServerId(),
-          new CoordinatorMessage.Restripe(
-              loop.getLoopIndex(), key, stripeCount, stripeCount + step));
+      if (usage.targetCount == 0 || stripeCounts.size() >= MAX_STRIPED_KEY_COUNT) {
+        return true;
+      }
+    }
+    // A key may have an expiry time or no integer. Only new adds justify further requests.
+    if (usage.targetCount > stripeCount && usage.requestCount++ == MAX_FAILED_REQUESTS) {
+      return false;
+    }
+    if (needsFunds && usableCount > 0) {
+      requestRestripe(key, stripeCount, stripeCount);
+    } else if (usage.targetCount != stripeCount && !isWithdrawing) {
+      requestRestripe(key, stripeCount, usage.targetCount);
     }
     return true;
+  }
+
+  private void requestRestripe(Key key, int stripeCount, int targetCount) {
+    int maxStep = settings.maxStripesPerStep();
+    int step = Math.max(-maxStep, Math.min(maxStep, targetCount - stripeCount));
+    loop.send(
+        loop.getServerId(),
+        new CoordinatorMessage.Restripe(loop.getLoopIndex(), key, stripeCount, stripeCount + step));
   }
 
   private void broadcastHint(Key key, int stripeCount) {

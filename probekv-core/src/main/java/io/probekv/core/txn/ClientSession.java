@@ -211,7 +211,9 @@ public final class ClientSession implements ReplySink {
                 transaction,
                 requestId,
                 read.keys(),
-                read.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED);
+                read.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED,
+                transaction.options.readsUncommitted(),
+                transaction::completeOperation);
     operation.start(accessesStripes ? null : RequestChecks.checkRead(transaction, read));
   }
 
@@ -229,33 +231,8 @@ public final class ClientSession implements ReplySink {
   }
 
   private void startCommit(Transaction transaction, long requestId, TxnRequest.Commit commit) {
-    String problem = accessesStripes ? null : RequestChecks.checkCommit(transaction, commit);
-    List<Key> counters =
-        problem == null && !accessesStripes
-            ? CommitPlanner.listKeysToGather(transaction, commit)
-            : List.of();
-    if (counters.isEmpty()) {
-      performCommit(transaction, requestId, commit, problem);
-      return;
-    }
-    ReplySink sink = transaction.sink;
-    transaction.sink =
-        (unused, reply) -> {
-          transaction.sink = sink;
-          if (reply instanceof TxnReply.Values) {
-            performCommit(transaction, requestId, commit, null);
-          } else {
-            sink.sendReply(requestId, reply);
-          }
-        };
-    transaction.markCommitting();
-    new LockingRead(transaction, requestId, counters, LockMode.EXCLUSIVE).start(null);
-  }
-
-  private static void performCommit(
-      Transaction transaction, long requestId, TxnRequest.Commit commit, @Nullable String problem) {
-    transaction.markCommitting();
-    CommitPlanner.planCommit(transaction, requestId, commit).start(problem);
+    new CommitSequence(transaction, requestId, commit)
+        .start(accessesStripes ? null : RequestChecks.checkCommit(transaction, commit));
   }
 
   /** Returns the transaction of a request, or null after replying with the reason. */

@@ -36,7 +36,10 @@ final class CommitPlanner {
     return keys;
   }
 
-  static Operation planCommit(Transaction transaction, long requestId, TxnRequest.Commit commit) {
+  static Operation planAttempt(CommitSequence sequence) {
+    Transaction transaction = sequence.transaction;
+    long requestId = sequence.requestId;
+    TxnRequest.Commit commit = sequence.request;
     List<Write> writes = commit.writes();
     List<Condition> conditions = commit.conditions();
     if (!transaction.gatheredCounters.isEmpty()) {
@@ -56,10 +59,10 @@ final class CommitPlanner {
     return writes.isEmpty() && conditions.isEmpty()
         ? new ReadOnlyCommit(transaction, requestId, Operation.OK)
         : new WriteCommit(
-            transaction,
-            requestId,
-            commit.writes(),
-            transaction.coordinator.stripeHints.routeAdds(writes),
+            sequence,
+            transaction.session.accessesStripes
+                ? writes
+                : transaction.coordinator.stripeHints.routeAdds(writes, sequence.getHomeKeys()),
             conditions);
   }
 

@@ -82,7 +82,7 @@ public final class Coordinator {
     bulkQueue = new BulkQueue(loop);
     labelLimits = new LabelLimits(flow);
     metrics = new TxnMetrics(loop.getMeters());
-    stripeHints = new StripeHints(loop, router);
+    stripeHints = new StripeHints(loop, router, shardId -> links.getLink(shardId).isSuspected());
     restriper = new Restriper(this);
     incarnation = loop.getRandom().nextLong();
     detector = new CoordinatorDetector<>(loop, router, new DetectorHost());

@@ -64,7 +64,7 @@ final class LockedKeys {
    */
   boolean coversWrites(List<Write> writes) {
     for (Write write : writes) {
-      if (hasStripedKey || write instanceof Write.Add || !exclusiveKeys.contains(write.key())) {
+      if (hasStripedKey || write.asAdd() != null || !exclusiveKeys.contains(write.key())) {
         return false;
       }
     }

@@ -1,27 +1,32 @@
 package io.probekv.core.txn;
 
-import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Locks and reads keys. */
 final class LockingRead extends KeyRead {
-  // A read that holds some stripes of a counter and waits for others blocks its adds, and forms
-  // cycles that a plain key would not. So it soon gives up, and waits longer in each retry.
-  private static final long MIN_STRIPE_TIMEOUT_MS = 250;
-  private static final long MAX_STRIPE_TIMEOUT_MS = 1500;
-
   private final LockMode mode;
-  private int timeoutMs;
+  private final boolean readsUncommitted;
+  private final BiConsumer<Operation, Reply> onValues;
 
-  LockingRead(Transaction transaction, long requestId, List<Key> keys, LockMode mode) {
+  LockingRead(
+      Transaction transaction,
+      long requestId,
+      List<Key> keys,
+      LockMode mode,
+      boolean readsUncommitted,
+      BiConsumer<Operation, Reply> onValues) {
     super(transaction, requestId, keys);
     this.mode = mode;
+    this.readsUncommitted = readsUncommitted;
+    this.onValues = onValues;
   }
 
   @Override
@@ -33,7 +38,7 @@ final class LockingRead extends KeyRead {
     if (mode == LockMode.EXCLUSIVE) {
       transaction.lockedKeys.addExclusiveKeys(keys);
     }
-    timeoutMs = computeTimeoutMs();
+
     boolean first = transaction.lockTokens.isEmpty();
     sendToShards(
         (shardId, shardKeys) -> {
@@ -44,30 +49,26 @@ final class LockingRead extends KeyRead {
                   shardId,
                   transaction.getTxnId(),
                   waitId,
-                  transaction.startLockWait(waitId, shardId, first, timeoutMs),
+                  transaction.startLockWait(waitId, shardId, first),
                   mode,
-                  transaction.options.readsUncommitted(),
+                  readsUncommitted,
                   shardKeys,
-                  transaction.session.truncatesValues));
+                  transaction.session.truncatesValues,
+                  null));
         });
   }
 
-  private int computeTimeoutMs() {
-    if (!keys.get(0).isStripe()) {
-      return transaction.getLockTimeoutMs();
+  /** A read that cannot get every stripe must not block the adds to the others meanwhile. */
+  private void lockStripes() {
+    ClusterMap map = coordinator.router.getClusterMap();
+    for (Key stripe : keys) {
+      int shardId = map.findShard(stripe.getSlot()).id();
+      if (coordinator.links.getLink(shardId).isUnavailable()) {
+        transaction.abortAsUnreachable(shardId);
+        return;
+      }
     }
-    long ageMs = Math.max(0, coordinator.clock.nextTimestamp() - transaction.getAge()) / 1000;
-    return (int)
-        Math.min(
-            transaction.getLockTimeoutMs(),
-            Math.min(MAX_STRIPE_TIMEOUT_MS, MIN_STRIPE_TIMEOUT_MS + ageMs / 2));
-  }
-
-  @Override
-  ErrorCode translateRejection(ErrorCode code) {
-    return code == ErrorCode.LOCK_TIMEOUT && timeoutMs < transaction.getLockTimeoutMs()
-        ? ErrorCode.ABORTED
-        : code;
+    run();
   }
 
   @Override
@@ -91,11 +92,11 @@ final class LockingRead extends KeyRead {
     } else {
       recordKinds();
       if (!transaction.session.accessesStripes && trySelectStripes()) {
-        run();
+        lockStripes();
         return;
       }
     }
-    transaction.completeOperation(this, createReply());
+    onValues.accept(this, createReply());
   }
 
   private void recordKinds() {
@@ -103,7 +104,7 @@ final class LockingRead extends KeyRead {
       if (getKind(i) == ValueKind.STRIPED) {
         transaction.lockedKeys.recordStripedKey();
       } else {
-        coordinator.stripeHints.recordPlainKey(keys.get(i));
+        coordinator.stripeHints.removeHint(keys.get(i));
       }
     }
   }

@@ -64,11 +64,6 @@ abstract class Operation {
     return startCall(new ShardCall(this, message, serverId, false));
   }
 
-  /** Returns the code with which a shard's rejection of a call ends the transaction. */
-  ErrorCode translateRejection(ErrorCode code) {
-    return code;
-  }
-
   abstract void run();
 
   /** Takes a response that is neither a redirect nor a rejection. */

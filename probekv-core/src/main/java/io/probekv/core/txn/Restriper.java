@@ -13,50 +13,160 @@ import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates and merges the stripes of counters, one ordinary transaction at a time. A request that
- * fails is dropped, because its sender repeats it.
+ * Runs the transactions that add stripes to a counter, move their values home, and merge them. Only
+ * a merge blocks adds. A request that fails is dropped, because its sender repeats it.
  *
- * <p>The transaction blocks the counter's adds, for as long as a participant leaves it in doubt. So
- * a read without locks first checks that every participant has a leader.
+ * <p>A transaction that a participant leaves in doubt would block the counter's reads. So each
+ * first reads its stripes without locks, which proves that every participant has a leader.
  */
 final class Restriper {
   private static final int MAX_QUEUED_REQUESTS = 1024;
-
-  /**
-   * Its lock waits for a counter's pending adds, which take seconds on a saturated leader. A wait
-   * that times out has delayed the later adds for nothing.
-   */
+  private static final int MAX_RUNNING_REQUESTS = 4;
+  private static final int MAX_FUNDING_STRIPES = 256;
   private static final int TIMEOUT_MS = 5000;
-
   private static final TxnOptions OPTIONS =
       new TxnOptions(false, 0, TIMEOUT_MS, StripePlanner.RESTRIPE_LABEL);
+
   private static final byte[] ZERO = Decimals.formatLong(0);
 
+  /** One request in progress. */
+  private final class Step {
+    private final Key key;
+    private final int currentCount;
+    private final int targetCount;
+    private final long handle = ++lastHandle;
+
+    Step(CoordinatorMessage.Restripe request) {
+      key = request.key();
+      currentCount = request.currentCount();
+      targetCount = request.targetCount();
+    }
+
+    void start() {
+      if (targetCount > currentCount) {
+        List<Key> stripes = listStripes(currentCount, targetCount);
+        sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), unused -> addStripes(stripes));
+      } else if (targetCount == currentCount) {
+        int fundingCount = Math.min(currentCount, MAX_FUNDING_STRIPES);
+        int skippedCount = coordinator.loop.getRandom().nextInt(currentCount - fundingCount + 1);
+        List<Key> stripes = listStripes(skippedCount, skippedCount + fundingCount);
+        sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), values -> fundHome(stripes, values));
+      } else {
+        sendRead(
+            new TxnRequest.Get(listStripes(targetCount, currentCount), TIMEOUT_MS),
+            unused ->
+                sendRead(
+                    new TxnRequest.Read(handle, OPTIONS, true, List.of(key)), this::lockStripes));
+      }
+    }
+
+    private void addStripes(List<Key> stripes) {
+      List<Write> writes = new ArrayList<>();
+      writes.add(new Write.AddStripes(key, currentCount, targetCount));
+      stripes.forEach(stripe -> writes.add(new Write.Put(stripe, ZERO, 0)));
+      commitWrites(OPTIONS, writes);
+    }
+
+    private void fundHome(List<Key> stripes, TxnReply.Values values) {
+      List<Write> writes = new ArrayList<>();
+      long total = 0;
+      for (int i = 0; i < stripes.size(); i++) {
+        long amount = Math.min(parseStripe(values, i), StripedCounter.MAX_DELTA_MAGNITUDE - total);
+        if (amount > 0) {
+          writes.add(new Write.Add(stripes.get(i), -amount, StripedCounter.STRIPE_BIAS));
+          total += amount;
+        }
+      }
+      if (total > 0) {
+        writes.add(new Write.Add(key, total, Write.NO_FLOOR));
+      }
+      commitWrites(OPTIONS, writes);
+    }
+
+    private void lockStripes(TxnReply.Values home) {
+      StripedCounter counter =
+          home.getKind(0) == ValueKind.STRIPED
+              ? StripedCounter.decodeValue(Objects.requireNonNull(home.values().get(0)))
+              : null;
+      if (counter == null || counter.stripeCount() <= targetCount) {
+        commitWrites(null, List.of());
+        return;
+      }
+      List<Key> stripes = listStripes(targetCount, counter.stripeCount());
+      sendRead(
+          new TxnRequest.Read(handle, null, true, stripes),
+          values -> mergeStripes(counter.homeValue(), stripes, values));
+    }
+
+    private void mergeStripes(long homeValue, List<Key> stripes, TxnReply.Values values) {
+      List<Write> writes = new ArrayList<>();
+      long sum = homeValue;
+      for (int i = 0; i < stripes.size(); i++) {
+        sum += parseStripe(values, i);
+        writes.add(new Write.Delete(stripes.get(i)));
+      }
+      writes.add(new StripedCounter(sum, targetCount).toWrite(key));
+      commitWrites(null, writes);
+    }
+
+    /** Lists the stripes that the counter has with {@code toCount}, but not {@code fromCount}. */
+    private List<Key> listStripes(int fromCount, int toCount) {
+      return IntStream.rangeClosed(fromCount + 1, toCount).mapToObj(key::getStripe).toList();
+    }
+
+    private void sendRead(TxnRequest read, Consumer<TxnReply.Values> onValues) {
+      session.handleRequest(
+          0,
+          read,
+          (requestId, reply) -> {
+            if (reply instanceof TxnReply.Values values) {
+              onValues.accept(values);
+            } else {
+              runningKeys.remove(key);
+            }
+          });
+    }
+
+    private void commitWrites(@Nullable TxnOptions begin, List<Write> writes) {
+      session.handleRequest(
+          0,
+          new TxnRequest.Commit(handle, begin, writes),
+          (requestId, reply) -> {
+            runningKeys.remove(key);
+            if (reply instanceof Reply.Ok && !writes.isEmpty()) {
+              stepCounter.increment();
+              startNext();
+            }
+          });
+    }
+  }
+
+  private final Coordinator coordinator;
   private final ClientSession session;
   private final Counter stepCounter;
   private final Map<Key, CoordinatorMessage.Restripe> requestsByKey = new LinkedHashMap<>();
-  private CoordinatorMessage.@Nullable Restripe current;
-  private long handle;
+  private final Set<Key> runningKeys = new HashSet<>();
+  private long lastHandle;
 
   Restriper(Coordinator coordinator) {
+    this.coordinator = coordinator;
     session = new ClientSession(coordinator, (requestId, reply) -> {}, ClientOrigin.SERVER, true);
     stepCounter = coordinator.loop.getMeters().counter("probekv.counters.restripes");
   }
 
   void handleRequest(CoordinatorMessage.Restripe request) {
-    // A repeat of the running request would block the counter a second time.
-    boolean isRunning = current != null && current.key().equals(request.key());
-    if (!isRunning && requestsByKey.size() < MAX_QUEUED_REQUESTS) {
+    if (!runningKeys.contains(request.key()) && requestsByKey.size() < MAX_QUEUED_REQUESTS) {
       requestsByKey.put(request.key(), request);
     }
     startNext();
@@ -64,97 +174,14 @@ final class Restriper {
 
   /** Starts the next request. A tick calls it too, so that a run of refusals cannot recurse. */
   void startNext() {
-    if (current != null || requestsByKey.isEmpty()) {
-      return;
+    if (runningKeys.size() < MAX_RUNNING_REQUESTS && !requestsByKey.isEmpty()) {
+      Key key = requestsByKey.keySet().iterator().next();
+      runningKeys.add(key);
+      new Step(Objects.requireNonNull(requestsByKey.remove(key))).start();
     }
-    CoordinatorMessage.Restripe request =
-        Objects.requireNonNull(requestsByKey.remove(requestsByKey.keySet().iterator().next()));
-    current = request;
-    handle++;
-    List<Key> changedStripes =
-        listStripes(
-            request.key(),
-            Math.min(request.currentCount(), request.targetCount()),
-            Math.max(request.currentCount(), request.targetCount()));
-    sendRead(
-        new TxnRequest.Get(changedStripes, TIMEOUT_MS),
-        unused -> readKeys(OPTIONS, List.of(request.key()), home -> onHomeRead(request, home)));
   }
 
-  private void onHomeRead(CoordinatorMessage.Restripe request, TxnReply.Values home) {
-    StripedCounter counter = decodeCounter(home.values().get(0), home.getKind(0));
-    if (counter == null || counter.stripeCount() == request.targetCount()) {
-      commitWrites(List.of());
-      return;
-    }
-    List<Key> mergedStripes =
-        listStripes(request.key(), request.targetCount(), counter.stripeCount());
-    readKeys(
-        null,
-        mergedStripes,
-        stripes -> {
-          List<Write> writes = new ArrayList<>();
-          long homeValue = counter.homeValue();
-          for (int i = 0; i < mergedStripes.size(); i++) {
-            homeValue += Decimals.parseLong(stripes.values().get(i)).orElseThrow();
-            writes.add(new Write.Delete(mergedStripes.get(i)));
-          }
-          listStripes(request.key(), counter.stripeCount(), request.targetCount())
-              .forEach(stripe -> writes.add(new Write.Put(stripe, ZERO, 0)));
-          writes.add(new StripedCounter(homeValue, request.targetCount()).toWrite(request.key()));
-          commitWrites(writes);
-        });
-  }
-
-  /**
-   * Lists the stripes that {@code key} has with {@code toCount}, but not with {@code fromCount}.
-   */
-  private static List<Key> listStripes(Key key, int fromCount, int toCount) {
-    return IntStream.rangeClosed(fromCount + 1, toCount).mapToObj(key::getStripe).toList();
-  }
-
-  /** Returns null for a value that cannot be striped. */
-  private static @Nullable StripedCounter decodeCounter(byte @Nullable [] value, ValueKind kind) {
-    if (value == null || kind == ValueKind.RECORD) {
-      return null;
-    }
-    if (kind == ValueKind.STRIPED) {
-      return StripedCounter.decodeValue(value);
-    }
-    OptionalLong number = Decimals.parseLong(value);
-    return number.isPresent() && StripedCounter.isValidHomeValue(number.getAsLong())
-        ? new StripedCounter(number.getAsLong(), 0)
-        : null;
-  }
-
-  private void readKeys(
-      @Nullable TxnOptions begin, List<Key> keys, Consumer<TxnReply.Values> onValues) {
-    sendRead(new TxnRequest.Read(handle, begin, true, keys), onValues);
-  }
-
-  private void sendRead(TxnRequest read, Consumer<TxnReply.Values> onValues) {
-    session.handleRequest(
-        0,
-        read,
-        (requestId, reply) -> {
-          if (reply instanceof TxnReply.Values values) {
-            onValues.accept(values);
-          } else {
-            current = null;
-          }
-        });
-  }
-
-  private void commitWrites(List<Write> writes) {
-    session.handleRequest(
-        0,
-        new TxnRequest.Commit(handle, null, writes),
-        (requestId, reply) -> {
-          current = null;
-          if (reply instanceof Reply.Ok) {
-            stepCounter.increment(writes.isEmpty() ? 0 : 1);
-            startNext();
-          }
-        });
+  private static long parseStripe(TxnReply.Values values, int index) {
+    return Decimals.parseLong(values.values().get(index)).orElseThrow();
   }
 }

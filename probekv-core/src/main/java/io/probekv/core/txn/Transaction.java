@@ -13,6 +13,7 @@ import io.probekv.protocol.client.DirectGrant;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ProbeAttachment;
 import io.probekv.protocol.peer.ShardMessage;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
@@ -74,6 +75,10 @@ final class Transaction extends TrackedTransaction {
   private final List<ShardCall> calls = new ArrayList<>(4);
   private @Nullable Snapshot snapshot;
   private @Nullable WriteCommit preparedCommit;
+
+  /** Between two attempts to commit: the one that is being withdrawn. */
+  private @Nullable WriteCommit withdrawnCommit;
+
   private int nextWaitId = 1;
   private long idleSinceMs;
   private boolean admitted;
@@ -124,7 +129,20 @@ final class Transaction extends TrackedTransaction {
   /** From now on only the participants' votes can end the transaction. */
   void markPreparesSent(WriteCommit commit) {
     preparedCommit = commit;
+    withdrawnCommit = null;
     coordinator.detector.onCommitStarted(this);
+  }
+
+  /** Forgets the calls of {@code commit}, which can no longer commit. */
+  void markWithdrawn(WriteCommit commit) {
+    preparedCommit = null;
+    withdrawnCommit = commit;
+    for (ShardCall call : calls) {
+      call.releasePrepareLimit();
+      coordinator.detector.onWaitEnded(this, call.waitId, false);
+    }
+    calls.clear();
+    removeOperation(commit);
   }
 
   Snapshot getSnapshot() {
@@ -201,14 +219,18 @@ final class Transaction extends TrackedTransaction {
   }
 
   /** Tells the deadlock detector of a call that takes locks, and returns how the call waits. */
-  ShardMessage.LockOptions startLockWait(int waitId, int shardId, boolean first, int timeoutMs) {
+  ShardMessage.LockOptions startLockWait(int waitId, int shardId, boolean first) {
+    return createLockOptions(first, coordinator.detector.onWaitStarted(this, waitId, shardId));
+  }
+
+  ShardMessage.LockOptions createLockOptions(boolean first, @Nullable ProbeAttachment probes) {
     return new ShardMessage.LockOptions(
         getAge(),
         getLabel(),
-        timeoutMs,
+        getLockTimeoutMs(),
         options.timeoutMs() == 0 ? 0 : (int) Math.max(1, options.timeoutMs() - getElapsedMs()),
         first,
-        coordinator.detector.onWaitStarted(this, waitId, shardId));
+        probes);
   }
 
   int getLockTimeoutMs() {
@@ -282,11 +304,16 @@ final class Transaction extends TrackedTransaction {
 
   /** Replies to {@code operation}, and leaves the transaction open. */
   void completeOperation(Operation operation, Reply reply) {
+    removeOperation(operation);
+    sink.sendReply(operation.requestId, reply);
+  }
+
+  /** Ends {@code operation} without a reply. */
+  void removeOperation(Operation operation) {
     operations.remove(operation);
     addOperationBytes(-operation.heldBytes);
     coordinator.bulkQueue.removeOperation(operation);
     recordActivity();
-    sink.sendReply(operation.requestId, reply);
   }
 
   /** Restarts the idle timeout. */
@@ -310,9 +337,7 @@ final class Transaction extends TrackedTransaction {
       coordinator.detector.onWaitEnded(this, call.waitId, lockResponse.blocksOthers());
     }
     if (response instanceof CoordinatorMessage.Rejected rejected) {
-      abort(
-          call.operation.translateRejection(rejected.code()),
-          "shard " + call.shardId + " " + rejected.message());
+      abort(rejected.code(), "shard " + call.shardId + " " + rejected.message());
     } else if (!ended) {
       call.operation.handleResponse(call, senderId, response);
     }
@@ -414,6 +439,9 @@ final class Transaction extends TrackedTransaction {
     if (preparedCommit != null) {
       preparedCommit.cancelPrepares(failure);
       return;
+    }
+    if (withdrawnCommit != null) {
+      withdrawnCommit.sendDecision(ShardMessage.ABORTED);
     }
     lockTokens
         .keySet()

@@ -14,17 +14,23 @@ import java.util.concurrent.TimeUnit;
 final class TxnMetrics {
   private final Map<ErrorCode, Counter> failureCounters = new EnumMap<>(ErrorCode.class);
   private final Timer latency;
+  private final Counter withdrawalCounter;
 
   TxnMetrics(MeterRegistry meters) {
     for (ErrorCode code : ErrorCode.values()) {
       failureCounters.put(
           code, meters.counter("probekv.transactions.aborted", "code", code.name()));
     }
+    withdrawalCounter = meters.counter("probekv.commits.withdrawn");
     latency = LatencyTimers.getTransactionTimer(meters);
   }
 
   void recordCommit(long durationMicros) {
     latency.record(durationMicros, TimeUnit.MICROSECONDS);
+  }
+
+  void recordWithdrawal() {
+    withdrawalCounter.increment();
   }
 
   void recordFailure(ErrorCode code) {

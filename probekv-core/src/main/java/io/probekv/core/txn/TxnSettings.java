@@ -11,15 +11,24 @@ import io.probekv.protocol.client.TxnOptions;
  * @param commitTimeoutMs how long a participant may be silent before the outcome is reported as
  *     unknown; shards forget outcomes after 13 s, so a longer timeout gains nothing
  * @param maxOpenTransactions per loop; a transaction beyond it is refused with {@code OVERLOADED}
+ * @param addWaitMs how long a commit's first attempt waits for a lock while it holds an add. With
+ *     {@code Integer.MAX_VALUE} every attempt waits like the last one; see {@link CommitSequence}
  */
 public record TxnSettings(
     int lockTimeoutMs,
     int idleTimeoutMs,
     int maxDurationMs,
     int commitTimeoutMs,
-    int maxOpenTransactions) {
+    int maxOpenTransactions,
+    int addWaitMs) {
   public static final TxnSettings DEFAULT =
-      new TxnSettings(TxnOptions.DEFAULT_LOCK_TIMEOUT_MS, 30_000, 300_000, 10_000, 32_768);
+      new TxnSettings(
+          TxnOptions.DEFAULT_LOCK_TIMEOUT_MS,
+          30_000,
+          300_000,
+          10_000,
+          32_768,
+          Integer.getInteger("addWait", 20));
 
   public TxnSettings {
     requirePositive("lockTimeoutMs", lockTimeoutMs);
@@ -27,6 +36,17 @@ public record TxnSettings(
     requirePositive("maxDurationMs", maxDurationMs);
     requirePositive("commitTimeoutMs", commitTimeoutMs);
     requirePositive("maxOpenTransactions", maxOpenTransactions);
+    requirePositive("addWaitMs", addWaitMs);
+  }
+
+  public TxnSettings withAddWaitMs(int newAddWaitMs) {
+    return new TxnSettings(
+        lockTimeoutMs,
+        idleTimeoutMs,
+        maxDurationMs,
+        commitTimeoutMs,
+        maxOpenTransactions,
+        newAddWaitMs);
   }
 
   private static void requirePositive(String name, int value) {

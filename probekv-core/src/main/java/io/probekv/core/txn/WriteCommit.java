@@ -3,6 +3,7 @@ package io.probekv.core.txn;
 import io.probekv.core.flow.Costs;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -17,14 +18,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits in one replication round. The transaction is committed exactly when every participant has
- * logged its prepare, so an abort needs one participant's durable refusal.
+ * One attempt to commit, in one replication round. The transaction is committed exactly when every
+ * participant has logged its prepare, so an abort needs one participant's durable refusal.
  *
  * <p>A {@link Decline} must be as right as a commit. It is reported only after every shard that
  * served a read has voted, which proves that the read's lock was never lost, and has logged a
  * timestamp that is no earlier than the decline's.
  */
 final class WriteCommit extends Operation {
+  private final CommitSequence sequence;
   private final List<Write> writes;
   private final List<Condition> conditions;
   private final LogicalWrites logicalWrites;
@@ -46,23 +48,41 @@ final class WriteCommit extends Operation {
   private int forgottenShardId;
   private Reply.@Nullable Failure cancellation;
 
-  /** {@code writes} are the physical form of {@code requestedWrites}. */
-  WriteCommit(
-      Transaction transaction,
-      long requestId,
-      List<Write> requestedWrites,
-      List<Write> writes,
-      List<Condition> conditions) {
+  private boolean isWithdrawn;
+
+  /** {@code writes} and {@code conditions} are the physical form of the client's request. */
+  WriteCommit(CommitSequence sequence, List<Write> writes, List<Condition> conditions) {
     super(
-        transaction,
-        requestId,
+        sequence.transaction,
+        sequence.requestId,
         Costs.estimateOperations(writes) + Costs.estimateOperations(conditions));
+    this.sequence = sequence;
     this.writes = writes;
     this.conditions = conditions;
     logicalWrites =
         LogicalWrites.compareWrites(
-            transaction.session.accessesStripes ? List.of() : requestedWrites, writes);
+            transaction.session.accessesStripes ? List.of() : sequence.request.writes(), writes);
     readShardTimestamps = new Int2LongOpenHashMap(transaction.lockTokens.size());
+  }
+
+  WriteCommit createRepetition() {
+    return new WriteCommit(sequence, writes, conditions);
+  }
+
+  int[] getParticipants() {
+    return participants;
+  }
+
+  long getStartTimestamp() {
+    return startTimestamp;
+  }
+
+  @Nullable Write findWrite(Key key) {
+    return writes.stream().filter(write -> write.key().equals(key)).findFirst().orElse(null);
+  }
+
+  boolean hasCondition(Key key) {
+    return conditions.stream().anyMatch(condition -> condition.key().equals(key));
   }
 
   @Override
@@ -144,8 +164,23 @@ final class WriteCommit extends Operation {
     } else if (vote instanceof Vote.Refused refused) {
       reportAbort(
           transaction.createFailure(refused.code(), "shard " + shardId + " " + refused.message()));
+    } else if (vote instanceof Vote.Withdrawn withdrawn) {
+      handleWithdrawal(shardId, withdrawn);
     } else {
       recordDecline(shardId, (Vote.Declined) vote);
+    }
+  }
+
+  private void handleWithdrawal(int shardId, Vote.Withdrawn vote) {
+    isWithdrawn = true;
+    if (decline != null) {
+      // The shard has kept its read locks, which the decline must confirm.
+      readShardTimestamps.put(shardId, 0);
+    } else if (transaction.session.accessesStripes) {
+      reportAbort(transaction.createFailure(ErrorCode.ABORTED, "the counter is in use or changed"));
+    } else {
+      transaction.markWithdrawn(this);
+      sequence.repeatAttempt(this, shardId, vote);
     }
   }
 
@@ -189,6 +224,9 @@ final class WriteCommit extends Operation {
 
   @Override
   void onRoundCompleted() {
+    if (isWithdrawn) {
+      return;
+    }
     if (forgottenShardId == 0) {
       reportCommit(maxPrepareTimestamp);
     } else {
@@ -236,14 +274,19 @@ final class WriteCommit extends Operation {
     // After a split, a locked key's write may go to a shard that granted no lock.
     boolean holdsAllLocks =
         conditions.isEmpty()
+            && !sequence.isRepeated()
             && participants.length == transaction.lockTokens.size()
             && transaction.lockedKeys.coversWrites(writes);
+    int addCount = countAdds(writes);
+    boolean isFirst = transaction.lockTokens.isEmpty();
     for (int shardId : participants) {
       int waitId = transaction.allocateWaitId();
+      int maxAddWaitMs = mayHoldAddWhileWaiting(shardId, addCount) ? sequence.getMaxAddWaitMs() : 0;
       ShardMessage.LockOptions options =
-          transaction.startLockWait(
-              waitId, shardId, transaction.lockTokens.isEmpty(), transaction.getLockTimeoutMs());
-      sendLockingCall(
+          maxAddWaitMs > 0
+              ? transaction.createLockOptions(isFirst, null)
+              : transaction.startLockWait(waitId, shardId, isFirst);
+      ShardMessage.Prepare prepare =
           new ShardMessage.Prepare(
               shardId,
               transaction.getTxnId(),
@@ -252,11 +295,35 @@ final class WriteCommit extends Operation {
               startTimestamp,
               transaction.lockTokens.get(shardId),
               holdsAllLocks,
+              maxAddWaitMs,
               participants,
               writesByShard.get(shardId),
               conditionsByShard.getOrDefault(shardId, List.of()),
-              shardId == participants[0] ? logicalWrites : logicalWrites.withoutAddedWrites()));
+              shardId == participants[0] ? logicalWrites : logicalWrites.withoutAddedWrites());
+      if (maxAddWaitMs > 0) {
+        sendCall(prepare);
+      } else {
+        sendLockingCall(prepare);
+      }
     }
+  }
+
+  /** A prepare whose only lock is the commit's only add holds no add while it waits. */
+  private boolean mayHoldAddWhileWaiting(int shardId, int addCount) {
+    List<Write> shardWrites = writesByShard.get(shardId);
+    return addCount > 1
+        || (addCount == 1
+            && (shardWrites.size() != 1
+                || shardWrites.get(0).asAdd() == null
+                || conditionsByShard.containsKey(shardId)));
+  }
+
+  private static int countAdds(List<Write> writes) {
+    int count = 0;
+    for (int i = 0; i < writes.size(); i++) {
+      count += writes.get(i).asAdd() == null ? 0 : 1;
+    }
+    return count;
   }
 
   private void reportCommit(long commitTimestamp) {
@@ -265,11 +332,13 @@ final class WriteCommit extends Operation {
     transaction.end(OK);
   }
 
-  private void sendDecision(long commitTimestamp) {
-    if (participants.length > 1) {
+  /** A single participant decides by itself, unless it has kept locks for another attempt. */
+  void sendDecision(long commitTimestamp) {
+    if (participants.length > 1 || isWithdrawn) {
       for (int shardId : participants) {
         transaction.sendToLeader(
-            new ShardMessage.Decide(shardId, transaction.getTxnId(), commitTimestamp));
+            new ShardMessage.Decide(
+                shardId, transaction.getTxnId(), startTimestamp, commitTimestamp));
       }
     }
   }

@@ -125,9 +125,7 @@ public sealed interface CoordinatorMessage extends PeerMessage {
     public enum Cause {
       NOTICE,
       /** The receiver passes it to all loops of its server. */
-      BROADCAST,
-      /** {@code key}, a home key or a stripe, refused a write of the coordinator. */
-      REFUSAL
+      BROADCAST
     }
 
     @Override
@@ -137,8 +135,8 @@ public sealed interface CoordinatorMessage extends PeerMessage {
   }
 
   /**
-   * Asks for a transaction that changes the stripe count of {@code key}. {@code currentCount} may
-   * be stale.
+   * Asks for a transaction that changes the stripe count of {@code key}, or with equal counts moves
+   * the stripes' values to the home key. {@code currentCount} may be stale.
    */
   @Tag(101)
   record Restripe(int loopIndex, Key key, int currentCount, int targetCount)

@@ -59,6 +59,8 @@ public sealed interface ShardMessage extends PeerMessage {
    * Locks and reads {@code keys}.
    *
    * @param readsUncommitted whether the values may be writes of undecided transactions
+   * @param reservedAdd if present, the call reads nothing, and takes the lock of this add for the
+   *     transaction's next attempt to commit
    */
   @Tag(41)
   record Acquire(
@@ -69,28 +71,21 @@ public sealed interface ShardMessage extends PeerMessage {
       LockMode mode,
       boolean readsUncommitted,
       List<Key> keys,
-      boolean truncatesValues)
-      implements LockingCall {
-    public Acquire(
-        int shardId,
-        TxnId txnId,
-        int waitId,
-        LockOptions options,
-        LockMode mode,
-        boolean readsUncommitted,
-        List<Key> keys) {
-      this(shardId, txnId, waitId, options, mode, readsUncommitted, keys, false);
-    }
-  }
+      boolean truncatesValues,
+      Write.@Nullable Add reservedAdd)
+      implements LockingCall {}
 
   /**
    * Locks the keys of {@code writes} and {@code conditions}, checks the conditions, and logs the
    * writes.
    *
-   * @param startTimestamp when the commit began; unique within the coordinator's incarnation
+   * @param startTimestamp when this attempt to commit began; unique within the coordinator's
+   *     incarnation
    * @param lockToken the token of the locks that the transaction holds on this shard, or 0 if none
    * @param holdsAllLocks whether no prepare of the transaction needs a further lock or checks a
    *     condition, so that its locks may be released before its outcome is known
+   * @param maxAddWaitMs if positive, the shard withdraws the attempt after so long a wait for
+   *     locks. The deadlock detector does not see such a wait
    */
   @Tag(42)
   record Prepare(
@@ -101,6 +96,7 @@ public sealed interface ShardMessage extends PeerMessage {
       @Fixed long startTimestamp,
       long lockToken,
       boolean holdsAllLocks,
+      int maxAddWaitMs,
       int[] participants,
       List<Write> writes,
       List<Condition> conditions,
@@ -111,9 +107,22 @@ public sealed interface ShardMessage extends PeerMessage {
   @Tag(43)
   record Cancel(int shardId, TxnId txnId, int waitId, @Fixed long startTimestamp) implements Call {}
 
-  /** Reports a commit timestamp, or {@link #ABORTED}. */
+  /** Ends an attempt that another shard has withdrawn, and keeps the transaction's read locks. */
+  @Tag(62)
+  record Withdraw(int shardId, TxnId txnId, int waitId, @Fixed long startTimestamp)
+      implements Call {}
+
+  /** Asks for a {@link CoordinatorMessage.StripeHint}. */
+  @Tag(63)
+  record QueryStripes(int shardId, int loopIndex, Key key) implements ShardMessage {}
+
+  /**
+   * Reports the commit timestamp of the attempt {@code startTimestamp}, or that the transaction has
+   * {@link #ABORTED} with all its attempts.
+   */
   @Tag(44)
-  record Decide(int shardId, TxnId txnId, @Fixed long commitTimestamp) implements ShardMessage {}
+  record Decide(int shardId, TxnId txnId, @Fixed long startTimestamp, @Fixed long commitTimestamp)
+      implements ShardMessage {}
 
   /** Releases the locks or the pinned snapshots of a transaction that sent no prepare. */
   @Tag(40)
@@ -214,7 +223,8 @@ public sealed interface ShardMessage extends PeerMessage {
 
   /** Answers {@link QueryVote}; {@code vote} is null while the participant has none yet. */
   @Tag(52)
-  record VoteReport(int shardId, int senderShardId, TxnId txnId, @Nullable Vote vote)
+  record VoteReport(
+      int shardId, int senderShardId, TxnId txnId, @Fixed long startTimestamp, @Nullable Vote vote)
       implements ShardMessage {}
 
   /** Asks a participant to accept no new prepare that started before {@code timestamp}. */

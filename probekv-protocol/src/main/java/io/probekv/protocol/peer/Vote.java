@@ -1,8 +1,11 @@
 package io.probekv.protocol.peer;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a participant's log says about a transaction. Every vote is durable and final. */
 public sealed interface Vote {
@@ -29,4 +32,14 @@ public sealed interface Vote {
    */
   @Tag(4)
   record Declined(@Fixed long timestamp, String message) implements Vote {}
+
+  /**
+   * This attempt can never commit, but the transaction keeps its read locks for another. Only the
+   * coordinator gets it, and a repeated one names no key.
+   *
+   * @param blockedKey a lock that was not granted within the prepare's {@code maxAddWaitMs}
+   * @param refusedKeys the parts of striped counters that cannot take the prepare's writes
+   */
+  @Tag(5)
+  record Withdrawn(@Nullable Key blockedKey, List<Key> refusedKeys) implements Vote {}
 }

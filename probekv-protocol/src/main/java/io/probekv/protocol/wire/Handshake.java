@@ -11,7 +11,7 @@ public sealed interface Handshake {
   int MAGIC = 0x50424B56;
 
   int CLIENT_VERSION = 2;
-  int PEER_VERSION = 4;
+  int PEER_VERSION = 5;
 
   /** Bounds the first frame, which arrives before the sender is authenticated. */
   int MAX_FRAME_BYTES = 4 << 10;

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 
 class LinkMonitorTest {
   private static final PeerMessage SEARCH = new ShardMessage.FindLeader(1, 0);
-  private static final PeerMessage DECISION = new ShardMessage.Decide(1, new TxnId(1, 0, 1, 1), 1);
+  private static final PeerMessage DECISION =
+      new ShardMessage.Decide(1, new TxnId(1, 0, 1, 1), 1, 1);
 
   private final LinkMonitor monitor = new LinkMonitor();
 

@@ -220,7 +220,8 @@ final class EarlyReleaseTest extends TwoShardFixture {
         new Envelope(
             observer.getId(),
             leaderId,
-            new ShardMessage.Decide(1, dependent.txnId(), ShardMessage.ABORTED)));
+            new ShardMessage.Decide(
+                1, dependent.txnId(), dependent.startTimestamp(), ShardMessage.ABORTED)));
     assertRecoveryAborts(leaderId, dependent);
   }
 

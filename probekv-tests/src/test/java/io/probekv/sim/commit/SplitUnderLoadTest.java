@@ -52,7 +52,9 @@ final class SplitUnderLoadTest extends TwoShardFixture {
   void prepareThatIsQueuedOnAnotherShardIsAborted() {
     SimTransaction holder = beginTransaction(observer);
     awaitValues(holder.readForUpdate(secondKey));
-    CompletableFuture<Reply> commit = startCommit();
+    // A commit with adds would be withdrawn from shard 1 by itself.
+    CompletableFuture<Reply> commit =
+        beginTransaction(coordinator).commit(createPut(firstKey, "1"), createPut(secondKey, "1"));
     waitUntilPrepared(1);
     assertThat(cluster.awaitReply(requestSplit())).isEqualTo(OK);
     assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.ABORTED);

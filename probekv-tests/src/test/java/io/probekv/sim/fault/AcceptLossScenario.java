@@ -1,7 +1,6 @@
 package io.probekv.sim.fault;
 
 import io.probekv.core.shard.Shard;
-import io.probekv.core.stripe.StripeSettings;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardInfo;
@@ -17,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class AcceptLossScenario {
   static final long FIRST_SEED = 500_000_000_000L;
-
-  /** The planner never reviews a counter, so none is striped before the loss. */
-  static final StripeSettings NO_STRIPES = new StripeSettings(Integer.MAX_VALUE, 0, 0, 0, 1, 0, 1);
 
   private static final long REPAIR_TIMEOUT_MS = 30_000;
   private static final long RESUME_TIMEOUT_MS = 120_000;
@@ -60,6 +56,8 @@ final class AcceptLossScenario {
   }
 
   private void loseDisks() {
+    StripeChurn churn =
+        StripeChurn.isSelectedBy(simulator.getSeed()) ? new StripeChurn(cluster) : null;
     simulator.runForMs(simulator.getRandom().nextLong(1500));
     List<SimServer> voters =
         simulator.drawElement(cluster.getMap().listGroups()).replicas().stream()
@@ -92,6 +90,9 @@ final class AcceptLossScenario {
       simulator.traceEvent(() -> "destroy the disk of server " + victim.getId());
       victim.cutPower();
       victim.getDisk().wipe();
+    }
+    if (churn != null) {
+      churn.stop();
     }
     load.setMaxIntervalMs(300);
     simulator.runForMs(simulator.drawElement(List.of(0, 1000, 15_000)));

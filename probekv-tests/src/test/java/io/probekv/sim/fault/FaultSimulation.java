@@ -116,9 +116,6 @@ final class FaultSimulation {
     if (StripeChurn.isSelectedBy(simulator.getSeed()) && random.nextBoolean()) {
       node = node.withStripes(StripeChurn.EAGER_SETTINGS);
     }
-    if (AcceptLossScenario.isSelectedBy(simulator.getSeed())) {
-      node = node.withStripes(AcceptLossScenario.NO_STRIPES);
-    }
     if (overload != null) {
       node = node.withFlow(overload.drawSettings());
     }

@@ -20,7 +20,7 @@ import java.util.random.RandomGenerator;
  */
 public final class StripeChurn {
   /** Stripes a counter at its first adds, and merges it after a few reads. */
-  static final StripeSettings EAGER_SETTINGS = new StripeSettings(200, 0, 0, 8, 2000, 100, 2);
+  static final StripeSettings EAGER_SETTINGS = new StripeSettings(200, 7, 0, 2000, 1, 8, 64, 2);
 
   private static final int MAX_STRIPE_COUNT = 7;
 
@@ -72,13 +72,19 @@ public final class StripeChurn {
     int stripeCount = random.nextInt(MAX_STRIPE_COUNT + 1);
     deliverMessage(
         simulator.drawElement(cluster.getServers()),
-        new CoordinatorMessage.Restripe(0, key, stripeCount, stripeCount));
+        new CoordinatorMessage.Restripe(
+            0, key, drawCurrentCount(random, stripeCount), stripeCount));
     CoordinatorMessage hint =
         new CoordinatorMessage.StripeHint(
             0, key, stripeCount, CoordinatorMessage.StripeHint.Cause.BROADCAST);
     simulator.scheduleMs(
         random.nextLong(30),
         () -> cluster.getServers().forEach(server -> deliverMessage(server, hint)));
+  }
+
+  /** Makes the request add stripes, fund the home key or merge stripes, from any belief. */
+  private int drawCurrentCount(RandomGenerator random, int targetCount) {
+    return simulator.drawElement(List.of(0, 0, targetCount, random.nextInt(MAX_STRIPE_COUNT + 1)));
   }
 
   private static void deliverMessage(SimServer server, CoordinatorMessage message) {

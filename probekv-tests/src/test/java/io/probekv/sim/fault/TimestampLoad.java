@@ -21,6 +21,7 @@ import io.probekv.sim.Simulator;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -149,12 +150,15 @@ final class TimestampLoad {
                 key,
                 unused -> {
                   dropDecision(key);
-                  commitWrites(writer, null, writes, () -> readRepeatedly(key));
+                  commitWrites(writer, null, writes, () -> readRepeatedly(key, otherKey));
                 }));
   }
 
-  /** Snapshots on one connection have increasing timestamps. */
-  private void readRepeatedly(Key key) {
+  /**
+   * Snapshots on one connection have increasing timestamps. One that lacks {@code otherKey} may
+   * precede the creation of {@code key}.
+   */
+  private void readRepeatedly(Key key, Key otherKey) {
     SimConnection connection = openConnection();
     Key unlockedKey = createKey();
     Set<Integer> liveHandles = new HashSet<>();
@@ -163,9 +167,10 @@ final class TimestampLoad {
         handle ->
             sendRequest(
                 connection,
-                new TxnRequest.Read(handle, null, false, List.of(key)),
+                new TxnRequest.Read(handle, null, false, List.of(key, otherKey)),
                 reply -> {
-                  if (reply instanceof TxnReply.Values values) {
+                  if (reply instanceof TxnReply.Values values
+                      && values.values().stream().anyMatch(Objects::nonNull)) {
                     (values.values().get(0) == null ? expiredHandles : liveHandles).add(handle);
                     coverage.addCount("shortened TTL checks", 1);
                     for (int expiredHandle : expiredHandles) {

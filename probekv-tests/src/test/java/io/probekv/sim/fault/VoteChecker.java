@@ -10,27 +10,33 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * Fails as soon as one shard casts contradictory votes for a transaction, even if nobody acts on
- * both.
+ * Fails as soon as one shard casts contradictory votes for an attempt to commit, even if nobody
+ * acts on both.
  */
 final class VoteChecker implements Predicate<Envelope> {
   private record Call(TxnId txnId, int waitId) {}
 
-  private record Voter(TxnId txnId, int shardId) {}
+  private record Voter(TxnId txnId, long startTimestamp, int shardId) {}
 
-  private final Map<Call, Integer> shardIdsByCall = new HashMap<>();
+  private final Map<Call, Voter> votersByCall = new HashMap<>();
   private final Map<Voter, Vote> firstVotes = new HashMap<>();
 
   @Override
   public boolean test(Envelope envelope) {
     if (envelope.message() instanceof ShardMessage.Prepare prepare) {
-      shardIdsByCall.put(new Call(prepare.txnId(), prepare.waitId()), prepare.shardId());
+      votersByCall.put(
+          new Call(prepare.txnId(), prepare.waitId()),
+          new Voter(prepare.txnId(), prepare.startTimestamp(), prepare.shardId()));
+    } else if (envelope.message() instanceof ShardMessage.Withdraw withdraw) {
+      votersByCall.put(
+          new Call(withdraw.txnId(), withdraw.waitId()),
+          new Voter(withdraw.txnId(), withdraw.startTimestamp(), withdraw.shardId()));
     } else if (envelope.message() instanceof CoordinatorMessage.Voted voted) {
-      checkVote(
-          new Voter(voted.txnId(), shardIdsByCall.get(new Call(voted.txnId(), voted.waitId()))),
-          voted.vote());
+      checkVote(votersByCall.get(new Call(voted.txnId(), voted.waitId())), voted.vote());
     } else if (envelope.message() instanceof ShardMessage.VoteReport report) {
-      checkVote(new Voter(report.txnId(), report.senderShardId()), report.vote());
+      checkVote(
+          new Voter(report.txnId(), report.startTimestamp(), report.senderShardId()),
+          report.vote());
     }
     return true;
   }

@@ -9,9 +9,6 @@ import picocli.CommandLine.Option;
 final class FleetOptions {
   private static final int SERVERS_PER_CLIENT = 6;
 
-  private static final StripeSettings NO_STRIPES =
-      new StripeSettings(Integer.MAX_VALUE, 4, 4, 64, 2000, 100, 256);
-
   @Option(names = "--servers")
   int serverCount;
 
@@ -63,6 +60,7 @@ final class FleetOptions {
   }
 
   NodeSettings createNodeSettings() {
-    return NodeSettings.DEFAULT.withStripes(disablesStripes ? NO_STRIPES : StripeSettings.DEFAULT);
+    return NodeSettings.DEFAULT.withStripes(
+        disablesStripes ? StripeSettings.DISABLED : StripeSettings.DEFAULT);
   }
 }

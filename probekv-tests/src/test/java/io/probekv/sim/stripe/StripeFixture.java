@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** A cluster with one counter, whose stripes a test sets directly. The planner never reviews it. */
 abstract class StripeFixture {
   static final Reply OK = new Reply.Ok();
-  static final StripeSettings MANUAL = new StripeSettings(Integer.MAX_VALUE, 0, 0, 0, 1, 0, 1);
+  static final StripeSettings MANUAL = new StripeSettings(Integer.MAX_VALUE, 0, 0, 1, 1, 0, 0, 1);
 
   final SimCluster cluster;
   final Simulator simulator;
@@ -55,7 +55,8 @@ abstract class StripeFixture {
   /** Changes the stripes, and tells no coordinator. */
   final void restripe(int stripeCount) {
     deliverMessage(
-        cluster.getServer(1), new CoordinatorMessage.Restripe(0, counter, 0, stripeCount));
+        cluster.getServer(1),
+        new CoordinatorMessage.Restripe(0, counter, countStripes(), stripeCount));
     simulator.runForMs(200);
   }
 
@@ -79,10 +80,8 @@ abstract class StripeFixture {
     return cluster.awaitReply(beginTransaction().commit(writes));
   }
 
-  /** Commits, and retries once after {@code ABORTED} as a client would. */
-  final @Nullable ErrorCode commitWithRetry(Write... writes) {
-    ErrorCode code = SimTransaction.getErrorCode(commit(writes));
-    return code == ErrorCode.ABORTED ? SimTransaction.getErrorCode(commit(writes)) : code;
+  final @Nullable ErrorCode getCommitError(Write... writes) {
+    return SimTransaction.getErrorCode(commit(writes));
   }
 
   final Write createAdd(long delta) {

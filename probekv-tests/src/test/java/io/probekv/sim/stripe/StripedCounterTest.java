@@ -58,14 +58,14 @@ final class StripedCounterTest extends StripeFixture {
   void negativeAddStaysAtHomeSoNoDebitCrossesItsFloor() {
     assertThat(commit(createPayment(2, -105))).isEqualTo(OK);
 
-    assertThat(commitWithRetry(new Write.Add(counter, -10, 0)))
+    assertThat(getCommitError(new Write.Add(counter, -10, 0)))
         .isEqualTo(ErrorCode.CONDITION_FAILED);
     assertThat(readCounter()).isEqualTo("5");
   }
 
   @Test
   void debitIsNotDeclinedFromTheHomeValue() {
-    assertThat(commitWithRetry(new Write.Add(counter, -110, 0))).isNull();
+    assertThat(getCommitError(new Write.Add(counter, -110, 0))).isNull();
 
     assertThat(readCounter()).isEqualTo("0");
     assertThat(countStripes()).isEqualTo(3);
@@ -81,8 +81,7 @@ final class StripedCounterTest extends StripeFixture {
 
     assertThat(cluster.awaitReply(deletion.commit(new Write.Delete(counter)))).isEqualTo(OK);
 
-    assertThat(getErrorCode(cluster.awaitReply(payment))).isEqualTo(ErrorCode.ABORTED);
-    assertThat(commit(createPayment(1, 7))).isEqualTo(OK);
+    assertThat(cluster.awaitReply(payment)).isEqualTo(OK);
     assertThat(countStripes()).isZero();
     assertThat(readCounter()).isEqualTo("7");
   }
@@ -95,10 +94,6 @@ final class StripedCounterTest extends StripeFixture {
     cluster.waitUntilHealthy();
     Write put = createPut(counter, "1");
 
-    assertThat(
-            getErrorCode(
-                cluster.awaitReply(joined.openConnection(0).beginTransaction().commit(put))))
-        .isEqualTo(ErrorCode.ABORTED);
     assertThat(cluster.awaitReply(joined.openConnection(0).beginTransaction().commit(put)))
         .isEqualTo(OK);
 
@@ -114,7 +109,7 @@ final class StripedCounterTest extends StripeFixture {
     assertThat(commit(createPut(counter, "closed"))).isEqualTo(OK);
     restripe(3);
     assertThat(countStripes()).isZero();
-    assertThat(commitWithRetry(createPayment(1, 1))).isEqualTo(ErrorCode.CONDITION_FAILED);
+    assertThat(getCommitError(createPayment(1, 1))).isEqualTo(ErrorCode.CONDITION_FAILED);
   }
 
   @Test
@@ -142,7 +137,7 @@ final class StripedCounterTest extends StripeFixture {
     stripeLeader.start();
     cluster.waitUntilHealthy();
     sendHint(3);
-    assertThat(commitWithRetry(createPayment(2, 5))).isNull();
+    assertThat(getCommitError(createPayment(2, 5))).isNull();
 
     assertThat(getErrorCode(cluster.awaitReply(settlement.commit(createPut(counter, "55")))))
         .isEqualTo(ErrorCode.UNAVAILABLE);
@@ -204,17 +199,16 @@ final class StripedCounterTest extends StripeFixture {
 
   @Test
   void sumCannotOverflow() {
-    assertThat(
-            commitWithRetry(createPut(counter, Long.toString(StripedCounter.MAX_HOME_MAGNITUDE))))
+    assertThat(getCommitError(createPut(counter, Long.toString(StripedCounter.MAX_HOME_MAGNITUDE))))
         .isNull();
     assertThat(commit(createPayment(1, 100))).isEqualTo(OK);
     long remainder = Long.MAX_VALUE - StripedCounter.MAX_HOME_MAGNITUDE - 100;
 
-    assertThat(commitWithRetry(createPayment(1, remainder + 1)))
+    assertThat(getCommitError(createPayment(1, remainder + 1)))
         .isEqualTo(ErrorCode.CONDITION_FAILED);
-    assertThat(commitWithRetry(createPayment(1, remainder))).isNull();
+    assertThat(getCommitError(createPayment(1, remainder))).isNull();
 
-    assertThat(commitWithRetry(createPayment(1, 1))).isEqualTo(ErrorCode.CONDITION_FAILED);
+    assertThat(getCommitError(createPayment(1, 1))).isEqualTo(ErrorCode.CONDITION_FAILED);
     assertThat(readCounter()).isEqualTo(Long.toString(Long.MAX_VALUE));
   }
 
@@ -227,8 +221,10 @@ final class StripedCounterTest extends StripeFixture {
       assertThat(cluster.awaitReply(connection.beginTransaction().commit(payment))).isEqualTo(OK);
     }
 
-    assertThat(getErrorCode(commit(createPayment(2, 1)))).isEqualTo(ErrorCode.ABORTED);
     assertThat(commit(createPayment(2, 1))).isEqualTo(OK);
+    assertThat(readPart(counter.getStripe(2)))
+        .asString()
+        .isEqualTo(Long.toString(StripedCounter.MAX_STRIPE_VALUE));
     assertThat(readCounter()).isEqualTo(Long.toString(StripedCounter.MAX_STRIPE_VALUE + 111));
   }
 
@@ -252,22 +248,22 @@ final class StripedCounterTest extends StripeFixture {
   }
 
   @Test
-  void settlementBehindStalledAddReleasesTheOtherStripes() {
+  void settlementPassesPaymentThatWaitsForAnotherKey() {
     Write[] stalledPayment = createPayment(1, 1);
     SimTransaction holder = beginTransaction();
     cluster.awaitReply(holder.readForUpdate(stalledPayment[0].key()));
     CompletableFuture<Reply> stalled = beginTransaction().commit(stalledPayment);
-    simulator.runForMs(20);
-    CompletableFuture<Reply> settlement = beginTransaction().readForUpdate(counter);
-    simulator.runForMs(20);
+    simulator.runForMs(5);
     long startMs = simulator.getNowMs();
-
+    SimTransaction settlement = beginTransaction();
+    assertThat(decodeValues(cluster.awaitReply(settlement.readForUpdate(counter))))
+        .containsExactly("110");
+    assertThat(cluster.awaitReply(settlement.commit(createPut(counter, "50")))).isEqualTo(OK);
     assertThat(commit(createPayment(2, 5))).isEqualTo(OK);
-
-    assertThat(simulator.getNowMs() - startMs).isLessThan(350);
-    assertThat(getErrorCode(cluster.awaitReply(settlement))).isEqualTo(ErrorCode.ABORTED);
+    assertThat(simulator.getNowMs() - startMs).isLessThan(100);
     cluster.awaitReply(holder.rollback());
     assertThat(cluster.awaitReply(stalled)).isEqualTo(OK);
+    assertThat(readCounter()).isEqualTo("56");
   }
 
   @Test

@@ -153,18 +153,26 @@ public final class ShardData {
     requireHistory(timestamp);
     boolean hasVisibleAdds = false;
     long visibleDelta = 0;
+    int stripeCount = 0;
     while (version.getMaxTimestamp() > timestamp) {
-      if (version.isAdd() && version.getCommitTimestamp() <= timestamp) {
-        hasVisibleAdds = true;
-        visibleDelta += version.getDelta();
-      }
       if (!cache.isRetained(version.getPrevious())) {
         throw new SnapshotTooOldException(timestamp);
       }
-      version = cache.getVersion(version.getPrevious());
+      Version previous = cache.getVersion(version.getPrevious());
+      if (version.isAdd() && version.getCommitTimestamp() <= timestamp) {
+        hasVisibleAdds = true;
+        visibleDelta += version.getDelta();
+        int listedCount = StoredValues.getStripeCount(version.copyValue());
+        if (listedCount > StoredValues.getStripeCount(previous.copyValue())) {
+          stripeCount = Math.max(stripeCount, listedCount);
+        }
+      }
+      version = previous;
     }
+
     return hasVisibleAdds
-        ? StoredValues.addDelta(version.copyValue(), visibleDelta)
+        ? StoredValues.addStripes(
+            StoredValues.addDelta(version.copyValue(), visibleDelta), stripeCount)
         : expiryHistory.filterExpired(key, version.copyValue(), timestamp);
   }
 
@@ -187,6 +195,16 @@ public final class ShardData {
     long previous = retainNewest(key, loadNewest(key));
     byte[] sum = StoredValues.addDelta(cache.getVersion(previous).copyValue(), delta);
     appendCommit(key, sum, previous, commitTimestamp).markAsAdd(delta);
+  }
+
+  /** Applies {@link io.probekv.protocol.Write.AddStripes}, as an add of 0. */
+  public void addStripes(Key key, int stripeCount, long commitTimestamp) {
+    long previous = retainNewest(key, loadNewest(key));
+    byte[] stored =
+        StoredValues.addStripes(
+            StoredValues.addDelta(cache.getVersion(previous).copyValue(), 0), stripeCount);
+    stripeIndex.recordValue(key, stored, commitTimestamp);
+    appendCommit(key, stored, previous, commitTimestamp).markAsAdd(0);
   }
 
   /** Speeds up later accesses to {@code keys}, and has no other effect. */

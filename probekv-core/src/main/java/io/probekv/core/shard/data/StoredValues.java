@@ -89,6 +89,19 @@ public final class StoredValues {
     return encodeValue(Decimals.formatLong(counter + delta), NO_EXPIRY, ValueKind.PLAIN);
   }
 
+  /** Returns the counter {@code stored} with at least {@code stripeCount} stripes. */
+  static byte[] addStripes(byte[] stored, int stripeCount) {
+    if (stripeCount <= getStripeCount(stored)) {
+      return stored;
+    }
+    long homeValue =
+        getKind(stored) == ValueKind.STRIPED
+            ? decodeStriped(stored).homeValue()
+            : Decimals.parseLong(decodeValue(stored)).orElseThrow();
+    return encodeValue(
+        new StripedCounter(homeValue, stripeCount).encodeValue(), NO_EXPIRY, ValueKind.STRIPED);
+  }
+
   static int getStripeCount(byte @Nullable [] stored) {
     return getKind(stored) == ValueKind.STRIPED ? decodeStriped(stored).stripeCount() : 0;
   }

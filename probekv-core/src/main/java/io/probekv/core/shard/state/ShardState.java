@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A commit removes itself from the dependencies of later prepares and raises their timestamps. A
  * dependency that is still listed is therefore undecided or aborted.
+ *
+ * <p>The attempts of one commit share its id, and differ in their start timestamps. Each follows
+ * the durable refusal of the one before, and in the log also its outcome.
  */
 public final class ShardState {
   private static final Vote.Refused ABORTED_VOTE =
@@ -238,14 +241,15 @@ public final class ShardState {
       return new Vote.Committed(commitTimestamp);
     }
     ShardCommand.Fence fence = fences.get(txnId);
-    if (fence != null) {
-      return fence.vote();
+    if (fence != null && fence.startTimestamp() >= startTimestamp) {
+      return fence.startTimestamp() == startTimestamp ? fence.vote() : ABORTED_VOTE;
     }
     PreparedTransaction transaction = prepared.get(txnId);
-    if (transaction != null) {
+    if (transaction != null && transaction.prepare.startTimestamp() >= startTimestamp) {
       // A dependent is refused before its outcome is logged, and the floor may have removed its
       // fence. One that the caller no longer tracks, but that has dependencies, was aborted too.
       return transaction.commitTimestamp == ShardMessage.ABORTED
+              || transaction.prepare.startTimestamp() > startTimestamp
               || !transaction.prepare.dependencies().isEmpty()
           ? ABORTED_VOTE
           : new Vote.Prepared(transaction.prepare.timestamp());
@@ -278,8 +282,8 @@ public final class ShardState {
       List<Write> writes = prepares.get(i).writes();
       for (int j = 0; j < writes.size(); j++) {
         keys.add(writes.get(j).key());
-        if (writes.get(j) instanceof Write.Add add) {
-          counters.add(add.key());
+        if (writes.get(j).asAdd() != null) {
+          counters.add(writes.get(j).key());
         }
       }
     }
@@ -307,7 +311,7 @@ public final class ShardState {
     } else if (command instanceof ShardCommand.Fence fence) {
       // The floor follows the clock, and only the floor removes a fence.
       observeTimestamp(fence.startTimestamp());
-      fences.putIfAbsent(fence.txnId(), fence);
+      addFence(fence);
     } else if (command instanceof ShardCommand.RaiseFloor raise) {
       floor = Math.max(floor, raise.timestamp());
       observeTimestamp(floor);
@@ -409,13 +413,24 @@ public final class ShardState {
 
   private void addPrepare(ShardCommand.Prepare prepare) {
     PreparedTransaction transaction = new PreparedTransaction(prepare);
-    prepared.put(prepare.txnId(), transaction);
+    if (prepared.put(prepare.txnId(), transaction) != null) {
+      throw new IllegalStateException(
+          "transaction " + prepare.txnId() + " is prepared twice on shard " + shardId);
+    }
     for (int i = 0; i < prepare.dependencies().size(); i++) {
       PreparedTransaction writer = prepared.get(prepare.dependencies().get(i));
       if (writer != null) {
         writer.addDependent(transaction);
       }
     }
+  }
+
+  /** Keeps the fence of a transaction's latest attempt, which refuses the earlier ones too. */
+  private void addFence(ShardCommand.Fence fence) {
+    fences.merge(
+        fence.txnId(),
+        fence,
+        (kept, added) -> added.startTimestamp() > kept.startTimestamp() ? added : kept);
   }
 
   private ExpiryCutoff getCutoff() {
@@ -451,10 +466,8 @@ public final class ShardState {
     }
     transaction.commitTimestamp = commitTimestamp;
     if (commitTimestamp == ShardMessage.ABORTED) {
+      addFence(new ShardCommand.Fence(prepare.txnId(), prepare.startTimestamp(), ABORTED_VOTE));
       feed.recordAbort(prepare.txnId());
-      fences.put(
-          prepare.txnId(),
-          new ShardCommand.Fence(prepare.txnId(), prepare.startTimestamp(), ABORTED_VOTE));
     } else {
       commitWrites(prepare, commitTimestamp);
       transaction.resolveDependents();
@@ -478,6 +491,8 @@ public final class ShardState {
       writtenBytes += write.getSizeBytes();
       if (write instanceof Write.Add add) {
         data.addDelta(add.key(), add.delta(), commitTimestamp);
+      } else if (write instanceof Write.AddStripes addition) {
+        data.addStripes(addition.key(), addition.stripeCount(), commitTimestamp);
       } else if (write instanceof Write.Put put) {
         putValue(
             put.key(),

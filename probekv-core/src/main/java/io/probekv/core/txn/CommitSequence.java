@@ -1,0 +1,125 @@
+package io.probekv.core.txn;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.Vote;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts of one client's commit. A shard withdraws an attempt that waits for a lock while it
+ * holds an add, or that rests on a wrong belief about stripes. The commit then keeps its read
+ * locks, removes the cause while it holds no other add, and makes another attempt.
+ *
+ * <p>So no chain of waits passes through an add. See journal/commit-attempts.md.
+ */
+final class CommitSequence {
+
+  /**
+   * Each attempt waits twice as long as the one before. A commit to many contended counters would
+   * still never find them all open, so after this many blocked attempts it waits like any other
+   * request, visible to the deadlock detector.
+   */
+  private static final int MAX_BLOCKED_ATTEMPTS = 5;
+
+  final Transaction transaction;
+  final long requestId;
+  final TxnRequest.Commit request;
+
+  /** The counters whose stripes have refused an add of this commit. */
+  private Set<Key> homeKeys = Set.of();
+
+  private int blockedCount;
+  private boolean isRepeated;
+
+  CommitSequence(Transaction transaction, long requestId, TxnRequest.Commit request) {
+    this.transaction = transaction;
+    this.requestId = requestId;
+    this.request = request;
+  }
+
+  /** Starts the commit, or aborts its transaction if the request has a {@code problem}. */
+  void start(@Nullable String problem) {
+    transaction.markCommitting();
+    if (problem == null) {
+      lockKeysAndAttempt(List.of(), LockMode.EXCLUSIVE);
+    } else {
+      new ReadOnlyCommit(transaction, requestId, Operation.OK).start(problem);
+    }
+  }
+
+  Set<Key> getHomeKeys() {
+    return homeKeys;
+  }
+
+  boolean isRepeated() {
+    return isRepeated;
+  }
+
+  /** Returns how long the next attempt may wait for a lock while it holds an add, or 0 for ever. */
+  int getMaxAddWaitMs() {
+    long waitMs =
+        (long) transaction.coordinator.settings.addWaitMs()
+            << Math.min(blockedCount, MAX_BLOCKED_ATTEMPTS);
+    return blockedCount < MAX_BLOCKED_ATTEMPTS && waitMs < transaction.getLockTimeoutMs()
+        ? (int) waitMs
+        : 0;
+  }
+
+  /** Withdraws {@code attempt}, which {@code shardId} has refused durably, and repeats it. */
+  void repeatAttempt(WriteCommit attempt, int shardId, Vote.Withdrawn vote) {
+    isRepeated = true;
+    transaction.coordinator.metrics.recordWithdrawal();
+    Key blockedKey = vote.blockedKey();
+    blockedCount += blockedKey == null ? 0 : 1;
+    Write write = blockedKey == null ? null : attempt.findWrite(blockedKey);
+    Write.Add reservedAdd =
+        write instanceof Write.Add add && !attempt.hasCondition(add.key()) ? add : null;
+    Runnable nextStep;
+    if (reservedAdd != null) {
+      nextStep = () -> attempt.createRepetition().start(null);
+    } else if (blockedKey != null) {
+      LockMode mode = write == null ? LockMode.SHARED : LockMode.EXCLUSIVE;
+      nextStep = () -> lockKeysAndAttempt(List.of(blockedKey.getHomeKey()), mode);
+    } else {
+      vote.refusedKeys().stream().filter(Key::isStripe).forEach(this::avoidStripes);
+      List<Key> counters = vote.refusedKeys().stream().filter(key -> !key.isStripe()).toList();
+      nextStep = () -> lockKeysAndAttempt(counters, LockMode.EXCLUSIVE);
+    }
+    new Withdrawal(attempt, shardId, reservedAdd, nextStep).start(null);
+  }
+
+  private void avoidStripes(Key stripe) {
+    homeKeys = homeKeys.isEmpty() ? new HashSet<>() : homeKeys;
+    homeKeys.add(stripe.getHomeKey());
+    transaction.coordinator.stripeHints.removeHint(stripe.getHomeKey());
+  }
+
+  /** Locks {@code keys} and the counters whose whole value the commit needs, and plans it. */
+  private void lockKeysAndAttempt(List<Key> keys, LockMode mode) {
+    List<Key> counters =
+        transaction.session.accessesStripes
+            ? List.of()
+            : CommitPlanner.listKeysToGather(transaction, request);
+    if (keys.isEmpty() && counters.isEmpty()) {
+      CommitPlanner.planAttempt(this).start(null);
+      return;
+    }
+    new LockingRead(
+            transaction,
+            requestId,
+            Stream.concat(keys.stream(), counters.stream()).distinct().toList(),
+            counters.isEmpty() ? mode : LockMode.EXCLUSIVE,
+            false,
+            (read, values) -> {
+              transaction.removeOperation(read);
+              CommitPlanner.planAttempt(this).start(null);
+            })
+        .start(null);
+  }
+}
