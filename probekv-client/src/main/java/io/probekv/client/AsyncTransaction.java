@@ -8,6 +8,7 @@ import io.probekv.protocol.Limits;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.ScanBounds;
+import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteBuffer;
 import io.probekv.protocol.client.Reply;
@@ -136,7 +137,8 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
    * Reads up to {@code limit} keys that start with {@code prefix}, in a read-only transaction. A
    * page may be short or empty; the scan has ended when its {@code nextCursor} is null.
    *
-   * @param cursor empty for the first page, then the previous page's {@code nextCursor}
+   * @param cursor empty or {@link SlotCursor#ofRange} for the first page, then the previous page's
+   *     {@code nextCursor}
    */
   public CompletableFuture<TxnReply.Page> scanPage(Key prefix, byte[] cursor, int limit) {
     return scanPage(prefix, ScanBounds.NONE, cursor, limit);
@@ -153,6 +155,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
       attempt.beginScan();
     }
     return sendRead(
+        SlotCursor.isLimited(copiedCursor) ? SlotCursor.getSlot(copiedCursor) : prefix.getSlot(),
         List.of(prefix),
         (handle, begin) -> new TxnRequest.Scan(handle, begin, prefix, copiedCursor, limit, bounds),
         TxnReply.Page.class::cast);
@@ -277,6 +280,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   <T extends @Nullable Object> CompletableFuture<T> getCommitted(
       List<Key> keys, Function<TxnReply.Values, T> decoder) {
     return sendChecked(
+        keys.get(0).getSlot(),
         keys,
         (handle, begin) -> new TxnRequest.Get(keys, attempt.getRemainingMs()),
         reply -> decoder.apply((TxnReply.Values) reply));
@@ -287,6 +291,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
       Key key, Function<TxnReply.Values, T> decoder) {
     List<Key> keys = List.of(key);
     return sendRead(
+        keys.get(0).getSlot(),
         keys,
         (handle, begin) -> new TxnRequest.Read(handle, begin, true, keys),
         reply -> decoder.apply((TxnReply.Values) reply));
@@ -328,6 +333,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     requireUsable();
     boolean exclusive = prepareLocks(keys, forUpdate || view.hasPendingAdd());
     return sendRead(
+        keys.get(0).getSlot(),
         keys,
         (handle, begin) -> new TxnRequest.Read(handle, begin, exclusive, keys),
         reply -> decoder.apply(view.applyWrites(((TxnReply.Values) reply).values())));
@@ -355,19 +361,19 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   }
 
   private synchronized <T extends @Nullable Object> CompletableFuture<T> sendRead(
-      List<Key> keys, Attempt.RequestFactory factory, Function<Reply, T> decoder) {
+      int slot, List<Key> keys, Attempt.RequestFactory factory, Function<Reply, T> decoder) {
     requireUsable();
     hasRead = true;
-    return sendChecked(keys, factory, decoder);
+    return sendChecked(slot, keys, factory, decoder);
   }
 
   private <T extends @Nullable Object> CompletableFuture<T> sendChecked(
-      List<Key> keys, Attempt.RequestFactory factory, Function<Reply, T> decoder) {
+      int slot, List<Key> keys, Attempt.RequestFactory factory, Function<Reply, T> decoder) {
     String violation = Limits.checkKeys(keys);
     if (violation != null) {
       attempt.decline(new RequestException(ErrorCode.ERR, violation));
     }
-    return attempt.read(keys.get(0).getSlot(), factory, decoder);
+    return attempt.read(slot, factory, decoder);
   }
 
   private void requireWritable(Key key) {

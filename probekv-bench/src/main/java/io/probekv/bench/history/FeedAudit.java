@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a change feed against a history. It must have each committed attempt's writes exactly once
@@ -80,6 +82,14 @@ public final class FeedAudit {
       }
     }
     return state;
+  }
+
+  /** Returns a key whose values differ, or null. */
+  public static @Nullable Key findDifference(Map<Key, byte[]> expected, Map<Key, byte[]> actual) {
+    return Stream.concat(expected.keySet().stream(), actual.keySet().stream())
+        .filter(key -> !Arrays.equals(expected.get(key), actual.get(key)))
+        .findFirst()
+        .orElse(null);
   }
 
   private static void checkReads(Attempt attempt, Map<Key, byte[]> state) {

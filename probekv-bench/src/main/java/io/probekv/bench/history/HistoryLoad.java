@@ -3,12 +3,14 @@ package io.probekv.bench.history;
 import io.probekv.bench.driver.Namespace;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.feed.FeedCommit;
 import io.probekv.protocol.client.Reply;
 import java.io.IOException;
 import java.io.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -46,6 +48,7 @@ public final class HistoryLoad implements AutoCloseable {
   private final long startNanos = System.nanoTime();
   private final List<History> histories = new ArrayList<>();
   private final Map<Integer, CheckWorkload> workloadsByGroup = new HashMap<>();
+  private final Map<History, Attempt> finalReads = new LinkedHashMap<>();
   private final Map<String, Long> resultCounts = new TreeMap<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<CompletableFuture<Void>> clientResults = new ArrayList<>();
@@ -109,10 +112,41 @@ public final class HistoryLoad implements AutoCloseable {
       }
       try {
         HistoryChecker.checkHistory(history, finalRead);
+        finalReads.put(history, finalRead);
       } catch (HistoryViolation e) {
         violations.add(history.getKeySpace().name() + " " + e.getMessage());
       }
     }
+    return violations;
+  }
+
+  /**
+   * Returns one line for each history that passed {@link #checkHistories} and differs from the
+   * feed.
+   */
+  public List<String> checkFeed(List<FeedCommit> commits) {
+    Map<String, List<FeedCommit>> commitsByPrefix = new HashMap<>();
+    for (FeedCommit commit : commits) {
+      commit.writes().stream()
+          .map(write -> write.key().toString().split("\\{", 2)[0])
+          .distinct()
+          .forEach(
+              prefix ->
+                  commitsByPrefix.computeIfAbsent(prefix, unused -> new ArrayList<>()).add(commit));
+    }
+    List<String> violations = new ArrayList<>();
+    finalReads.forEach(
+        (history, finalRead) -> {
+          try {
+            FeedAudit.checkFeed(
+                history,
+                finalRead,
+                commitsByPrefix.getOrDefault(
+                    history.getKeySpace().getPrefix().toString(), List.of()));
+          } catch (HistoryViolation e) {
+            violations.add(history.getKeySpace().name() + " " + e.getMessage());
+          }
+        });
     return violations;
   }
 

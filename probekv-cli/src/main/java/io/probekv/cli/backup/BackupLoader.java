@@ -3,8 +3,10 @@ package io.probekv.cli.backup;
 import io.probekv.client.AsyncTransaction;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -13,13 +15,13 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a backup's entries in a bounded number of concurrent transactions. Each writes only absent
+ * Writes a range's entries in a bounded number of concurrent transactions. Each writes only absent
  * keys, of one shard, and adds their count to the restore's marker.
  */
 final class BackupLoader {
   private static final int MAX_BATCH_KEYS = 1000;
   private static final int TARGET_BATCH_BYTES = 256 << 10;
-  private static final int MAX_PENDING_BATCHES = 16;
+  private static final int MAX_PENDING_BATCHES = 3;
 
   /** Repeating a transaction of a restore is harmless, so an unknown outcome may be retried. */
   static final TransactionOptions OPTIONS =
@@ -41,30 +43,33 @@ final class BackupLoader {
     this.progress = progress;
   }
 
-  /** Starts to write {@code entries}, which are in slot order. */
-  void loadEntries(List<BackupEntry> entries) {
-    for (int end = 0; end < entries.size(); ) {
-      int start = end;
-      int endSlot = client.getClusterMap().findShard(entries.get(start).key().getSlot()).endSlot();
+  /** Writes every key of a range, and waits for the commits. */
+  void loadRange(RangeReader reader) throws IOException {
+    for (BackupEntry entry = reader.readEntry(); entry != null; ) {
+      int endSlot = client.getClusterMap().findShard(entry.key().getSlot()).endSlot();
+      List<BackupEntry> batch = new ArrayList<>();
       for (int sizeBytes = 0;
-          end < Math.min(entries.size(), start + MAX_BATCH_KEYS)
+          entry != null
+              && batch.size() < MAX_BATCH_KEYS
               && sizeBytes < TARGET_BATCH_BYTES
-              && entries.get(end).key().getSlot() < endSlot;
-          end++) {
-        sizeBytes += entries.get(end).key().getBytes().length + entries.get(end).value().length;
+              && entry.key().getSlot() < endSlot;
+          entry = reader.readEntry()) {
+        sizeBytes += entry.key().getBytes().length + entry.value().length;
+        batch.add(entry);
       }
       awaitBatches(MAX_PENDING_BATCHES - 1);
-      List<BackupEntry> batch = entries.subList(start, end);
       pendingBatches.add(
           new PendingBatch(
               batch,
               client.runTransactionAsync(
                   OPTIONS, transaction -> writeAbsentEntries(transaction, batch))));
     }
+    awaitBatches(0);
+    progress.recordFinishedRange();
   }
 
   /** Waits until at most {@code maxPendingCount} batches are uncommitted. */
-  void awaitBatches(int maxPendingCount) {
+  private void awaitBatches(int maxPendingCount) {
     while (pendingBatches.size() > maxPendingCount) {
       PendingBatch batch = pendingBatches.remove();
       try {
@@ -75,7 +80,7 @@ final class BackupLoader {
                 + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
             e);
       }
-      progress.recordEntries(batch.entries);
+      progress.recordKeys(batch.entries.size());
     }
   }
 

@@ -1,37 +1,71 @@
 package io.probekv.cli.backup;
 
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.wire.Codec;
 import java.io.BufferedOutputStream;
-import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import java.util.zip.CRC32C;
 
 /**
- * Writes a backup file. Each block's checksum also covers all earlier blocks, so their order is
- * protected.
+ * Appends blocks to a backup file. Each block's checksum also covers all earlier blocks, so their
+ * order is protected.
  */
-final class BackupWriter implements Closeable {
+final class BackupWriter {
   static final Codec<BackupBlock> CODEC = Codec.of(BackupBlock.class);
-  private final CRC32C checksum = new CRC32C();
+
+  private final CRC32C checksum;
   private final DataOutputStream output;
 
-  BackupWriter(OutputStream destination) throws IOException {
+  /** Continues a file whose blocks so far have {@code checksum}. */
+  BackupWriter(OutputStream destination, CRC32C checksum) {
+    this.checksum = checksum;
     output = new DataOutputStream(new BufferedOutputStream(destination));
-    output.writeBytes(BackupBlock.SIGNATURE);
+  }
+
+  static BackupWriter startFile(OutputStream destination, BackupBlock.Header header)
+      throws IOException {
+    BackupWriter writer = new BackupWriter(destination, new CRC32C());
+    writer.output.writeBytes(BackupBlock.SIGNATURE);
+    writer.writeBlock(header);
+    return writer;
+  }
+
+  /** Opens {@code file} for writing, and creates it for its owner only. */
+  static FileChannel openPrivateFile(Path file) throws IOException {
+    return FileChannel.open(
+        file,
+        Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  /** Opens and locks {@code lockFile}, or throws if another backup to {@code target} holds it. */
+  static FileChannel lockFile(Path lockFile, Path target) throws IOException {
+    FileChannel channel = openPrivateFile(lockFile);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IllegalStateException("another backup is writing " + target);
+    }
+    return channel;
   }
 
   void writeBlock(BackupBlock block) throws IOException {
     byte[] bytes = CODEC.encode(block);
+    if (bytes.length > BackupBlock.MAX_BYTES) {
+      throw new IOException(
+          Limits.describeExcess("block size in bytes", bytes.length, BackupBlock.MAX_BYTES));
+    }
     checksum.update(bytes);
     output.writeInt(bytes.length);
     output.write(bytes);
     output.writeInt((int) checksum.getValue());
-  }
-
-  @Override
-  public void close() throws IOException {
-    output.close();
+    output.flush();
   }
 }

@@ -1,43 +1,58 @@
 package io.probekv.cli.backup;
 
+import io.probekv.client.ProbeKvException;
+import io.probekv.protocol.Printable;
 import java.io.PrintWriter;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 
-/** Counts processed keys and prints a line about once a second. */
+/** Counts processed keys and prints a line about once a second. Thread-safe. */
 final class ProgressReporter {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final PrintWriter output;
   private final String activity;
-  private final long totalKeyCount;
   private final long startNanos = System.nanoTime();
+  private final int rangeCount;
   private long lastReportNanos = startNanos;
+  private long lastRetryNanos = startNanos - INTERVAL_NANOS;
   private long keyCount;
+  private int finishedRangeCount;
 
-  /** {@code totalKeyCount} is 0 if it is unknown. */
-  ProgressReporter(PrintWriter output, String activity, long totalKeyCount) {
+  ProgressReporter(PrintWriter output, String activity, int rangeCount) {
     this.output = output;
     this.activity = activity;
-    this.totalKeyCount = totalKeyCount;
+    this.rangeCount = rangeCount;
   }
 
-  void recordEntries(List<BackupEntry> entries) {
-    keyCount += entries.size();
+  synchronized void recordKeys(int count) {
+    keyCount += count;
     long nowNanos = System.nanoTime();
     if (nowNanos - lastReportNanos >= INTERVAL_NANOS) {
       lastReportNanos = nowNanos;
       output.printf(
           Locale.ROOT,
-          "%s: %,d keys%s, %,.0f keys/s%n",
+          "%s: %,d keys (%d%%), %,.0f keys/s%n",
           activity,
           keyCount,
-          totalKeyCount == 0 ? "" : " (" + (100 * keyCount / totalKeyCount) + "%)",
+          100 * finishedRangeCount / rangeCount,
           keyCount * 1e9 / (nowNanos - startNanos));
     }
   }
 
-  long getKeyCount() {
+  synchronized void recordFinishedRange() {
+    finishedRangeCount++;
+  }
+
+  synchronized void reportRetry(ProbeKvException error) {
+    if (error.isRetryable() && System.nanoTime() - lastRetryNanos >= INTERVAL_NANOS) {
+      lastRetryNanos = System.nanoTime();
+      output.println(
+          "Repeating a range: " + Printable.escapeText(String.valueOf(error.getMessage())));
+    }
+  }
+
+  synchronized long getKeyCount() {
     return keyCount;
   }
 }

@@ -1,17 +1,24 @@
 package io.probekv.cli.backup;
 
+import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.client.TxnReply;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proves that a snapshot holds only what a restore of one backup wrote. Both are in key order, so
- * one merge finds each created or changed key, and the marker's counters find deleted ones.
+ * Proves that a cluster holds only what one restore wrote. Each range of the cluster and of the
+ * backup is in key order, so one merge finds each created or changed key, and the marker's counters
+ * find deleted ones.
  *
  * <p>A key's TTL may differ from the backup's by at most the restore's age. After a complete load,
  * an absent key counts as one with no lifetime left.
@@ -24,46 +31,66 @@ final class RestoreAudit {
   private static final long CLOCK_DRIFT_DIVISOR = 1000;
 
   private final RestoreMarker marker;
-  private final BackupReader reader;
+  private final RangeReader reader;
   private final boolean isLoadComplete;
-
-  /** By TTL class, the keys that the restore wrote minus the keys in the snapshot. */
-  private final long[] missingKeyCounts = new long[RestoreMarker.TTL_CLASS_COUNT];
-
-  private Iterator<BackupEntry> backupEntries = Collections.emptyIterator();
-  private boolean hasMarker;
-  private @Nullable BackupEntry startTime;
+  private final long[] keyCountsByTtlClass = new long[RestoreMarker.TTL_CLASS_COUNT];
   private long maxTtlDifferenceMs;
   private @Nullable Key maxTtlDifferenceKey;
 
-  private RestoreAudit(RestoreMarker marker, BackupReader reader, boolean isLoadComplete) {
+  private RestoreAudit(RestoreMarker marker, RangeReader reader, boolean isLoadComplete) {
     this.marker = marker;
     this.reader = reader;
     this.isLoadComplete = isLoadComplete;
   }
 
-  /** Throws {@link IllegalStateException} if anything else wrote to the cluster. */
-  static void checkSnapshot(
-      VerifiedBackup backup,
+  /** Throws {@link IllegalStateException} if anything else wrote to the restored keys. */
+  static void checkCluster(
+      ProbeKvClient client,
+      RestorePoint point,
       boolean isLoadComplete,
-      SnapshotScanner scanner,
-      ProgressReporter progress)
-      throws IOException {
-    try (BackupReader reader = backup.openReader()) {
-      RestoreAudit audit = new RestoreAudit(new RestoreMarker(backup), reader, isLoadComplete);
-      List<BackupEntry> entries = scanner.readEntries();
-      // The first page fixes the snapshot.
-      long wallClockMs = System.currentTimeMillis();
-      for (; entries != null; entries = scanner.readEntries()) {
-        for (BackupEntry entry : entries) {
-          audit.checkEntry(entry);
-        }
-        progress.recordEntries(entries);
-      }
-      audit.skipToKey(null);
-      audit.checkTotals(wallClockMs);
+      int threadCount,
+      PrintWriter messages)
+      throws IOException, InterruptedException {
+    RestoreMarker marker = new RestoreMarker(point);
+    ProgressReporter progress =
+        new ProgressReporter(messages, "Comparing", point.listRanges().size());
+    List<Totals> totals = Collections.synchronizedList(new ArrayList<>());
+    // The first conflict in key order is reported, whatever the order of the ranges.
+    ConcurrentSkipListMap<Integer, IllegalStateException> conflictsByRange =
+        new ConcurrentSkipListMap<>();
+    SlotRanges.processRanges(
+        point.listRanges(),
+        threadCount,
+        rangeIndex -> {
+          if (conflictsByRange.lowerKey(rangeIndex) != null) {
+            return;
+          }
+          try {
+            totals.add(
+                SnapshotScanner.scanRange(
+                    client,
+                    point.prefix,
+                    rangeIndex,
+                    progress,
+                    scanner ->
+                        new RestoreAudit(marker, point.openRange(rangeIndex), isLoadComplete)
+                            .checkRange(scanner, progress)));
+          } catch (IllegalStateException conflict) {
+            conflictsByRange.put(rangeIndex, conflict);
+          }
+          progress.recordFinishedRange();
+        });
+    if (!conflictsByRange.isEmpty()) {
+      throw conflictsByRange.firstEntry().getValue();
     }
+    // Read last, so that the age covers every range's snapshot.
+    checkTotals(
+        marker, SnapshotScanner.readFirstKeys(client, RestoreMarker.PREFIX).entries(), totals);
   }
+
+  /** What one range's comparison leaves to be checked against the marker. */
+  private record Totals(
+      long[] keyCountsByTtlClass, long maxTtlDifferenceMs, @Nullable Key maxTtlDifferenceKey) {}
 
   private static IllegalStateException createConflict(String change) {
     return new IllegalStateException(
@@ -72,21 +99,26 @@ final class RestoreAudit {
             + " restore into a new cluster, and start applications afterwards");
   }
 
-  private void checkEntry(BackupEntry actual) throws IOException {
-    int countedClass = marker.findCountedClass(actual.key());
-    if (countedClass >= 0) {
-      hasMarker |= countedClass == 0;
-      missingKeyCounts[countedClass] += Decimals.parseLong(actual.value()).orElse(0);
-    } else if (actual.key().equals(marker.getStartTimeKey())) {
-      startTime = actual;
-    } else {
-      BackupEntry expected = skipToKey(actual.key());
-      if (expected == null || !expected.matchesEntry(actual)) {
-        throw createConflict("key " + actual.key() + " was written");
+  private Totals checkRange(SnapshotScanner scanner, ProgressReporter progress) throws IOException {
+    for (TxnReply.Page page; (page = scanner.readPage()) != null; ) {
+      for (ScanEntry entry : page.entries()) {
+        if (!marker.isOwnKey(entry.key())) {
+          checkEntry(BackupEntry.fromScanEntry(entry));
+        }
       }
-      missingKeyCounts[RestoreMarker.getTtlClass(expected.ttlMs())]--;
-      recordRemainingTtl(expected, actual.ttlMs());
+      progress.recordKeys(page.entries().size());
     }
+    skipToKey(null);
+    return new Totals(keyCountsByTtlClass, maxTtlDifferenceMs, maxTtlDifferenceKey);
+  }
+
+  private void checkEntry(BackupEntry actual) throws IOException {
+    BackupEntry expected = skipToKey(actual.key());
+    if (expected == null || !expected.matchesEntry(actual)) {
+      throw createConflict("key " + actual.key() + " was written");
+    }
+    keyCountsByTtlClass[RestoreMarker.getTtlClass(expected.ttlMs())]++;
+    recordRemainingTtl(expected, actual.ttlMs());
   }
 
   private void recordRemainingTtl(BackupEntry expected, long remainingTtlMs) {
@@ -97,12 +129,29 @@ final class RestoreAudit {
     }
   }
 
-  private void checkTotals(long wallClockMs) {
-    long ageMs =
-        startTime == null ? Limits.MAX_TTL_MS : RestoreMarker.computeAgeMs(startTime, wallClockMs);
+  private static void checkTotals(
+      RestoreMarker marker, List<ScanEntry> markerEntries, List<Totals> totals) {
+    long[] missingKeyCounts = new long[RestoreMarker.TTL_CLASS_COUNT];
+    boolean hasMarker = false;
+    long ageMs = Limits.MAX_TTL_MS;
+    for (ScanEntry entry : markerEntries) {
+      int countedClass = marker.findCountedClass(entry.key());
+      if (countedClass >= 0) {
+        hasMarker |= countedClass == 0;
+        missingKeyCounts[countedClass] = Decimals.parseLong(entry.value()).orElse(0);
+      } else if (entry.key().equals(marker.getStartTimeKey())) {
+        ageMs =
+            RestoreMarker.computeAgeMs(
+                BackupEntry.fromScanEntry(entry), System.currentTimeMillis());
+      }
+    }
     long maxAgeMs = ageMs + ageMs / CLOCK_DRIFT_DIVISOR + AGE_TOLERANCE_MS;
-    if (maxTtlDifferenceMs > maxAgeMs) {
-      throw createConflict("key " + maxTtlDifferenceKey + " was deleted or got another TTL");
+    for (Totals range : totals) {
+      if (range.maxTtlDifferenceMs() > maxAgeMs) {
+        throw createConflict(
+            "key " + range.maxTtlDifferenceKey() + " was deleted or got another TTL");
+      }
+      Arrays.setAll(missingKeyCounts, i -> missingKeyCounts[i] - range.keyCountsByTtlClass()[i]);
     }
     for (int ttlClass = 0; ttlClass < missingKeyCounts.length; ttlClass++) {
       if (!hasMarker
@@ -118,22 +167,15 @@ final class RestoreAudit {
    * skips all entries.
    */
   private @Nullable BackupEntry skipToKey(@Nullable Key key) throws IOException {
-    while (true) {
-      while (backupEntries.hasNext()) {
-        BackupEntry entry = backupEntries.next();
-        if (key != null && entry.key().compareTo(key) >= 0) {
-          return entry;
-        }
-        if (isLoadComplete) {
-          checkAbsentEntry(entry);
-        }
+    for (BackupEntry entry; (entry = reader.readEntry()) != null; ) {
+      if (key != null && entry.key().compareTo(key) >= 0) {
+        return entry;
       }
-      List<BackupEntry> entries = reader.readEntries();
-      if (entries == null) {
-        return null;
+      if (isLoadComplete) {
+        checkAbsentEntry(entry);
       }
-      backupEntries = entries.iterator();
     }
+    return null;
   }
 
   private void checkAbsentEntry(BackupEntry expected) {

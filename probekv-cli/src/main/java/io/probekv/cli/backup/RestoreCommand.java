@@ -1,15 +1,20 @@
 package io.probekv.cli.backup;
 
-import io.probekv.cli.ConnectOptions;
 import io.probekv.client.ProbeKvClient;
-import io.probekv.client.TransactionOptions;
+import io.probekv.client.feed.FeedCursor;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -20,80 +25,148 @@ import picocli.CommandLine.Spec;
 /** Verifies a backup, loads it into a cluster, and checks that the cluster equals it. */
 @Command(name = "restore", description = "Load a backup into an empty cluster of any size.")
 public final class RestoreCommand implements Callable<Integer> {
-  @Mixin ConnectOptions connection = new ConnectOptions();
+  @Mixin ClusterAccess cluster = new ClusterAccess();
 
-  @Parameters(paramLabel = "FILE", description = "The backup file.")
-  Path file = Path.of("");
+  @Parameters(paramLabel = "PATH", description = "The backup file or directory.")
+  Path path = Path.of("");
+
+  @Option(
+      names = "--time",
+      paramLabel = "TIME",
+      description =
+          "Restore the state at this ISO-8601 time, such as 2027-01-08T14:30:00Z, or at this timestamp of the change feed (default: the latest).")
+  @Nullable String time;
+
+  @Option(
+      names = "--prefix",
+      paramLabel = "P",
+      description = "Restore only the keys that start with P. The cluster may have other keys.")
+  String prefixText = "";
 
   @Option(
       names = {"--resume", "--overwrite"},
-      description = "Continue an interrupted restore of the same file. No key is replaced.")
+      description = "Continue an interrupted restore of the same backup. No key is replaced.")
   boolean resume;
+
+  @Option(
+      names = "--temp-dir",
+      paramLabel = "D",
+      description = "Where to sort the backup's changes (default: the system's directory).")
+  Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Spec CommandSpec spec = CommandSpec.create();
 
   @Override
-  public Integer call() throws IOException {
-    PrintWriter progressOutput = spec.commandLine().getErr();
-    try (ProbeKvClient client = connection.connectClient()) {
+  public Integer call() throws IOException, InterruptedException {
+    Long requestedTimestamp = time == null ? null : parseTime(time);
+    Key prefix = Key.of(prefixText);
+    try (ProbeKvClient client = cluster.connectClient()) {
       if (!resume) {
-        requireEmptyCluster(client);
+        requireNoKeys(client, prefix);
       }
-      VerifiedBackup backup = VerifyBackupCommand.verifyBackup(file, spec.commandLine());
-      RestoreMarker marker = new RestoreMarker(backup);
-      long keyCount = backup.trailer().keyCount();
-      if (resume && client.getAll(List.of(marker.getCounterKey(0))).get(0) != null) {
-        auditCluster(client, backup, /* isLoadComplete= */ false);
-      } else {
-        requireEmptyCluster(client);
-        writeMarker(client, marker.listStartWrites(System.currentTimeMillis()));
+      BackupIndex index = VerifyBackupCommand.verifyBackup(path, spec.commandLine());
+      Long startedTimestamp =
+          !resume
+              ? null
+              : RestoreMarker.findTimestamp(
+                  index.getState().header(),
+                  prefix,
+                  SnapshotScanner.readFirstKeys(client, RestoreMarker.PREFIX).entries());
+      long timestamp =
+          chooseTimestamp(
+              index, requestedTimestamp != null ? requestedTimestamp : startedTimestamp);
+      try (RestorePoint point =
+          new RestorePoint(
+              index, timestamp, prefix, RestorePoint.MAX_BUFFERED_BYTES, temporaryDirectory)) {
+        long keyCount = restorePoint(client, point, Objects.equals(startedTimestamp, timestamp));
+        spec.commandLine()
+            .getOut()
+            .printf(
+                Locale.ROOT,
+                "Restored %,d keys as of %s%n",
+                keyCount,
+                FeedCursor.toInstant(timestamp));
       }
-      BackupLoader loader =
-          new BackupLoader(
-              client, marker, new ProgressReporter(progressOutput, "Restoring", keyCount));
-      backup.readEntries(loader::loadEntries);
-      loader.awaitBatches(0);
-      auditCluster(client, backup, /* isLoadComplete= */ true);
-      writeMarker(client, marker.listDeletes());
-      spec.commandLine().getOut().printf(Locale.ROOT, "Restored %,d keys%n", keyCount);
     }
     return 0;
   }
 
+  /** Returns the number of keys. */
+  private long restorePoint(ProbeKvClient client, RestorePoint point, boolean isStarted)
+      throws IOException, InterruptedException {
+    PrintWriter messages = spec.commandLine().getErr();
+    int threadCount = cluster.getThreadCount(client);
+    RestoreMarker marker = new RestoreMarker(point);
+    if (isStarted) {
+      RestoreAudit.checkCluster(client, point, /* isLoadComplete= */ false, threadCount, messages);
+    } else {
+      requireNoKeys(client, point.prefix);
+      writeMarker(client, marker.listStartWrites(System.currentTimeMillis()));
+    }
+    ProgressReporter progress =
+        new ProgressReporter(messages, "Restoring", point.listRanges().size());
+    SlotRanges.processRanges(
+        point.listRanges(),
+        threadCount,
+        index -> new BackupLoader(client, marker, progress).loadRange(point.openRange(index)));
+    RestoreAudit.checkCluster(client, point, /* isLoadComplete= */ true, threadCount, messages);
+    writeMarker(client, marker.listDeletes());
+    return progress.getKeyCount();
+  }
+
+  /** Damage is never skipped silently: only an explicit time before it is restored. */
+  private long chooseTimestamp(BackupIndex index, @Nullable Long requested) throws IOException {
+    BackupState state = index.getState();
+    IOException damage = index.findDamage();
+    if (damage != null && (requested == null || requested > state.resolvedTimestamp())) {
+      throw new IOException(
+          damage.getMessage() + "; with --time, it is " + state.describeRestorableRange(), damage);
+    }
+    if (requested == null) {
+      return state.resolvedTimestamp();
+    }
+    if (requested < state.getEarliestTimestamp() || requested > state.resolvedTimestamp()) {
+      throw new IllegalStateException(
+          "time "
+              + FeedCursor.toInstant(requested)
+              + " is not in "
+              + path
+              + ", which is "
+              + state.describeRestorableRange());
+    }
+    return requested;
+  }
+
+  private static long parseTime(String text) {
+    if (text.matches("\\d{15,18}")) {
+      return Long.parseLong(text);
+    }
+    try {
+      Instant instant = OffsetDateTime.parse(text).toInstant();
+      return Math.addExact(
+          Math.multiplyExact(instant.getEpochSecond(), 1_000_000L), instant.getNano() / 1000);
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "--time '"
+              + text
+              + "' is not an ISO-8601 time with a zone offset, such as 2027-01-08T14:30:00Z",
+          e);
+    }
+  }
+
   private static void writeMarker(ProbeKvClient client, List<Write> writes) {
-    client.runTransaction(
-        BackupLoader.OPTIONS,
-        transaction -> {
-          writes.forEach(transaction::write);
-          return true;
-        });
+    client.runTransactionWithoutResult(
+        BackupLoader.OPTIONS, transaction -> writes.forEach(transaction::write));
   }
 
-  private void auditCluster(ProbeKvClient client, VerifiedBackup backup, boolean isLoadComplete) {
-    PrintWriter output = spec.commandLine().getErr();
-    SnapshotScanner.scanCluster(
-        client,
-        SnapshotScanner.MAX_ATTEMPTS,
-        output,
-        scanner -> {
-          RestoreAudit.checkSnapshot(
-              backup, isLoadComplete, scanner, new ProgressReporter(output, "Comparing", 0));
-          return true;
-        });
-  }
-
-  private static void requireEmptyCluster(ProbeKvClient client) {
-    client.runTransaction(
-        TransactionOptions.READ_ONLY,
-        transaction -> {
-          transaction.scan(
-              "",
-              entry -> {
-                throw new IllegalStateException(
-                    "the cluster is not empty; restore into a new cluster, or use --resume if a"
-                        + " restore of this same file was interrupted");
-              });
-          return true;
-        });
+  private void requireNoKeys(ProbeKvClient client, Key prefix) {
+    for (Key scanned : List.of(prefix, RestoreMarker.PREFIX)) {
+      if (!SnapshotScanner.readFirstKeys(client, scanned).entries().isEmpty()) {
+        throw new IllegalStateException(
+            "the cluster is not empty"
+                + (prefixText.isEmpty() ? "" : ": it has keys that start with " + scanned)
+                + "; restore into a new cluster, or use --resume if the same restore was interrupted");
+      }
+    }
   }
 }

@@ -3,10 +3,14 @@ package io.probekv.cli.backup;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that exist in a cluster from the start of a restore until it succeeds: a start time, and
@@ -20,19 +24,40 @@ final class RestoreMarker {
   private final List<Key> counterKeys;
   private final Key startTimeKey;
 
-  RestoreMarker(VerifiedBackup backup) {
-    String name =
-        "%s%016x-%x-%08x"
-            .formatted(
-                PREFIX,
-                backup.trailer().clusterId(),
-                backup.trailer().startedAtMs(),
-                backup.checksum());
+  RestoreMarker(RestorePoint point) {
+    String name = formatBackupName(point.index.getState().header(), point.prefix) + point.timestamp;
     counterKeys =
         IntStream.range(0, TTL_CLASS_COUNT)
             .mapToObj(ttlClass -> Key.of(ttlClass == 0 ? name : name + ":ttl-" + ttlClass))
             .toList();
     startTimeKey = Key.of(name + ":start-time");
+  }
+
+  /** Returns the timestamp of an unfinished restore of this backup and {@code prefix}, or null. */
+  static @Nullable Long findTimestamp(
+      BackupBlock.Header header, Key prefix, List<ScanEntry> markerEntries) {
+    Pattern counter =
+        Pattern.compile(Pattern.quote(formatBackupName(header, prefix)) + "(\\d{1,18})");
+    for (ScanEntry entry : markerEntries) {
+      Matcher parts = counter.matcher(entry.key().toString());
+      if (parts.matches()) {
+        return Long.parseLong(parts.group(1));
+      }
+    }
+    return null;
+  }
+
+  private static String formatBackupName(BackupBlock.Header header, Key prefix) {
+    return "%s%016x-%016x-%08x-"
+        .formatted(
+            PREFIX,
+            header.clusterId(),
+            header.backupId(),
+            BlockReader.computeChecksum(prefix.getBytes()));
+  }
+
+  boolean isOwnKey(Key key) {
+    return findCountedClass(key) >= 0 || key.equals(startTimeKey);
   }
 
   static int getTtlClass(long ttlMs) {

@@ -5,19 +5,21 @@ import io.probekv.client.Transaction;
 import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
-import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.TxnReply;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads every key of one snapshot, in {@link Key} order. */
+/** Reads the keys of one snapshot of one slot range, in {@link Key} order. */
 final class SnapshotScanner {
-  static final int MAX_ATTEMPTS = 10;
-  private static final Duration RETRY_TIMEOUT = Duration.ofDays(1);
+  static final Key ALL_KEYS = Key.of("");
+
+  private static final TransactionOptions OPTIONS =
+      TransactionOptions.READ_ONLY
+          .withLabel("backup")
+          .withMaxAttempts(Integer.MAX_VALUE)
+          .withRetryTimeout(Duration.ofMinutes(10));
 
   /** One attempt to process a snapshot. */
   interface ScanFunction<T> {
@@ -25,43 +27,59 @@ final class SnapshotScanner {
   }
 
   private final Transaction transaction;
-  private byte @Nullable [] cursor = {};
+  private final Key prefix;
+  private byte @Nullable [] cursor;
 
-  private SnapshotScanner(Transaction transaction) {
+  private SnapshotScanner(Transaction transaction, Key prefix, int rangeIndex) {
     this.transaction = transaction;
+    this.prefix = prefix;
+    cursor = prefix.hasHashTag() ? new byte[0] : SlotRanges.createCursor(rangeIndex);
   }
 
   /** Runs {@code function}, on a new snapshot each time that a server's failure ends one. */
-  static <T> T scanCluster(
-      ProbeKvClient client, int maxAttempts, PrintWriter progressOutput, ScanFunction<T> function) {
-    TransactionOptions options =
-        TransactionOptions.READ_ONLY
-            .withLabel("backup")
-            .withMaxAttempts(maxAttempts)
-            .withRetryTimeout(RETRY_TIMEOUT)
-            .withAbortListener(
-                error ->
-                    progressOutput.println(
-                        "Scan failed: "
-                            + Printable.escapeText(String.valueOf(error.getMessage()))));
+  static <T> T scanRange(
+      ProbeKvClient client,
+      Key prefix,
+      int rangeIndex,
+      ProgressReporter progress,
+      ScanFunction<T> function) {
     return client.runTransaction(
-        options,
+        OPTIONS.withAbortListener(progress::reportRetry),
         transaction -> {
           try {
-            return function.processSnapshot(new SnapshotScanner(transaction));
+            return function.processSnapshot(new SnapshotScanner(transaction, prefix, rangeIndex));
           } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
           }
         });
   }
 
+  /** Returns the first page with any key that starts with {@code prefix}, or else the last. */
+  static TxnReply.Page readFirstKeys(ProbeKvClient client, Key prefix) {
+    return client.runTransaction(
+        OPTIONS,
+        transaction -> {
+          TxnReply.Page page = transaction.scanPage(prefix, new byte[0], 1000);
+          while (page.entries().isEmpty() && page.nextCursor() != null) {
+            page = transaction.scanPage(prefix, page.nextCursor(), 1000);
+          }
+          return page;
+        });
+  }
+
+  /** Returns a timestamp at or after that of every acknowledged commit. */
+  static long readTimestamp(ProbeKvClient client) {
+    return client.runTransaction(
+        OPTIONS, transaction -> transaction.scanPage(ALL_KEYS, new byte[0], 1).snapshotTimestamp());
+  }
+
   /** Returns the next page, which may be empty, or null after the last one. */
-  @Nullable List<BackupEntry> readEntries() {
+  TxnReply.@Nullable Page readPage() {
     if (cursor == null) {
       return null;
     }
-    TxnReply.Page page = transaction.scanPage(Key.of(""), cursor, Limits.MAX_SCAN_PAGE_KEYS);
+    TxnReply.Page page = transaction.scanPage(prefix, cursor, Limits.MAX_SCAN_PAGE_KEYS);
     cursor = page.nextCursor();
-    return page.entries().stream().map(BackupEntry::fromScanEntry).toList();
+    return page;
   }
 }

@@ -88,6 +88,11 @@ public final class CheckCommand implements Callable<Integer> {
       description = "Keep the local cluster's data and logs in this new directory.")
   @Nullable Path directory;
 
+  @Option(
+      names = "--no-feed",
+      description = "On a local cluster, do not check the change feed and point-in-time restores.")
+  boolean skipsFeed;
+
   @Mixin ClusterOptions clusterOptions = new ClusterOptions();
   @Mixin TlsOptions tls = new TlsOptions();
   @Spec CommandSpec spec = CommandSpec.create();
@@ -105,11 +110,19 @@ public final class CheckCommand implements Callable<Integer> {
             ProbeKvClient.connect(
                 cluster != null ? cluster.getConnectString() : Objects.requireNonNull(addresses),
                 tls.createClientOptions());
+        FeedCheck feed =
+            cluster == null || skipsFeed
+                ? null
+                : new FeedCheck(client, cluster.getConnectString(), seed, this::printLine);
         HistoryLoad load = new HistoryLoad(client, seed)) {
       load.startClients(clientCount, attemptsPerSecond, tls.createClientOptions());
       List<String> violations = new ArrayList<>(runLoad(load, cluster));
       printLine("Reading the final state and checking the history...");
       violations.addAll(load.checkHistories());
+      if (feed != null) {
+        violations.addAll(load.checkFeed(feed.awaitCommits()));
+        violations.addAll(feed.checkRestores());
+      }
       if (history != null) {
         load.writeAttempts(history);
       }

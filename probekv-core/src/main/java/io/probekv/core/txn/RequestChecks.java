@@ -4,6 +4,7 @@ import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.DirectGrant;
 import io.probekv.protocol.client.TxnOptions;
@@ -113,11 +114,12 @@ final class RequestChecks {
     if (problem != null) {
       return problem;
     }
-    byte[] cursor = scan.cursor();
+    byte[] cursor = SlotCursor.removeLimit(scan.cursor());
     if (cursor.length > 0
         && (cursor.length < StoreKeys.DATA_HEADER_BYTES
             || cursor.length > StoreKeys.DATA_HEADER_BYTES + Limits.MAX_KEY_BYTES
             || cursor[0] != StoreKeys.DATA_PREFIX
+            || StoreKeys.decodeSlot(cursor, 0) >= SlotCursor.getEndSlot(scan.cursor())
             || (scan.prefix().hasHashTag()
                 && StoreKeys.decodeSlot(cursor, 0) != scan.prefix().getSlot()))) {
       return "the scan cursor was not returned by a scan of this prefix";

@@ -3,6 +3,7 @@ package io.probekv.core.txn;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.TxnOptions;
@@ -33,6 +34,9 @@ final class ScanPage extends Operation {
   private final TxnRequest.Scan scan;
   private final Snapshot snapshot;
 
+  /** The request's cursor without its limit; see {@link SlotCursor}. */
+  private final byte[] cursor;
+
   /**
    * Fixed, so that a split during the choice of the timestamp fails the pin instead of hiding a
    * shard.
@@ -53,6 +57,7 @@ final class ScanPage extends Operation {
   ScanPage(Transaction transaction, long requestId, TxnRequest.Scan scan) {
     super(transaction, requestId);
     this.scan = scan;
+    cursor = SlotCursor.removeLimit(scan.cursor());
     this.map = coordinator.router.getClusterMap();
     this.snapshot = transaction.getSnapshot();
   }
@@ -125,7 +130,7 @@ final class ScanPage extends Operation {
   /** Pins the shards, reads the striped counters, and then reads the page. */
   private void continueScan() {
     Snapshot.Pin pin = snapshot.findPin(getFirstSlot());
-    if ((pin == null || scan.cursor().length == 0) && sendMissingPins()) {
+    if ((pin == null || cursor.length == 0) && sendMissingPins()) {
       return;
     }
     if (!snapshot.hasTimestamp()) {
@@ -188,6 +193,9 @@ final class ScanPage extends Operation {
         read.nextCursor() == null && pageEndSlot < getEndSlot()
             ? StoreKeys.encodeDataKey(pageEndSlot, scan.prefix().getBytes())
             : read.nextCursor();
+    if (nextCursor != null && SlotCursor.isLimited(scan.cursor())) {
+      nextCursor = SlotCursor.addLimit(nextCursor, getEndSlot());
+    }
     List<ScanEntry> entries =
         snapshot.counterValues.isEmpty()
             ? read.entries()
@@ -229,9 +237,9 @@ final class ScanPage extends Operation {
 
   private void readPage(Snapshot.Pin pin) {
     pageEndSlot = Math.min(getEndSlot(), pin.endSlot());
-    byte[] cursor =
-        scan.cursor().length > 0
-            ? scan.cursor()
+    byte[] position =
+        cursor.length > 0
+            ? cursor
             : StoreKeys.encodeDataKey(getFirstSlot(), scan.prefix().getBytes());
     sendCallToServer(
         pin.serverId(),
@@ -242,7 +250,7 @@ final class ScanPage extends Operation {
             pin.waitId(),
             scan.prefix(),
             scan.bounds(),
-            cursor,
+            position,
             pageEndSlot,
             scan.limit()));
   }
@@ -258,13 +266,15 @@ final class ScanPage extends Operation {
   }
 
   private int getFirstSlot() {
-    if (scan.cursor().length > 0) {
-      return StoreKeys.decodeSlot(scan.cursor(), 0);
+    if (cursor.length > 0) {
+      return StoreKeys.decodeSlot(cursor, 0);
     }
     return scan.prefix().hasHashTag() ? scan.prefix().getSlot() : 0;
   }
 
   private int getEndSlot() {
-    return scan.prefix().hasHashTag() ? scan.prefix().getSlot() + 1 : Key.SLOT_COUNT;
+    return scan.prefix().hasHashTag()
+        ? scan.prefix().getSlot() + 1
+        : SlotCursor.getEndSlot(scan.cursor());
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.bench.history.Attempt;
 import io.probekv.bench.history.FeedAudit;
 import io.probekv.bench.history.History;
+import io.probekv.cli.backup.SimBackup;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.SimClusterClients;
 import io.probekv.client.TransactionOptions;
@@ -39,6 +40,7 @@ final class FeedLoad {
   private final ProbeKvClient client;
   private final List<Reader> readers = new ArrayList<>();
   private final FeedCursor startCursor;
+  private final SimBackup backup;
 
   private final class Reader {
     final List<FeedCommit> commits = new ArrayList<>();
@@ -93,6 +95,7 @@ final class FeedLoad {
     FeedSummary summary =
         clients.awaitResult(client.getFeedAdmin().setRetentionAsync(Duration.ofDays(1), false));
     startCursor = new FeedCursor(cluster.getMap().clusterId(), summary.startTimestamp());
+    backup = new SimBackup(cluster, client, startCursor);
     int partitionCount = simulator.getRandom().nextInt(1, 4);
     for (int index = 0; index < partitionCount; index++) {
       readers.add(new Reader(FeedOptions.DEFAULT.withPartition(index, partitionCount)));
@@ -103,8 +106,8 @@ final class FeedLoad {
     return Math.floorMod(seed, 1_000_000) / 250_000 == 2;
   }
 
-  /** Checks what the consumers received, and what a new one receives from the stored feed. */
-  List<FeedCommit> checkFeed(History history, Attempt finalRead, Coverage coverage) {
+  /** Checks what the consumers received, what a new one reads from the stores, and the backup. */
+  void checkFeed(History history, Attempt finalRead, Coverage coverage) {
     long endTimestamp = readTimestamp();
     Reader lateReader = new Reader(FeedOptions.DEFAULT);
     List<FeedCommit> commits = new ArrayList<>();
@@ -115,7 +118,9 @@ final class FeedLoad {
     FeedAudit.checkFeed(history, finalRead, commits);
     FeedAudit.checkFeed(history, finalRead, awaitCommits(lateReader, endTimestamp));
     coverage.addCount("commits in the feed", commits.size());
-    return commits;
+    coverage.addCount(
+        "restores to a time during the load",
+        backup.checkRestores(commits, history.getKeySpace().getPrefix(), endTimestamp));
   }
 
   void close() {

@@ -1,0 +1,55 @@
+package io.probekv.cli.backup;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Where a backup's blocks go. Any thread may write blocks; one calls the other methods. */
+abstract class BackupDestination implements Closeable {
+  private final String name;
+  private @Nullable BackupState state;
+  private @Nullable BackupWriter writer;
+
+  BackupDestination(String name) {
+    this.name = name;
+  }
+
+  /** Returns the state of an earlier run, and prepares to continue it; or returns null. */
+  abstract @Nullable BackupState resumeBackup() throws IOException;
+
+  /** Starts an empty backup, in place of any earlier one. */
+  abstract void startBackup(BackupBlock.Header header) throws IOException;
+
+  /** Makes the blocks so far durable, if a reader can use them before the backup ends. */
+  void syncBlocks() throws IOException {}
+
+  final synchronized void setOutput(BackupState newState, BackupWriter newWriter) {
+    state = newState;
+    writer = newWriter;
+  }
+
+  final synchronized BackupState getState() {
+    return Objects.requireNonNull(state);
+  }
+
+  final synchronized void writeBlock(BackupBlock block) throws IOException {
+    BackupWriter output = writer;
+    if (output == null) {
+      throw new IOException("cannot write " + name + " after a failed write");
+    }
+    try {
+      output.writeBlock(block);
+    } catch (IOException e) {
+      // A later block would follow a torn one.
+      writer = null;
+      throw new IOException("cannot write " + name + ": " + e.getMessage(), e);
+    }
+    state = getState().addBlock(block);
+  }
+
+  /** Returns whether the written bytes end with a whole block. */
+  final synchronized boolean isIntact() {
+    return writer != null;
+  }
+}

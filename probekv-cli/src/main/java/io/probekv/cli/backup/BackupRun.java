@@ -1,0 +1,243 @@
+package io.probekv.cli.backup;
+
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
+import io.probekv.client.feed.FeedBatch;
+import io.probekv.client.feed.FeedCursor;
+import io.probekv.client.feed.FeedOptions;
+import io.probekv.client.feed.FeedSummary;
+import io.probekv.client.feed.Subscription;
+import io.probekv.protocol.Printable;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.feed.FeedEntry;
+import io.probekv.protocol.feed.FeedFilter;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a cluster's missing slot ranges and, at the same time, its changes to a destination. */
+final class BackupRun {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final long WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long IDLE_WRITE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MAX_BUFFERED_BYTES = 8 << 20;
+
+  private final ProbeKvClient client;
+  private final BackupDestination destination;
+  private final PrintWriter messages;
+  private final int threadCount;
+  private final List<FeedEntry> bufferedEntries = new ArrayList<>();
+  private long bufferedBytes;
+  private long copiedKeyCount;
+  private boolean isResumed;
+  private volatile boolean isStopRequested;
+
+  BackupRun(
+      ProbeKvClient client, BackupDestination destination, int threadCount, PrintWriter messages) {
+    this.client = client;
+    this.destination = destination;
+    this.threadCount = threadCount;
+    this.messages = messages;
+  }
+
+  /**
+   * Takes the lease, and starts or resumes the backup.
+   *
+   * @param mayStartAgain whether to replace an earlier run that cannot be continued
+   */
+  void openBackup(boolean mayStartAgain) throws IOException {
+    SnapshotScanner.readFirstKeys(client, RestoreMarker.PREFIX)
+        .entries()
+        .forEach(BackupRun::refuseRestoreMarker);
+    BackupState earlier = destination.resumeBackup();
+    String obstacle = earlier == null ? null : tryRenewLease(earlier);
+    isResumed = earlier != null && obstacle == null;
+    if (isResumed) {
+      messages.println("Resuming the backup.");
+      return;
+    }
+    if (obstacle != null) {
+      if (!mayStartAgain) {
+        throw new IllegalStateException(obstacle + "; back up to a new directory");
+      }
+      messages.println("Starting again: " + obstacle + ".");
+    }
+    long backupId = new SecureRandom().nextLong() | 1;
+    FeedSummary summary = client.getFeedAdmin().setLease(backupId, true);
+    destination.startBackup(
+        new BackupBlock.Header(
+            client.getClusterMap().clusterId(), backupId, summary.resolvedTimestamp()));
+  }
+
+  /** Returns why {@code state} cannot be continued, or null. */
+  private @Nullable String tryRenewLease(BackupState state) {
+    if (state.header().clusterId() != client.getClusterMap().clusterId()) {
+      return "the earlier backup is of cluster "
+          + ClusterMap.formatClusterId(state.header().clusterId());
+    }
+    long startTimestamp =
+        client.getFeedAdmin().setLease(state.header().backupId(), true).startTimestamp();
+    if (startTimestamp <= state.resolvedTimestamp()) {
+      return null;
+    }
+    releaseLease();
+    return "the earlier backup ends at "
+        + FeedCursor.toInstant(state.resolvedTimestamp())
+        + ", and there is a gap to the cluster's oldest change, at "
+        + FeedCursor.toInstant(startTimestamp);
+  }
+
+  void releaseLease() {
+    try {
+      client.getFeedAdmin().setLease(destination.getState().header().backupId(), false);
+    } catch (ProbeKvException e) {
+      messages.println(
+          "The backup's lease will expire by itself: "
+              + Printable.escapeText(String.valueOf(e.getMessage())));
+    }
+  }
+
+  /** Makes {@link #copyCluster} return once it has every commit acknowledged so far. */
+  void requestStop() {
+    isStopRequested = true;
+  }
+
+  long getCopiedKeyCount() {
+    return copiedKeyCount;
+  }
+
+  /** Copies until the backup is restorable, or if {@code isContinuous} until it is stopped. */
+  void copyCluster(boolean isContinuous) throws IOException, InterruptedException {
+    BackupState state = destination.getState();
+    List<Integer> ranges = state.listMissingRanges();
+    ProgressReporter progress = new ProgressReporter(messages, "Backing up", ranges.size());
+    // The ranges of an earlier run lack the commits that were acknowledged since.
+    long endTimestamp =
+        isContinuous ? Long.MAX_VALUE : isResumed ? SnapshotScanner.readTimestamp(client) : 0;
+    FeedOptions options =
+        new FeedOptions(
+            new FeedCursor(state.header().clusterId(), state.resolvedTimestamp()),
+            FeedFilter.ALL,
+            state.header().backupId());
+    ExecutorService thread = Executors.newSingleThreadExecutor();
+    try (Subscription subscription = client.subscribe(options)) {
+      Future<Boolean> snapshot =
+          thread.submit(
+              () -> {
+                SlotRanges.processRanges(ranges, threadCount, index -> copyRange(index, progress));
+                return true;
+              });
+      copyChanges(subscription, snapshot, endTimestamp);
+    } finally {
+      thread.shutdownNow();
+      thread.awaitTermination(15, TimeUnit.SECONDS);
+    }
+    copiedKeyCount = progress.getKeyCount();
+  }
+
+  private void copyRange(int rangeIndex, ProgressReporter progress) throws IOException {
+    // The last page completes the range, so it waits until no further attempt is possible.
+    BackupBlock.Keys lastPage =
+        SnapshotScanner.scanRange(
+            client,
+            SnapshotScanner.ALL_KEYS,
+            rangeIndex,
+            progress,
+            scanner -> {
+              for (int pageIndex = 0; ; pageIndex++) {
+                TxnReply.Page page = Objects.requireNonNull(scanner.readPage());
+                if (rangeIndex == SlotRanges.findIndex(RestoreMarker.PREFIX)) {
+                  page.entries().forEach(BackupRun::refuseRestoreMarker);
+                }
+                progress.recordKeys(page.entries().size());
+                BackupBlock.Keys block = BackupBlock.Keys.ofPage(rangeIndex, pageIndex, page);
+                if (block.isLast()) {
+                  return block;
+                }
+                destination.writeBlock(block);
+              }
+            });
+    destination.writeBlock(lastPage);
+    progress.recordFinishedRange();
+  }
+
+  private void copyChanges(Subscription subscription, Future<?> snapshot, long minEndTimestamp)
+      throws IOException, InterruptedException {
+    long endTimestamp = minEndTimestamp;
+    long writeNanos = System.nanoTime();
+    long reportNanos = writeNanos - REPORT_INTERVAL_NANOS;
+    for (boolean isDone = false; !isDone; ) {
+      if (isStopRequested && endTimestamp == Long.MAX_VALUE) {
+        endTimestamp = SnapshotScanner.readTimestamp(client);
+      }
+      FeedBatch batch = subscription.poll(POLL_TIMEOUT);
+      bufferedEntries.addAll(batch.getEntries());
+      batch.getEntries().forEach(entry -> bufferedBytes += entry.getSizeBytes());
+      if (snapshot.isDone()) {
+        SlotRanges.awaitResult(snapshot);
+        isDone =
+            batch.getResolvedTimestamp()
+                >= Math.max(endTimestamp, destination.getState().getEarliestTimestamp());
+      }
+      long nowNanos = System.nanoTime();
+      if (isDone
+          || bufferedBytes >= MAX_BUFFERED_BYTES
+          || nowNanos - writeNanos
+              >= (bufferedEntries.isEmpty() ? IDLE_WRITE_INTERVAL_NANOS : WRITE_INTERVAL_NANOS)) {
+        writeNanos = nowNanos;
+        writeChanges(batch.getResolvedTimestamp());
+      }
+      if (nowNanos - reportNanos >= REPORT_INTERVAL_NANOS
+          && reportState(subscription, minEndTimestamp == Long.MAX_VALUE)) {
+        reportNanos = nowNanos;
+      }
+    }
+  }
+
+  /** Returns whether there was anything to report. */
+  private boolean reportState(Subscription subscription, boolean isContinuous) {
+    BackupState state = destination.getState();
+    String delay = subscription.findDelayReason();
+    if (isContinuous && state.isRestorable()) {
+      messages.println("The backup is " + state.describeRestorableRange() + ".");
+    }
+    if (delay != null) {
+      messages.println("Waiting for changes: " + Printable.escapeText(delay));
+    }
+    return delay != null || (isContinuous && state.isRestorable());
+  }
+
+  private void writeChanges(long resolvedTimestamp) throws IOException {
+    long afterTimestamp = destination.getState().resolvedTimestamp();
+    if (resolvedTimestamp > afterTimestamp) {
+      for (BackupBlock block :
+          BackupBlock.Changes.ofEntries(afterTimestamp, bufferedEntries, resolvedTimestamp)) {
+        destination.writeBlock(block);
+      }
+      bufferedEntries.clear();
+      bufferedBytes = 0;
+    }
+    destination.syncBlocks();
+  }
+
+  private static void refuseRestoreMarker(ScanEntry entry) {
+    if (entry.key().startsWith(RestoreMarker.PREFIX)) {
+      throw new IllegalStateException(
+          "the cluster holds an incomplete restore; finish it with 'restore --resume', or delete the keys that start with "
+              + RestoreMarker.PREFIX
+              + " to accept the partial data");
+    }
+  }
+}

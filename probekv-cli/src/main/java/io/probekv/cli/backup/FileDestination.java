@@ -1,0 +1,104 @@
+package io.probekv.cli.backup;
+
+import io.probekv.server.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** A backup to {@code FILE.partial}, which gets its name once it is complete. */
+final class FileDestination extends BackupDestination {
+  private final Path file;
+  private final Path partialFile;
+  private final Path lockFile;
+  private final FileChannel lock;
+  private final FileChannel channel;
+
+  FileDestination(Path file) throws IOException {
+    super(file.toString());
+    this.file = file;
+    requireAbsentFile();
+    Path directory = file.toAbsolutePath().getParent();
+    if (directory == null || !Files.isDirectory(directory)) {
+      throw new IllegalArgumentException("directory " + directory + " does not exist");
+    }
+    partialFile = directory.resolve(file.getFileName() + ".partial");
+    // Reading the partial file would release a lock on it.
+    lockFile = directory.resolve(file.getFileName() + ".lock");
+    lock = BackupWriter.lockFile(lockFile, file);
+    channel = BackupWriter.openPrivateFile(partialFile);
+  }
+
+  @Override
+  @Nullable BackupState resumeBackup() throws IOException {
+    if (channel.size() <= BackupBlock.SIGNATURE.length()) {
+      return null;
+    }
+    long intactBytes = measureIntactBytes();
+    BackupState state = null;
+    try (BlockReader reader = new BlockReader(partialFile, intactBytes)) {
+      for (BlockReader.LocatedBlock next; (next = reader.readBlock()) != null; ) {
+        if (next.block() instanceof BackupBlock.Header header) {
+          state = BackupState.createEmpty(header);
+        } else if (state != null) {
+          state = state.addBlock(next.block());
+        }
+      }
+      if (state != null) {
+        channel.truncate(intactBytes).position(intactBytes);
+        setOutput(state, new BackupWriter(Channels.newOutputStream(channel), reader.getChecksum()));
+      }
+    }
+    return state;
+  }
+
+  /** Returns the length up to the first torn block, or up to the end block. */
+  private long measureIntactBytes() throws IOException {
+    try (BlockReader reader = new BlockReader(partialFile, channel.size())) {
+      long intactBytes = reader.getOffset();
+      try {
+        for (BlockReader.LocatedBlock next;
+            (next = reader.readBlock()) != null && !(next.block() instanceof BackupBlock.End); ) {
+          intactBytes = reader.getOffset();
+        }
+      } catch (IOException tornBlock) {
+        return intactBytes;
+      }
+      return intactBytes;
+    }
+  }
+
+  @Override
+  void startBackup(BackupBlock.Header header) throws IOException {
+    setOutput(
+        BackupState.createEmpty(header),
+        BackupWriter.startFile(Channels.newOutputStream(channel.truncate(0)), header));
+  }
+
+  /** Gives the complete backup its name. */
+  void publishFile() throws IOException {
+    // The rename would replace a file that was created during the backup.
+    requireAbsentFile();
+    DurableFiles.moveAtomically(partialFile, file);
+  }
+
+  private void requireAbsentFile() {
+    if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+      throw new IllegalArgumentException("backup file " + file + " already exists");
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lock;
+        channel) {
+      if (Files.exists(partialFile) && Files.size(partialFile) == 0) {
+        Files.delete(partialFile);
+      }
+      Files.deleteIfExists(lockFile);
+    }
+  }
+}

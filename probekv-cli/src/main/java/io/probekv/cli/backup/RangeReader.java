@@ -1,0 +1,130 @@
+package io.probekv.cli.backup;
+
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.Write;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Merges one range's snapshot with its changes, and yields the result in {@link Key} order. */
+final class RangeReader {
+  /** Not counted against a TTL, because timestamps can lead the clock that expires keys. */
+  private static final long EXPIRY_MARGIN_MS = 1000;
+
+  /** The effect of all changes to one key. */
+  private static final class KeyChanges {
+    ChangeBuckets.@Nullable Change lastReplacement;
+    boolean hasAdds;
+    long delta;
+
+    void addChange(ChangeBuckets.Change change) {
+      hasAdds = change.write() instanceof Write.Add;
+      delta = change.write() instanceof Write.Add add ? delta + add.delta() : 0;
+      lastReplacement = hasAdds ? lastReplacement : change;
+    }
+  }
+
+  private final RestorePoint point;
+  private final int rangeIndex;
+  private final Iterator<BlockReader.Location> pages;
+  private final TreeMap<Key, KeyChanges> changesByKey = new TreeMap<>();
+  private final ArrayDeque<BackupEntry> snapshotEntries = new ArrayDeque<>();
+  private int nextBucketSlot;
+
+  RangeReader(RestorePoint point, int rangeIndex) {
+    this.point = point;
+    this.rangeIndex = rangeIndex;
+    pages = point.index.listPages(rangeIndex).iterator();
+    nextBucketSlot = SlotRanges.getFirstSlot(rangeIndex);
+  }
+
+  /** Returns the next key, or null after the last. */
+  @Nullable BackupEntry readEntry() throws IOException {
+    long snapshotTimestamp = point.getSnapshotTimestamp(rangeIndex);
+    while (true) {
+      loadInputs(snapshotTimestamp);
+      BackupEntry stored = snapshotEntries.peek();
+      if (stored == null && changesByKey.isEmpty()) {
+        return null;
+      }
+      int order =
+          stored == null
+              ? 1
+              : changesByKey.isEmpty() ? -1 : stored.key().compareTo(changesByKey.firstKey());
+      BackupEntry entry;
+      if (order < 0) {
+        entry = reduceTtl(snapshotEntries.remove(), snapshotTimestamp);
+      } else {
+        Map.Entry<Key, KeyChanges> changed = Objects.requireNonNull(changesByKey.pollFirstEntry());
+        entry =
+            applyChanges(
+                changed.getKey(), order == 0 ? snapshotEntries.remove() : null, changed.getValue());
+      }
+      if (entry != null) {
+        return entry;
+      }
+    }
+  }
+
+  private void loadInputs(long snapshotTimestamp) throws IOException {
+    while (snapshotEntries.isEmpty() && pages.hasNext()) {
+      for (BackupEntry entry :
+          BackupBlock.decodePage(pages.next().readBlock(), snapshotTimestamp)) {
+        if (SlotRanges.findIndex(entry.key()) == rangeIndex
+            && entry.key().startsWith(point.prefix)) {
+          snapshotEntries.add(entry);
+        }
+      }
+    }
+    while (changesByKey.isEmpty() && nextBucketSlot < SlotRanges.getFirstSlot(rangeIndex + 1)) {
+      point.changes.readBucket(
+          nextBucketSlot,
+          change ->
+              changesByKey
+                  .computeIfAbsent(change.write().key(), unused -> new KeyChanges())
+                  .addChange(change));
+      nextBucketSlot += point.changes.getSlotsPerBucket();
+    }
+  }
+
+  private @Nullable BackupEntry applyChanges(
+      Key key, @Nullable BackupEntry stored, KeyChanges changes) {
+    ChangeBuckets.Change replacement = changes.lastReplacement;
+    BackupEntry entry = stored;
+    if (replacement != null) {
+      entry =
+          replacement.write() instanceof Write.Put put
+              ? new BackupEntry(key, put.value(), put.ttlMs(), put.kind())
+              : null;
+      if (!changes.hasAdds) {
+        return entry == null ? null : reduceTtl(entry, replacement.timestamp());
+      }
+    }
+    // The feed shows an add to a key with a TTL only if the key had expired.
+    byte[] counter = entry == null || !entry.isPersistent() ? null : entry.value();
+    long value =
+        Decimals.parseLong(counter)
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "the backup adds to " + key + ", which is no integer"));
+    return new BackupEntry(key, Decimals.formatLong(value + changes.delta), 0, ValueKind.PLAIN);
+  }
+
+  /** Returns {@code entry} with the TTL that it has at the restore point, or null if it expired. */
+  private @Nullable BackupEntry reduceTtl(BackupEntry entry, long entryTimestamp) {
+    long elapsedMs = (point.timestamp - entryTimestamp) / 1000 - EXPIRY_MARGIN_MS;
+    if (entry.isPersistent() || elapsedMs <= 0) {
+      return entry;
+    }
+    return entry.ttlMs() <= elapsedMs
+        ? null
+        : new BackupEntry(entry.key(), entry.value(), entry.ttlMs() - elapsedMs, entry.kind());
+  }
+}

@@ -1,0 +1,79 @@
+package io.probekv.cli.backup;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.feed.FeedEntry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The keys with a prefix that a backup has at one timestamp. They are computed from the files, so a
+ * restore writes each key once and replays no add.
+ */
+final class RestorePoint implements Closeable {
+  static final long MAX_BUFFERED_BYTES = 64 << 20;
+
+  final BackupIndex index;
+  final long timestamp;
+  final Key prefix;
+  final ChangeBuckets changes;
+
+  /** Collects the changes. {@code timestamp} must be restorable. */
+  RestorePoint(
+      BackupIndex index, long timestamp, Key prefix, long maxBufferedBytes, Path temporaryDirectory)
+      throws IOException {
+    this.index = index;
+    this.timestamp = timestamp;
+    this.prefix = prefix;
+    List<BackupIndex.ChangeBlock> blocks =
+        index.listChangeBlocks().stream()
+            .filter(block -> block.afterTimestamp() < timestamp)
+            .toList();
+    changes =
+        new ChangeBuckets(
+            blocks.stream().mapToLong(BackupIndex.ChangeBlock::originalBytes).sum(),
+            maxBufferedBytes,
+            temporaryDirectory);
+    try {
+      for (BackupIndex.ChangeBlock block : blocks) {
+        for (FeedEntry entry :
+            ((BackupBlock.Changes) block.location().readBlock()).decodeEntries()) {
+          addChanges(entry);
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      changes.close();
+      throw e;
+    }
+  }
+
+  private void addChanges(FeedEntry entry) throws IOException {
+    for (Write write : entry.decodeWrites()) {
+      // A range's snapshot includes the commits up to its timestamp.
+      if (entry.timestamp() <= timestamp
+          && entry.timestamp() > getSnapshotTimestamp(SlotRanges.findIndex(write.key()))
+          && write.key().startsWith(prefix)) {
+        changes.addChange(new ChangeBuckets.Change(entry.timestamp(), write));
+      }
+    }
+  }
+
+  long getSnapshotTimestamp(int rangeIndex) {
+    return index.getState().snapshotTimestamps()[rangeIndex];
+  }
+
+  List<Integer> listRanges() {
+    return SlotRanges.listIndexes(prefix);
+  }
+
+  RangeReader openRange(int rangeIndex) {
+    return new RangeReader(this, rangeIndex);
+  }
+
+  @Override
+  public void close() throws IOException {
+    changes.close();
+  }
+}

@@ -1,0 +1,106 @@
+package io.probekv.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ContinuousBackupTest extends BackupFixture {
+  private Path backup;
+
+  /** Three runs, and so three files, with one commit each after the snapshot at offset 10. */
+  @BeforeEach
+  void writeBackup() throws IOException {
+    backup = directory.resolve("backup");
+    try (BackupDestination destination = new DirectoryDestination(backup)) {
+      destination.startBackup(HEADER);
+      writeCommit(destination, 5, createAdd("counter", 1));
+      writeSnapshot(destination, 10, createEntry("counter", "3", 0), createEntry("ttl", "5", 4000));
+      writeCommit(destination, 10, createAdd("counter", 2));
+      writeCommit(destination, 20, createAdd("counter", 4), createPut("new", "x", 0));
+    }
+    appendCommit(30, new Write.Delete(Key.of("counter")));
+    appendCommit(40, createAdd("counter", 8));
+  }
+
+  private void appendCommit(long offset, Write... writes) throws IOException {
+    try (BackupDestination destination = new DirectoryDestination(backup)) {
+      destination.resumeBackup();
+      writeCommit(destination, offset, writes);
+    }
+  }
+
+  @Test
+  void addsThatOverlapTheSnapshotApplyOnceAndACommitsOwnTimestampIncludesIt() throws IOException {
+    assertThat(describeState(backup, 19, "")).isEqualTo("counter=3 ttl=5/4000");
+    assertThat(describeState(backup, 20, "")).isEqualTo("counter=7 new=x ttl=5/4000");
+    assertThat(describeState(backup, 30, "")).isEqualTo("new=x ttl=5/4000");
+    assertThat(describeState(backup, 40, "c")).isEqualTo("counter=8");
+  }
+
+  @Test
+  void keyExpiresLateAndAnAddThenCountsFromZero() throws IOException {
+    appendCommit(9_000_000, createAdd("ttl", 1));
+
+    assertThat(describeState(backup, 4_000_010, "ttl")).isEqualTo("ttl=5/1000");
+    assertThat(describeState(backup, 5_000_010, "ttl")).isEmpty();
+    assertThat(describeState(backup, 9_000_000, "ttl")).isEqualTo("ttl=1");
+  }
+
+  @Test
+  void unfinishedWriteIsIgnoredAndThenReplaced() throws IOException {
+    Files.write(Manifest.getDataFile(backup, 3), new byte[9], StandardOpenOption.APPEND);
+    assertThat(BackupIndex.verifyBackup(backup).findDamage()).isNull();
+
+    appendCommit(50, createAdd("counter", 1));
+    assertThat(BackupIndex.verifyBackup(backup).findDamage()).isNull();
+    assertThat(describeState(backup, 50, "counter")).isEqualTo("counter=9");
+  }
+
+  @Test
+  void missingFileEndsTheRestorableRange() throws IOException {
+    Files.delete(Manifest.getDataFile(backup, 2));
+
+    assertDamagedAfter(20, "has a gap");
+    assertThatThrownBy(() -> appendCommit(50)).hasMessageContaining("missing");
+  }
+
+  @Test
+  void replacedFileIsAGap() throws IOException {
+    Files.write(
+        Manifest.getDataFile(backup, 2), Files.readAllBytes(Manifest.getDataFile(backup, 3)));
+
+    assertDamagedAfter(20, "gap in the changes");
+  }
+
+  @Test
+  void truncatedLastFileIsNotMistakenForTheEnd() throws IOException {
+    try (FileChannel file =
+        FileChannel.open(Manifest.getDataFile(backup, 3), StandardOpenOption.WRITE)) {
+      file.truncate(file.size() - 1);
+    }
+
+    assertDamagedAfter(30, "truncated");
+  }
+
+  @Test
+  void lostManifestLeavesTheDataRestorable() throws IOException {
+    Files.delete(backup.resolve(Manifest.FILE_NAME));
+
+    assertDamagedAfter(40, "manifest is missing");
+  }
+
+  private void assertDamagedAfter(long offset, String expectedMessage) throws IOException {
+    BackupIndex index = BackupIndex.verifyBackup(backup);
+    assertThat(index.getState().resolvedTimestamp()).isEqualTo(START + offset);
+    assertThat(index.findDamage()).hasMessageContaining(expectedMessage);
+  }
+}

@@ -1,0 +1,52 @@
+package io.probekv.protocol;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The cursor of a scan that is limited to a range of slots: a marker byte, the range's last slot in
+ * 2 bytes, and the cursor of an unlimited scan. Such scans can run in parallel, and one that fails
+ * is repeated alone.
+ */
+public final class SlotCursor {
+  private static final byte MARKER = 2;
+  private static final byte UNLIMITED_MARKER = 1;
+  private static final int HEADER_BYTES = 3;
+
+  private SlotCursor() {}
+
+  /** Returns the first cursor of a scan from {@code firstSlot} up to {@code endSlot}. */
+  public static byte[] ofRange(int firstSlot, int endSlot) {
+    if (firstSlot < 0 || firstSlot >= endSlot || endSlot > Key.SLOT_COUNT) {
+      throw new IllegalArgumentException(
+          "slots " + firstSlot + " up to " + endSlot + " are not a range within " + Key.SLOT_COUNT);
+    }
+    return addLimit(
+        new byte[] {UNLIMITED_MARKER, (byte) (firstSlot >> 8), (byte) firstSlot}, endSlot);
+  }
+
+  public static boolean isLimited(byte[] cursor) {
+    return cursor.length >= 2 * HEADER_BYTES && cursor[0] == MARKER;
+  }
+
+  /** Returns the slot that a limited {@code cursor} reads next. */
+  public static int getSlot(byte[] cursor) {
+    return ByteBuffer.wrap(cursor).getChar(HEADER_BYTES + 1);
+  }
+
+  public static int getEndSlot(byte[] cursor) {
+    return isLimited(cursor) ? ByteBuffer.wrap(cursor).getChar(1) + 1 : Key.SLOT_COUNT;
+  }
+
+  public static byte[] addLimit(byte[] cursor, int endSlot) {
+    return ByteBuffer.allocate(HEADER_BYTES + cursor.length)
+        .put(MARKER)
+        .putChar((char) (endSlot - 1))
+        .put(cursor)
+        .array();
+  }
+
+  public static byte[] removeLimit(byte[] cursor) {
+    return isLimited(cursor) ? Arrays.copyOfRange(cursor, HEADER_BYTES, cursor.length) : cursor;
+  }
+}
