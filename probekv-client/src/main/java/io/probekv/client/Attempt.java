@@ -427,11 +427,10 @@ final class Attempt {
     }
     if (connection == null) {
       callback.accept(ClientThreads.CLIENT_CLOSED);
-    } else if (isFirst ? connection.getCloseCause() != null : !connection.isResponsive()) {
-      Reply cause =
-          Objects.requireNonNullElse(
-              connection.getCloseCause(),
-              Reply.Failure.of(ErrorCode.UNAVAILABLE, "the coordinator stopped replying"));
+      return null;
+    }
+    Reply.Failure cause = findSendFailure(connection, isFirst);
+    if (cause != null) {
       // Deferred, so that a caller that starts a transaction from each completion does not recurse.
       loop.schedule(0, guardTask(() -> callback.accept(cause)));
     } else {
@@ -446,6 +445,18 @@ final class Attempt {
               : null);
     }
     return null;
+  }
+
+  private Reply.@Nullable Failure findSendFailure(Connection selected, boolean isFirst) {
+    if (selected.getCloseCause() != null) {
+      return selected.getCloseCause();
+    }
+    if (isFirst) {
+      return selected.startThrottle.findRefusal(loop.getNowMicros(), loop.getRuntime().getRandom());
+    }
+    return selected.isResponsive()
+        ? null
+        : Reply.Failure.of(ErrorCode.UNAVAILABLE, "the coordinator stopped replying");
   }
 
   private void sendRequest(TxnRequest request, Consumer<Reply> callback) {

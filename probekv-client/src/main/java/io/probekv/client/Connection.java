@@ -33,6 +33,9 @@ final class Connection implements Transport.Listener {
 
   private record PendingRequest(Request request, boolean abandonable, Consumer<Reply> callback) {}
 
+  final StartThrottle startThrottle = new StartThrottle();
+
+  private final ClientRuntime runtime;
   private final String address;
   private final ClientOptions options;
   private final Transport transport;
@@ -61,6 +64,7 @@ final class Connection implements Transport.Listener {
       Handshake.Client handshake,
       boolean presumedResponsive) {
 
+    this.runtime = runtime;
     this.address = address;
     this.options = options;
     this.responsive = presumedResponsive;
@@ -214,6 +218,9 @@ final class Connection implements Transport.Listener {
               refusal.code(),
               "server " + address + " refused the connection: " + refusal.message()));
       return;
+    }
+    if (reply instanceof Reply.Failure failure) {
+      startThrottle.recordFailure(failure, runtime.getMonotonicMicros());
     }
     PendingRequest pending = pendingRequests.remove(requestId);
     if (pending != null) {

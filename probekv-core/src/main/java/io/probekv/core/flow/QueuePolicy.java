@@ -5,9 +5,6 @@ package io.probekv.core.flow;
  * retries after a failover, and stays short in lasting overload.
  */
 public final class QueuePolicy {
-  /** Overload ends after this multiple of {@code targetWaitMs} without a refusal. */
-  private static final int HOLD_FACTOR = 16;
-
   private final FlowSettings settings;
   private final long targetWaitMs;
   private long lastShortWaitMs;
@@ -50,7 +47,7 @@ public final class QueuePolicy {
   }
 
   private boolean recordOverload(long nowMs) {
-    overloadedUntilMs = nowMs + HOLD_FACTOR * targetWaitMs;
+    overloadedUntilMs = nowMs + settings.burstWaitMs();
     return true;
   }
 }

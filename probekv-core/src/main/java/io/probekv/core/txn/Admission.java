@@ -1,5 +1,7 @@
 package io.probekv.core.txn;
 
+import static io.probekv.protocol.client.Reply.Failure.TOO_BUSY;
+
 import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.flow.QueuePolicy;
 import io.probekv.core.flow.StartRateLimiter;
@@ -13,13 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
   /**
    * Except after a failover, a queue that exceeds both limits takes no more transactions. A longer
-   * one lengthens the collector's pauses in servers and clients, which lowers throughput.
+   * one lengthens the collector's pauses in servers and clients, which lowers throughput. A server
+   * of a large cluster would also need more than the longest wait to start them all.
    */
-  private static final int MAX_BACKLOG_COUNT = 2048;
+  private static final int MAX_BACKLOG_COUNT = 1024;
 
   private static final long MAX_BACKLOG_MS = 250;
-
-  private static final String TOO_BUSY = "the servers are too busy to start the transaction";
 
   private final Loop loop;
   private final int maxOpenCount;

@@ -26,6 +26,9 @@ public sealed interface Reply
   record Failure(
       ErrorCode code, String message, long age, @Nullable DeadlockCycle cycle, int retryAfterMs)
       implements Reply {
+    /** The reason of an {@code OVERLOADED} that any transaction at that coordinator would get. */
+    public static final String TOO_BUSY = "the servers are too busy to start the transaction";
+
     public Failure(ErrorCode code, String message, long age, @Nullable DeadlockCycle cycle) {
       this(code, message, age, cycle, 0);
     }
@@ -38,6 +41,10 @@ public sealed interface Reply
 
     public static Failure of(ErrorCode code, String message) {
       return new Failure(code, message, 0, null);
+    }
+
+    public boolean isStartRefusal() {
+      return code == ErrorCode.OVERLOADED && message.startsWith(TOO_BUSY);
     }
   }
 }
