@@ -1,31 +1,35 @@
 package io.probekv.bench.driver;
 
-import io.probekv.bench.generator.BoundedTasks;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ShardInfo;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Loads and reads accounts in parallel batches, each of which touches one shard. */
 public final class ProbeKvDataset implements Dataset {
   private static final int BATCH_KEYS = 2_000;
-  private static final int MAX_CONCURRENT_BATCHES = 48;
   private final ProbeKvClient client;
   private final Accounts accounts;
+  private final int machineCount;
 
-  public ProbeKvDataset(ProbeKvClient client, Accounts accounts) {
+  /** {@code machineCount} bench processes load or audit at the same time. */
+  public ProbeKvDataset(ProbeKvClient client, Accounts accounts, int machineCount) {
+    this.machineCount = machineCount;
     this.client = client;
     this.accounts = accounts;
   }
@@ -33,8 +37,8 @@ public final class ProbeKvDataset implements Dataset {
   @Override
   public void loadAccounts(int firstId, int endId, LongConsumer progress) {
     forEachBatch(
-        firstId,
-        endId,
+        IntStream.range(firstId, endId),
+        accounts::getBalanceKey,
         BATCH_KEYS,
         accountIds ->
             writeBatch(
@@ -54,8 +58,8 @@ public final class ProbeKvDataset implements Dataset {
   public void loadOldRecords(
       int firstId, int endId, int recordsPerCustomer, LongConsumer progress) {
     forEachBatch(
-        firstId,
-        endId,
+        IntStream.range(firstId, endId),
+        accounts::getBalanceKey,
         Math.max(1, BATCH_KEYS / recordsPerCustomer),
         customerIds -> {
           List<Write> writes = new ArrayList<>(BATCH_KEYS);
@@ -79,8 +83,8 @@ public final class ProbeKvDataset implements Dataset {
   public long[] readBalances(int firstId, int endId) {
     long[] balances = new long[endId - firstId];
     forEachBatch(
-        firstId,
-        endId,
+        IntStream.range(firstId, endId),
+        accounts::getBalanceKey,
         BATCH_KEYS,
         accountIds ->
             readBatch(accountIds.intStream().mapToObj(accounts::getBalanceKey).toList())
@@ -96,19 +100,22 @@ public final class ProbeKvDataset implements Dataset {
 
   @Override
   public int countRecords(List<RecordId> recordIds) {
-    // Sorted by slot, so that a batch touches few shards.
-    List<Key> keys = recordIds.stream().map(accounts::getRecordKey).sorted().toList();
-    int count = 0;
-    for (int start = 0; start < keys.size(); start += BATCH_KEYS) {
-      count +=
-          (int)
-              readBatch(keys.subList(start, Math.min(keys.size(), start + BATCH_KEYS)))
-                  .join()
-                  .stream()
-                  .filter(Objects::nonNull)
-                  .count();
-    }
-    return count;
+    AtomicInteger count = new AtomicInteger();
+    forEachBatch(
+        IntStream.range(0, recordIds.size()),
+        index -> accounts.getRecordKey(recordIds.get(index)),
+        BATCH_KEYS,
+        indexes ->
+            readBatch(
+                    indexes
+                        .intStream()
+                        .mapToObj(recordIds::get)
+                        .map(accounts::getRecordKey)
+                        .toList())
+                .thenAccept(
+                    values ->
+                        count.addAndGet((int) values.stream().filter(Objects::nonNull).count())));
+    return count.get();
   }
 
   private CompletableFuture<List<byte @Nullable []>> readBatch(List<Key> keys) {
@@ -133,27 +140,29 @@ public final class ProbeKvDataset implements Dataset {
                         .thenRun(() -> writes.forEach(transaction::write))));
   }
 
+  /** Groups {@code ids} by the shard of their keys, and runs {@code action} for each batch. */
   private void forEachBatch(
-      int firstId, int endId, int batchSize, Function<IntArrayList, CompletableFuture<?>> action) {
+      IntStream ids,
+      IntFunction<Key> keyOfId,
+      int batchSize,
+      Function<IntList, CompletableFuture<?>> action) {
     ClusterMap map = client.getClusterMap();
-    BoundedTasks tasks =
-        new BoundedTasks(Math.min(MAX_CONCURRENT_BATCHES, 2 * map.shards().size()));
-    AtomicLong finishedCount = new AtomicLong();
-    Consumer<IntArrayList> submitBatch =
-        batch ->
-            tasks.submitTask(
-                () -> Retries.retryWhileProgressing(() -> action.apply(batch), finishedCount));
-    Int2ObjectOpenHashMap<IntArrayList> batchesByShard = new Int2ObjectOpenHashMap<>();
-    for (int accountId = firstId; accountId < endId; accountId++) {
-      int shardId = map.findShard(accounts.getBalanceKey(accountId).getSlot()).id();
-      IntArrayList batch = batchesByShard.computeIfAbsent(shardId, unused -> new IntArrayList());
-      batch.add(accountId);
-      if (batch.size() == batchSize) {
-        batchesByShard.remove(shardId);
-        submitBatch.accept(batch);
+    Int2ObjectOpenHashMap<IntArrayList> idsBySlot = new Int2ObjectOpenHashMap<>();
+    ids.forEach(
+        id ->
+            idsBySlot
+                .computeIfAbsent(
+                    map.findShard(keyOfId.apply(id).getSlot()).firstSlot(),
+                    unused -> new IntArrayList())
+                .add(id));
+    BatchScheduler scheduler = new BatchScheduler(machineCount);
+    for (ShardInfo shard : map.shards()) {
+      IntList shardIds = idsBySlot.getOrDefault(shard.firstSlot(), new IntArrayList());
+      for (int start = 0; start < shardIds.size(); start += batchSize) {
+        IntList batch = shardIds.subList(start, Math.min(shardIds.size(), start + batchSize));
+        scheduler.addBatch(shard.leaderHint(), () -> action.apply(batch));
       }
     }
-    batchesByShard.values().forEach(submitBatch);
-    tasks.awaitTasks();
+    scheduler.runBatches();
   }
 }

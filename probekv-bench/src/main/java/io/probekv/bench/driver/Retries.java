@@ -8,13 +8,12 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Applies the clients' {@link RetryPolicy} to what the Java client does not retry itself. */
 public final class Retries {
-  private static final Duration IDEMPOTENT_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration IDEMPOTENT_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(10);
 
   private Retries() {}
@@ -29,26 +28,6 @@ public final class Retries {
         operation,
         failure ->
             failure.getCode() == ErrorCode.TXN_TIMEOUT ? ErrorCode.UNAVAILABLE : failure.getCode());
-  }
-
-  /**
-   * Repeats {@code batch} after {@code OVERLOADED} if {@code finishedCount} rose during the
-   * attempt, and increments that count when it succeeds. The concurrent batches of a bulk load
-   * accumulate at the slowest server, so one batch can exceed any fixed timeout while the load
-   * makes progress.
-   */
-  static CompletableFuture<Long> retryWhileProgressing(
-      Supplier<CompletableFuture<?>> batch, AtomicLong finishedCount) {
-    long initialCount = finishedCount.get();
-    return batch
-        .get()
-        .thenApply(unused -> finishedCount.incrementAndGet())
-        .exceptionallyCompose(
-            error ->
-                TargetErrors.findCode(error) == ErrorCode.OVERLOADED
-                        && finishedCount.get() > initialCount
-                    ? retryWhileProgressing(batch, finishedCount)
-                    : CompletableFuture.failedFuture(error));
   }
 
   /**

@@ -14,12 +14,14 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
@@ -58,20 +60,24 @@ public final class StoreFleet implements Fleet {
   public <T> List<T> gatherValues(Codec<T> codec, T value) {
     round++;
     sendValue("all", codec.encode(value));
-    return IntStream.range(0, getMachineCount())
-        .mapToObj(sender -> codec.decode(receiveValue(sender, "all")))
-        .toList();
+    Map<Integer, T> values = new TreeMap<>();
+    forEachMachine(sender -> values.put(sender, codec.decode(receiveValue(sender, "all"))));
+    return List.copyOf(values.values());
   }
 
   @Override
   public <T> void exchangeValues(
       Codec<T> codec, IntFunction<T> valueForMachine, Consumer<T> receiver) {
     round++;
+    forEachMachine(i -> sendValue(Integer.toString(i), codec.encode(valueForMachine.apply(i))));
+    forEachMachine(
+        i -> receiver.accept(codec.decode(receiveValue(i, Integer.toString(getMachineIndex())))));
+  }
+
+  /** Starts at this machine, so that the machines do not all read from one server at once. */
+  private void forEachMachine(IntConsumer action) {
     for (int i = 0; i < getMachineCount(); i++) {
-      sendValue(Integer.toString(i), codec.encode(valueForMachine.apply(i)));
-    }
-    for (int i = 0; i < getMachineCount(); i++) {
-      receiver.accept(codec.decode(receiveValue(i, Integer.toString(getMachineIndex()))));
+      action.accept((getMachineIndex() + i) % getMachineCount());
     }
   }
 

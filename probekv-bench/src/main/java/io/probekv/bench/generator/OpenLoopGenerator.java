@@ -22,6 +22,10 @@ public final class OpenLoopGenerator implements TrafficSource {
   private static final long MIN_WAKE_INTERVAL_NANOS = 250_000;
 
   private static final long MAX_PARK_NANOS = 50_000_000;
+
+  /** The rate is evaluated at least this often, so that a long gap does not skip a rise. */
+  private static final double MAX_GAP_SECONDS = 0.01;
+
   private final RunRecorder recorder;
   private final ArrivalHandler handler;
   private final List<Thread> threads = new ArrayList<>();
@@ -37,8 +41,7 @@ public final class OpenLoopGenerator implements TrafficSource {
   /**
    * Starts arrivals, which last until the recorder's schedule ends.
    *
-   * @param rateAtSecond maps the seconds since the start to the positive rate of all threads
-   *     together
+   * @param rateAtSecond maps the seconds since the start to the rate of all threads together
    */
   public void startArrivals(
       int threadCount, SplittableRandom random, DoubleUnaryOperator rateAtSecond) {
@@ -91,10 +94,16 @@ public final class OpenLoopGenerator implements TrafficSource {
     double elapsedSeconds = 0;
     long wakeNanos = System.nanoTime();
     while (true) {
-      elapsedSeconds -=
-          Math.log(1 - random.nextDouble()) / rateAtSecond.applyAsDouble(elapsedSeconds);
+      // Gaps are memoryless, so one that exceeds the limit is drawn again from there.
+      double gapSeconds =
+          -Math.log(1 - random.nextDouble()) / rateAtSecond.applyAsDouble(elapsedSeconds);
+      boolean hasArrival = gapSeconds < MAX_GAP_SECONDS;
+      elapsedSeconds += hasArrival ? gapSeconds : MAX_GAP_SECONDS;
       if (elapsedSeconds >= recorder.getSchedule().getTotalSeconds()) {
         return;
+      }
+      if (!hasArrival) {
+        continue;
       }
       long arrivalNanos = recorder.getStartNanos() + (long) (elapsedSeconds * 1e9);
       while (arrivalNanos - wakeNanos > 0 && !stopped) {

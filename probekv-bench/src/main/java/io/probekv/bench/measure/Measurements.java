@@ -3,14 +3,18 @@ package io.probekv.bench.measure;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.HistogramIterationValue;
 
 /** Named counters and latency histograms of one time interval. Thread-safe. */
 public final class Measurements {
@@ -70,8 +74,34 @@ public final class Measurements {
 
   public Map<String, LatencySummary> getLatencies() {
     Map<String, LatencySummary> latencies = new TreeMap<>();
-    histograms.keySet().forEach(name -> latencies.put(name, getLatency(name)));
+    getHistogramNames().forEach(name -> latencies.put(name, getLatency(name)));
     return latencies;
+  }
+
+  /**
+   * Returns the histogram {@code name} in coarse buckets: the index of the first, then the counts.
+   * Bucket {@code i} starts at {@code ratio} to the power of {@code i} microseconds.
+   */
+  public List<Long> listBuckets(String name, double ratio) {
+    List<Long> buckets = new ArrayList<>();
+    Histogram histogram = histograms.get(name);
+    if (histogram != null) {
+      for (HistogramIterationValue value : histogram.copy().recordedValues()) {
+        long micros = Math.max(1, histogram.medianEquivalentValue(value.getValueIteratedTo()));
+        long index = (long) (Math.log((double) micros) / Math.log(ratio));
+        if (buckets.isEmpty()) {
+          buckets.add(index);
+        }
+        int position = (int) (index - buckets.get(0)) + 1;
+        buckets.addAll(Collections.nCopies(position + 1 - buckets.size(), 0L));
+        buckets.set(position, buckets.get(position) + value.getCountAtValueIteratedTo());
+      }
+    }
+    return buckets;
+  }
+
+  public Set<String> getHistogramNames() {
+    return new TreeSet<>(histograms.keySet());
   }
 
   public Snapshot createSnapshot() {

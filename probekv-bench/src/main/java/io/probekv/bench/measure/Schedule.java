@@ -3,8 +3,12 @@ package io.probekv.bench.measure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 
-/** Consecutive intervals of constant offered rate. Step 0 is the warm-up and may last 0 seconds. */
+/**
+ * Consecutive intervals of constant or linearly changing rate. Step 0 is the warm-up and may last 0
+ * seconds.
+ */
 public final class Schedule {
   /** Bounds the timeline, which takes about 20 KiB a second. */
   public static final int MAX_SECONDS = 14_400;
@@ -12,12 +16,29 @@ public final class Schedule {
   private final List<Step> steps;
   private final int[] endSeconds;
 
-  /** Offers {@code rate} payments a second, over all machines, for {@code seconds}. */
-  public record Step(double rate, int seconds) {}
+  /**
+   * Offers payments for {@code seconds}, at a rate over all machines that changes linearly from
+   * {@code startRate} to {@code endRate} a second. Either may be 0.
+   */
+  public record Step(double startRate, double endRate, int seconds) {
+    public Step(double rate, int seconds) {
+      this(rate, rate, seconds);
+    }
+
+    public double getMeanRate() {
+      return (startRate + endRate) / 2;
+    }
+
+    public String formatRate() {
+      return startRate == endRate
+          ? String.format(Locale.ROOT, "%,.0f", endRate)
+          : String.format(Locale.ROOT, "%,.0f to %,.0f", startRate, endRate);
+    }
+  }
 
   public Schedule(int warmupSeconds, List<Step> measuredSteps) {
     steps = new ArrayList<>(measuredSteps);
-    steps.add(0, new Step(measuredSteps.get(0).rate(), warmupSeconds));
+    steps.add(0, new Step(measuredSteps.get(0).startRate(), warmupSeconds));
     endSeconds = steps.stream().mapToInt(Step::seconds).toArray();
     Arrays.parallelPrefix(endSeconds, Integer::sum);
   }
@@ -54,6 +75,8 @@ public final class Schedule {
   public double getRate(double elapsedSeconds) {
     int index = findStepIndex((int) elapsedSeconds);
     double fraction = index == 0 ? Math.min(1, 0.05 + 1.9 * elapsedSeconds / endSeconds[0]) : 1;
-    return steps.get(index).rate() * fraction;
+    Step step = steps.get(index);
+    double progress = (elapsedSeconds - getStartSecond(index)) / step.seconds();
+    return (step.startRate() + (step.endRate() - step.startRate()) * progress) * fraction;
   }
 }

@@ -6,7 +6,7 @@ import java.util.Map;
 /**
  * The result of consecutive steps of a schedule, with the field names of the JSON report.
  *
- * @param rate the offered payments a second
+ * @param rate the mean of the offered payments a second
  * @param committedPerS payments acknowledged during the step, a second
  * @param committed payments scheduled during the step that were acknowledged at any time
  * @param aborts failed attempts by error code
@@ -47,7 +47,7 @@ public record StepResult(
     double offered = 0;
     for (int i = firstStep; i < endStep; i++) {
       measured.mergeSnapshot(recorder.getStep(i).createSnapshot());
-      offered += schedule.getStep(i).rate() * schedule.getStep(i).seconds();
+      offered += schedule.getStep(i).getMeanRate() * schedule.getStep(i).seconds();
     }
     long acknowledged =
         recorder.getTimeline().stream()

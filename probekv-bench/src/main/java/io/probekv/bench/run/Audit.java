@@ -5,7 +5,7 @@ import io.probekv.bench.driver.Dataset;
 import io.probekv.bench.driver.RecordId;
 import io.probekv.bench.payments.Ledger;
 import io.probekv.protocol.wire.Codec;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -22,8 +22,28 @@ final class Audit {
   private final int endId;
   private final long[] initialBalances;
 
-  /** One machine's net changes to another machine's partition of the accounts. */
-  public record Deltas(long[] values) {}
+  /**
+   * One machine's net changes to another machine's partition of the accounts: the offset and the
+   * change of each changed account, in turn.
+   */
+  public record Deltas(long[] offsetsAndChanges) {
+    static Deltas of(long[] changes) {
+      LongArrayList entries = new LongArrayList();
+      for (int i = 0; i < changes.length; i++) {
+        if (changes[i] != 0) {
+          entries.add(i);
+          entries.add(changes[i]);
+        }
+      }
+      return new Deltas(entries.toLongArray());
+    }
+
+    void addTo(long[] balances) {
+      for (int i = 0; i < offsetsAndChanges.length; i += 2) {
+        balances[(int) offsetsAndChanges[i]] += offsetsAndChanges[i + 1];
+      }
+    }
+  }
 
   /**
    * Call before any machine starts payments. Unless {@code freshlyLoaded}, reads the initial
@@ -59,9 +79,9 @@ final class Audit {
         .exchangeValues(
             DELTAS_CODEC,
             machine ->
-                new Deltas(
+                Deltas.of(
                     ledger.getDeltas(getPartitionStart(machine), getPartitionStart(machine + 1))),
-            deltas -> Arrays.setAll(expected, i -> expected[i] + deltas.values()[i]));
+            deltas -> deltas.addTo(expected));
     long[] actual = environment.dataset().readBalances(firstId, endId);
     for (int i = 0; i < expected.length; i++) {
       if (actual[i] != expected[i]) {

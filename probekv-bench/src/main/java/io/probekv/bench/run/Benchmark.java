@@ -1,5 +1,6 @@
 package io.probekv.bench.run;
 
+import io.probekv.bench.generator.ArrivalHandler;
 import io.probekv.bench.measure.RunRecorder;
 import io.probekv.bench.measure.Schedule;
 import io.probekv.bench.measure.StepResult;
@@ -14,11 +15,9 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +37,8 @@ public final class Benchmark {
   private final Map<Integer, Consumer<RunRecorder>> actionsBySecond = new HashMap<>();
   private final List<BenchReport.Trial> trials = new ArrayList<>();
   private final ScheduleRunner runner;
+  private final ResultLog resultLog;
   private @Nullable RunRecorder lastRun;
-  private CompletableFuture<?> lastAction = CompletableFuture.completedFuture(true);
 
   /** What a machine reports so that a mismatch is found before the load. */
   public record SharedSettings(String text) {}
@@ -57,6 +56,7 @@ public final class Benchmark {
             ledger,
             settings.mix().locksInGlobalOrder());
     runner = new ScheduleRunner(settings, environment, workload, scenarios);
+    resultLog = new ResultLog(environment.resultLines());
   }
 
   public PaymentWorkload getWorkload() {
@@ -72,6 +72,11 @@ public final class Benchmark {
     if (environment.fleet().getMachineIndex() == 0) {
       scenarios.add(scenario);
     }
+  }
+
+  /** Runs {@code rate} arrivals a second beside the workload, divided among all machines. */
+  public void addSharedArrivals(double rate, ArrivalHandler handler) {
+    scenarios.add(Scenario.createOpenLoop(rate / environment.fleet().getMachineCount(), handler));
   }
 
   /**
@@ -116,6 +121,7 @@ public final class Benchmark {
     }
     environment.progress().accept("Auditing every account");
     AuditResult auditResult = audit.checkLedger(ledger);
+    resultLog.writeAudit(auditResult);
     RunRecorder run = Objects.requireNonNull(lastRun);
     List<StepResult> steps =
         IntStream.range(1, run.getSchedule().getStepCount())
@@ -154,6 +160,7 @@ public final class Benchmark {
     BenchReport.Load local =
         new Loader(environment)
             .loadPartition(settings.mix().accounts(), settings.oldRecordsPerCustomer());
+    resultLog.writeLoad(local);
     return environment.fleet().gatherValues(LOAD_CODEC, local).stream()
         .reduce(
             (left, right) ->
@@ -204,30 +211,9 @@ public final class Benchmark {
   }
 
   private void runSteps(List<Schedule.Step> steps, Map<Integer, Consumer<RunRecorder>> actions) {
-    steps.forEach(
-        step ->
-            environment
-                .progress()
-                .accept(
-                    String.format(
-                        Locale.ROOT,
-                        "Running %s at %,.0f payments/s for %d s",
-                        settings.workload(),
-                        step.rate(),
-                        step.seconds())));
-    lastRun =
-        runner.runSchedule(
-            createSchedule(steps),
-            (recorder, runSecond, inFlightCount) -> {
-              TimelineEntry entry = TimelineEntry.of(recorder, runSecond);
-              environment.progress().accept(entry.formatLine());
-              Consumer<RunRecorder> action = actions.get(entry.second() + 1);
-              if (action != null) {
-                lastAction = lastAction.thenRunAsync(() -> action.accept(recorder));
-              }
-              return true;
-            });
-    lastAction.join();
+    StepObserver observer = new StepObserver(settings, environment, resultLog, actions);
+    lastRun = runner.runSchedule(createSchedule(steps), observer);
+    observer.awaitActions();
   }
 
   private Schedule createSchedule(List<Schedule.Step> steps) {

@@ -3,11 +3,14 @@ package io.probekv.bench.run;
 import io.probekv.bench.measure.Schedule;
 
 /**
- * A measured interval. {@code rate} is in payments a second, or in percent of the highest rate
- * within the SLO.
+ * A measured interval. Its rates are in payments a second, or in percent of the highest rate within
+ * the SLO.
  */
-public record RateStep(double rate, boolean percentOfPeak, int seconds) {
+public record RateStep(double startRate, double endRate, boolean percentOfPeak, int seconds) {
   Schedule.Step resolveRate(double peakRate) {
-    return new Schedule.Step(percentOfPeak ? Math.ceil(peakRate * rate / 100) : rate, seconds);
+    return percentOfPeak
+        ? new Schedule.Step(
+            Math.ceil(peakRate * startRate / 100), Math.ceil(peakRate * endRate / 100), seconds)
+        : new Schedule.Step(startRate, endRate, seconds);
   }
 }

@@ -22,6 +22,10 @@ final class ScheduleRunner {
   private static final Codec<RunRecorder.Snapshot> SNAPSHOT_CODEC =
       Codec.of(RunRecorder.Snapshot.class);
   private static final int FLEET_START_DELAY_MS = 2_000;
+
+  /** A machine learns the start time after it has read every other machine's value. */
+  private static final int START_DELAY_MS_PER_MACHINE = 50;
+
   private static final int LOCAL_START_DELAY_MS = 100;
   private final BenchSettings settings;
   private final Environment environment;
@@ -32,12 +36,19 @@ final class ScheduleRunner {
   /** The Unix time at which a machine was ready to start. */
   public record Ready(long epochMs) {}
 
-  /** Called after each second of a run. */
+  /** Follows this machine's part of a run. */
   interface Observer {
     /**
-     * Returns false to stop arrivals early. {@code runSecond} counts from the start of the warm-up.
+     * Called after each second. Returns false to stop arrivals early. {@code runSecond} counts from
+     * the start of the warm-up.
      */
     boolean observeSecond(RunRecorder recorder, int runSecond, int inFlightCount);
+
+    /** Called before the first arrival. */
+    default void observeStart(RunRecorder recorder) {}
+
+    /** Called before the machines' measurements are merged, and also if the run has failed. */
+    default void observeEnd(RunRecorder recorder) {}
   }
 
   ScheduleRunner(
@@ -62,13 +73,19 @@ final class ScheduleRunner {
             .max()
             .orElseThrow();
     long startEpochMs =
-        readyEpochMs + (fleet.getMachineCount() > 1 ? FLEET_START_DELAY_MS : LOCAL_START_DELAY_MS);
+        readyEpochMs
+            + (fleet.getMachineCount() > 1
+                ? FLEET_START_DELAY_MS + (long) START_DELAY_MS_PER_MACHINE * fleet.getMachineCount()
+                : LOCAL_START_DELAY_MS);
     RunRecorder local = new RunRecorder(schedule, startEpochMs);
     try {
+      observer.observeStart(local);
       generateTraffic(local, observer);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("the benchmark was interrupted", e);
+    } finally {
+      observer.observeEnd(local);
     }
     RunRecorder merged = new RunRecorder(schedule, startEpochMs);
     fleet.gatherValues(SNAPSHOT_CODEC, local.createSnapshot()).forEach(merged::mergeSnapshot);
@@ -97,8 +114,8 @@ final class ScheduleRunner {
       }
     } finally {
       sources.forEach(TrafficSource::stopArrivals);
+      meter.addUsage(recorder);
     }
-    meter.addUsage(recorder);
   }
 
   /** Returns whether the schedule ran to its end. */

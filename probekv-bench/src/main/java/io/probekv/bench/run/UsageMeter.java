@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Samples resource counters at step boundaries. Machine 0 samples the servers; each machine,
+ * Samples resource counters at step boundaries. Each machine samples its share of the servers, and
  * itself.
  */
 final class UsageMeter {
@@ -25,10 +25,7 @@ final class UsageMeter {
   }
 
   void markStepEnd() {
-    serverSamples.add(
-        environment.fleet().getMachineIndex() == 0
-            ? environment.usageSampler().sampleUsage()
-            : CompletableFuture.completedFuture(Map.of()));
+    serverSamples.add(environment.usageSampler().sampleUsage());
     clientCpuMicros.add(ProcessUsageSampler.getCpuMicros(ProcessHandle.current()));
   }
 

@@ -42,6 +42,34 @@ class OpenLoopGeneratorTest {
   }
 
   @Test
+  void rampAfterIdleStepOffersItsMeanRate() throws InterruptedException {
+    Schedule schedule =
+        new Schedule(
+            5,
+            List.of(
+                new Schedule.Step(0, 120),
+                new Schedule.Step(0, 1_000, 10),
+                new Schedule.Step(1_000, 2_000, 10),
+                new Schedule.Step(0, 10)));
+    RunRecorder recorder = new RunRecorder(schedule, System.currentTimeMillis() - 200_000);
+    OpenLoopGenerator generator =
+        new OpenLoopGenerator(
+            recorder,
+            (random, arrivalNanos, run) -> {
+              run.countEvent(Metrics.OFFERED, arrivalNanos);
+              return CompletableFuture.completedFuture(true);
+            });
+    generator.startArrivals(1, new SplittableRandom(1), schedule::getRate);
+    generator.awaitCompletion();
+
+    assertThat(recorder.getStep(1).getCount(Metrics.OFFERED)).isZero();
+    assertThat(recorder.getStep(2).getCount(Metrics.OFFERED)).isBetween(4_700L, 5_300L);
+    assertThat(recorder.getStep(3).getCount(Metrics.OFFERED)).isBetween(14_500L, 15_500L);
+    // The gap that spans the step's start is drawn at the previous rate.
+    assertThat(recorder.getStep(4).getCount(Metrics.OFFERED)).isLessThanOrEqualTo(1);
+  }
+
+  @Test
   void reportsAnUnexpectedExceptionOfATransaction() {
     RunRecorder recorder =
         new RunRecorder(

@@ -109,6 +109,7 @@ class AuditTest {
                 target,
                 new ProcessUsageSampler(List.of()),
                 Fleet.SINGLE_MACHINE,
+                line -> {},
                 line -> {}),
             ACCOUNTS,
             true);

@@ -11,6 +11,9 @@ import io.probekv.cli.cluster.ClusterOptions;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +57,13 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the report as one line of JSON.")
   boolean json;
 
+  @Option(
+      names = "--result-file",
+      paramLabel = "FILE",
+      description =
+          "Write this machine's measurements to FILE during the run, for bin/bench-summary.")
+  @Nullable Path resultFile;
+
   @Mixin RateOptions rateOptions = new RateOptions();
   @Mixin DataOptions dataOptions = new DataOptions();
   @Mixin ScenarioOptions scenarioOptions = new ScenarioOptions();
@@ -89,7 +99,11 @@ public final class BenchCommand implements Callable<Integer> {
       rejectClusterOptions();
     }
     List<Fault> faults = parseFaults(settings);
-    try (LocalCluster cluster = ownsCluster ? startCluster() : null;
+    try (PrintWriter results =
+            new PrintWriter(
+                resultFile == null ? Writer.nullWriter() : Files.newBufferedWriter(resultFile),
+                true);
+        LocalCluster cluster = ownsCluster ? startCluster() : null;
         TargetResources resources =
             new TargetResources(
                 targetOptions,
@@ -104,13 +118,17 @@ public final class BenchCommand implements Callable<Integer> {
               resources.createEnvironment(
                   settings.mix().accounts(),
                   fleetOptions.createFleet(resources),
-                  this::printProgress));
+                  this::printProgress,
+                  results::println));
       scenarioInstaller.accept(benchmark, resources);
       for (Fault fault : faults) {
         fault.scheduleOn(benchmark, Objects.requireNonNull(cluster), this::printProgress);
       }
       BenchReport report = benchmark.runBenchmark();
       printReport(ReportFormatter.formatText(report), ReportFormatter.formatJson(report));
+      if (results.checkError()) {
+        throw new IOException("a write to --result-file " + resultFile + " failed");
+      }
       return report.auditDetails().hasPassed() ? 0 : 1;
     }
   }

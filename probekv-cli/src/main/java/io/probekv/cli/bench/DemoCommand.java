@@ -77,7 +77,7 @@ public final class DemoCommand implements Callable<Integer> {
         new Benchmark(
             settings,
             resources.createEnvironment(
-                settings.mix().accounts(), Fleet.SINGLE_MACHINE, System.out::println));
+                settings.mix().accounts(), Fleet.SINGLE_MACHINE, System.out::println, line -> {}));
     int leaderId = resources.getClient().getClusterMap().shards().get(0).leaderHint();
     new Fault(seconds / 3, Fault.Action.KILL, leaderId)
         .scheduleOn(benchmark, cluster, System.out::println);

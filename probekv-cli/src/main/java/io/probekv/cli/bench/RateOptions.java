@@ -16,16 +16,18 @@ import picocli.CommandLine.Option;
 
 /** The offered rate over time. */
 final class RateOptions {
-  private static final Pattern STEP = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?)(%?)(?::(\\d{1,9}))?");
+  private static final String NUMBER = "(\\d{1,9}(?:\\.\\d+)?)";
+  private static final Pattern STEP =
+      Pattern.compile("(?:" + NUMBER + "-)?" + NUMBER + "(%?)(?::(\\d{1,9}))?");
   private static final int MAX_RATE = 10_000_000;
   private static final int MAX_STEPS = 100;
 
   @Option(
       names = "--rate",
-      paramLabel = "N[%][:S]",
+      paramLabel = "[M-]N[%][:S]",
       split = ",",
       description =
-          "Payments a second over all machines, or a percentage of the highest rate within the SLO. A list such as 70%%:10,200%%:10 gives steps of S seconds. Default: search for the highest rate; thrash: 70%%.")
+          "Payments a second over all machines, or a percentage of the highest rate within the SLO. A list such as 70%%:10,200%%:10 gives steps of S seconds; M-N is a linear ramp, and 0 is idle. Default: search for the highest rate; thrash: 70%%.")
   List<String> rates = new ArrayList<>();
 
   @Option(
@@ -83,6 +85,10 @@ final class RateOptions {
     List<RateStep> steps =
         (rates.isEmpty() && workload == Workload.THRASH ? List.of("70%") : rates)
             .stream().map(text -> parseStep(text, stepSeconds)).toList();
+    steps.stream()
+        .mapToDouble(step -> Math.max(step.startRate(), step.endRate()))
+        .max()
+        .ifPresent(maxRate -> OptionChecks.requireRange("--rate", maxRate, 1, MAX_RATE));
     OptionChecks.requireRange("--rate step count", steps.size(), 0, MAX_STEPS);
     OptionChecks.requireRange(
         "--rate total seconds",
@@ -107,14 +113,17 @@ final class RateOptions {
     Matcher matcher = STEP.matcher(text);
     if (!matcher.matches()) {
       throw new IllegalArgumentException(
-          "--rate '" + text + "' is not of the form 5000, 70% or 5000:10");
+          "--rate '" + text + "' is not of the form 5000, 70%, 5000:10 or 0-5000:10");
     }
     RateStep step =
         new RateStep(
-            Double.parseDouble(matcher.group(1)),
-            !matcher.group(2).isEmpty(),
-            matcher.group(3) == null ? defaultSeconds : Integer.parseInt(matcher.group(3)));
-    OptionChecks.requireRange("--rate", step.rate(), 1, step.percentOfPeak() ? 1_000 : MAX_RATE);
+            Double.parseDouble(matcher.group(matcher.group(1) == null ? 2 : 1)),
+            Double.parseDouble(matcher.group(2)),
+            !matcher.group(3).isEmpty(),
+            matcher.group(4) == null ? defaultSeconds : Integer.parseInt(matcher.group(4)));
+    if (step.percentOfPeak()) {
+      OptionChecks.requireRange("--rate", Math.max(step.startRate(), step.endRate()), 0, 1_000);
+    }
     OptionChecks.requireRange("--rate seconds", step.seconds(), 1, Schedule.MAX_SECONDS);
     return step;
   }

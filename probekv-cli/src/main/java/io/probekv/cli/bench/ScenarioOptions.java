@@ -164,18 +164,14 @@ final class ScenarioOptions {
     return (benchmark, resources) -> {
       PaymentWorkload payments = benchmark.getWorkload();
       if (cycles > 0) {
-        benchmark.addScenario(
-            Scenario.createOpenLoop(
-                cycles,
-                new CycleScenario(
-                    resources.getClient(), benchmark.getLedger(), cycleSettings, false)));
+        benchmark.addSharedArrivals(
+            cycles,
+            new CycleScenario(resources.getClient(), benchmark.getLedger(), cycleSettings, false));
       }
       if (nearCycles > 0) {
-        benchmark.addScenario(
-            Scenario.createOpenLoop(
-                nearCycles,
-                new CycleScenario(
-                    resources.getClient(), benchmark.getLedger(), cycleSettings, true)));
+        benchmark.addSharedArrivals(
+            nearCycles,
+            new CycleScenario(resources.getClient(), benchmark.getLedger(), cycleSettings, true));
       }
       if (denseCycleRate > 0) {
         benchmark.addScenario(

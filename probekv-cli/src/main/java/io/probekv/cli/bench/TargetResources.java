@@ -64,7 +64,8 @@ final class TargetResources implements AutoCloseable {
         servers.get(ThreadLocalRandom.current().nextInt(servers.size())).address(), clientOptions);
   }
 
-  Environment createEnvironment(Accounts accounts, Fleet fleet, Consumer<String> progress) {
+  Environment createEnvironment(
+      Accounts accounts, Fleet fleet, Consumer<String> progress, Consumer<String> resultLines) {
     Target target =
         switch (options.kind) {
           case PROBEKV -> new ProbeKvTarget(getClient(), accounts);
@@ -83,12 +84,22 @@ final class TargetResources implements AutoCloseable {
       PostgresDataset dataset = new PostgresDataset(options.postgresUrl, accounts);
       closeActions.push(dataset::close);
       return new Environment(
-          target, dataset, new ProcessUsageSampler(options.postgresPids), fleet, progress);
+          target,
+          dataset,
+          new ProcessUsageSampler(options.postgresPids),
+          fleet,
+          progress,
+          resultLines);
     }
-    ClusterUsageSampler sampler = new ClusterUsageSampler(getClient(), clientOptions);
+    ClusterUsageSampler sampler = new ClusterUsageSampler(getClient(), clientOptions, fleet);
     closeActions.push(sampler::close);
     return new Environment(
-        target, new ProbeKvDataset(getClient(), accounts), sampler, fleet, progress);
+        target,
+        new ProbeKvDataset(getClient(), accounts, fleet.getMachineCount()),
+        sampler,
+        fleet,
+        progress,
+        resultLines);
   }
 
   KeyValueTarget createKeyValueTarget() {
