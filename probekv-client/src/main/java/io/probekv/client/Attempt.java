@@ -461,12 +461,18 @@ final class Attempt {
 
   private void sendRequest(TxnRequest request, Consumer<Reply> callback) {
     boolean abandonable = options.idempotent() || !Connection.hasWrites(request);
+    Connection coordinator = Objects.requireNonNull(connection);
+    boolean isFirst = lastRequestId == 0;
     lastRequestId =
-        Objects.requireNonNull(connection)
-            .send(
-                addGrants(request),
-                abandonable,
-                reply -> guardTask(() -> callback.accept(reply)).run());
+        coordinator.send(
+            addGrants(request),
+            abandonable,
+            reply -> {
+              if (isFirst) {
+                coordinator.startThrottle.recordFirstReply(reply, loop.getNowMicros());
+              }
+              guardTask(() -> callback.accept(reply)).run();
+            });
     if (keepAlive != null) {
       keepAlive.recordRequest();
     }

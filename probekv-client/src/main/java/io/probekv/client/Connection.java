@@ -35,7 +35,6 @@ final class Connection implements Transport.Listener {
 
   final StartThrottle startThrottle = new StartThrottle();
 
-  private final ClientRuntime runtime;
   private final String address;
   private final ClientOptions options;
   private final Transport transport;
@@ -64,7 +63,6 @@ final class Connection implements Transport.Listener {
       Handshake.Client handshake,
       boolean presumedResponsive) {
 
-    this.runtime = runtime;
     this.address = address;
     this.options = options;
     this.responsive = presumedResponsive;
@@ -218,9 +216,6 @@ final class Connection implements Transport.Listener {
               refusal.code(),
               "server " + address + " refused the connection: " + refusal.message()));
       return;
-    }
-    if (reply instanceof Reply.Failure failure) {
-      startThrottle.recordFailure(failure, runtime.getMonotonicMicros());
     }
     PendingRequest pending = pendingRequests.remove(requestId);
     if (pending != null) {

@@ -40,26 +40,31 @@ final class StartThrottle {
       acceptedCount = 0;
       return null;
     }
-    double decay = StrictMath.exp((decayedAtMicros - nowMicros) / COUNT_LIFETIME_MICROS);
-    decayedAtMicros = nowMicros;
-    offeredCount = offeredCount * decay + 1;
-    acceptedCount *= decay;
-    if (random.nextDouble(offeredCount + PRIOR_COUNT)
-        >= SENT_PER_ACCEPTED * acceptedCount + PRIOR_COUNT) {
-      return lastRefusal;
-    }
-    acceptedCount++;
-    return null;
+    decayCounts(nowMicros);
+    offeredCount++;
+    double sentCount = SENT_PER_ACCEPTED * acceptedCount;
+    return random.nextDouble(offeredCount + PRIOR_COUNT) < sentCount + PRIOR_COUNT
+        ? null
+        : lastRefusal;
   }
 
-  /** Takes a failure from the coordinator. Only a refused start says that all others would be. */
-  void recordFailure(Reply.Failure failure, long nowMicros) {
-    if (failure.isStartRefusal()) {
-      decayedAtMicros = lastRefusal == null ? nowMicros : decayedAtMicros;
+  /** Takes the reply to a transaction's first request. */
+  void recordFirstReply(Reply reply, long nowMicros) {
+    if (reply instanceof Reply.Failure failure && failure.isStartRefusal()) {
       lastRefusal =
           new Reply.Failure(failure.code(), failure.message(), 0, null, failure.retryAfterMs());
       refusedAtMicros = nowMicros;
-      acceptedCount = Math.max(0, acceptedCount - 1);
+    } else if (lastRefusal != null) {
+      decayCounts(nowMicros);
+      acceptedCount++;
     }
+  }
+
+  private void decayCounts(long nowMicros) {
+    double factor =
+        StrictMath.exp(Math.min(0, decayedAtMicros - nowMicros) / COUNT_LIFETIME_MICROS);
+    decayedAtMicros = nowMicros;
+    offeredCount *= factor;
+    acceptedCount *= factor;
   }
 }

@@ -60,8 +60,9 @@ class StartThrottleTest {
         if (tokenCount >= 1) {
           tokenCount--;
           acceptedCount++;
+          throttle.recordFirstReply(new Reply.Ok(), nowMicros);
         } else {
-          throttle.recordFailure(refusal, nowMicros);
+          throttle.recordFirstReply(refusal, nowMicros);
         }
       }
     }
