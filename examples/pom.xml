@@ -55,5 +55,12 @@
         <module>../probekv-client</module>
       </modules>
     </profile>
+    <!-- Separate, because it downloads a broker. -->
+    <profile>
+      <id>kafka</id>
+      <modules>
+        <module>kafka</module>
+      </modules>
+    </profile>
   </profiles>
 </project>

@@ -1,0 +1,88 @@
+package example;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.TransactionOptions;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.TxnReply;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Builds a ledger from the topic of {@link FeedPublisher}, and compares it with a snapshot of the
+ * store at the same timestamp, while payments continue. Keys with a TTL are not in the ledger.
+ *
+ * <p>It has the publisher's arguments, and exits with 1 if any key differs.
+ */
+public final class LedgerReconciler {
+  private LedgerReconciler() {}
+
+  private record Snapshot(long timestamp, Map<Key, byte[]> values) {}
+
+  public static void main(String[] arguments) throws IOException {
+    Snapshot store = readSnapshot(arguments[0], Key.of(arguments[3]));
+    Map<Key, byte[]> ledger = new HashMap<>();
+    long recordCount = 0;
+    try (TopicReader reader = new TopicReader(arguments[1], arguments[2])) {
+      // Records are in timestamp order.
+      for (long timestamp = 0; timestamp <= store.timestamp(); ) {
+        for (JsonNode record : reader.pollRecords()) {
+          timestamp = record.get("timestamp").asLong();
+          if (record.has("writes") && timestamp <= store.timestamp()) {
+            applyWrites(record.get("writes"), ledger);
+            recordCount++;
+          }
+        }
+      }
+    }
+    List<Key> differingKeys =
+        Stream.concat(ledger.keySet().stream(), store.values().keySet().stream())
+            .filter(key -> !Arrays.equals(ledger.get(key), store.values().get(key)))
+            .distinct()
+            .toList();
+    differingKeys.stream().limit(10).forEach(key -> System.out.println(key + " differs"));
+    System.out.printf(
+        "%d commits; %d of %d keys differ%n",
+        recordCount, differingKeys.size(), store.values().size());
+    System.exit(differingKeys.isEmpty() ? 0 : 1);
+  }
+
+  private static Snapshot readSnapshot(String addresses, Key prefix) {
+    try (ProbeKvClient client = ProbeKvClient.connect(addresses)) {
+      return client.runTransaction(
+          TransactionOptions.READ_ONLY,
+          transaction -> {
+            Map<Key, byte[]> values = new HashMap<>();
+            for (byte[] position = {}; ; ) {
+              TxnReply.Page page = transaction.scanPage(prefix, position, 10_000);
+              page.entries().stream()
+                  .filter(entry -> entry.ttlMs() == 0)
+                  .forEach(entry -> values.put(entry.key(), entry.value()));
+              position = page.nextCursor();
+              if (position == null) {
+                return new Snapshot(page.snapshotTimestamp(), values);
+              }
+            }
+          });
+    }
+  }
+
+  private static void applyWrites(JsonNode writes, Map<Key, byte[]> ledger) throws IOException {
+    for (JsonNode write : writes) {
+      Key key = Key.of(write.get("key").asText());
+      if (write.has("delta")) {
+        long balance = Decimals.parseLong(ledger.get(key)).orElseThrow();
+        ledger.put(key, Decimals.formatLong(balance + write.get("delta").asLong()));
+      } else if (write.has("value_base64") && write.get("ttl_ms").asLong() == 0) {
+        ledger.put(key, write.get("value_base64").binaryValue());
+      } else {
+        ledger.remove(key);
+      }
+    }
+  }
+}
