@@ -118,7 +118,7 @@ final class DirectLocker {
     ValueAttributes attributes = new ValueAttributes(leadership.state, request.keys().size());
     List<byte @Nullable []> values = new ArrayList<>(request.keys().size());
     for (Key key : request.keys()) {
-      locks.getStripes().getPlanner().recordRead(key);
+      locks.getStripes().getPlanner().recordLock(key);
       if (request.exclusive()) {
         locks.getAdmission().recordExclusiveRequest(key, request.stepCount(), false);
       }

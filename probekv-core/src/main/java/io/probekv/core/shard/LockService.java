@@ -317,7 +317,7 @@ final class LockService
       for (Key key : acquire.keys()) {
         hotKeys.recordRequest(key);
         if (isClientCall) {
-          stripes.getPlanner().recordRead(key);
+          stripes.getPlanner().recordLock(key);
         }
         if (acquire.readsUncommitted()) {
           earlyRelease.releaseRequestedLock(key);
@@ -338,7 +338,7 @@ final class LockService
         if (isClientCall && add != null) {
           stripes.getPlanner().recordAdd(call.txnId(), add);
         } else if (isClientCall && prepare.lockToken() == 0) {
-          stripes.getPlanner().recordRead(write.key());
+          stripes.getPlanner().recordLock(write.key());
         }
         boolean hasCondition = !conditionKeys.isEmpty() && conditionKeys.remove(write.key());
         AcquireResult result =
@@ -398,7 +398,7 @@ final class LockService
    */
   private void declineAdd(ShardTransaction transaction, ShardMessage.Prepare prepare, Key key) {
     // A decline needs the whole value, so an account at its floor must not be striped.
-    stripes.getPlanner().recordRead(key);
+    stripes.getPlanner().recordLock(key);
     if (stripes.isPart(key)) {
       listener.onPrepareBlocked(transaction, prepare, new Vote.Withdrawn(null, List.of(key)));
       return;

@@ -250,7 +250,7 @@ final class SnapshotReader {
               read.keys(),
               key -> attributes.recordValue(leadership.state.getData().readAt(key, timestamp)));
       if (values != null) {
-        read.keys().forEach(locks.getStripes().getPlanner()::recordRead);
+        read.keys().forEach(locks.getStripes().getPlanner()::recordSnapshotRead);
         environment.sendResponse(
             new CoordinatorMessage.Completed(
                 read.txnId(),

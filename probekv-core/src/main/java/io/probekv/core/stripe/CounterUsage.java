@@ -15,11 +15,15 @@ final class CounterUsage {
   /** Covering saves one participant an add, and costs a read all shards. */
   private static final int MIN_ADDS_PER_READ_AND_SHARD = 4;
 
-  // With this many servers, each add comes in its own packet, and this many parts' rate saturates
-  // a loop. The counter then needs stripes, unless it has fewer adds per read than this.
-  private static final int MIN_SATURATING_SERVER_COUNT = 10;
-  private static final int SATURATING_PART_COUNT = 4;
-  private static final int MIN_SATURATING_ADDS_PER_READ = 10;
+  // A plain key would saturate its leader with this many packets a second. A congested server
+  // sends it at most that many.
+  private static final int SATURATING_PACKETS_PER_SECOND = 2000;
+  private static final int PACKETS_PER_SECOND_AND_SERVER = 100;
+
+  // Such a counter needs stripes, unless locks close it for much of the time, or its snapshot reads
+  // cost as much as its adds.
+  private static final int MAX_SATURATING_LOCKS_PER_SECOND = 3;
+  private static final int MIN_SATURATING_ADDS_PER_SNAPSHOT = 10;
 
   // The home value should cover the debits of this long, and this many of the largest.
   private static final long RESERVE_MS = 2000;
@@ -52,7 +56,8 @@ final class CounterUsage {
   // Of the current period. The amounts are doubles so that no add can overflow them.
   private long periodStartMs;
   private int creditCount;
-  private int readCount;
+  private int lockCount;
+  private int snapshotCount;
   private double debitSum;
   private double largestDebit;
   private long highestFloor = Write.NO_FLOOR;
@@ -70,8 +75,12 @@ final class CounterUsage {
                 || stripeCount >= computeCoveringCount(map.shards().size()));
   }
 
-  void recordRead() {
-    readCount++;
+  void recordLock() {
+    lockCount++;
+  }
+
+  void recordSnapshotRead() {
+    snapshotCount++;
   }
 
   void recordAdd(Write.Add add) {
@@ -124,11 +133,18 @@ final class CounterUsage {
     creditsPerSecond = (creditsPerSecond + credits / seconds) / 2;
     double rareReadCount =
         Math.min(credits / settings.minAddsPerRead(), seconds * settings.maxReadsPerSecond());
+    int readCount = lockCount + snapshotCount;
     boolean isSaturating =
-        map.servers().size() >= MIN_SATURATING_SERVER_COUNT
-            && creditsPerSecond >= SATURATING_PART_COUNT * settings.addsPerSecondPerStripe();
-    if (!spreadAllowance.updateTokens(
-        isSaturating ? credits / MIN_SATURATING_ADDS_PER_READ : rareReadCount, readCount)) {
+        Math.min(creditsPerSecond, map.servers().size() * PACKETS_PER_SECOND_AND_SERVER)
+            >= SATURATING_PACKETS_PER_SECOND;
+    boolean affordsSpread =
+        isSaturating
+            ? spreadAllowance.updateTokens(
+                seconds * MAX_SATURATING_LOCKS_PER_SECOND,
+                lockCount + Math.max(0, snapshotCount - credits / MIN_SATURATING_ADDS_PER_SNAPSHOT))
+            : spreadAllowance.updateTokens(rareReadCount, readCount);
+    if (!affordsSpread) {
+
       spreadCount = 0;
     } else if (creditCount > settings.addsPerSecondPerStripe() * seconds) {
       double partCount = Math.ceil(credits / seconds / settings.addsPerSecondPerStripe());
@@ -154,7 +170,8 @@ final class CounterUsage {
     periodStartMs = nowMs;
     isSettling = false;
     creditCount = 0;
-    readCount = 0;
+    lockCount = 0;
+    snapshotCount = 0;
     debitSum = 0;
     largestDebit = 0;
     highestFloor = Write.NO_FLOOR;

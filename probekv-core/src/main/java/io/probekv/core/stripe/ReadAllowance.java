@@ -6,7 +6,7 @@ package io.probekv.core.stripe;
  */
 final class ReadAllowance {
   private static final double MIN_TOKENS = -2;
-  private static final double INITIAL_TOKENS = 0.5;
+  private static final double INITIAL_TOKENS = 1;
   private static final double START_TOKENS = 2;
   private static final double MAX_TOKENS = 4;
 
@@ -22,7 +22,7 @@ final class ReadAllowance {
   }
 
   /** Accounts for one period, and returns whether the layout is affordable. */
-  boolean updateTokens(double allowedReadCount, int readCount) {
+  boolean updateTokens(double allowedReadCount, double readCount) {
     tokens += allowedReadCount * (isAffordable ? RELAXATION_FACTOR : 1) - readCount;
     tokens = Math.max(MIN_TOKENS, Math.min(MAX_TOKENS, tokens));
     isAffordable = tokens >= (isAffordable ? 0 : START_TOKENS);

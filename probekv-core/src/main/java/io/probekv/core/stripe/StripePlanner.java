@@ -69,11 +69,18 @@ public final class StripePlanner {
     reviewInterval = new Interval(settings.periodMs());
   }
 
-  /** Counts an access that needs the whole value of {@code key}. */
-  public void recordRead(Key key) {
+  /** Counts an access that needs the whole value of {@code key}, and blocks its adds. */
+  public void recordLock(Key key) {
     CounterUsage usage = usageByKey.get(key);
     if (usage != null) {
-      usage.recordRead();
+      usage.recordLock();
+    }
+  }
+
+  public void recordSnapshotRead(Key key) {
+    CounterUsage usage = usageByKey.get(key);
+    if (usage != null) {
+      usage.recordSnapshotRead();
     }
   }
 
@@ -141,7 +148,7 @@ public final class StripePlanner {
     boolean needsFunds = homeValue.isPresent() && usage.isNearFloor(homeValue.getAsLong(), nowMs);
     if (needsFunds) {
       // Funding visits the stripes like a read. So a counter that stays near its floor is plain.
-      usage.recordRead();
+      usage.recordLock();
     }
     usage.updateTarget(settings, router.getClusterMap(), nowMs);
     if (stripeCounts.size() > MAX_IDLE_KEY_COUNT && usage.isIdle(nowMs)) {

@@ -39,7 +39,7 @@ final class LockingRead extends KeyRead {
       transaction.lockedKeys.addExclusiveKeys(keys);
     }
 
-    boolean first = transaction.lockTokens.isEmpty();
+    boolean first = transaction.isSubjectToAdmission();
     sendToShards(
         (shardId, shardKeys) -> {
           transaction.lockTokens.putIfAbsent(shardId, 0L);

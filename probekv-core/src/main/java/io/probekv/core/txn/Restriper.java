@@ -35,8 +35,10 @@ final class Restriper {
   private static final int MAX_RUNNING_REQUESTS = 4;
   private static final int MAX_FUNDING_STRIPES = 256;
   private static final int TIMEOUT_MS = 5000;
+
+  /** The oldest age: a merge must pass the queue of the reads that the stripes slow down. */
   private static final TxnOptions OPTIONS =
-      new TxnOptions(false, 0, TIMEOUT_MS, StripePlanner.RESTRIPE_LABEL);
+      new TxnOptions(false, 1, TIMEOUT_MS, StripePlanner.RESTRIPE_LABEL);
 
   private static final byte[] ZERO = Decimals.formatLong(0);
 

@@ -218,6 +218,11 @@ final class Transaction extends TrackedTransaction {
     return nextWaitId++;
   }
 
+  /** Returns whether shards may refuse or defer its next lock. A restripe relieves their load. */
+  boolean isSubjectToAdmission() {
+    return lockTokens.isEmpty() && !session.accessesStripes;
+  }
+
   /** Tells the deadlock detector of a call that takes locks, and returns how the call waits. */
   ShardMessage.LockOptions startLockWait(int waitId, int shardId, boolean first) {
     return createLockOptions(first, coordinator.detector.onWaitStarted(this, waitId, shardId));

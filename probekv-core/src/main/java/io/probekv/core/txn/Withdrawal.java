@@ -55,7 +55,7 @@ final class Withdrawal extends Operation {
             refusingShardId,
             transaction.getTxnId(),
             waitId,
-            transaction.startLockWait(waitId, refusingShardId, transaction.lockTokens.isEmpty()),
+            transaction.startLockWait(waitId, refusingShardId, transaction.isSubjectToAdmission()),
             LockMode.ADD,
             false,
             List.of(add.key()),

@@ -278,7 +278,7 @@ final class WriteCommit extends Operation {
             && participants.length == transaction.lockTokens.size()
             && transaction.lockedKeys.coversWrites(writes);
     int addCount = countAdds(writes);
-    boolean isFirst = transaction.lockTokens.isEmpty();
+    boolean isFirst = transaction.isSubjectToAdmission();
     for (int shardId : participants) {
       int waitId = transaction.allocateWaitId();
       int maxAddWaitMs = mayHoldAddWhileWaiting(shardId, addCount) ? sequence.getMaxAddWaitMs() : 0;
