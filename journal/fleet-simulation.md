@@ -137,8 +137,13 @@ times the rate and lasts 5 s; the last column covers the payments that started 5
 | 12 | 3 ms, with 12 ms of jitter | 200 | 4,000/s | 208 | 9,961 (488) |
 
 Without a spike, six servers with 150 merchants at 1,500/s kept a p99 of 356 to 383 ms for 40 s. In `bin/simulate recovery`
-only spikes collapsed: both of the first eight seeds did, to 4 and 12 s. The other six had 0.88 to 1.16 times their earlier
-p99, which is also the noise of that ratio. With windows of 10 s instead of 15, it was 0.80 to 1.41.
+seven of the first eight seeds failed: both spikes collapsed, to 11 and 16 s, and five other seeds had `ABORTED` attempts. The
+six seeds without a spike had 0.88 to 1.14 times their earlier p99. A first form with windows of 10 s instead of 15 was
+noisier, at 0.80 to 1.41.
+
+With commits that are withdrawn and repeated, and the new stripes (`904be52`), seeds 0 to 23 pass except for seed 22. Its p99
+is 328 ms before a zone cut and 442 ms after it. The zone's eight leaderships return one at a time throughout the measured
+15 s, which is the probable cause; it was not isolated.
 
 In `bin/simulate counters`, 5 of the first 16 mixes were 8 to 1,500 times slower with stripes. Both runs of a mix get the same
 operations at the same times and the same machine pauses, so that the ratio is 1 unless a counter is tracked or striped.
