@@ -27,7 +27,7 @@ final class FileDestination extends BackupDestination {
     }
     partialFile = directory.resolve(file.getFileName() + ".partial");
     // Reading the partial file would release a lock on it.
-    lockFile = directory.resolve(file.getFileName() + ".lock");
+    lockFile = directory.resolve(file.getFileName() + ".partial.lock");
     lock = BackupWriter.lockFile(lockFile, file);
     channel = BackupWriter.openPrivateFile(partialFile);
   }

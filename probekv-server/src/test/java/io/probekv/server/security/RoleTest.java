@@ -10,6 +10,9 @@ import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.feed.FeedFilter;
+import io.probekv.protocol.feed.FeedPosition;
+import io.probekv.protocol.feed.FeedRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -45,12 +48,23 @@ final class RoleTest {
   }
 
   @Test
+  void readOnlyRoleReadsTheFeedAndTakesABackupsLease() {
+    for (FeedRequest request :
+        List.of(
+            new FeedRequest.Read(0, FeedPosition.createAfter(1), FeedFilter.ALL, 1),
+            new FeedRequest.SetLease(1, true))) {
+      assertThat(Role.READ_ONLY.checkRequest(new ClusterRequest.Feed(0, request))).isNull();
+    }
+  }
+
+  @Test
   void onlyAdminInspectsOrChangesCluster() {
     for (Request request :
         List.of(
             new InspectRequest.GetStatus(),
             new InspectRequest.GetLocks(1),
             new ClusterRequest.Split(5),
+            new ClusterRequest.Feed(0, new FeedRequest.SetRetention(0, false)),
             new ClusterRequest.Join("a", "127.0.0.1:1"))) {
       assertThat(Role.READ_WRITE.checkRequest(request)).contains("needs role admin");
       assertThat(Role.ADMIN.checkRequest(request)).isNull();

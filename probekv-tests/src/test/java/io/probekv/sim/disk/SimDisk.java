@@ -40,6 +40,7 @@ public final class SimDisk {
   private SimProcess process;
   private long extraLatencyMicros;
   private boolean full;
+  private long freeBytes = Long.MAX_VALUE;
   private boolean storeStalled;
   private int damageCount;
 
@@ -153,6 +154,15 @@ public final class SimDisk {
   /** While full, the store writes nothing and the log only fills its current segment. */
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** Sets the free space that the store reports. It refuses no write. */
+  public void setFreeBytes(long freeBytes) {
+    this.freeBytes = freeBytes;
+  }
+
+  long getFreeBytes() {
+    return freeBytes;
   }
 
   public boolean isFull() {

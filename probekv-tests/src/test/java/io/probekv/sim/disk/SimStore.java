@@ -78,6 +78,11 @@ final class SimStore implements Store {
   }
 
   @Override
+  public long getFreeDiskBytes() {
+    return disk.getFreeBytes();
+  }
+
+  @Override
   public StoreView openView() {
     return data.openView();
   }

@@ -4,6 +4,7 @@ import static io.probekv.sim.SimTransaction.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.CursorExpiredException;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedCursor;
@@ -11,8 +12,11 @@ import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.FeedSummary;
 import io.probekv.client.feed.Subscription;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.RaftMessage;
@@ -150,6 +154,36 @@ final class ChangeFeedTest extends FeedFixture {
     assertThat(fetchSummary().storedBytes()).isZero();
     assertThatThrownBy(() -> pollCommits(subscribe(FeedOptions.DEFAULT.withCursor(cursor)), 1000))
         .isInstanceOf(CursorExpiredException.class);
+  }
+
+  @Test
+  void consumerThatNeverPollsDelaysNoCommitAndFillsNoDisk() {
+    Subscription subscription = startFeed();
+    cluster.getServers().forEach(server -> server.getDisk().setFreeBytes(20 << 20));
+    long startMs = simulator.getNowMs();
+    for (int i = 0; i < 60; i++) {
+      commitWrites(new Write.Put(firstKey, new byte[500_000], 0));
+    }
+    assertThat(simulator.getNowMs() - startMs).isLessThan(3000);
+    simulator.runForMs(100);
+
+    assertThat(fetchSummary().storedBytes()).isBetween(1L << 20, 10L << 20);
+    assertThatThrownBy(() -> pollCommits(subscription, 1000))
+        .isInstanceOf(CursorExpiredException.class);
+  }
+
+  @Test
+  void slotCursorLimitsAScanToItsRange() {
+    commitWrites(createAdd(firstKey, 1), createAdd(secondKey, 1));
+    byte[] cursor = SlotCursor.ofRange(firstKey.getSlot(), firstKey.getSlot() + 1);
+
+    TxnReply.Page page =
+        clients.awaitResult(
+            client.runTransactionAsync(
+                TransactionOptions.READ_ONLY,
+                transaction -> transaction.scanPage(Key.of(""), cursor, 10)));
+    assertThat(page.entries()).extracting(ScanEntry::key).containsExactly(firstKey);
+    assertThat(page.nextCursor()).isNull();
   }
 
   @Test
