@@ -218,6 +218,22 @@ class LockTableTest {
     assertThat(fixture.endedWaits).containsExactly("settlement GRANTED");
   }
 
+  @Test
+  void inheritedAgeOrdersTheQueueUntilItExpires() {
+    requestLock("holder", EXCLUSIVE, GRANTED);
+    LockOwner older = requestLock("older", EXCLUSIVE, QUEUED);
+    LockOwner younger = requestLock("younger", EXCLUSIVE, QUEUED);
+    table.inheritAge(younger.listWaiters().get(0), older.getAge() - 1);
+
+    fixture.simulator.runForMs(500);
+    table.expireInheritedAges(600);
+    assertThat(table.findLock(KEY).getHead().getOwner()).isSameAs(younger);
+
+    fixture.simulator.runForMs(200);
+    table.expireInheritedAges(600);
+    assertThat(table.findLock(KEY).getHead().getOwner()).isSameAs(older);
+  }
+
   private void advancePastConvoyDelay() {
     fixture.simulator.runForMs(LockTable.CONVOY_DELAY_MS);
     table.tick();

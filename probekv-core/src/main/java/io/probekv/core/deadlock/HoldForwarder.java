@@ -60,7 +60,7 @@ final class HoldForwarder {
       TrackedTransaction txn = findTransaction.apply(hold.hold().txnId());
       if (txn != null) {
         txn.isBlocker = true;
-        txn.effectiveAge = Math.min(txn.effectiveAge, hold.inheritedAge());
+        txn.recordInheritedAge(period, hold.inheritedAge());
         if (hold.lock() != null && txn.countStalledHold(period) > MAX_NARROW_HOLD_COUNT) {
           txn.hasManyStalledHolds = true;
         }
@@ -102,7 +102,7 @@ final class HoldForwarder {
                 .computeIfAbsent(wait.shardId, unused -> new ArrayList<>())
                 .add(
                     new BlockingWait(
-                        txn.getTxnId(), wait.waitId, txn.effectiveAge, forwardedHolds));
+                        txn.getTxnId(), wait.waitId, txn.getEffectiveAge(), forwardedHolds));
           }
         });
     outbox.flushShortcuts();
@@ -141,7 +141,7 @@ final class HoldForwarder {
     return new BlockingHold(
         new Shortcut.StalledHold(txn.getTxnId(), vertex.serial(), LockMode.EXCLUSIVE),
         vertex,
-        txn.effectiveAge);
+        txn.getEffectiveAge());
   }
 
   /**

@@ -68,6 +68,7 @@ final class StalledLockMonitor {
       round =
           Math.max(
               round + 1, loop.getWallClockMicros() / 1000 / DetectorLimits.REFRESH_INTERVAL_MS);
+      table.expireInheritedAges(DetectorLimits.SHORTCUT_TTL_MS);
       sendStalledHolds();
     }
   }

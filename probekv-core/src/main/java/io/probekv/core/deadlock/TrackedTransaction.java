@@ -33,19 +33,20 @@ public class TrackedTransaction {
   boolean isDetectionEnded;
   // The largest of its own age and the priorities of the probes that have reached it.
   long probePriority;
-  // The least of its own age and those that its stalled holds have inherited.
-  long effectiveAge;
   boolean hasManyStalledHolds;
   @Nullable LockId vertex;
   private int stalledHoldCount;
   private long stalledHoldPeriod;
+  // The least ages that its stalled holds inherited in inheritancePeriod, and in the one before.
+  private long inheritedAge = Long.MAX_VALUE;
+  private long previousInheritedAge = Long.MAX_VALUE;
+  private long inheritancePeriod;
 
   public TrackedTransaction(TxnId txnId, long age, String label) {
     this.txnId = txnId;
     this.age = age;
     this.label = label;
     this.probePriority = age;
-    this.effectiveAge = age;
   }
 
   public final TxnId getTxnId() {
@@ -68,6 +69,20 @@ public class TrackedTransaction {
       stalledHoldCount = 0;
     }
     return ++stalledHoldCount;
+  }
+
+  final void recordInheritedAge(long period, long holdAge) {
+    if (period != inheritancePeriod) {
+      previousInheritedAge = period == inheritancePeriod + 1 ? inheritedAge : Long.MAX_VALUE;
+      inheritedAge = Long.MAX_VALUE;
+      inheritancePeriod = period;
+    }
+    inheritedAge = Math.min(inheritedAge, holdAge);
+  }
+
+  /** Returns the least of its own age and those that it has recently inherited. */
+  final long getEffectiveAge() {
+    return Math.min(age, Math.min(inheritedAge, previousInheritedAge));
   }
 
   final boolean hasMorePendingWaits(int count) {

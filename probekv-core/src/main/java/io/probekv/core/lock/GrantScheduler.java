@@ -85,10 +85,21 @@ final class GrantScheduler {
 
   void inheritAge(Waiter waiter, long age) {
     WaitQueue queue = waiter.lock.queue;
-    if (age < waiter.effectiveAge && queue != null && queue.containsWaiter(waiter)) {
-      queue.moveWaiter(waiter, waiter.priority, age);
+    long effectiveAge = Math.min(age, waiter.owner.getAge());
+    waiter.inheritedAtMs = loop.getMonotonicMs();
+    if (effectiveAge != waiter.effectiveAge && queue != null && queue.containsWaiter(waiter)) {
+      queue.moveWaiter(waiter, waiter.priority, effectiveAge);
       grantWaiters(waiter.lock);
     }
+  }
+
+  void expireInheritedAges(long ttlMs) {
+    long minTimeMs = loop.getMonotonicMs() - ttlMs;
+    contendedLocks.stream()
+        .flatMap(lock -> lock.getWaiters().stream())
+        .filter(waiter -> waiter.hasInheritedAge() && waiter.inheritedAtMs < minTimeMs)
+        .toList()
+        .forEach(waiter -> inheritAge(waiter, Long.MAX_VALUE));
   }
 
   private void releaseHold(Hold hold) {

@@ -130,11 +130,16 @@ public final class LockTable<O extends LockOwner> {
   }
 
   /**
-   * Lowers the effective age of {@code waiter} to {@code age}, which can end its wait. It does
-   * nothing if the wait has ended.
+   * Sets the effective age of {@code waiter} to {@code age} or its own lower one, which can end its
+   * wait. It does nothing if the wait has ended.
    */
   public void inheritAge(Waiter waiter, long age) {
     scheduler.inheritAge(waiter, age);
+  }
+
+  /** Restores the own age of each waiter that has inherited none for {@code ttlMs}. */
+  public void expireInheritedAges(long ttlMs) {
+    scheduler.expireInheritedAges(ttlMs);
   }
 
   /** Sets the callback for an owner whose {@code HANDOVER_PENDING} flag has just been set. */

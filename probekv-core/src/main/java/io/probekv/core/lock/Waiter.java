@@ -25,6 +25,8 @@ public final class Waiter {
   /** Its owner's age, or a lower one that it has {@linkplain AgeInheritance inherited}. */
   long effectiveAge;
 
+  long inheritedAtMs;
+
   /** How often a more urgent waiter got the lock while this one was the head. */
   int urgentPassCount;
 
