@@ -125,3 +125,43 @@ On `2863f53`, `bin/simulate deadlocks oracle --seed 104` and `--seed 1366` end w
 although no single cycle lasts 2 s. The other 3,198 seeds of that run pass. In seed 104 a writer holds two keys
 and waits for a third, which two other transactions hold while they wait for it. The suspected cause, not
 verified, is that each retried victim regains its shared lock ahead of the writer through a soft-edge reorder.
+
+## Seed 7055: probes saturated the loop
+
+On `c272b4d`, `--large --wide --seed 7055` had a cycle of 3,480 ms. One server led every shard, with turns of 180 ms, and two thirds of
+its time went to probes. A probe that met more holders than its width followed a sample of them, so in a dense graph it went on for
+64 edges. The knot search took only shortcuts of the last 300 ms, about 60% of those that it held.
+
+| Change to that seed, from 3.3 s on | Longest cycle, ms |
+|---|---|
+| Probes cost no CPU | 1,280 |
+| The search takes shortcuts of the last 540 ms | 2,480 |
+
+The probe budget falls on a congested loop, but the oracle's CPUs report no congestion. Letting them report it would have weakened the
+check. Instead a probe now ends where it would exceed its width, which replaces the special case for transactions with many waits. A
+shortcut stays current for 1.5 times its own longest interval. These runs force that seed's kind of workload (500 clients, three loops):
+
+| Variant | Failed of 24 seeds at 50 µs a task | Longest, ms | Failed of 16 at 120 µs |
+|---|---|---|---|
+| None | 13 | 3,240 | |
+| Age inheritance only; the rows below add to it | 10 | 3,000 | |
+| Probes end | 0 | 1,620 | 12 |
+| Probes end, and a shortcut's own interval | 0 | 1,800 | 8 |
+
+So a loop 2.4 times slower than the oracle's slowest still misses the bound. `SaturationTest`'s dense graph takes 550 probes instead of
+17,500. Ending probes cost 500 upgraders 18% of their commits, and changed the other workloads of `GrantPolicyMeasurements` by at most 7%.
+
+## Restored checks
+
+**Edges between waiters.** With them, 3 of 100 seeds failed, with cycles of up to 4 s: a waiter was queued behind an older one that
+waited for it on another key. [Age inheritance](grant-order.md#age-inheritance) removed most. Two of 3,529 seeds still failed, on 50 ms
+links, and 12 of 742 with `--wide`. No transaction is deadlocked there, because each also waits for a holder that can finish. The edges are quadratic, so `--large` omits them;
+16 large seeds passed with them, at up to 1,900 ms.
+
+**Retries after the load.** `--large` passed 100 seeds with them, and later failed 5 of 85 others, in storms of upgrades. Two of those also fail without age
+inheritance, and pass on earlier code whose probes do not end. `--large --wide` failed 1 of 45: 200 clients with up to 200 keys each, on
+50 ms links, made 27 commits and 5,892 victims in 197 s, and the check wants 48 finished clients in 100 s. With probes that do not end, the
+same seed passed, in 295 s.
+
+One forced seed had a hard cycle of 2,460 ms that was no deadlock. A call was queued at the leader, resent to another server and granted
+there. The first copy stayed in its queue, although the coordinator no longer waited for it. It remains until its transaction ends.

@@ -110,3 +110,31 @@ At 150,000/s, checkouts to two merchants held an add on one and queued behind a 
 was 5 to 6 s. The rule that had dissolved such convoys had been removed, on the assumption that the detector's reordering finds
 them; on the congested fleet it did not. Queued adds now pass the exclusive waiter at doubling intervals, which needs no
 message and still lets the holders drain.
+
+## Age inheritance
+
+Sorting by age does not stop a holder from being queued behind an older transaction that waits for it on another key. When the older one gets
+the lock, the cycle becomes hard and costs a victim. The edges between waiters that found such cycles had been removed with their quadratic cost.
+
+Now each stalled hold carries its waiters' least effective age, minus one, in the messages that shortcuts already send. No message is added.
+
+| `GrantPolicyMeasurements` | 2 of 10 | 2 of 100 | Zipf | Groups | Checkouts | Parallel | 500 upgraders | 64 shared retries | Settlements |
+|---|---|---|---|---|---|---|---|---|---|
+| Without | 343 | 2,912 | 279 | 1,183 | 832 | 302 | 158 | 40 | 10,245 |
+| With its first version | 347 | 2,951 | 277 | 1,261 | 832 | 297 | 174 | 41 | 10,245 |
+
+A compatible waiter that inherits its way to the head would join the holders, so the limit on generations applies to it. Leaving it behind
+the head at that limit left cycles of 4 s. Refusing it would abort a transaction without a proven cycle. So it becomes the head, and waits for the handover.
+
+In a graph that keeps changing, ages keep falling by one for each hop. The end of a lasting chain then lags behind its start by as much as it
+gains, and the cycle stays. That is the remaining failure. These runs force 48 clients with mostly shared locks on 50 ms links:
+
+| Variant | Seeds | Failed by a cycle through a queue | p90 of a seed's longest, ms |
+|---|---|---|---|
+| Ages never expire | 291 | 2 | 1,200 |
+| A decrement of 64 on edges older than 600 ms | 284 | 2 | 1,080 |
+| Ages expire (kept) | 201 | 1 | 1,160 |
+| Both | 207 | 1 | 1,060 |
+
+The wrong guess was that a larger decrement would outrun the falling ages; one of its seeds also left 7 clients unfinished. Expiry is kept because an age that stayed in one queue and not in
+the next made them disagree for good.

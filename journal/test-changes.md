@@ -20,6 +20,13 @@ the old test was run against the new code. Changes that only follow a signature 
 | `CounterWindowTest` | That a hot counter on a slow disk fails no commit to another key; recovery within 1 s; the exact number of lock owners |
 | `SheddingTest` | Slow loops on a machine that is otherwise healthy |
 | `BackupProcessTest` | A restored key could expire 60 s early instead of 1 s. |
+| The oracle | Edges between waiters, at the old size of up to 48 clients; retries after the load with `--large`. [Both still fail some seeds](deadlock-oracle.md#restored-checks). |
+| `longQueuesWithOppositeOrders...` | That the queues have no cycle after 2 s, while their holder remains |
+| `LockTableTest`, `StarvationTest` | Blockers passed a head 16 times instead of 8. A retried victim joined the readers again. A new head renewed the limit on generations. Ten successive writers had become one. |
+| `StalledCounter` | That none of 10,000 adds passes the settlement |
+| `KnotFailoverTest` | Its first limit of 1 s had been raised to 2 s. |
+| `ExecutionTest` | Its setup paused between 1 MiB writes, which were refused while the store was idle. |
+| `ContentionAdmissionTest` | A pause hid a release that a server without the replica dropped. |
 | `ERROR_CODE` | Any error could follow another. The code must repeat again, unless the token's owner is unreachable. |
 
 ## A behaviour was removed on purpose
@@ -33,7 +40,7 @@ the old test was run against the new code. Changes that only follow a signature 
 | `twoEmptyDisksRecover...` | Automatic recovery without a quorum | `QuorumLossTest`: the same 301 values, once the loss is accepted |
 | `WallClockTest`: rejected and adopted clock steps | Expiry by the wall clock | A step changes no lifetime. |
 | `EXPIRED` | Expiry within 250 ms across a restart | It may be 5 s and the downtime later. `NOT_EXPIRED` lost its 250 ms tolerance and its exemption under skew. |
-| Queue-order edges in the oracle; successors and `moveBefore` in `StarvationTest` and `LockTableTest` | Queues in arrival order | Compatible waiters count as waiting for the holders, with the same 2 s limit. A head is passed 16 times instead of 8. |
+| Successors and `moveBefore` in `StarvationTest` and `LockTableTest` | Queues in arrival order | Inherited ages, with the same 16 handovers. A reader beyond the second generation waits for a handover instead of getting `ABORTED`, so it may pass a writer within those 16. |
 | A ring of 4,096 times out | The limit on a cycle's length | A ring of 10,000 has one victim. |
 | `RespIdleTimeoutTest`, errors that stick to a connection | Transactions bound to a connection | `TokenFaultTest`, the RESP scenarios |
 | `RelayRouterTest`, `RelaySelectorTest`, `TurnPacerTest` | Batching relays and the turn pacer | `BrokenLinkTest` still covers a broken link, now also on five servers. |

@@ -49,6 +49,8 @@ Before this change, `--count 2000` had 422,254 victims and a longest cycle of 88
 
 ## Failover of a collector
 
-`KnotFailoverTest` drops only the knot messages of the collector's server, so its locks keep their rank in the knot. The slowest of three
-seeds takes 1,380 ms, where the first draft of the test had guessed under 1,000; it asserts the promised 2 s. Without the reply
-timeout, two seeds take 28 s.
+`KnotFailoverTest` drops only the knot messages of the collector's server, so its locks keep their rank in the knot. Without the reply
+timeout, two of three seeds took 28 s. With it, the slowest of 20 took 1,430 ms: each shard waited for its own timeout in turn, and an expiring
+pointer restarted it. Now a shard reports its timeout to the next collector, and the slowest takes 628 ms.
+
+Resending the unanswered shortcuts to the successor was worse. With two dead tables they moved between those for ever, and cycles lasted 9 s.
