@@ -159,7 +159,8 @@ links, and 12 of 742 with `--wide`. No transaction is deadlocked there, because 
 16 large seeds passed with them, at up to 1,900 ms.
 
 **Retries after the load.** `--large` passed 100 seeds with them, and later failed 5 of 85 others, in storms of upgrades. Two of those also fail without age
-inheritance, and pass on earlier code whose probes do not end. `--large --wide` failed 1 of 45: 200 clients with up to 200 keys each, on
+inheritance, and pass on code close to `c272b4d`. With probes that do not end, one of three passes and the others fail later. The rest of that
+difference was not traced; the restored bypass limits and the withdrawal of commits are among the changes in between. `--large --wide` failed 1 of 45: 200 clients with up to 200 keys each, on
 50 ms links, made 27 commits and 5,892 victims in 197 s, and the check wants 48 finished clients in 100 s. With probes that do not end, the
 same seed passed, in 295 s.
 
