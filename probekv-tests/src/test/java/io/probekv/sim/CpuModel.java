@@ -30,4 +30,8 @@ public interface CpuModel {
   default long getBusyMs() {
     return 0;
   }
+
+  default long getStealMs() {
+    return 0;
+  }
 }

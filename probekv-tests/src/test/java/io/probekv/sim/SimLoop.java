@@ -117,6 +117,11 @@ public final class SimLoop implements Loop {
   }
 
   @Override
+  public long readStealMs() {
+    return cpu.getStealMs();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

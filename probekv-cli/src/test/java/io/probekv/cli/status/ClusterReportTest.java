@@ -52,7 +52,7 @@ final class ClusterReportTest {
     assertThat(ClusterReport.fromReplies(new ServerReplies<>(MAP, replies, Map.of())).servers())
         .allMatch(server -> server.problem().isEmpty())
         .map(ClusterReport.ServerRow::warning)
-        .containsExactly("", "slow: its appends take 45.0 ms, and a typical server's 6.0 ms");
+        .containsExactly("", "slow: its latency is 45.0 ms, and a typical server's 6.0 ms");
   }
 
   @Test

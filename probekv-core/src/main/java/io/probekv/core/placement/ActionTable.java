@@ -4,6 +4,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -120,6 +121,14 @@ final class ActionTable {
             receiverId,
             loop.getMonotonicMs() + MOVE_TIMEOUT_MS));
     loop.getMeters().counter("probekv.placement.moves", "reason", kind).increment();
+  }
+
+  /** Starts the move of one replica. See {@link #startMove}. */
+  void startReplacement(ShardInfo group, int senderId, int receiverId, String kind, String reason) {
+    List<Integer> targetReplicas = new ArrayList<>(group.replicas());
+    targetReplicas.remove(Integer.valueOf(senderId));
+    targetReplicas.add(receiverId);
+    startMove(group, targetReplicas, kind, reason);
   }
 
   void startTransfer(ShardInfo group, int targetServerId, String reason) {

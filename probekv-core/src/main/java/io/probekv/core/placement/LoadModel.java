@@ -41,6 +41,7 @@ final class LoadModel {
   private final PlacementSettings.Balance settings;
   private final Map<Integer, ServerLoad> servers = new HashMap<>();
   private final double hotRate;
+  private final double dominantRate;
   private final double weightPerSlot;
   private final double medianLoad;
 
@@ -57,10 +58,9 @@ final class LoadModel {
             .filter(shard -> reports.hasRate(shard.id()))
             .mapToDouble(this::getRate)
             .toArray();
-    hotRate =
-        Math.max(
-            settings.minRate(),
-            settings.hotRateFactor() * Statistics.computeMedian(Arrays.stream(rates)));
+    double medianRate = Statistics.computeMedian(Arrays.stream(rates));
+    hotRate = Math.max(settings.minRate(), settings.hotRateFactor() * medianRate);
+    dominantRate = Math.max(settings.minDominantRate(), settings.dominantRateFactor() * medianRate);
     weightPerSlot =
         settings.dataWeightShare()
             * Math.max(
@@ -114,6 +114,27 @@ final class LoadModel {
 
   private boolean isHot(ShardInfo shard) {
     return getRate(shard) >= hotRate;
+  }
+
+  boolean isDominant(ShardInfo shard) {
+    return getRate(shard) >= dominantRate;
+  }
+
+  /** Returns whether the loop of {@code shard} on {@code serverId} leads any dominant shard. */
+  boolean leadsDominantShard(int serverId, ShardInfo shard) {
+    return getShards(serverId).stream()
+        .anyMatch(
+            other ->
+                isDominant(other)
+                    && actions.getPlannedLeader(other) == serverId
+                    && (other.id() - shard.id()) % reports.getLoopCount(serverId) == 0);
+  }
+
+  /**
+   * Returns whether the leadership of {@code shard} would meet no bottleneck on {@code serverId}.
+   */
+  boolean canAcceptLeadership(int serverId, ShardInfo shard) {
+    return !leadsDominantShard(serverId, shard) && !reports.wasRecentlySaturated(serverId);
   }
 
   /** Returns the shards that had a replica planned on {@code serverId} when this plan started. */

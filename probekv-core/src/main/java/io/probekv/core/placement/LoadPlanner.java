@@ -14,8 +14,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Starts the actions that load calls for. Each plan takes the leaderships from slow servers, then
- * evens out replicas within each zone, and then leaderships.
+ * Starts the actions that load calls for. Each plan runs the {@link EvacuationPlanner}, then evens
+ * out replicas within each zone, and then leaderships.
  *
  * <p>An action must lower the load that its shard meets by a margin, so noise causes no
  * oscillation. The hottest shard gains nothing by moving; the shards that share its servers leave
@@ -57,11 +57,8 @@ final class LoadPlanner {
     if (!isEnabled) {
       return;
     }
-    for (ShardInfo shard : map.shards()) {
-      if (detector.isSlow(shard.leaderHint()) && !actions.hasAction(shard.id())) {
-        evacuateLeadership(shard, load);
-      }
-    }
+    new EvacuationPlanner(map, reports, detector, actions, load).planEvacuations();
+
     Map<String, List<Integer>> serverIdsByZone =
         map.servers().stream()
             .filter(server -> isEligible(server.id()))
@@ -70,21 +67,6 @@ final class LoadPlanner {
                     ServerInfo::zone, Collectors.mapping(ServerInfo::id, Collectors.toList())));
     serverIdsByZone.values().forEach(serverIds -> balanceReplicas(serverIds, load));
     balanceLeaderships(map, load);
-  }
-
-  /** Ignores margins and cooldowns: any server that is not slow is a better leader. */
-  private void evacuateLeadership(ShardInfo shard, LoadModel load) {
-    streamTransfers(shard, load)
-        .filter(
-            candidate ->
-                actions.canStartUrgentTransfer()
-                    && reports.canReceiveReplicas(candidate.receiverId())
-                    && !detector.isSuspect(candidate.receiverId()))
-        .max(
-            Comparator.comparing(
-                    (Candidate candidate) -> reports.isWarmedUp(candidate.receiverId()))
-                .thenComparingDouble(Candidate::gain))
-        .ifPresent(candidate -> startTransfer(candidate, load, "its leader is slow"));
   }
 
   /**
@@ -102,8 +84,14 @@ final class LoadPlanner {
       if (actions.canStartTransfer()
           && !actions.isGroupInCooldown(candidate.shard().id())
           && isAvailable(candidate.senderId())
-          && isAvailable(candidate.receiverId())) {
-        startTransfer(candidate, load, candidate.describeGain());
+          && isAvailable(candidate.receiverId())
+          && load.canAcceptLeadership(candidate.receiverId(), candidate.shard())) {
+        startAction(
+            candidate,
+            load,
+            () ->
+                actions.startTransfer(
+                    candidate.shard(), candidate.receiverId(), candidate.describeGain()));
       }
     }
   }
@@ -122,13 +110,6 @@ final class LoadPlanner {
         .map(
             id ->
                 new Candidate(shard, leaderId, id, load.computeTransferGain(shard, leaderId, id)));
-  }
-
-  private void startTransfer(Candidate candidate, LoadModel load, String reason) {
-    startAction(
-        candidate,
-        load,
-        () -> actions.startTransfer(candidate.shard(), candidate.receiverId(), reason));
   }
 
   /** Moves at most one replica from each server of a zone, starting with the busiest. */
@@ -194,13 +175,17 @@ final class LoadPlanner {
   }
 
   private void startMove(Candidate candidate, LoadModel load) {
-    List<Integer> target = new ArrayList<>(candidate.shard().replicas());
-    target.remove(Integer.valueOf(candidate.senderId()));
-    target.add(candidate.receiverId());
+
     startAction(
         candidate,
         load,
-        () -> actions.startMove(candidate.shard(), target, "balance", candidate.describeGain()));
+        () ->
+            actions.startReplacement(
+                candidate.shard(),
+                candidate.senderId(),
+                candidate.receiverId(),
+                "balance",
+                candidate.describeGain()));
   }
 
   private void startAction(Candidate candidate, LoadModel load, Runnable start) {

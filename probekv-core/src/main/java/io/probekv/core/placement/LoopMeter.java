@@ -4,59 +4,107 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
 import io.probekv.protocol.peer.PlacementMessage.LoopReport;
 import io.probekv.protocol.peer.PlacementMessage.PeerLatency;
+import io.probekv.protocol.peer.PlacementMessage.ResourceWaits;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 
 /**
- * Measures one loop's utilization and its followers' latencies, in windows that do not overlap, so
- * that a single pause is soon forgotten.
+ * Measures one loop's utilization, its waits and its followers' latencies, in windows that do not
+ * overlap, so that a single pause is soon forgotten.
  */
 final class LoopMeter {
+  /** Fewer samples in a window say more about chance than about a server. */
+  static final int MIN_SAMPLE_COUNT = 8;
+
+  /** From this utilization on, a loop's queue makes up most of its latency. */
+  static final int SATURATED_PERCENT = 90;
+
   private static final long WINDOW_MS = 1000;
 
-  /** Fewer appends in a window say more about chance than about a follower. */
-  private static final int MIN_SAMPLE_COUNT = 8;
+  /** Saturation starts or ends after this many consecutive ticks. */
+  private static final int SATURATION_TICK_COUNT = 2;
 
   private static final class Samples {
     int count;
     double sumOfSquares;
+    long minMicros = Long.MAX_VALUE;
+
+    PeerLatency summarizeLatency(int peerId) {
+      return new PeerLatency(peerId, (long) Math.sqrt(sumOfSquares / count), minMicros);
+    }
   }
 
   private final Loop loop;
+  private final MeteredStore store;
   private final Int2ObjectOpenHashMap<Samples> samplesByPeer = new Int2ObjectOpenHashMap<>();
   private long windowStartMs;
   private long windowStartBusyMs;
+  private long windowStartStealMs;
   private int busyPercent;
   private List<PeerLatency> latencies = List.of();
+  private ResourceWaits waits = ResourceWaits.NONE;
+  private long lastTickMs;
+  private long lastTickBusyMs;
+  private int contraryTickCount;
+  private boolean isSaturated;
 
-  LoopMeter(Loop loop) {
+  LoopMeter(Loop loop, MeteredStore store) {
     this.loop = loop;
+    this.store = store;
   }
 
   void recordLatency(int peerId, long latencyMicros) {
     Samples samples = samplesByPeer.computeIfAbsent(peerId, id -> new Samples());
     samples.count++;
     samples.sumOfSquares += (double) latencyMicros * latencyMicros;
+    samples.minMicros = Math.min(samples.minMicros, latencyMicros);
+  }
+
+  void tick() {
+    long nowMs = loop.getMonotonicMs();
+    boolean wasTickSaturated =
+        100 * (loop.getBusyMs() - lastTickBusyMs) >= SATURATED_PERCENT * (nowMs - lastTickMs);
+    lastTickMs = nowMs;
+    lastTickBusyMs = loop.getBusyMs();
+    contraryTickCount = wasTickSaturated == isSaturated ? 0 : contraryTickCount + 1;
+    if (contraryTickCount == SATURATION_TICK_COUNT) {
+      isSaturated = wasTickSaturated;
+      contraryTickCount = 0;
+    }
+    if (nowMs - windowStartMs >= WINDOW_MS) {
+      finishWindow(nowMs - windowStartMs);
+    }
+  }
+
+  private void finishWindow(long elapsedMs) {
+    busyPercent = (int) Math.min(100, 100 * (loop.getBusyMs() - windowStartBusyMs) / elapsedMs);
+    latencies =
+        samplesByPeer.int2ObjectEntrySet().stream()
+            .filter(entry -> entry.getValue().count >= MIN_SAMPLE_COUNT)
+            .map(entry -> entry.getValue().summarizeLatency(entry.getIntKey()))
+            .toList();
+    samplesByPeer.clear();
+    waits =
+        new ResourceWaits(
+            measureSteal(elapsedMs), store.takeCacheMissMicros(), store.getWriteStallMicros());
+    windowStartMs = loop.getMonotonicMs();
+    windowStartBusyMs = loop.getBusyMs();
+  }
+
+  /** Only the first loop measures the machine, from its second window on. */
+  private long measureSteal(long elapsedMs) {
+    if (loop.getLoopIndex() != 0) {
+      return ResourceWaits.UNKNOWN;
+    }
+    long previousStealMs = windowStartStealMs;
+    windowStartStealMs = loop.readStealMs();
+    return windowStartMs == 0
+        ? ResourceWaits.UNKNOWN
+        : Math.max(0, windowStartStealMs - previousStealMs) * 1_000_000 / elapsedMs;
   }
 
   /** Returns the measurements of the last complete window. */
   LoopReport createReport(List<GroupReport> ledGroups) {
-    long elapsedMs = loop.getMonotonicMs() - windowStartMs;
-    if (elapsedMs >= WINDOW_MS) {
-      busyPercent = (int) Math.min(100, 100 * (loop.getBusyMs() - windowStartBusyMs) / elapsedMs);
-      latencies =
-          samplesByPeer.int2ObjectEntrySet().stream()
-              .filter(entry -> entry.getValue().count >= MIN_SAMPLE_COUNT)
-              .map(
-                  entry ->
-                      new PeerLatency(
-                          entry.getIntKey(),
-                          (long) Math.sqrt(entry.getValue().sumOfSquares / entry.getValue().count)))
-              .toList();
-      samplesByPeer.clear();
-      windowStartMs = loop.getMonotonicMs();
-      windowStartBusyMs = loop.getBusyMs();
-    }
-    return new LoopReport(busyPercent, latencies, ledGroups);
+    return new LoopReport(busyPercent, isSaturated, waits, latencies, ledGroups);
   }
 }

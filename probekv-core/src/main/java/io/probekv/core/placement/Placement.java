@@ -35,6 +35,7 @@ public final class Placement implements ReplicaListener {
   private final IntFunction<Placement> placementsByLoop;
   private final Consumer<ClusterMap> mapListener;
   private final MapRouter router;
+  private final MeteredStore meteredStore;
   private final LoopMeter meter;
   private @Nullable ServerPlacement server;
   private @Nullable ReplicaHost replicas;
@@ -49,13 +50,15 @@ public final class Placement implements ReplicaListener {
    */
   public Placement(
       Loop loop,
+      Store store,
       ClusterMap map,
       IntFunction<Placement> placementsByLoop,
       Consumer<ClusterMap> mapListener) {
     this.loop = loop;
     this.placementsByLoop = placementsByLoop;
     this.mapListener = mapListener;
-    meter = new LoopMeter(loop);
+    meteredStore = new MeteredStore(loop, store);
+    meter = new LoopMeter(loop, meteredStore);
     router =
         new MapRouter(
             loop,
@@ -65,6 +68,11 @@ public final class Placement implements ReplicaListener {
 
   public static StoreBatch createInitialState(ClusterMap map) {
     return PlacementGroup.createInitialState(map);
+  }
+
+  /** Returns the store that this loop must use, so that placement learns its latencies. */
+  public Store getMeteredStore() {
+    return meteredStore;
   }
 
   public ShardRouter getRouter() {
@@ -179,6 +187,7 @@ public final class Placement implements ReplicaListener {
       onRemoving.run();
     }
     loop.schedule(TICK_MS, () -> tick(onRemoving));
+    meter.tick();
     scanReplicas();
     if (loop.getLoopIndex() == 0) {
       getServer().tick();

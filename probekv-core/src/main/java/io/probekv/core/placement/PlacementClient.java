@@ -10,6 +10,7 @@ import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
 import io.probekv.protocol.peer.PlacementMessage.LoopReport;
+import io.probekv.protocol.peer.PlacementMessage.ResourceWaits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,7 +45,9 @@ final class PlacementClient {
     this.serverMap = serverMap;
     loopReports =
         new ArrayList<>(
-            Collections.nCopies(loop.getLoopCount(), new LoopReport(0, List.of(), List.of())));
+            Collections.nCopies(
+                loop.getLoopCount(),
+                new LoopReport(0, false, ResourceWaits.NONE, List.of(), List.of())));
     startMs = loop.getMonotonicMs();
   }
 
@@ -61,8 +64,9 @@ final class PlacementClient {
   }
 
   void setLoopReport(int loopIndex, LoopReport report) {
-    List<ShardInfo> previous =
-        loopReports.set(loopIndex, report).ledGroups().stream().map(GroupReport::group).toList();
+    LoopReport previousReport = loopReports.set(loopIndex, report);
+    isReportRequested |= report.isSaturated() != previousReport.isSaturated();
+    List<ShardInfo> previous = previousReport.ledGroups().stream().map(GroupReport::group).toList();
     isReportRequested |=
         report.ledGroups().stream().anyMatch(led -> !previous.contains(led.group()));
   }

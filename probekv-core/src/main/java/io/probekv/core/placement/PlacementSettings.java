@@ -29,6 +29,9 @@ public record PlacementSettings(
    * @param dataWeightShare the weight of all slots, as a share of the cluster's commit rate
    * @param minRate fewer commits a second on a server or a shard are not worth an action
    * @param hotRateFactor a shard with this many times the median rate is hot
+   * @param dominantRateFactor a shard with this many times the median rate has its leader's loop to
+   *     itself. 24 is twice the rate of a typical server's replicas together.
+   * @param minDominantRate a shard with fewer commits a second is never dominant
    * @param minGain the fraction by which an action must lower the load that its shard meets
    * @param minSettlingGain replaces {@code minGain} for a transfer while a server is settling. It
    *     must be below one leadership's share of a server's load.
@@ -43,12 +46,15 @@ public record PlacementSettings(
       double dataWeightShare,
       double minRate,
       double hotRateFactor,
+      double dominantRateFactor,
+      double minDominantRate,
       double minGain,
       double minSettlingGain,
       long settlingMs,
       double outlierFactor,
       double transferSharePerSecond) {
-    public static final Balance DEFAULT = new Balance(2, 0.5, 100, 4, 0.2, 0.05, 10_000, 1.5, 0.01);
+    public static final Balance DEFAULT =
+        new Balance(2, 0.5, 100, 4, 24, 1000, 0.2, 0.05, 10_000, 1.5, 0.01);
   }
 
   /**
@@ -61,6 +67,12 @@ public record PlacementSettings(
    * @param overloadAllowance multiplies both factors for a server that its load saturates
    * @param maxSlowShare both factors apply to the latency that only this share of the servers, or
    *     one server, exceeds
+   * @param minDelayMs a constant delay up to this is harmless, however fast the peers are
+   * @param minStealPercent the same for steal time
+   * @param minCacheMissMs the same for the load of one key from the store
+   * @param minWriteStallMs the same for the age of an unfinished write to the store
+   * @param queueingAverageMs the time constant of the average from which a rise in the cluster's
+   *     queueing is measured. It should exceed the duration of a spike.
    * @param detectionMs how long a suspect has before it counts as slow. A single pause affects the
    *     reports for up to two measurement windows, so it must be longer than those.
    * @param maxProbationMs bounds the time for which a slow server must be normal again, which
@@ -71,9 +83,15 @@ public record PlacementSettings(
       double recoveryLatencyFactor,
       double overloadAllowance,
       double maxSlowShare,
+      long minDelayMs,
+      int minStealPercent,
+      long minCacheMissMs,
+      long minWriteStallMs,
+      long queueingAverageMs,
       long detectionMs,
       long maxProbationMs) {
-    public static final Detection DEFAULT = new Detection(2.5, 1.75, 8, 0.1, 3_000, 600_000);
+    public static final Detection DEFAULT =
+        new Detection(2.5, 1.75, 8, 0.1, 5, 20, 10, 2_000, 30_000, 3_000, 600_000);
   }
 
   public PlacementSettings {

@@ -32,8 +32,11 @@ final class ReportTable {
   /** Added to both sides of a ratio of utilizations, whose noise is large when loops are idle. */
   private static final int BASE_BUSY_PERCENT = 10;
 
-  /** From this utilization on, a loop's queue makes up most of its latency. */
-  private static final int SATURATED_PERCENT = 90;
+  /** Long enough for the reports of all servers that became saturated together to arrive. */
+  private static final long SATURATION_CONFIRMATION_MS = 500;
+
+  /** Up to this median utilization, a doubling of the load saturates no typical loop. */
+  private static final int SPARE_CAPACITY_PERCENT = 33;
 
   private static final class ServerEntry {
     @Nullable ServerReport report;
@@ -53,6 +56,11 @@ final class ReportTable {
     double[] costRatios = {1};
 
     boolean isOverloaded;
+
+    /** When the reports began to show a saturated loop, or {@link Long#MAX_VALUE}. */
+    long saturatedSinceMs = Long.MAX_VALUE;
+
+    long recentlySaturatedUntilMs;
   }
 
   private static final class GroupEntry {
@@ -92,6 +100,8 @@ final class ReportTable {
   private final PlacementSettings settings;
   private final Map<Integer, ServerEntry> servers = new HashMap<>();
   private final Map<Integer, GroupEntry> groups = new HashMap<>();
+  private double medianPercent;
+  private boolean hasSpareCapacity;
 
   ReportTable(Loop loop, PlacementSettings settings) {
     this.loop = loop;
@@ -113,6 +123,12 @@ final class ReportTable {
     if (server.costRatios.length != report.loops().size()) {
       server.costRatios = new double[report.loops().size()];
       Arrays.fill(server.costRatios, 1);
+    }
+    if (report.loops().stream().anyMatch(LoopReport::isSaturated)) {
+      server.saturatedSinceMs = Math.min(server.saturatedSinceMs, server.reportMs);
+      server.recentlySaturatedUntilMs = server.reportMs + settings.balance().settlingMs();
+    } else {
+      server.saturatedSinceMs = Long.MAX_VALUE;
     }
     report.listGroups().forEach(this::recordGroup);
   }
@@ -167,7 +183,7 @@ final class ReportTable {
    * than load, so a loop with less load is expected to cost more for each unit.
    */
   void updateCostFactors(LoadModel load, long elapsedMs) {
-    double medianPercent =
+    medianPercent =
         Statistics.computeMedian(
             servers.keySet().stream()
                 .filter(this::isUp)
@@ -177,6 +193,13 @@ final class ReportTable {
                             .mapToInt(LoopReport::busyPercent)
                             .average()
                             .orElse(0)));
+    long saturatedCount =
+        servers.values().stream()
+            .filter(server -> server.isUp && server.saturatedSinceMs != Long.MAX_VALUE)
+            .count();
+    hasSpareCapacity =
+        medianPercent <= SPARE_CAPACITY_PERCENT
+            && saturatedCount <= Math.max(1, settings.detection().maxSlowShare() * servers.size());
     servers.forEach(
         (serverId, server) -> {
           List<LoopReport> loops = getLoopReports(serverId);
@@ -188,7 +211,7 @@ final class ReportTable {
                 Math.min(
                         loops.get(index).busyPercent(),
                         expectedPercent / (1 - settings.balance().minGain()))
-                    >= SATURATED_PERCENT;
+                    >= LoopMeter.SATURATED_PERCENT;
             double ratio =
                 (loops.get(index).busyPercent() + BASE_BUSY_PERCENT)
                     / (expectedPercent + BASE_BUSY_PERCENT);
@@ -211,6 +234,30 @@ final class ReportTable {
   /** Returns whether a loop is saturated by a load that would saturate a typical one too. */
   boolean isOverloaded(int serverId) {
     return getServer(serverId).isOverloaded;
+  }
+
+  /**
+   * Returns whether the shard's loop on {@code serverId} is saturated in a lightly loaded cluster.
+   */
+  boolean isSaturatedAlone(int serverId, ShardInfo shard) {
+    List<LoopReport> loops = getLoopReports(serverId);
+    return hasSpareCapacity
+        && !loops.isEmpty()
+        && loops.get(shard.id() % loops.size()).isSaturated()
+        && loop.getMonotonicMs() - SATURATION_CONFIRMATION_MS
+            >= getServer(serverId).saturatedSinceMs;
+  }
+
+  /** Returns whether a loop was saturated so recently that its cost factor may not show it yet. */
+  boolean wasRecentlySaturated(int serverId) {
+    return loop.getMonotonicMs() < getServer(serverId).recentlySaturatedUntilMs;
+  }
+
+  /** Returns how many times the median server's queue the server's utilization explains. */
+  double estimateQueueFactor(int serverId) {
+    int busyPercent =
+        getLoopReports(serverId).stream().mapToInt(LoopReport::busyPercent).max().orElse(0);
+    return (100 + BASE_BUSY_PERCENT - medianPercent) / (100 + BASE_BUSY_PERCENT - busyPercent);
   }
 
   /** Returns whether the server has recently gained or lost a leadership. */

@@ -2,66 +2,26 @@ package io.probekv.core.placement;
 
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.SlowServer;
-import io.probekv.protocol.peer.PlacementMessage.LoopReport;
-import io.probekv.protocol.peer.PlacementMessage.PeerLatency;
-import java.util.ArrayList;
-import java.util.Comparator;
+import io.probekv.protocol.peer.PlacementMessage.ResourceWaits;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the servers whose appends take much longer than the others', as their groups' leaders
- * measure them. That one signal covers a server's network, loops and disk.
- *
- * <p>Each link is compared with the others between the same zones, so neither uniform overload nor
- * the distance of a whole zone makes a server slow.
+ * Finds the servers that stay much slower than their peers, by the worst of their appends, steal
+ * time, cache misses and write stalls. Every limit rises with the slowest healthy servers' figure,
+ * so a condition that many servers share makes none of them slow.
  */
 final class SlowServerDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlowServerDetector.class);
 
-  /** The resolution of timers. Differences below it are not attributable to a server. */
-  private static final double MIN_REFERENCE_MICROS = 1000;
-
-  private static final class Link {
-    final Server leader;
-    final Server follower;
-    final double latencyMicros;
-    double referenceMicros;
-
-    Link(Server leader, Server follower, double latencyMicros) {
-      this.leader = leader;
-      this.follower = follower;
-      this.latencyMicros = Math.max(1, latencyMicros);
-    }
-
-    double getRatio() {
-      return latencyMicros / referenceMicros;
-    }
-
-    List<String> listZones() {
-      return Stream.of(leader.info.zone(), follower.info.zone()).sorted().toList();
-    }
-  }
-
   private static final class Server {
-    final ServerInfo info;
-    final List<Link> incomingLinks = new ArrayList<>();
-    final List<Link> outgoingLinks = new ArrayList<>();
-    double latencyMicros;
-    double referenceMicros;
-
-    /** How unusual all its links are, in either direction. */
-    double blame;
-
-    boolean isOutlier;
+    SlowServer description = new SlowServer(0, 0, 0);
     boolean isSlow;
 
     /** Rises while the server is an outlier, and otherwise falls by half of the elapsed time. */
@@ -72,10 +32,6 @@ final class SlowServerDetector {
 
     /** Until then, another slow period is a relapse. */
     long relapseUntilMs;
-
-    Server(ServerInfo info) {
-      this.info = info;
-    }
   }
 
   private final Loop loop;
@@ -83,6 +39,8 @@ final class SlowServerDetector {
   private final PlacementSettings.Detection settings;
   private final Map<Integer, Server> servers = new TreeMap<>();
   private List<SlowServer> slowServers = List.of();
+  private double averageQueueingMicros;
+  private long observedMs;
 
   SlowServerDetector(Loop loop, ReportTable reports, PlacementSettings.Detection settings) {
     this.loop = loop;
@@ -107,128 +65,89 @@ final class SlowServerDetector {
 
   /** Takes the current reports as valid for the last {@code elapsedMs}. */
   void updateVerdicts(ClusterMap map, LoadModel load, long elapsedMs) {
-    assignReferences(collectLinks(map));
-    for (Server server : servers.values()) {
-      server.blame =
-          computeGeometricMean(server.incomingLinks, Link::getRatio)
-              + computeGeometricMean(server.outgoingLinks, Link::getRatio);
-    }
-    // A slow server measures all its peers as slow. It is judged before them, and then ignored.
-    List<Server> judgingOrder = new ArrayList<>(servers.values());
-    judgingOrder.sort(Comparator.comparingDouble(server -> -server.blame));
+    servers.keySet().removeIf(id -> map.findServer(id) == null);
+    LinkComparison links = new LinkComparison(map, reports, settings);
+    List<ResourceComparison> resources = compareResources(map);
+    double queueingGrowth = updateQueueingGrowth(links.getQueueingMicros(), elapsedMs);
     // A report stays current for one interval, which is long in a large cluster.
     long detectionMs =
         Math.max(settings.detectionMs(), PlacementClient.getReportIntervalMs(map) * 2);
-    double spread = measureSpread();
-    for (Server server : judgingOrder) {
-      List<Link> links = selectEvidence(server);
-      server.latencyMicros = computeGeometricMean(links, link -> link.latencyMicros);
-      server.referenceMicros = computeGeometricMean(links, link -> link.referenceMicros);
-      double factor = server.isSlow ? settings.recoveryLatencyFactor() : settings.latencyFactor();
+    Set<Integer> outlierIds = new HashSet<>();
+    for (int serverId : links.listServerIdsByBlame()) {
+      Server server = servers.computeIfAbsent(serverId, id -> new Server());
       // Latency that a high load explains would follow that load to any other server.
       double loadAllowance =
-          reports.isOverloaded(server.info.id())
+          reports.isOverloaded(serverId)
               ? settings.overloadAllowance()
-              : Math.max(1, load.getLoadRatio(server.info.id()));
+              : Math.max(1, load.getLoadRatio(serverId));
+      // A standing queue resembles a constant delay. Busy servers and rising loads have those.
+      double queueAllowance =
+          queueingGrowth * Math.max(loadAllowance, reports.estimateQueueFactor(serverId));
+      Finding finding =
+          links.compareServer(
+              serverId, id -> isSlow(id) || outlierIds.contains(id), loadAllowance, queueAllowance);
+      for (ResourceComparison resource : resources) {
+        finding = finding.selectWorse(resource.compareServer(serverId, queueAllowance));
+      }
       double excess =
-          server.latencyMicros / (factor * spread * loadAllowance * server.referenceMicros);
-      server.isOutlier = excess > 1;
+          finding.excess()
+              * (server.isSlow ? settings.latencyFactor() / settings.recoveryLatencyFactor() : 1);
+      if (excess > 1) {
+        outlierIds.add(serverId);
+      }
+      server.description =
+          new SlowServer(
+              serverId, (long) finding.latencyMicros(), (long) finding.referenceMicros());
       // 1.5 times the limit counts in full, and a marginal excess must last much longer.
-      double suspicionRate = server.isOutlier ? Math.min(1, 2 * (excess - 1)) : -0.5;
-      updateVerdict(server, suspicionRate * elapsedMs, detectionMs);
+      double suspicionRate = excess > 1 ? Math.min(1, 2 * (excess - 1)) : -0.5;
+      updateVerdict(server, finding, suspicionRate * elapsedMs, detectionMs);
     }
     slowServers =
         servers.values().stream()
             .filter(server -> server.isSlow)
-            .map(SlowServerDetector::describeServer)
+            .map(server -> server.description)
             .toList();
   }
 
-  /**
-   * Returns how many times the typical latency the slowest healthy servers have. On shared hosts
-   * they differ severalfold. Each counts with a lower median, because a slow observer is not yet
-   * excluded.
-   */
-  private double measureSpread() {
-    return Math.max(
-        1,
-        Statistics.computeQuantile(
-            servers.values().stream()
-                .filter(server -> !server.incomingLinks.isEmpty())
-                .mapToDouble(
-                    server ->
-                        Statistics.computeMedian(
-                            server.incomingLinks.stream().mapToDouble(Link::getRatio))),
-            1 - settings.maxSlowShare()));
+  private List<ResourceComparison> compareResources(ClusterMap map) {
+    return List.of(
+        new ResourceComparison(
+            "steal time per second",
+            ResourceWaits::stealMicrosPerSecond,
+            10_000.0 * settings.minStealPercent(),
+            map,
+            reports,
+            settings),
+        new ResourceComparison(
+            "cache misses",
+            ResourceWaits::cacheMissMicros,
+            1000.0 * settings.minCacheMissMs(),
+            map,
+            reports,
+            settings),
+        new ResourceComparison(
+            "write stall",
+            ResourceWaits::writeStallMicros,
+            1000.0 * settings.minWriteStallMs(),
+            map,
+            reports,
+            settings));
   }
 
-  private List<Link> collectLinks(ClusterMap map) {
-    servers.keySet().removeIf(id -> map.findServer(id) == null);
-    for (ServerInfo info : map.servers()) {
-      Server server = servers.computeIfAbsent(info.id(), id -> new Server(info));
-      server.incomingLinks.clear();
-      server.outgoingLinks.clear();
-      server.isOutlier = false;
-    }
-    List<Link> links = new ArrayList<>();
-    for (Server leader : servers.values()) {
-      for (LoopReport report : reports.getLoopReports(leader.info.id())) {
-        for (PeerLatency latency : report.latencies()) {
-          Server follower = servers.get(latency.serverId());
-          if (follower != null) {
-            Link link = new Link(leader, follower, (double) latency.latencyMicros());
-            leader.outgoingLinks.add(link);
-            follower.incomingLinks.add(link);
-            links.add(link);
-          }
-        }
-      }
-    }
-    return links;
+  /** Returns how many times its recent average the healthy servers' queueing is, and at least 1. */
+  private double updateQueueingGrowth(double queueingMicros, long elapsedMs) {
+    averageQueueingMicros =
+        Statistics.updateAverage(
+            averageQueueingMicros,
+            queueingMicros,
+            elapsedMs,
+            Math.min(observedMs, settings.queueingAverageMs()));
+    observedMs += elapsedMs;
+    return Math.max(1, queueingMicros / averageQueueingMicros);
   }
 
-  /** Links between two zones are their own reference, unless they all share one server. */
-  private static void assignReferences(List<Link> links) {
-    double clusterMicros = Math.max(MIN_REFERENCE_MICROS, computeTypicalLatency(links));
-    for (List<Link> zoneLinks :
-        links.stream().collect(Collectors.groupingBy(Link::listZones)).values()) {
-      boolean hasCommonServer =
-          Stream.of(zoneLinks.get(0).leader, zoneLinks.get(0).follower)
-              .anyMatch(
-                  server ->
-                      zoneLinks.stream()
-                          .allMatch(link -> link.leader == server || link.follower == server));
-      double referenceMicros =
-          Math.max(clusterMicros, hasCommonServer ? 0 : computeTypicalLatency(zoneLinks));
-      zoneLinks.forEach(link -> link.referenceMicros = referenceMicros);
-    }
-  }
-
-  /** One slow server of three is on two thirds of the links, so a median would not do. */
-  private static double computeTypicalLatency(List<Link> links) {
-    return Statistics.computeQuantile(links.stream().mapToDouble(link -> link.latencyMicros), 0.25);
-  }
-
-  /** A server that follows no leader is judged by the link to its fastest follower. */
-  private static List<Link> selectEvidence(Server server) {
-    return server.incomingLinks.isEmpty()
-        ? server.outgoingLinks.stream()
-            .filter(link -> !link.follower.isSlow)
-            .min(Comparator.comparingDouble(Link::getRatio))
-            .stream()
-            .toList()
-        : server.incomingLinks.stream()
-            .filter(link -> !link.leader.isSlow && !link.leader.isOutlier)
-            .toList();
-  }
-
-  /** One bad link counts little in a geometric mean. It is 1 if there are no links. */
-  private static double computeGeometricMean(List<Link> links, ToDoubleFunction<Link> getValue) {
-    return StrictMath.exp(
-        links.stream().mapToDouble(getValue).map(StrictMath::log).average().orElse(0));
-  }
-
-  private void updateVerdict(Server server, double addedSuspicionMs, long detectionMs) {
+  private void updateVerdict(
+      Server server, Finding finding, double addedSuspicionMs, long detectionMs) {
     long nowMs = loop.getMonotonicMs();
     server.suspicionMs = Math.max(0, server.suspicionMs + addedSuspicionMs);
     if (!server.isSlow && server.suspicionMs >= detectionMs) {
@@ -238,18 +157,17 @@ final class SlowServerDetector {
               ? Math.min(settings.maxProbationMs() / 2.0, 2 * server.maxSuspicionMs)
               : (double) detectionMs;
       server.suspicionMs = server.maxSuspicionMs;
-      LOG.warn("Server {} is slow: {}", server.info.id(), describeServer(server).describeLatency());
+      LOG.warn(
+          "Server {} is slow, judged by {}: {}",
+          server.description.serverId(),
+          finding.signal(),
+          server.description.describeLatency());
     } else if (server.isSlow && server.suspicionMs == 0) {
       server.isSlow = false;
       server.relapseUntilMs = nowMs + settings.maxProbationMs();
-      LOG.info("Server {} is no longer slow", server.info.id());
+      LOG.info("Server {} is no longer slow", server.description.serverId());
     } else if (server.isSlow) {
       server.suspicionMs = Math.min(server.suspicionMs, server.maxSuspicionMs);
     }
-  }
-
-  private static SlowServer describeServer(Server server) {
-    return new SlowServer(
-        server.info.id(), (long) server.latencyMicros, (long) server.referenceMicros);
   }
 }

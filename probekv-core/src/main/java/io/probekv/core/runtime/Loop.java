@@ -84,6 +84,11 @@ public interface Loop {
     return 0;
   }
 
+  /** Returns how long a hypervisor has withheld the machine's processors. It reads a file. */
+  default long readStealMs() {
+    return 0;
+  }
+
   /** Returns this loop's view of the server's memory budget. */
   default MemoryBudget getMemory() {
     return MemoryBudget.UNLIMITED;

@@ -9,12 +9,14 @@ import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.PlacementMessage;
+import io.probekv.protocol.peer.PlacementMessage.ResourceWaits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -26,6 +28,7 @@ final class PlannerFixture implements Loop {
   private static final long COLD_RATE = 40;
   static final int NORMAL_BUSY_PERCENT = 40;
   static final int NORMAL_LATENCY_MS = 5;
+  private static final int MIN_LATENCY_MS = 3;
 
   final Map<Integer, Long> ratesByShard = new HashMap<>();
   final List<PeerMessage> directives = new ArrayList<>();
@@ -36,6 +39,11 @@ final class PlannerFixture implements Loop {
 
   /** Takes the ids of the leader and the follower. */
   IntBinaryOperator latencyMsByLink = (leaderId, followerId) -> NORMAL_LATENCY_MS;
+
+  /** Added to every append of a link, including its fastest. */
+  IntBinaryOperator delayMsByLink = (leaderId, followerId) -> 0;
+
+  IntFunction<ResourceWaits> waitsByServer = serverId -> ResourceWaits.NONE;
 
   private final MeterRegistry meters = new SimpleMeterRegistry();
   private final PlacementSettings settings = PlacementSettings.DEFAULT;
@@ -74,10 +82,9 @@ final class PlannerFixture implements Loop {
 
   /** Adds {@code delayMs} to every round trip from or to one of {@code serverIds}. */
   void delayServers(Set<Integer> serverIds, int delayMs) {
-    latencyMsByLink =
+    delayMsByLink =
         (leaderId, followerId) ->
-            NORMAL_LATENCY_MS
-                + (serverIds.contains(leaderId) ? delayMs : 0)
+            (serverIds.contains(leaderId) ? delayMs : 0)
                 + (serverIds.contains(followerId) ? delayMs : 0);
   }
 
@@ -118,6 +125,8 @@ final class PlannerFixture implements Loop {
             .toList();
     return new PlacementMessage.LoopReport(
         busyPercentByLoop.applyAsInt(serverId, loopIndex),
+        busyPercentByLoop.applyAsInt(serverId, loopIndex) >= LoopMeter.SATURATED_PERCENT,
+        waitsByServer.apply(serverId),
         shards.stream()
             .flatMap(shard -> shard.replicas().stream())
             .filter(id -> id != serverId)
@@ -125,7 +134,11 @@ final class PlannerFixture implements Loop {
             .map(
                 id ->
                     new PlacementMessage.PeerLatency(
-                        id, 1000L * latencyMsByLink.applyAsInt(serverId, id)))
+                        id,
+                        1000L
+                            * (latencyMsByLink.applyAsInt(serverId, id)
+                                + delayMsByLink.applyAsInt(serverId, id)),
+                        1000L * (MIN_LATENCY_MS + delayMsByLink.applyAsInt(serverId, id))))
             .toList(),
         shards.stream()
             .map(

@@ -4,6 +4,7 @@ import static io.probekv.core.placement.PlannerFixture.NORMAL_BUSY_PERCENT;
 import static io.probekv.core.placement.PlannerFixture.NORMAL_LATENCY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.peer.PlacementMessage.ResourceWaits;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -63,6 +64,50 @@ class SlowServerPlanningTest {
     latenciesMs[2] += 60;
     fixture.runForSeconds(8);
     assertThat(fixture.listSlowServerIds()).containsExactly(2);
+  }
+
+  @Test
+  void fiveDelayedServersOf399AreFoundWhileQueuesMakeATypicalAppendTake24Ms() {
+    PlannerFixture fixture = new PlannerFixture(399);
+    fixture.latencyMsByLink = (leaderId, followerId) -> 20 + followerId % 10;
+    fixture.runForSeconds(5);
+    Set<Integer> serverIds = Set.of(2, 40, 44, 210, 399);
+    fixture.delayServers(serverIds, 40);
+    fixture.runForSeconds(5);
+    assertThat(fixture.listSlowServerIds()).containsExactlyInAnyOrderElementsOf(serverIds);
+  }
+
+  @Test
+  void standingQueuesDuringASpikeEvacuateNoServer() {
+    PlannerFixture fixture = startFixture(48);
+    fixture.runForSeconds(60);
+    fixture.latencyMsByLink = (leaderId, followerId) -> 20 + followerId % 10;
+    fixture.delayServers(Set.of(2, 40), 40);
+    fixture.runForSeconds(15);
+    assertThat(fixture.listSlowServerIds()).isEmpty();
+    assertThat(fixture.directives).isEmpty();
+  }
+
+  @Test
+  void stealMissesAndWriteStallsThatAThirdOfTheServersShareEvacuateNone() {
+    PlannerFixture fixture = startFixture(48);
+    fixture.waitsByServer =
+        serverId ->
+            serverId % 3 == 0
+                ? new ResourceWaits(400_000, 80_000, 9_000_000)
+                : new ResourceWaits(30_000, 500, 0);
+    fixture.runForSeconds(60);
+    assertThat(fixture.listSlowServerIds()).isEmpty();
+    assertThat(fixture.directives).isEmpty();
+  }
+
+  @Test
+  void serverWhoseCacheMissesAreSlowIsEvacuatedAlthoughItsAppendsAreNormal() {
+    PlannerFixture fixture = startFixture(18);
+    fixture.waitsByServer = serverId -> new ResourceWaits(0, serverId == 2 ? 40_000 : 2_000, 0);
+    fixture.runForSeconds(4);
+    assertThat(fixture.listSlowServerIds()).containsExactly(2);
+    assertThat(fixture.listLedShards(2)).isEmpty();
   }
 
   @Test

@@ -43,16 +43,38 @@ public sealed interface PlacementMessage extends PeerMessage {
   record GroupReport(ShardInfo group, long commitsPerSecond, List<Integer> currentVoters) {}
 
   /**
-   * How long {@code serverId} took to confirm appends as durable. It is a root mean square, so that
-   * rare long delays count.
+   * How long {@code serverId} took to confirm appends as durable.
+   *
+   * @param latencyMicros the root mean square, so that rare long delays count
+   * @param minMicros the fastest append
    */
-  record PeerLatency(int serverId, long latencyMicros) {}
+  record PeerLatency(int serverId, long latencyMicros, long minMicros) {}
+
+  /**
+   * What a loop recently waited for on its own machine. Each figure may be {@link #UNKNOWN}.
+   *
+   * @param stealMicrosPerSecond how long the hypervisor withheld the processors
+   * @param cacheMissMicros the mean time to load a key from the store
+   * @param writeStallMicros the age of the store's oldest unfinished write, which grows while
+   *     compaction is behind
+   */
+  record ResourceWaits(long stealMicrosPerSecond, long cacheMissMicros, long writeStallMicros) {
+    public static final long UNKNOWN = -1;
+    public static final ResourceWaits NONE = new ResourceWaits(UNKNOWN, UNKNOWN, UNKNOWN);
+  }
 
   /**
    * One loop's recent share of time in turns, its followers' latencies and the groups that it
    * leads.
+   *
+   * @param isSaturated whether the loop is saturated now, whereas the other figures cover a second
    */
-  record LoopReport(int busyPercent, List<PeerLatency> latencies, List<GroupReport> ledGroups) {}
+  record LoopReport(
+      int busyPercent,
+      boolean isSaturated,
+      ResourceWaits waits,
+      List<PeerLatency> latencies,
+      List<GroupReport> ledGroups) {}
 
   /** A server's heartbeat to the placement leader. */
   @Tag(164)

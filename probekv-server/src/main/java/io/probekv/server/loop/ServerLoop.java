@@ -213,6 +213,11 @@ public final class ServerLoop implements Loop, Executor {
   }
 
   @Override
+  public long readStealMs() {
+    return StealTime.readTotalMs(StealTime.KERNEL_STATISTICS);
+  }
+
+  @Override
   public RepairBudget getRepairBudget() {
     return repairBudget;
   }

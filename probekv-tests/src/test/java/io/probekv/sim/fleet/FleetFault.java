@@ -27,7 +27,12 @@ enum FleetFault {
   LOSS,
   /** A sync takes 200 ms longer. */
   SLOW_DISK,
+
+  /** The store writes nothing, as when compaction is behind. */
+  WRITE_STALL,
   QUARTER_CPU,
+  /** The host withholds the processors for 35% of the time. */
+  STEAL,
   KILL,
   PAUSE,
   /** Ends every fault of the targets. */
@@ -56,7 +61,12 @@ enum FleetFault {
       case LOSS -> targets.forEach(target -> target.machine.lossProbability = 0.05);
       case SLOW_DISK ->
           targets.forEach(target -> target.server.getDisk().setExtraLatencyMicros(200_000));
+
+      case WRITE_STALL -> targets.forEach(target -> target.server.getDisk().setStoreStalled(true));
       case QUARTER_CPU -> targets.forEach(target -> target.machine.slowdown *= 4);
+      case STEAL ->
+          targets.forEach(
+              target -> target.machine.faultStealMicros = 14_000 / target.machine.slowdown);
       case KILL -> targets.forEach(target -> target.server.kill());
       case PAUSE -> targets.forEach(target -> target.server.getProcess().pause());
       case RECOVER -> targets.forEach(FleetFault::recoverServer);
@@ -66,8 +76,10 @@ enum FleetFault {
   private static void recoverServer(FleetServer target) {
     target.machine.sendDelayMicros = 0;
     target.machine.lossProbability = 0;
+    target.machine.faultStealMicros = 0;
     target.machine.slowdown = target.machine.normalSlowdown;
     target.server.getDisk().setExtraLatencyMicros(0);
+    target.server.getDisk().setStoreStalled(false);
     startIfStopped(target);
     if (target.server.getProcess().isPaused()) {
       target.server.getProcess().resume();

@@ -38,6 +38,12 @@ final class FleetOptions {
       description = "The mean pause of a whole machine, which occurs every 40 ms on average.")
   double meanStealMs = 2.5;
 
+  @Option(
+      names = "--steal-sigma",
+      description =
+          "Makes each server's --steal-ms log-normal, with this deviation. 0.8 and --steal-ms 1.2 give 3%% at the median and 35%% on one server of 400.")
+  double stealSigma;
+
   @Option(names = "--no-stripes", description = "Stripe no counter.")
   boolean disablesStripes;
 

@@ -71,7 +71,11 @@ final class Machine implements CpuModel {
   /** The share of sent packets that need a retransmission, which later packets wait for. */
   double lossProbability;
 
+  /** Replaces the mean pause of the whole machine, if it is longer. */
+  double faultStealMicros;
+
   private final FleetOptions options;
+  private final double meanStealMicros;
   private final AckModel acks = new AckModel(this);
   private final SplittableRandom random;
   private final SplittableRandom pauseRandom;
@@ -88,6 +92,7 @@ final class Machine implements CpuModel {
   private long packetsBusyUntilMicros;
   private long loopBusyMicros;
   private long packetBusyMicros;
+  private long stealMicros;
 
   Machine(int index, String zone, long seed, double slowdown, FleetOptions options) {
     this.options = options;
@@ -98,8 +103,14 @@ final class Machine implements CpuModel {
     simulator = new Simulator(seed);
     random = simulator.getRandom().split();
     pauseRandom = options.hasFixedPauses ? new SplittableRandom(~seed) : random;
-    schedulePause(MEAN_STEAL_INTERVAL_MICROS, 1000 * options.meanStealMs, true);
-    schedulePause(MEAN_COLLECTION_INTERVAL_MICROS, MEAN_COLLECTION_MICROS, false);
+    meanStealMicros =
+        1000
+            * options.meanStealMs
+            * (isServer()
+                ? StrictMath.exp(options.stealSigma * new SplittableRandom(seed).nextGaussian())
+                : 1);
+    schedulePause(MEAN_STEAL_INTERVAL_MICROS, true);
+    schedulePause(MEAN_COLLECTION_INTERVAL_MICROS, false);
   }
 
   /** Makes {@code newLoop} the process of this machine. */
@@ -241,6 +252,11 @@ final class Machine implements CpuModel {
     return loopBusyMicros / 1000;
   }
 
+  @Override
+  public long getStealMs() {
+    return stealMicros / 1000;
+  }
+
   private void deliverPacket(Packet packet) {
     MachineSocket socket = getSocket(packet.sender);
     socket.recordInput();
@@ -299,10 +315,12 @@ final class Machine implements CpuModel {
     return startMicros;
   }
 
-  private void schedulePause(double meanIntervalMicros, double meanMicros, boolean stopsPackets) {
+  private void schedulePause(double meanIntervalMicros, boolean stopsPackets) {
     simulator.scheduleMicros(
         drawMicros(pauseRandom, meanIntervalMicros),
         () -> {
+          double meanMicros =
+              stopsPackets ? Math.max(meanStealMicros, faultStealMicros) : MEAN_COLLECTION_MICROS;
           long pauseMicros = drawMicros(pauseRandom, meanMicros * slowdown);
           // As on a real loop, a pause during a turn counts as busy time.
           if (loopBusyUntilMicros > simulator.getNowMicros()) {
@@ -311,10 +329,11 @@ final class Machine implements CpuModel {
           loopBusyUntilMicros =
               Math.max(loopBusyUntilMicros, simulator.getNowMicros()) + pauseMicros;
           if (stopsPackets) {
+            stealMicros += pauseMicros;
             packetsBusyUntilMicros =
                 Math.max(packetsBusyUntilMicros, simulator.getNowMicros()) + pauseMicros;
           }
-          schedulePause(meanIntervalMicros, meanMicros, stopsPackets);
+          schedulePause(meanIntervalMicros, stopsPackets);
         });
   }
 

@@ -2,9 +2,12 @@ package io.probekv.sim.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.Timer;
 import io.probekv.bench.driver.Accounts;
+import io.probekv.core.runtime.LatencyTimers;
 import io.probekv.protocol.cluster.SlowServer;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,12 +39,8 @@ class SlowServerTest {
 
   @Test
   void tailLatencyRecoversTenSecondsAfterAServerIsDelayed() {
-    SimFleet fleet = startFleet(6, UNIFORM_ACCOUNTS, 1200);
-    double normalMs = fleet.runForMs(5_000).getPercentileMs(ClientResults.PAYMENT, 99);
-    FleetFault.DELAY.applyTo(fleet, List.of(fleet.getServer(2)));
-    fleet.runForMs(10_000);
-    assertThat(fleet.runForMs(5_000).getPercentileMs(ClientResults.PAYMENT, 99))
-        .isLessThan(1.25 * normalMs);
+    SimFleet fleet = new SimFleet(1, 6, 1, UNIFORM_ACCOUNTS);
+    assertTailLatencyRecovers(fleet, List.of(fleet.getServer(2)));
     FleetAudit.stopAndAudit(fleet);
   }
 
@@ -59,19 +58,42 @@ class SlowServerTest {
     FleetAudit.stopAndAudit(fleet);
   }
 
-  @ParameterizedTest
-  @CsvSource({"10, 3000, 7000, 1", "6, 0, 16000, 2"})
-  void serverWithSlowLoopsLosesLeadershipsAndRegainsNone(
-      int loopSlowdown, int startMs, int timeoutMs, int maxLeadershipCount) {
-    SimFleet fleet = startFleet(6, UNIFORM_ACCOUNTS, 1200);
-    fleet.runForMs(startMs);
+  @Test
+  void delayedServerAmongJitteryLinksLeadsAndCoordinatesNothingAfterTenSeconds() {
+    FleetOptions options = new FleetOptions(6);
+    options.delayMs = 1;
+    options.jitterMs = 16;
+    SimFleet fleet = new SimFleet(options, UNIFORM_ACCOUNTS, Map.of());
     FleetServer slowServer = fleet.getServer(2);
-    slowServer.machine.loopSlowdown = loopSlowdown;
-    fleet.runForMs(timeoutMs);
-    int leadershipCount = slowServer.countLeaderships();
-    assertThat(leadershipCount).isLessThanOrEqualTo(maxLeadershipCount);
-    fleet.runForMs(12_000);
-    assertThat(slowServer.countLeaderships()).isLessThanOrEqualTo(leadershipCount);
+    assertTailLatencyRecovers(fleet, List.of(slowServer));
+    assertThat(slowServer.countLeaderships()).isZero();
+    Timer transactions = LatencyTimers.getTransactionTimer(slowServer.getLoop().getMeters());
+    long coordinatedCount = transactions.count();
+    fleet.runForMs(2_000);
+    assertThat(transactions.count()).isPositive().isEqualTo(coordinatedCount);
+    FleetAudit.stopAndAudit(fleet);
+  }
+
+  @Test
+  void shardsWithTwoDelayedServersReplaceOneOfThem() {
+    SimFleet fleet = new SimFleet(1, 24, 1, UNIFORM_ACCOUNTS);
+    assertTailLatencyRecovers(fleet, List.of(fleet.getServer(1), fleet.getServer(2)));
+    assertThat(listSlowServerIds(fleet)).containsExactly(1, 2);
+    assertThat(fleet.getMap().shards())
+        .noneMatch(shard -> shard.hasMember(1) && shard.hasMember(2));
+    FleetAudit.stopAndAudit(fleet);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STEAL", "WRITE_STALL"})
+  void serverThatWaitsForItsOwnMachineIsEvacuated(FleetFault fault) {
+    SimFleet fleet = startFleet(3, UNIFORM_ACCOUNTS, 300);
+    List<FleetServer> targets = List.of(fleet.getServer(2));
+    fault.applyTo(fleet, targets);
+    fleet.runForMs(10_000);
+    assertThat(listSlowServerIds(fleet)).containsExactly(2);
+    assertThat(fleet.countLeaderships()).containsExactly(6, 0, 6);
+    FleetFault.RECOVER.applyTo(fleet, targets);
     FleetAudit.stopAndAudit(fleet);
   }
 
@@ -111,6 +133,15 @@ class SlowServerTest {
     assertThat((fleet.getServer(1).machine.getBusyMs() - startBusyMs) / 120)
         .isGreaterThanOrEqualTo(minBusyPercent);
     FleetAudit.stopAndAudit(fleet);
+  }
+
+  private static void assertTailLatencyRecovers(SimFleet fleet, List<FleetServer> delayedServers) {
+    fleet.setPaymentRate(1200);
+    double normalMs = fleet.runForMs(5_000).getPercentileMs(ClientResults.PAYMENT, 99);
+    FleetFault.DELAY.applyTo(fleet, delayedServers);
+    fleet.runForMs(10_000);
+    assertThat(fleet.runForMs(5_000).getPercentileMs(ClientResults.PAYMENT, 99))
+        .isLessThan(1.25 * normalMs);
   }
 
   private static SimFleet startFleet(int serverCount, Accounts accounts, int paymentsPerSecond) {

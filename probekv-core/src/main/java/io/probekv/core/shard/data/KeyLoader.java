@@ -151,7 +151,8 @@ public final class KeyLoader {
     queue.readCount++;
     load.readCount++;
     VersionCache.Mark mark = cache.createMark(cache.getEndPosition());
-    store.read(() -> readValues(keys), values -> finishRead(queue, load, keys, values, mark));
+    store.readKeys(
+        keys.size(), () -> readValues(keys), values -> finishRead(queue, load, keys, values, mark));
   }
 
   /** Runs off the loop, and returns the values of a prefix of {@code keys}. */

@@ -1,0 +1,81 @@
+package io.probekv.sim.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.bench.driver.Accounts;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A loop that is a bottleneck gives up leaderships. */
+class SheddingTest {
+  private static final Accounts UNIFORM_ACCOUNTS = new Accounts(100_000, 10_000, 1_000, 2_000);
+  private static final Accounts ONE_FEE_ACCOUNT = new Accounts(100_000, 10_000, 1, 2_000);
+
+  @Test
+  void successorOfADominantLeaderShedsItsOtherLeadershipsInTwoSeconds() {
+    FleetOptions options = new FleetOptions(18);
+    options.maxSlowdown = 1;
+    // Stripes would spread the fee account's commits, and leave no shard dominant.
+    options.disablesStripes = true;
+    SimFleet fleet = new SimFleet(options, ONE_FEE_ACCOUNT, Map.of());
+    fleet.setPaymentRate(1800);
+    fleet.runForMs(8_000);
+    assertThat(fleet.findHottestLeader().countLeaderships()).isOne();
+    FleetFault.POWER_LOSS.applyTo(fleet);
+    fleet.runForMs(2_000);
+    FleetServer successor = fleet.findHottestLeader();
+    for (int second = 0; second < 3; second++) {
+      assertThat(fleet.findHottestLeader()).isSameAs(successor);
+      assertThat(successor.countLeaderships()).isOne();
+      fleet.runForMs(1_000);
+    }
+    FleetAudit.stopAndAudit(fleet);
+  }
+
+  @Test
+  void saturatedStragglerShedsLeadershipsInTwoSecondsAndDoesNotRegainThem() {
+    SimFleet fleet = startFleet(6, UNIFORM_ACCOUNTS, 1200);
+    fleet.runForMs(3_000);
+    FleetServer straggler = fleet.getServer(2);
+    straggler.machine.loopSlowdown = 10;
+    fleet.runForMs(2_000);
+    assertThat(straggler.countLeaderships()).isOne();
+    fleet.runForMs(12_000);
+    // The last leadership leaves too once the server is judged slow. No other one may move.
+    assertThat(straggler.countLeaderships()).isZero();
+    assertThat(countTransfers(fleet)).isEqualTo(4);
+    FleetAudit.stopAndAudit(fleet);
+  }
+
+  @Test
+  void stragglerBelowSaturationLosesLeaderships() {
+    SimFleet fleet = startFleet(6, UNIFORM_ACCOUNTS, 1200);
+    FleetServer straggler = fleet.getServer(2);
+    straggler.machine.loopSlowdown = 6;
+    fleet.runForMs(16_000);
+    int leadershipCount = straggler.countLeaderships();
+    assertThat(leadershipCount).isBetween(1, 2);
+    fleet.runForMs(12_000);
+    assertThat(straggler.countLeaderships()).isLessThanOrEqualTo(leadershipCount);
+    FleetAudit.stopAndAudit(fleet);
+  }
+
+  private static SimFleet startFleet(int serverCount, Accounts accounts, int paymentsPerSecond) {
+    SimFleet fleet = new SimFleet(1, serverCount, 1, accounts);
+    fleet.setPaymentRate(paymentsPerSecond);
+    return fleet;
+  }
+
+  private static long countTransfers(SimFleet fleet) {
+    return (long)
+        fleet.servers.stream()
+            .mapToDouble(
+                server ->
+                    server
+                        .getLoop()
+                        .getMeters()
+                        .counter("probekv.placement.leader.transfers")
+                        .count())
+            .sum();
+  }
+}
