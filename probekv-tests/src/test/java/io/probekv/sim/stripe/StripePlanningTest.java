@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.Decimals;
+import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.CoordinatorMessage;
@@ -31,6 +32,37 @@ final class StripePlanningTest extends StripeFixture {
 
     assertThat(countStripes()).isZero();
     assertThat(readCounter()).isEqualTo(Integer.toString(addCount));
+  }
+
+  @Test
+  void idleTimeMergesNothingAndLocksMergeWithinASecond() {
+    runLoad(4000, false);
+    simulator.runForMs(300_000);
+    assertThat(countStripes()).isEqualTo(7);
+    for (int i = 0; i < 20; i++) {
+      SimTransaction settlement = beginTransaction();
+      cluster.awaitReply(settlement.readForUpdate(counter));
+      assertThat(cluster.awaitReply(settlement.commit())).isEqualTo(OK);
+      simulator.runForMs(45);
+    }
+    assertThat(countStripes()).isZero();
+  }
+
+  @Test
+  void homeIsFundedAheadOfItsDebits() {
+    runLoad(4000, false);
+    List<Envelope> locks =
+        cluster
+            .getNetwork()
+            .recordMessages(envelope -> envelope.message() instanceof ShardMessage.Acquire);
+    long homeValue = StripedCounter.decodeValue(readPart(counter)).homeValue();
+    long debitSum = 0;
+    for (; debitSum < 3 * homeValue; debitSum += 2) {
+      runLoad(20, false);
+      assertThat(commit(new Write.Add(counter, -2, 0))).isEqualTo(OK);
+    }
+    assertThat(locks).isEmpty();
+    assertThat(countStripes()).isEqualTo(7);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static io.probekv.sim.SimTransaction.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
+import io.probekv.core.stripe.StripeHints;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.Decimals;
@@ -267,8 +268,86 @@ final class StripedCounterTest extends StripeFixture {
   }
 
   @Test
+  void stripesAreAddedWhileAnAddIsUndecided() {
+    Runnable resume = withholdDecisions();
+    Key payer = createPayment(1, 0)[0].key();
+    assertThat(commit(createPut(payer, "1"), new Write.Add(counter, -1, Write.NO_FLOOR)))
+        .isEqualTo(OK);
+    resume.run();
+    restripe(7);
+    assertThat(countStripes()).isEqualTo(7);
+    assertThat(readCounter()).isEqualTo("109");
+  }
+
+  @Test
+  void debitIsNotDeclinedBeforeItsHomeLearnsOfNewStripes() {
+    restripe(0);
+    int homeShardId = getShardId(counter);
+    Runnable resume =
+        cluster
+            .getNetwork()
+            .addFilter(
+                envelope ->
+                    !(envelope.message() instanceof ShardMessage.Decide decide
+                        && decide.shardId() == homeShardId));
+    restripe(3);
+    resume.run();
+    sendHint(3);
+    assertThat(commit(createPayment(2, 50))).isEqualTo(OK);
+    assertThat(readPart(counter)).asString().isEqualTo("110");
+    assertThat(getCommitError(new Write.Add(counter, -160, 0))).isNull();
+    assertThat(readCounter()).isEqualTo("0");
+  }
+
+  @Test
+  void fundingMovesTheStripesHomeAndKeepsTheSum() {
+    restripe(3);
+    assertThat(readPart(counter.getStripe(1))).asString().isEqualTo("0");
+    assertThat(StripedCounter.decodeValue(readPart(counter)).homeValue()).isEqualTo(110);
+    assertThat(readCounter()).isEqualTo("110");
+  }
+
+  @Test
+  void addsAvoidAShardWithoutQuorumAndADebitFailsQuickly() {
+    int lostShardId = getShardId(counter.getStripe(2));
+    cluster
+        .getNetwork()
+        .addFilter(
+            envelope ->
+                !(envelope.message() instanceof RaftMessage raft
+                    && raft.getRoutingKey() == lostShardId));
+    simulator.runForMs(3000);
+    sendHint(3);
+    long startMs = simulator.getNowMs();
+    assertThat(getCommitError(new Write.Add(counter, -50, 0))).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(simulator.getNowMs() - startMs).isLessThan(2500);
+    startMs = simulator.getNowMs();
+    assertThat(getCommitError(new Write.Add(counter, -50, 0))).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(simulator.getNowMs() - startMs).isLessThan(50);
+    for (int i = 0; i < 100; i++) {
+      assertThat(commit(createAdd(1))).isEqualTo(OK);
+    }
+  }
+
+  @Test
+  void hintExpiresUnlessItsHomeLeaderRenewsIt() {
+    simulator.runForMs(StripeHints.computeLeaseMs(cluster.getMap()));
+    assertThat(commit(createPayment(2, 5))).isEqualTo(OK);
+    assertThat(readPart(counter.getStripe(2))).asString().isEqualTo("0");
+    assertThat(commit(createPayment(2, 7))).isEqualTo(OK);
+    assertThat(readPart(counter.getStripe(2))).asString().isEqualTo("7");
+  }
+
+  private Runnable withholdDecisions() {
+    return cluster
+        .getNetwork()
+        .addFilter(envelope -> !(envelope.message() instanceof ShardMessage.Decide));
+  }
+
+  @Test
   void clientCannotNameStripes() {
     assertThat(getErrorCode(commit(createPut(counter.getStripe(1), "0")))).isEqualTo(ErrorCode.ERR);
+    assertThat(getErrorCode(commit(new Write.AddStripes(counter, 3, 7)))).isEqualTo(ErrorCode.ERR);
     assertThat(getErrorCode(commit(new StripedCounter(0, 1).toWrite(counter))))
         .isEqualTo(ErrorCode.ERR);
     assertThat(getErrorCode(cluster.awaitReply(beginTransaction().readKeys(counter.getStripe(1)))))
