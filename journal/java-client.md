@@ -75,3 +75,17 @@ overwritten never reaches the server, so its floor is checked by an exclusive re
 | Failing a pending ping marked a closed connection responsive. | Reading the code |
 | Retries always returned to a draining or isolated coordinator. | Reading the code |
 | The fix for that also changed the presumed leader after mere silence, so the client did not return to it. | `serverPausedBeforeTheConnectionNeverReceivesTheCommit` |
+
+## Errors in background tasks
+
+Without `jdk.net`, a class initializer threw inside a scheduled task, whose future nobody read, and `connect` hung. Every task of a call or an
+attempt now reports to its owner, and all others log. A registry of open calls would have needed fewer edits, but would fail unrelated
+calls and retain abandoned transactions.
+
+Two more faults showed only then. Netty merely logs an exception from `handlerAdded`, so a failure to set up TLS looked like a silent server. And on the
+module path nothing resolved JSpecify, whose annotation the codec reads, so the client and the protocol have module descriptors.
+
+## Slow consumers of a scan
+
+Smaller pages would not help a pipe that pauses for longer than the idle timeout. The client sends a keep-alive after 400 ms of silence, but only
+while it knows that the application is still in the scan. An abandoned transaction therefore still releases its snapshots.

@@ -39,8 +39,25 @@ Three local servers with two loops and 1 GiB, on shared CPUs. One run before and
 | It reads a second key | `ABORTED` | 288 and 323 ms; 1,184 and 1,392 credits `ABORTED` | Aborts |
 | A merchant with 1% of the traffic is locked for 5 s: p50 and p99 of the others | 2,602 and 4,961 ms | 18 and 278; 21 and 164 ms | Aborts, and remembered keys |
 
-A plain write still delays its connection for up to 1.3 s each time. A holder that began on another connection, and whose
+A holder that began on another connection, and whose
 commit is behind over 8 MiB of plain writes to its key, is not found before its idle timeout.
+
+## Plain writes
+
+Behind a plain write, each retry of a settlement was aborted again, and each write to a locked key stalled its connection for 1.3 s.
+Treating it like a `TXN.` command would fail pipelines that used to succeed, so `PlainWriteMonitor` gives it up later: a holder loses once, and
+only commands that arrive during the wait count as delayed. Plain commands run one after another, so a suspect key is kept out of batches, and is
+tried only once in 200 ms while others wait.
+
+One ioredis connection, three servers on a busy machine, one run:
+
+| Credits are | Others beside a merchant that is locked for 5 s: p50, p99 | Six settlements that read a second key |
+|---|---|---|
+| `TXN.EXEC`, 2,000 a second | 43, 219 ms | All commit |
+| `ADD`, 2,000 a second | 5, 232 ms | The first is aborted |
+| `MULTI`, 100 a second | 4, 282 ms | One is aborted |
+
+In each settlement run the balance equalled the confirmed credits.
 
 ## Rollback
 

@@ -18,3 +18,12 @@ unauthenticated `AUTH` stall an event loop, and adds nothing at that entropy.
 The read-only role may not take shared locks, since a reader could otherwise block payments.
 
 The cost of TLS is in [performance.md](one-machine-runs.md#collectors-jdks-tls-and-lock-queues-busy-machine).
+
+## Proving credentials
+
+The reload checked a PKCS #8 key against its certificate, and nothing else. Each further check would have found one more mistake, so a TLS
+handshake of the server with itself, in memory, replaces that code. It covers key formats, validity, purposes, the authority and the host.
+
+It cannot show that a consistent directory of another authority locks everyone out. A handshake with the previous credentials would, but it also
+fails when those have expired, which is when a renewal matters. So a member requires only that its previous `ca.crt` lists the new issuer.
+Refused files are tried again every 10 s, because a certificate may become valid.

@@ -26,10 +26,10 @@ final class CommandMetrics {
     }
     long durationMicros = loop.getMonotonicMicros() - slot.arrivedAtMicros;
     commandTimer.record(durationMicros, TimeUnit.MICROSECONDS);
-    // The coordinator times a transaction with a token.
-    if (!(slot.job instanceof Job.Begin
-        || slot.job instanceof Job.Step
-        || slot.reply instanceof RespValue.SimpleError)) {
+    // Only the first slot of a batch has its executor. The coordinator times a transaction with a
+    // token.
+    if ((slot.job instanceof Job.Execute || slot.executor != null)
+        && !(slot.reply instanceof RespValue.SimpleError)) {
       transactionTimer.record(durationMicros, TimeUnit.MICROSECONDS);
     }
   }
