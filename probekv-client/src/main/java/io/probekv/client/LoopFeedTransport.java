@@ -8,14 +8,19 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sends feed requests over the connections of one client loop. */
 final class LoopFeedTransport implements FeedTransport {
   private static final long RETRY_DELAY_MICROS = 50_000;
 
   private final ClientLoop loop;
+  private final Queue<CompletableFuture<?>> pendingResults = new ConcurrentLinkedQueue<>();
+  private volatile @Nullable ProbeKvException internalFailure;
 
   LoopFeedTransport(ClientLoop loop) {
     this.loop = loop;
@@ -32,13 +37,25 @@ final class LoopFeedTransport implements FeedTransport {
   }
 
   @Override
+  public <T> CompletableFuture<T> createResult() {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    pendingResults.add(result);
+    ClientThreads.runOnCompletion(
+        result, (value, failure) -> pendingResults.removeIf(CompletableFuture::isDone));
+    if (internalFailure != null) {
+      result.completeExceptionally(internalFailure);
+    }
+    return result;
+  }
+
+  @Override
   public void execute(Runnable task) {
-    loop.execute(task);
+    loop.execute(guardTask(task));
   }
 
   @Override
   public void schedule(long delayMicros, Runnable task) {
-    loop.schedule(delayMicros, task);
+    loop.schedule(delayMicros, guardTask(task));
   }
 
   @Override
@@ -63,7 +80,23 @@ final class LoopFeedTransport implements FeedTransport {
       return;
     }
     connection.send(
-        request, true, reply -> handleReply(request, listener, followsAtOnce, connection, reply));
+        request,
+        true,
+        reply ->
+            guardTask(() -> handleReply(request, listener, followsAtOnce, connection, reply))
+                .run());
+  }
+
+  private Runnable guardTask(Runnable task) {
+    return loop.guardTask(
+        task,
+        error -> {
+          ProbeKvException failure =
+              new ProbeKvException(
+                  Reply.Failure.of(ErrorCode.ERR, "the client failed: " + error), error, false);
+          internalFailure = failure;
+          pendingResults.forEach(result -> result.completeExceptionally(failure));
+        });
   }
 
   private void handleReply(
@@ -94,7 +127,7 @@ final class LoopFeedTransport implements FeedTransport {
       }
     }
     if (listener.onFailure(failure)) {
-      loop.schedule(RETRY_DELAY_MICROS, () -> sendRequest(request, listener, true));
+      schedule(RETRY_DELAY_MICROS, () -> sendRequest(request, listener, true));
     }
   }
 }

@@ -331,7 +331,7 @@ public final class ProbeKvClient implements AutoCloseable {
     stopThreads.run();
   }
 
-  private ClientLoop selectLoop() {
+  ClientLoop selectLoop() {
     return loops.get(ThreadLocalRandom.current().nextInt(loops.size()));
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.handler.ssl.DelegatingSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.probekv.client.feed.FeedTransport;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.testprogram.MinimalProgram;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
@@ -87,6 +89,20 @@ class BackgroundErrorTest extends FakeClusterFixture {
     try (Transaction transaction = client.beginTransaction()) {
       assertThatThrownBy(() -> transaction.get("k")).hasMessageContaining("ClassCastException");
     }
+  }
+
+  @Test
+  void errorInATaskOfTheFeedFailsItsPendingAndLaterResults() {
+    FeedTransport transport = new LoopFeedTransport(client.selectLoop());
+    CompletableFuture<Boolean> result = transport.createResult();
+
+    transport.execute(
+        () -> {
+          throw new AssertionError("scripted");
+        });
+
+    assertThatThrownBy(result::join).hasMessageContaining("scripted");
+    assertThat(transport.createResult()).isCompletedExceptionally();
   }
 
   @Test

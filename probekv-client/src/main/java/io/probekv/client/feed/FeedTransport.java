@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 
 /**
  * What the feed classes use of one client loop. Not part of the public API. Other threads may call
- * only {@link #execute}, {@link #awaitResult} and {@link #getClusterMap}.
+ * only {@link #createResult}, {@link #execute}, {@link #awaitResult} and {@link #getClusterMap}.
  */
 public interface FeedTransport {
   /** Receives the answer to one request, on the loop. */
@@ -23,6 +23,12 @@ public interface FeedTransport {
   ClusterMap getClusterMap();
 
   long getNowMicros();
+
+  /**
+   * Returns a future that also fails if any task or listener of this transport throws or has
+   * thrown.
+   */
+  <T> CompletableFuture<T> createResult();
 
   void execute(Runnable task);
 

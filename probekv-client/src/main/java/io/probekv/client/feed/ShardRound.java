@@ -22,7 +22,7 @@ final class ShardRound {
 
   private final FeedTransport transport;
   private final FeedRequest request;
-  private final CompletableFuture<List<FeedStatus>> result = new CompletableFuture<>();
+  private final CompletableFuture<List<FeedStatus>> result;
   private final Set<Integer> firstSlots = new HashSet<>();
   private final TreeMap<Integer, FeedStatus> statusesByFirstSlot = new TreeMap<>();
   private long deadlineMicros;
@@ -30,6 +30,7 @@ final class ShardRound {
   private ShardRound(FeedTransport transport, FeedRequest request) {
     this.transport = transport;
     this.request = request;
+    result = transport.createResult();
   }
 
   /** Returns the shards' statuses in slot order. */

@@ -73,7 +73,7 @@ public final class Subscription implements AutoCloseable {
   public CompletableFuture<FeedBatch> pollAsync(Duration timeout) {
     long timeoutMicros =
         1000 * (timeout.compareTo(MAX_POLL_TIMEOUT) < 0 ? timeout : MAX_POLL_TIMEOUT).toMillis();
-    CompletableFuture<FeedBatch> batch = new CompletableFuture<>();
+    CompletableFuture<FeedBatch> batch = transport.createResult();
     transport.execute(() -> merger.startPoll(batch, timeoutMicros));
     return batch;
   }

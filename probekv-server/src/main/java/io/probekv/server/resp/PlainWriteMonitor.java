@@ -2,6 +2,7 @@ package io.probekv.server.resp;
 
 import static io.probekv.server.resp.StallMonitor.MAX_DELAY_MS;
 import static io.probekv.server.resp.StallMonitor.MAX_SUSPECT_DELAY_MS;
+import static io.probekv.server.resp.StallMonitor.WAITER_CAUSE;
 
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
@@ -28,9 +29,6 @@ final class PlainWriteMonitor {
   /** A pipeline's commands arrive within this time after the first has started. */
   private static final long MAX_PIPELINE_MS = 25;
 
-  private static final Reply.Failure WRITE_CAUSE =
-      Reply.Failure.of(
-          ErrorCode.LOCK_TIMEOUT, "a lock wait delayed the other commands of this connection");
   private static final Reply.Failure HOLDER_CAUSE =
       Reply.Failure.of(
           ErrorCode.ABORTED,
@@ -112,7 +110,7 @@ final class PlainWriteMonitor {
     if (delayedSlot == null || delayedSlot.equals(write)) {
       delayedSlot = findDelayedSlot(write, Long.MIN_VALUE);
     }
-    return delayedSlot == null ? null : WRITE_CAUSE;
+    return delayedSlot == null ? null : WAITER_CAUSE;
   }
 
   /** Takes each slot whose reply is written. */
@@ -128,8 +126,8 @@ final class PlainWriteMonitor {
   }
 
   private void abortWrite(ReplySlot write, Set<Key> keys) {
-    if (write.executor != null && write.executor.tryAbort(WRITE_CAUSE)) {
-      write.refusal = WRITE_CAUSE;
+    if (write.executor != null && write.executor.tryAbort(WAITER_CAUSE)) {
+      write.refusal = WAITER_CAUSE;
       suspectKeys.addKeys(keys, loop.getMonotonicMs());
       if (keys.size() == 1) {
         lockedKeys.addKeys(keys, loop.getMonotonicMs());

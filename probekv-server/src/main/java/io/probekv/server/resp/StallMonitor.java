@@ -34,7 +34,7 @@ final class StallMonitor {
   /** A check visits every command, so a long queue is checked less often. */
   private static final long CHECKED_BYTES_PER_MS = 64 << 10;
 
-  private static final Reply.Failure WAITER_CAUSE =
+  static final Reply.Failure WAITER_CAUSE =
       Reply.Failure.of(
           ErrorCode.ABORTED, "a lock wait delayed the other commands of this connection");
 

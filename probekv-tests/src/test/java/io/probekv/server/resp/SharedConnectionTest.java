@@ -174,7 +174,7 @@ class SharedConnectionTest {
     }
 
     assertThat(outcomes).containsExactly("-ABORTED", "+OK", "+OK");
-    assertThat(awaitCodes()).containsOnly("+OK", "-LOCK_TIMEOUT");
+    assertThat(awaitCodes()).containsOnly("+OK", "-ABORTED");
     assertBalanceCountsConfirmedCredits();
   }
 
@@ -187,8 +187,7 @@ class SharedConnectionTest {
     observer.runCommand("TXN.ROLLBACK " + token);
 
     for (Call call : calls) {
-      assertThat(call.code.join())
-          .startsWith(call.command.contains("merchant") ? "-LOCK_TIMEOUT" : "+");
+      assertThat(call.code.join()).startsWith(call.command.contains("merchant") ? "-ABORTED" : "+");
     }
     assertThat(calls).allMatch(call -> call.latencyMs < 600);
     assertThat(calls.subList(2_000, calls.size())).allMatch(call -> call.latencyMs < 150);
