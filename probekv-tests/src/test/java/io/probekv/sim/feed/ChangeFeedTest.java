@@ -17,6 +17,7 @@ import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.RaftMessage;
@@ -117,6 +118,32 @@ final class ChangeFeedTest extends FeedFixture {
     getLeader(1).cutPower();
 
     assertThat(pollText(subscription, 2900)).containsExactly(describeTransfer());
+  }
+
+  @Test
+  void newLeaderWithAnEarlierClockCommitsAfterTheResolvedTimestamp() {
+    Subscription subscription = startFeed();
+    SimServer oldLeader = getLeader(1);
+    oldLeader.setClockSkewMs(5000);
+    pollCommits(subscription, 300);
+    oldLeader.cutPower();
+    simulator.runForMs(2000);
+    commitWrites(createAdd(firstKey, 1));
+
+    assertThat(pollCommits(subscription, 8000)).hasSize(1);
+  }
+
+  @Test
+  void consumerWithAMapFromBeforeASplitGetsTheChildsFirstCommit() {
+    String cursor = startFeed().getStartCursor().toString();
+    ClusterMap oldMap = cluster.getMap();
+    splitAt(firstKey);
+    commitWrites(createAdd(firstKey, 1));
+    simulator.runForMs(1000);
+
+    Subscription subscription =
+        clients.createClient(oldMap).subscribeAsync(FeedOptions.DEFAULT.withCursor(cursor)).join();
+    assertThat(pollCommits(subscription, 1500)).hasSize(1);
   }
 
   @Test

@@ -31,6 +31,7 @@ import java.util.stream.Collectors;
 abstract class FeedFixture {
   static final Reply OK = new Reply.Ok();
 
+  /** Any clock skew that a test sets reaches the hybrid clocks. */
   final SimCluster cluster =
       SimCluster.startCluster(
           1,
@@ -38,7 +39,10 @@ abstract class FeedFixture {
               6,
               2,
               2,
-              NodeSettings.DEFAULT.withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
+              NodeSettings.DEFAULT
+                  .withUnsynchronizedClocks()
+                  .withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
+
   final Simulator simulator = cluster.getSimulator();
   final SimClusterClients clients = new SimClusterClients(cluster);
   final ProbeKvClient client = clients.createClient(cluster.getMap());
