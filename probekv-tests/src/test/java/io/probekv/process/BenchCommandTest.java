@@ -1,6 +1,7 @@
 package io.probekv.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -13,13 +14,17 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -105,6 +110,37 @@ class BenchCommandTest {
     assertThat(report.at("/audit_details/accounts").asLong()).isEqualTo(2_416);
     assertThat(report.at("/load/keys").asLong()).isEqualTo(2_416 + 2 * 2_000);
     assertThat(report.at("/audit_details/payments").asLong()).isPositive();
+  }
+
+  @Test
+  void summaryOfResultFilesAgreesWithTheMergedReport(@TempDir Path directory) throws IOException {
+    IntFunction<JsonNode> runMachine =
+        index ->
+            runBench(
+                "--seed 5 --rate 0:1,0-400:2 --machines 2 --run-id files --machine-index "
+                    + index
+                    + " --result-file "
+                    + directory.resolve("result-" + index));
+    CompletableFuture<JsonNode> secondReport =
+        CompletableFuture.supplyAsync(() -> runMachine.apply(1));
+    JsonNode ramp = runMachine.apply(0).at("/steps/1");
+    secondReport.join();
+    Process process =
+        new ProcessBuilder(
+                Path.of("../bin/bench-summary").toAbsolutePath().toString(), "result-0", "result-1")
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .start();
+    String summary = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+    assertThat(summary).contains("2 of 2 generators, 2 ended", "Audit: PASS", "| 2 | 0 to 400 |");
+    String[] cells =
+        summary.substring(summary.indexOf("| 2 | 0")).replace(",", "").split("\\|", -1);
+    assertThat(Double.parseDouble(cells[4]))
+        .isCloseTo(ramp.get("committed_per_s").asDouble(), within(0.5));
+    double p99Ms = ramp.get("p99_ms").asDouble();
+    assertThat(p99Ms).isPositive();
+    assertThat(Double.parseDouble(cells[6])).isCloseTo(p99Ms, within(0.06 * p99Ms + 0.05));
   }
 
   @Test
