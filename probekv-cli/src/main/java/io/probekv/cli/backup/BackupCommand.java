@@ -63,7 +63,10 @@ public final class BackupCommand implements Callable<Integer> {
       throws IOException {
     BackupRun run =
         new BackupRun(
-            client, destination, cluster.getThreadCount(client), spec.commandLine().getErr());
+            client,
+            destination,
+            cluster.getThreadCount(client, ClusterAccess.BACKUP_THREADS_PER_SERVER),
+            spec.commandLine().getErr());
     run.openBackup(!isContinuous);
     return run;
   }
@@ -79,9 +82,7 @@ public final class BackupCommand implements Callable<Integer> {
       } finally {
         run.releaseLease();
       }
-      spec.commandLine()
-          .getErr()
-          .printf(Locale.ROOT, "Backed up %,d keys%n", run.getCopiedKeyCount());
+      spec.commandLine().getErr().println(run.describeCopiedKeys());
     }
   }
 
@@ -96,8 +97,8 @@ public final class BackupCommand implements Callable<Integer> {
           .getOut()
           .printf(
               Locale.ROOT,
-              "Backed up %,d keys (%,d bytes) to %s%n",
-              run.getCopiedKeyCount(),
+              "%s (%,d bytes) to %s%n",
+              run.describeCopiedKeys(),
               Files.size(path),
               path);
     }

@@ -21,7 +21,7 @@ abstract class BackupDestination implements Closeable {
   /** Starts an empty backup, in place of any earlier one. */
   abstract void startBackup(BackupBlock.Header header) throws IOException;
 
-  /** Makes the blocks so far durable, if a reader can use them before the backup ends. */
+  /** Makes the blocks so far durable, unless the destination is a stream. */
   void syncBlocks() throws IOException {}
 
   final synchronized void setOutput(BackupState newState, BackupWriter newWriter) {

@@ -19,11 +19,13 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a cluster's missing slot ranges and, at the same time, its changes to a destination. */
@@ -40,7 +42,7 @@ final class BackupRun {
   private final int threadCount;
   private final List<FeedEntry> bufferedEntries = new ArrayList<>();
   private long bufferedBytes;
-  private long copiedKeyCount;
+  private final AtomicLong copiedKeyCount = new AtomicLong();
   private boolean isResumed;
   private volatile boolean isStopRequested;
 
@@ -114,8 +116,12 @@ final class BackupRun {
     isStopRequested = true;
   }
 
-  long getCopiedKeyCount() {
-    return copiedKeyCount;
+  String describeCopiedKeys() {
+    return String.format(
+        Locale.ROOT,
+        "Backed up %s%,d keys",
+        isResumed ? "the remaining " : "",
+        copiedKeyCount.get());
   }
 
   /** Copies until the backup is restorable, or if {@code isContinuous} until it is stopped. */
@@ -144,10 +150,10 @@ final class BackupRun {
       thread.shutdownNow();
       thread.awaitTermination(15, TimeUnit.SECONDS);
     }
-    copiedKeyCount = progress.getKeyCount();
   }
 
   private void copyRange(int rangeIndex, ProgressReporter progress) throws IOException {
+    AtomicLong keyCount = new AtomicLong();
     // The last page completes the range, so it waits until no further attempt is possible.
     BackupBlock.Keys lastPage =
         SnapshotScanner.scanRange(
@@ -156,12 +162,14 @@ final class BackupRun {
             rangeIndex,
             progress,
             scanner -> {
+              keyCount.set(0);
               for (int pageIndex = 0; ; pageIndex++) {
                 TxnReply.Page page = Objects.requireNonNull(scanner.readPage());
                 if (rangeIndex == SlotRanges.findIndex(RestoreMarker.PREFIX)) {
                   page.entries().forEach(BackupRun::refuseRestoreMarker);
                 }
                 progress.recordKeys(page.entries().size());
+                keyCount.addAndGet(page.entries().size());
                 BackupBlock.Keys block = BackupBlock.Keys.ofPage(rangeIndex, pageIndex, page);
                 if (block.isLast()) {
                   return block;
@@ -170,6 +178,7 @@ final class BackupRun {
               }
             });
     destination.writeBlock(lastPage);
+    copiedKeyCount.addAndGet(keyCount.get());
     progress.recordFinishedRange();
   }
 

@@ -9,7 +9,10 @@ import picocli.CommandLine.Option;
 
 /** The options with which a backup or restore uses a cluster. */
 final class ClusterAccess {
-  private static final int THREADS_PER_SERVER = 4;
+  /** More would double the latency of a live cluster for a third less time. */
+  static final int BACKUP_THREADS_PER_SERVER = 1;
+
+  static final int RESTORE_THREADS_PER_SERVER = 4;
   private static final int MAX_DEFAULT_THREADS = 64;
 
   @Mixin ConnectOptions connection = new ConnectOptions();
@@ -17,7 +20,8 @@ final class ClusterAccess {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Slot ranges to process at once (default: 4 per server, at most 64).")
+      description =
+          "Slot ranges to process at once (default, per server: 1 for a backup and 4 for a restore; at most 64).")
   @Nullable Integer threadCount;
 
   ProbeKvClient connectClient() {
@@ -30,10 +34,9 @@ final class ClusterAccess {
         connection.createClientOptions().withThreadCount(loopCount));
   }
 
-  int getThreadCount(ProbeKvClient client) {
+  int getThreadCount(ProbeKvClient client, int threadsPerServer) {
     return threadCount != null
         ? threadCount
-        : Math.min(
-            MAX_DEFAULT_THREADS, THREADS_PER_SERVER * client.getClusterMap().servers().size());
+        : Math.min(MAX_DEFAULT_THREADS, threadsPerServer * client.getClusterMap().servers().size());
   }
 }

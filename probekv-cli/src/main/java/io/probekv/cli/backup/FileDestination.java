@@ -78,6 +78,12 @@ final class FileDestination extends BackupDestination {
         BackupWriter.startFile(Channels.newOutputStream(channel.truncate(0)), header));
   }
 
+  /** One sync of the whole file would stall every other writer to its disk. */
+  @Override
+  void syncBlocks() throws IOException {
+    channel.force(false);
+  }
+
   /** Gives the complete backup its name. */
   void publishFile() throws IOException {
     // The rename would replace a file that was created during the backup.

@@ -17,10 +17,15 @@ import java.util.Locale;
  * @param fileCount the files are numbered from 1
  * @param lastFileBytes the durable length of the last file
  */
-record Manifest(BackupState state, int fileCount, long lastFileBytes) {
+record Manifest(int formatVersion, BackupState state, int fileCount, long lastFileBytes) {
+  private static final int FORMAT_VERSION = 3;
   static final String FILE_NAME = "manifest";
   private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
   private static final int MAX_BYTES = 1 << 16;
+
+  Manifest(BackupState state, int fileCount, long lastFileBytes) {
+    this(FORMAT_VERSION, state, fileCount, lastFileBytes);
+  }
 
   static Path getDataFile(Path directory, int number) {
     return directory.resolve(String.format(Locale.ROOT, "%010d.backup", number));
@@ -39,6 +44,10 @@ record Manifest(BackupState state, int fileCount, long lastFileBytes) {
     if (body.length == 0
         || ByteBuffer.wrap(bytes).getInt(body.length) != BlockReader.computeChecksum(body)) {
       throw new IOException(file + " is damaged: checksum mismatch");
+    }
+    if (body[0] != FORMAT_VERSION) {
+      throw new IOException(
+          file + " has format version " + body[0] + ", expected " + FORMAT_VERSION);
     }
     return CODEC.decode(body);
   }

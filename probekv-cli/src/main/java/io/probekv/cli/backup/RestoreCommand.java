@@ -95,7 +95,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private long restorePoint(ProbeKvClient client, RestorePoint point, boolean isStarted)
       throws IOException, InterruptedException {
     PrintWriter messages = spec.commandLine().getErr();
-    int threadCount = cluster.getThreadCount(client);
+    int threadCount = cluster.getThreadCount(client, ClusterAccess.RESTORE_THREADS_PER_SERVER);
     RestoreMarker marker = new RestoreMarker(point);
     if (isStarted) {
       RestoreAudit.checkCluster(client, point, /* isLoadComplete= */ false, threadCount, messages);

@@ -103,6 +103,19 @@ class BackupFileTest extends BackupFixture {
     assertThat(entries.get(1).ttlMs()).isBetween(45_000L, 60_000L);
   }
 
+  @Test
+  void committedBackupsOfFormats2And3Restore() throws IOException {
+    assertThat(readLatestEntries(Path.of("src/test/resources/format-2.backup")))
+        .extracting(entry -> entry.key() + " " + entry.isPersistent())
+        .containsExactly("balance true", "payment false");
+
+    Path continuous = Path.of("src/test/resources/format-3");
+    assertThat(BackupIndex.verifyBackup(continuous).findDamage()).isNull();
+    assertThat(readLatestEntries(continuous))
+        .extracting(entry -> entry.key() + "=" + new String(entry.value(), StandardCharsets.UTF_8))
+        .containsExactly("balance=105", "note=text");
+  }
+
   private List<BackupEntry> readLatestEntries(Path file) throws IOException {
     BackupIndex index = BackupIndex.verifyBackup(file);
     return readEntries(index, index.getState().resolvedTimestamp(), "");
