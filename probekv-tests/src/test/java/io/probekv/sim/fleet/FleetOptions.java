@@ -24,6 +24,15 @@ final class FleetOptions {
   @Option(names = "--max-slowdown", description = "How many times slower the slowest servers are.")
   double maxSlowdown = 1.7;
 
+  @Option(
+      names = "--packet-micros",
+      description =
+          "The cost of one packet outside the loop. A higher one makes a small fleet packet-bound.")
+  double packetMicros = 42;
+
+  @Option(names = "--merchant-skew", description = "The Zipf exponent of the merchants.")
+  double merchantSkew = 0.99;
+
   @Option(names = "--delay-ms", description = "Added to every packet that a server sends.")
   double delayMs;
 

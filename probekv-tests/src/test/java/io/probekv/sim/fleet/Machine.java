@@ -21,7 +21,6 @@ final class Machine implements CpuModel {
   private static final double TURN_MICROS = 30;
   private static final double TASK_MICROS = 18;
   private static final double SOCKET_WRITE_MICROS = 30;
-  private static final double PACKET_MICROS = 42;
   private static final double MEAN_JITTER_MICROS = 700;
 
   // The host stops the whole machine, and the collector stops the loop.
@@ -309,7 +308,7 @@ final class Machine implements CpuModel {
   /** Queues one packet, and returns when its processing starts. */
   private long reservePacketProcessor() {
     long startMicros = Math.max(packetsBusyUntilMicros, simulator.getNowMicros());
-    long costMicros = (long) (slowdown * PACKET_MICROS);
+    long costMicros = (long) (slowdown * options.packetMicros);
     packetsBusyUntilMicros = startMicros + costMicros;
     packetBusyMicros += costMicros;
     return startMicros;

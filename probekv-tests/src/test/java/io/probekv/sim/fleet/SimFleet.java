@@ -32,7 +32,6 @@ import java.util.function.Supplier;
  */
 final class SimFleet {
   static final String CLIENT_ZONE = "clients";
-  private static final double MERCHANT_SKEW = 0.99;
   private static final double CLIENT_SLOWDOWN = 0.5;
   private static final int MAX_HOTTEST_FEE_COUNT = 9;
 
@@ -62,7 +61,7 @@ final class SimFleet {
     ledger = new Ledger(accounts);
     Map<PaymentType, Double> weights = new EnumMap<>(PaymentMix.DEFAULT_SHARES);
     weights.putAll(shares);
-    mix = new PaymentMix(accounts, weights, MERCHANT_SKEW, false);
+    mix = new PaymentMix(accounts, weights, options.merchantSkew, false);
     ClusterMap map =
         InitialMap.build(
             random.nextLong(),
