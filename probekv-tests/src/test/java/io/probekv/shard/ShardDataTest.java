@@ -48,7 +48,7 @@ class ShardDataTest {
   private final SimDisk disk = new SimDisk(simulator);
   private final Store store = openStore();
   private final KeyLoader loader =
-      new KeyLoader(store, new VersionCache(16 << 10), new SimpleMeterRegistry());
+      new KeyLoader(store, new VersionCache(16 << 10), new SimpleMeterRegistry(), () -> 0);
   private final Map<Key, TreeMap<Long, Commit>> history = new TreeMap<>();
   private ShardData data = new ShardData(loader, 0, ExpiryCutoff.INITIAL);
   private long now = 100;

@@ -50,17 +50,13 @@ public final class Node {
   private final ShardHost shardHost;
   private final ReplicaHost replicaHost;
 
-  public Node(Loop loop, LogStore logStore, Store unmeteredStore, ServerContext context) {
+  public Node(Loop loop, LogStore logStore, Store store, ServerContext context) {
     this.loop = loop;
+    this.store = store;
     this.context = context;
     placement =
         new Placement(
-            loop,
-            unmeteredStore,
-            context.startMap,
-            index -> context.getNode(index).placement,
-            context.mapListener);
-    store = placement.getMeteredStore();
+            loop, context.startMap, index -> context.getNode(index).placement, context.mapListener);
     clock = new ClusterClock(loop, placement.getRouter(), index -> context.getNode(index).clock);
     coordinator =
         new Coordinator(

@@ -35,11 +35,10 @@ final class LoopMeter {
   }
 
   private final Loop loop;
-  private final MeteredStore store;
+  private final ResourceMeter resourceMeter;
   private final Int2ObjectOpenHashMap<Samples> samplesByPeer = new Int2ObjectOpenHashMap<>();
   private long windowStartMs;
   private long windowStartBusyMs;
-  private long windowStartStealMs;
   private int busyPercent;
   private List<PeerLatency> latencies = List.of();
   private ResourceWaits waits = ResourceWaits.NONE;
@@ -48,9 +47,9 @@ final class LoopMeter {
   private int contraryTickCount;
   private boolean isSaturated;
 
-  LoopMeter(Loop loop, MeteredStore store) {
+  LoopMeter(Loop loop) {
     this.loop = loop;
-    this.store = store;
+    resourceMeter = new ResourceMeter(loop);
   }
 
   void recordLatency(int peerId, long latencyMicros) {
@@ -84,23 +83,11 @@ final class LoopMeter {
             .map(entry -> entry.getValue().summarizeLatency(entry.getIntKey()))
             .toList();
     samplesByPeer.clear();
-    waits =
-        new ResourceWaits(
-            measureSteal(elapsedMs), store.takeCacheMissMicros(), store.getWriteStallMicros());
+    if (loop.getLoopIndex() == 0) {
+      waits = resourceMeter.measureWaits();
+    }
     windowStartMs = loop.getMonotonicMs();
     windowStartBusyMs = loop.getBusyMs();
-  }
-
-  /** Only the first loop measures the machine, from its second window on. */
-  private long measureSteal(long elapsedMs) {
-    if (loop.getLoopIndex() != 0) {
-      return ResourceWaits.UNKNOWN;
-    }
-    long previousStealMs = windowStartStealMs;
-    windowStartStealMs = loop.readStealMs();
-    return windowStartMs == 0
-        ? ResourceWaits.UNKNOWN
-        : Math.max(0, windowStartStealMs - previousStealMs) * 1_000_000 / elapsedMs;
   }
 
   /** Returns the measurements of the last complete window. */

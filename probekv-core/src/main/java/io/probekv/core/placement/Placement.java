@@ -35,7 +35,6 @@ public final class Placement implements ReplicaListener {
   private final IntFunction<Placement> placementsByLoop;
   private final Consumer<ClusterMap> mapListener;
   private final MapRouter router;
-  private final MeteredStore meteredStore;
   private final LoopMeter meter;
   private @Nullable ServerPlacement server;
   private @Nullable ReplicaHost replicas;
@@ -50,15 +49,13 @@ public final class Placement implements ReplicaListener {
    */
   public Placement(
       Loop loop,
-      Store store,
       ClusterMap map,
       IntFunction<Placement> placementsByLoop,
       Consumer<ClusterMap> mapListener) {
     this.loop = loop;
     this.placementsByLoop = placementsByLoop;
     this.mapListener = mapListener;
-    meteredStore = new MeteredStore(loop, store);
-    meter = new LoopMeter(loop, meteredStore);
+    meter = new LoopMeter(loop);
     router =
         new MapRouter(
             loop,
@@ -68,11 +65,6 @@ public final class Placement implements ReplicaListener {
 
   public static StoreBatch createInitialState(ClusterMap map) {
     return PlacementGroup.createInitialState(map);
-  }
-
-  /** Returns the store that this loop must use, so that placement learns its latencies. */
-  public Store getMeteredStore() {
-    return meteredStore;
   }
 
   public ShardRouter getRouter() {

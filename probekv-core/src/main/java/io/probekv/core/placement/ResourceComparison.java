@@ -17,7 +17,7 @@ final class ResourceComparison {
   /**
    * Finds the limit for this plan.
    *
-   * @param getValue returns a loop's wait, or {@link ResourceWaits#UNKNOWN}
+   * @param getValue returns a server's wait, or {@link ResourceWaits#UNKNOWN}
    * @param minLimit a wait up to this is harmless, however short the peers' are
    */
   ResourceComparison(
@@ -34,8 +34,8 @@ final class ResourceComparison {
                 reports.getLoopReports(server.id()).stream()
                     .mapToLong(report -> getValue.applyAsLong(report.waits()))
                     .filter(value -> value != ResourceWaits.UNKNOWN)
-                    .average()
-                    .ifPresent(value -> valuesByServer.put(server.id(), value)));
+                    .findFirst()
+                    .ifPresent(value -> valuesByServer.put(server.id(), (double) value)));
     double[] values = valuesByServer.values().stream().mapToDouble(value -> value).toArray();
     median = Statistics.computeMedian(Arrays.stream(values));
     limit =

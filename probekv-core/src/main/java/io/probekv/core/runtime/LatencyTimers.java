@@ -19,6 +19,10 @@ public final class LatencyTimers {
     return getTimer(meters, "probekv.resp.command.duration");
   }
 
+  public static Timer getCacheMissTimer(MeterRegistry meters) {
+    return getTimer(meters, "probekv.cache.miss.duration");
+  }
+
   private static Timer getTimer(MeterRegistry meters, String name) {
     return Timer.builder(name)
         .serviceLevelObjectives(

@@ -47,7 +47,9 @@ public final class ShardHost {
       long cacheBytes,
       StripeSettings stripeSettings,
       FlowSettings flow) {
-    KeyLoader keyLoader = new KeyLoader(store, new VersionCache(cacheBytes), loop.getMeters());
+    KeyLoader keyLoader =
+        new KeyLoader(
+            store, new VersionCache(cacheBytes), loop.getMeters(), loop::getMonotonicMicros);
     this.environment =
         new ShardEnvironment(loop, router, clock, keyLoader, isDiskFull, stripeSettings, flow);
     contention = new ContentionSampler(loop);

@@ -36,11 +36,6 @@ public interface Store {
    */
   <T> void read(Supplier<T> task, Consumer<T> onRead);
 
-  /** Like {@link #read}, for a {@code task} that loads {@code keyCount} keys that a cache lacks. */
-  default <T> void readKeys(int keyCount, Supplier<T> task, Consumer<T> onRead) {
-    read(task, onRead);
-  }
-
   /**
    * Applies {@code batch} after this loop's earlier batches; {@code onWritten} runs once reads see
    * it.

@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SlowServerPlanningTest {
   private static PlannerFixture startFixture(int serverCount) {
@@ -89,22 +91,26 @@ class SlowServerPlanningTest {
   }
 
   @Test
-  void stealMissesAndWriteStallsThatAThirdOfTheServersShareEvacuateNone() {
+  void stealAndCacheMissesThatAThirdOfTheServersShareEvacuateNone() {
     PlannerFixture fixture = startFixture(48);
     fixture.waitsByServer =
         serverId ->
-            serverId % 3 == 0
-                ? new ResourceWaits(400_000, 80_000, 9_000_000)
-                : new ResourceWaits(30_000, 500, 0);
+            serverId % 3 == 0 ? new ResourceWaits(400_000, 80_000) : new ResourceWaits(30_000, 500);
     fixture.runForSeconds(60);
     assertThat(fixture.listSlowServerIds()).isEmpty();
     assertThat(fixture.directives).isEmpty();
   }
 
-  @Test
-  void serverWhoseCacheMissesAreSlowIsEvacuatedAlthoughItsAppendsAreNormal() {
+  @ParameterizedTest
+  @CsvSource({"350000, 2000", "30000, 40000"})
+  void serverWithUnusualStealOrCacheMissesIsEvacuatedAlthoughItsAppendsAreNormal(
+      long stealMicrosPerSecond, long cacheMissMicros) {
     PlannerFixture fixture = startFixture(18);
-    fixture.waitsByServer = serverId -> new ResourceWaits(0, serverId == 2 ? 40_000 : 2_000, 0);
+    fixture.waitsByServer =
+        serverId ->
+            serverId == 2
+                ? new ResourceWaits(stealMicrosPerSecond, cacheMissMicros)
+                : new ResourceWaits(30_000, 2_000);
     fixture.runForSeconds(4);
     assertThat(fixture.listSlowServerIds()).containsExactly(2);
     assertThat(fixture.listLedShards(2)).isEmpty();

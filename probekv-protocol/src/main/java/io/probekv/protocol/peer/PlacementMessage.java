@@ -51,16 +51,14 @@ public sealed interface PlacementMessage extends PeerMessage {
   record PeerLatency(int serverId, long latencyMicros, long minMicros) {}
 
   /**
-   * What a loop recently waited for on its own machine. Each figure may be {@link #UNKNOWN}.
+   * What a server recently waited for on its own machine. Each figure may be {@link #UNKNOWN}.
    *
    * @param stealMicrosPerSecond how long the hypervisor withheld the processors
    * @param cacheMissMicros the mean time to load a key from the store
-   * @param writeStallMicros the age of the store's oldest unfinished write, which grows while
-   *     compaction is behind
    */
-  record ResourceWaits(long stealMicrosPerSecond, long cacheMissMicros, long writeStallMicros) {
+  record ResourceWaits(long stealMicrosPerSecond, long cacheMissMicros) {
     public static final long UNKNOWN = -1;
-    public static final ResourceWaits NONE = new ResourceWaits(UNKNOWN, UNKNOWN, UNKNOWN);
+    public static final ResourceWaits NONE = new ResourceWaits(UNKNOWN, UNKNOWN);
   }
 
   /**
@@ -68,6 +66,7 @@ public sealed interface PlacementMessage extends PeerMessage {
    * leads.
    *
    * @param isSaturated whether the loop is saturated now, whereas the other figures cover a second
+   * @param waits the whole server's, which only the first loop reports
    */
   record LoopReport(
       int busyPercent,

@@ -39,6 +39,7 @@ public final class SimDisk {
   private SimSyncCounter counter = new SimSyncCounter();
   private SimProcess process;
   private long extraLatencyMicros;
+  private long extraStoreReadMicros;
   private boolean full;
   private long freeBytes = Long.MAX_VALUE;
   private boolean storeStalled;
@@ -151,6 +152,11 @@ public final class SimDisk {
     this.extraLatencyMicros = extraLatencyMicros;
   }
 
+  /** Delays the store's reads, and not the log. */
+  public void setExtraStoreReadMicros(long extraStoreReadMicros) {
+    this.extraStoreReadMicros = extraStoreReadMicros;
+  }
+
   /** While full, the store writes nothing and the log only fills its current segment. */
   public void setFull(boolean full) {
     this.full = full;
@@ -187,9 +193,17 @@ public final class SimDisk {
    * unless the process has ended.
    */
   void scheduleIo(long maxMicros, Runnable task) {
+    scheduleIo(maxMicros, 0, task);
+  }
+
+  void scheduleStoreRead(long maxMicros, Runnable task) {
+    scheduleIo(maxMicros, extraStoreReadMicros, task);
+  }
+
+  private void scheduleIo(long maxMicros, long addedMicros, Runnable task) {
     SimProcess owner = process;
     simulator.scheduleMicros(
-        random.nextLong(maxMicros / 10, maxMicros) + extraLatencyMicros,
+        random.nextLong(maxMicros / 10, maxMicros) + extraLatencyMicros + addedMicros,
         () -> {
           if (owner.isRunning()) {
             task.run();

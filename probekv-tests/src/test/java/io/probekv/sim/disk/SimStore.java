@@ -50,7 +50,7 @@ final class SimStore implements Store {
   /** Writes and other reads can pass a read both before and after it sees the data. */
   @Override
   public <T> void read(Supplier<T> task, Consumer<T> onRead) {
-    disk.scheduleIo(
+    disk.scheduleStoreRead(
         MAX_READ_MICROS,
         () -> {
           T result = task.get();

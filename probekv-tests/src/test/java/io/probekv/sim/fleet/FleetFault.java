@@ -28,6 +28,8 @@ enum FleetFault {
   /** A sync takes 200 ms longer. */
   SLOW_DISK,
 
+  /** A cache miss takes 40 ms longer. */
+  SLOW_READS,
   /** The store writes nothing, as when compaction is behind. */
   WRITE_STALL,
   QUARTER_CPU,
@@ -62,6 +64,8 @@ enum FleetFault {
       case SLOW_DISK ->
           targets.forEach(target -> target.server.getDisk().setExtraLatencyMicros(200_000));
 
+      case SLOW_READS ->
+          targets.forEach(target -> target.server.getDisk().setExtraStoreReadMicros(40_000));
       case WRITE_STALL -> targets.forEach(target -> target.server.getDisk().setStoreStalled(true));
       case QUARTER_CPU -> targets.forEach(target -> target.machine.slowdown *= 4);
       case STEAL ->
@@ -79,6 +83,7 @@ enum FleetFault {
     target.machine.faultStealMicros = 0;
     target.machine.slowdown = target.machine.normalSlowdown;
     target.server.getDisk().setExtraLatencyMicros(0);
+    target.server.getDisk().setExtraStoreReadMicros(0);
     target.server.getDisk().setStoreStalled(false);
     startIfStopped(target);
     if (target.server.getProcess().isPaused()) {

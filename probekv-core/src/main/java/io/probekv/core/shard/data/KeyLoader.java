@@ -2,6 +2,8 @@ package io.probekv.core.shard.data;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.probekv.core.runtime.LatencyTimers;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Key;
@@ -9,6 +11,8 @@ import io.probekv.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,12 +76,17 @@ public final class KeyLoader {
   private final VersionCache cache;
   private final Counter loadedKeyCounter;
   private final Counter blockingReadCounter;
+  private final Timer missTimer;
+  private final LongSupplier clockMicros;
 
   // On a disk with 1 ms reads, a full queue takes 0.1 s and 3 s.
   private final LoadQueue smallLoads = new LoadQueue(64, 1, 6400);
   private final LoadQueue largeLoads = new LoadQueue(16, 16, 50_000);
 
-  public KeyLoader(Store store, VersionCache cache, MeterRegistry meters) {
+  public KeyLoader(
+      Store store, VersionCache cache, MeterRegistry meters, LongSupplier clockMicros) {
+    this.clockMicros = clockMicros;
+    missTimer = LatencyTimers.getCacheMissTimer(meters);
     this.store = store;
     this.cache = cache;
     loadedKeyCounter = meters.counter("probekv.cache.loads");
@@ -151,8 +160,16 @@ public final class KeyLoader {
     queue.readCount++;
     load.readCount++;
     VersionCache.Mark mark = cache.createMark(cache.getEndPosition());
-    store.readKeys(
-        keys.size(), () -> readValues(keys), values -> finishRead(queue, load, keys, values, mark));
+    long startMicros = clockMicros.getAsLong();
+    store.read(
+        () -> readValues(keys),
+        values -> {
+          // The duration of a bulk read depends on its size more than on the disk.
+          if (keys.size() == 1) {
+            missTimer.record(clockMicros.getAsLong() - startMicros, TimeUnit.MICROSECONDS);
+          }
+          finishRead(queue, load, keys, values, mark);
+        });
   }
 
   /** Runs off the loop, and returns the values of a prefix of {@code keys}. */
