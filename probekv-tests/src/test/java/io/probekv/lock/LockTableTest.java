@@ -234,6 +234,26 @@ class LockTableTest {
     assertThat(table.findLock(KEY).getHead().getOwner()).isSameAs(older);
   }
 
+  @Test
+  void addsPassTheNextReaderForTwiceAsLongAsTheLastOneBlockedThem() {
+    LockOwner first = requestAdd("first", 1, Write.NO_FLOOR, AcquireResult.GRANTED);
+    LockOwner settlement = requestLock("settlement", LockMode.EXCLUSIVE, AcquireResult.QUEUED);
+    requestLock("next settlement", LockMode.EXCLUSIVE, AcquireResult.QUEUED);
+    LockOwner queued = requestAdd("queued", 1, Write.NO_FLOOR, AcquireResult.QUEUED);
+    table.releaseAll(first);
+    fixture.simulator.runForMs(10);
+    table.releaseAll(settlement);
+    assertThat(fixture.endedWaits).containsExactly("settlement GRANTED", "queued GRANTED");
+
+    fixture.simulator.runForMs(19);
+    LockOwner passing = requestAdd("passing", 1, Write.NO_FLOOR, AcquireResult.GRANTED);
+    table.releaseAll(queued);
+    fixture.simulator.runForMs(1);
+    requestAdd("late", 1, Write.NO_FLOOR, AcquireResult.QUEUED);
+    table.releaseAll(passing);
+    assertThat(fixture.endedWaits).last().isEqualTo("next settlement GRANTED");
+  }
+
   private void advancePastConvoyDelay() {
     fixture.simulator.runForMs(LockTable.CONVOY_DELAY_MS);
     table.tick();

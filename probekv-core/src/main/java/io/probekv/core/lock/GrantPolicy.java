@@ -12,11 +12,11 @@ import java.util.Set;
 /**
  * Every rule that decides which request for a contended lock goes next. A queue has its upgrades
  * first and is otherwise sorted by {@linkplain AgeInheritance effective age}, so all queues agree
- * on their order. Four rules pass its head: blockers first, convoys, floor batches and cycles.
- * journal/grant-order.md has their gains.
+ * on their order. Five rules pass its head: blockers first, windows, convoys, floor batches and
+ * cycles. journal/grant-order.md has their gains.
  *
  * <p>Whatever the ages, a lock's earliest waiter is passed by a bounded number of handovers, and
- * its head by two generations of younger holders.
+ * its head by two generations of younger holders, and by the adds of one {@link ReaderWindow}.
  */
 final class GrantPolicy {
   /** The part of the order that precedes age. */
@@ -99,7 +99,8 @@ final class GrantPolicy {
     Waiter head = Objects.requireNonNull(lock.getHead());
     return ((head.priority == Priority.NORMAL
                 && compareEffectiveAges(owner, owner.getAge(), head) < 0)
-            || isConvoy(lock))
+            || isConvoy(lock)
+            || isOpenToAdds(lock))
         && lock.findWaiter(owner) == null;
   }
 
@@ -170,9 +171,42 @@ final class GrantPolicy {
         && earliest.handoverCount <= MAX_PASSING_HANDOVERS
         && head.urgentPassCount++ < MAX_URGENT_PASSES) {
       scheduler.tryEndWait(urgent);
-    } else if (head.isAdd() && scheduler.hasCounter(lock)) {
+    } else if (queue.getAddCount() > 0 && scheduler.hasCounter(lock)) {
+      handOverCounter(lock, head);
+    } else {
+      queue.window.restart(loop.getMonotonicMs());
+    }
+  }
+
+  /** Windows: a counter's readers alternate with all of its queued adds. */
+  private void handOverCounter(Lock lock, Waiter head) {
+    WaitQueue queue = lock.requireQueue();
+    List<Waiter> readers = lock.listWaiters(next -> !next.isAdd(), 1);
+    if (!readers.isEmpty()
+        && (queue.window.isStarted()
+            ? queue.window.admitsReader(lock.getWaiterCount() - queue.getAddCount())
+            : !head.isAdd())) {
+      queue.window.recordReader(getState(head).sinceMs);
+      scheduler.tryEndWait(readers.get(0));
+      return;
+    }
+    queue.window.end(loop.getMonotonicMs());
+    if (head.isAdd()) {
       grantFloorBatch(lock, head);
     }
+    Waiter next = lock.getHead();
+    if (next != null && !next.isAdd()) {
+      lock.listWaiters(Waiter::isAdd, Integer.MAX_VALUE).stream()
+          .filter(Waiter::isAdd)
+          .forEach(scheduler::tryEndWait);
+    }
+  }
+
+  private boolean isOpenToAdds(Lock lock) {
+    return lock.firstHold != null
+        && lock.firstHold.mode == LockMode.ADD
+        && !Objects.requireNonNull(lock.getHead()).isAdd()
+        && lock.requireQueue().window.isOpen(loop.getMonotonicMs());
   }
 
   /**

@@ -22,9 +22,11 @@ final class WaitQueue {
   final NavigableSet<Waiter> urgentWaiters = new TreeSet<>(GrantPolicy.URGENCY_ORDER);
 
   private final Set<Waiter> arrivalOrder = new LinkedHashSet<>();
+  final ReaderWindow window = new ReaderWindow();
   long lastHandoverMicros;
   private long meanHandoverIntervalMicros;
   private int exclusiveCount;
+  private int addCount;
 
   WaitQueue(long serial) {
     this.serial = serial;
@@ -46,6 +48,7 @@ final class WaitQueue {
     waiters.add(waiter);
     arrivalOrder.add(waiter);
     exclusiveCount += waiter.isExclusiveRequest ? 1 : 0;
+    addCount += waiter.isAddRequest ? 1 : 0;
     updateUrgency(waiter);
   }
 
@@ -63,6 +66,7 @@ final class WaitQueue {
     arrivalOrder.remove(waiter);
     urgentWaiters.remove(waiter);
     exclusiveCount -= waiter.isExclusiveRequest ? 1 : 0;
+    addCount -= waiter.isAddRequest ? 1 : 0;
   }
 
   void changePriority(Waiter waiter, GrantPolicy.Priority priority) {
@@ -76,6 +80,10 @@ final class WaitQueue {
     waiter.effectiveAge = effectiveAge;
     waiters.add(waiter);
     updateUrgency(waiter);
+  }
+
+  int getAddCount() {
+    return addCount;
   }
 
   boolean hasNonExclusiveWaiters() {

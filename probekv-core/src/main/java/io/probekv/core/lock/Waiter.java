@@ -14,7 +14,7 @@ public final class Waiter {
   final long serial;
   final long queuedAtMs;
   final boolean isExclusiveRequest;
-  private final boolean isAddRequest;
+  final boolean isAddRequest;
   LockMode mode;
   // The requested add; meaningful only in ADD mode.
   long delta;

@@ -20,12 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitSequence {
 
-  /**
-   * Each attempt waits twice as long as the one before. A commit to many contended counters would
-   * still never find them all open, so after this many blocked attempts it waits like any other
-   * request, visible to the deadlock detector.
-   */
-  private static final int MAX_BLOCKED_ATTEMPTS = 5;
+  // A commit to many contended counters would never find them all open. So its last attempt waits
+  // like any other request, visible to the deadlock detector. That is once its blocked attempts
+  // have had this many adds, or if this many of them have taken half of its lock timeout.
+  private static final int MAX_WITHDRAWN_ADD_COUNT = 48;
+  private static final int MAX_SLOW_ATTEMPT_COUNT = 3;
 
   final Transaction transaction;
   final long requestId;
@@ -34,6 +33,7 @@ final class CommitSequence {
   /** The counters whose stripes have refused an add of this commit. */
   private Set<Key> homeKeys = Set.of();
 
+  private final long startMs;
   private int blockedCount;
   private boolean isRepeated;
 
@@ -41,6 +41,7 @@ final class CommitSequence {
     this.transaction = transaction;
     this.requestId = requestId;
     this.request = request;
+    startMs = transaction.getElapsedMs();
   }
 
   /** Starts the commit, or aborts its transaction if the request has a {@code problem}. */
@@ -61,14 +62,15 @@ final class CommitSequence {
     return isRepeated;
   }
 
-  /** Returns how long the next attempt may wait for a lock while it holds an add, or 0 for ever. */
-  int getMaxAddWaitMs() {
-    long waitMs =
-        (long) transaction.coordinator.settings.addWaitMs()
-            << Math.min(blockedCount, MAX_BLOCKED_ATTEMPTS);
-    return blockedCount < MAX_BLOCKED_ATTEMPTS && waitMs < transaction.getLockTimeoutMs()
-        ? (int) waitMs
-        : 0;
+  /** Returns how long an attempt with {@code addCount} adds may wait for a lock, or 0 for ever. */
+  int getMaxAddWaitMs(int addCount) {
+    int waitMs = transaction.coordinator.settings.addWaitMs();
+    int timeoutMs = transaction.getLockTimeoutMs();
+    boolean isLast =
+        (long) blockedCount * addCount >= MAX_WITHDRAWN_ADD_COUNT
+            || (blockedCount >= MAX_SLOW_ATTEMPT_COUNT
+                && transaction.getElapsedMs() - startMs >= timeoutMs / 2);
+    return isLast || waitMs >= timeoutMs ? 0 : waitMs;
   }
 
   /** Withdraws {@code attempt}, which {@code shardId} has refused durably, and repeats it. */

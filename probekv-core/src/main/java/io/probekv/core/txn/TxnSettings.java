@@ -11,7 +11,7 @@ import io.probekv.protocol.client.TxnOptions;
  * @param commitTimeoutMs how long a participant may be silent before the outcome is reported as
  *     unknown; shards forget outcomes after 13 s, so a longer timeout gains nothing
  * @param maxOpenTransactions per loop; a transaction beyond it is refused with {@code OVERLOADED}
- * @param addWaitMs how long a commit's first attempt waits for a lock while it holds an add. With
+ * @param addWaitMs how long an attempt to commit waits for a lock while it holds an add. With
  *     {@code Integer.MAX_VALUE} every attempt waits like the last one; see {@link CommitSequence}
  */
 public record TxnSettings(

@@ -281,7 +281,8 @@ final class WriteCommit extends Operation {
     boolean isFirst = transaction.isSubjectToAdmission();
     for (int shardId : participants) {
       int waitId = transaction.allocateWaitId();
-      int maxAddWaitMs = mayHoldAddWhileWaiting(shardId, addCount) ? sequence.getMaxAddWaitMs() : 0;
+      int maxAddWaitMs =
+          mayHoldAddWhileWaiting(shardId, addCount) ? sequence.getMaxAddWaitMs(addCount) : 0;
       ShardMessage.LockOptions options =
           maxAddWaitMs > 0
               ? transaction.createLockOptions(isFirst, null)

@@ -1,0 +1,52 @@
+package io.probekv.core.lock;
+
+/**
+ * Divides a contended counter's time between its readers and its adds. A <em>window</em> lasts from
+ * when a reader blocks the adds until they continue. The adds then pass all readers for twice as
+ * long, so a backlog of readers delays each add by one window. See journal/commit-attempts.md.
+ */
+final class ReaderWindow {
+  private static final int OPEN_FACTOR = Integer.getInteger("open", 2);
+  private static final long MAX_OPEN_MS = 1000;
+
+  /** A window serves one more reader for this many that wait, so that they cannot starve. */
+  private static final int WAITERS_PER_READER = Integer.getInteger("per", 8);
+
+  /** The readers that the current window has served, or 0 outside a window. */
+  private int readerCount;
+
+  private long startMs;
+  private long openUntilMs = Long.MIN_VALUE;
+
+  boolean isStarted() {
+    return readerCount > 0;
+  }
+
+  boolean admitsReader(int waitingReaderCount) {
+    return readerCount <= waitingReaderCount / WAITERS_PER_READER;
+  }
+
+  /** Records the grant to a reader that has blocked the adds since {@code blockingSinceMs}. */
+  void recordReader(long blockingSinceMs) {
+    if (readerCount++ == 0) {
+      startMs = Math.max(openUntilMs, blockingSinceMs);
+    }
+  }
+
+  /** Starts a window with the reader that gets the lock now, because no add waits. */
+  void restart(long nowMs) {
+    readerCount = 1;
+    startMs = nowMs;
+  }
+
+  void end(long nowMs) {
+    if (isStarted()) {
+      openUntilMs = nowMs + Math.min(MAX_OPEN_MS, OPEN_FACTOR * (nowMs - startMs));
+      readerCount = 0;
+    }
+  }
+
+  boolean isOpen(long nowMs) {
+    return nowMs < openUntilMs;
+  }
+}
