@@ -8,14 +8,12 @@ import org.jspecify.annotations.Nullable;
  * Decides which followers a leader sends to at once.
  *
  * <p>The leader and one follower are a quorum of three, so the other follower is deferred: it gets
- * its entries in batches, with the heartbeats. That saves it an fsync and two packets per entry.
- * Both followers are served at once during a trial, which starts periodically and whenever a
- * request is overdue. The one that completes fewer requests in the trial is deferred next. See
+ * its entries in batches, with the heartbeats. That saves it an fsync and two packets per entry. It
+ * is the slower one in the loop's {@link FollowerRanking}. Both are served at once from when a
+ * request is overdue until the leader and the preferred follower have completed it. See
  * journal/deferred-follower.md.
  */
 final class AppendScheduler {
-
-  private static final int TRIAL_PERIOD_MS = 3000;
 
   /** Bounds the work that one batch causes in a turn of the follower's loop. */
   private static final int MAX_DEFERRED_BYTES = 16 << 10;
@@ -39,10 +37,9 @@ final class AppendScheduler {
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
   private @Nullable LogSender deferredSender;
   private long deferredBytes;
-  private long phaseEndMs;
 
-  /** The requests that the first sender completed in this trial, less those of the second. */
-  private int firstSenderLead;
+  /** The request for which both followers are served at once. */
+  private @Nullable Request overdueRequest;
 
   private long p90LatencyMicros;
   private boolean isTimerScheduled;
@@ -51,7 +48,6 @@ final class AppendScheduler {
     context = replica.context;
     log = replica.log;
     this.senders = senders;
-    startTrial();
   }
 
   void sendEntry(int payloadBytes) {
@@ -69,11 +65,8 @@ final class AppendScheduler {
     addRequest(0, sequence);
   }
 
-  /**
-   * Takes the quorum's progress after a reply to {@code sender}, or after a local sync if it is
-   * null.
-   */
-  void recordProgress(@Nullable LogSender sender, long confirmedSequence) {
+  /** Takes the quorum's progress after a reply or a local sync. */
+  void recordProgress(long confirmedSequence) {
     while (!requests.isEmpty()
         && requests.getFirst().index() <= log.getCommitIndex()
         && requests.getFirst().sequence() <= confirmedSequence) {
@@ -82,30 +75,21 @@ final class AppendScheduler {
       // An estimate that rises by nine steps and falls by one settles at the 90th percentile.
       long stepMicros = Math.max(MIN_LATENCY_STEP_MICROS, p90LatencyMicros / LATENCY_STEP_DIVISOR);
       p90LatencyMicros += latencyMicros > p90LatencyMicros ? 9 * stepMicros : -stepMicros;
-      if (sender != null) {
-        firstSenderLead += sender == senders.get(0) ? 1 : -1;
-      }
+    }
+    if (overdueRequest != null) {
+      updateDeferredFollower();
     }
   }
 
   void tick() {
-    if (deferredSender != null && (context.nowMs >= phaseEndMs || !canDefer())) {
-      startTrial();
-    } else if (context.nowMs >= phaseEndMs && firstSenderLead != 0 && canDefer() && !isOverdue()) {
-      deferredSender = senders.get(firstSenderLead > 0 ? 1 : 0);
-      deferredSender.setDeferred(true);
-      phaseEndMs = context.nowMs + TRIAL_PERIOD_MS;
-      scheduleTimer();
-    }
+    updateDeferredFollower();
     if (context.isHeartbeatTick()) {
       flushDeferredEntries();
     }
   }
 
-  /** Serves every follower at once, at least until the next tick. */
-  void startTrial() {
-    phaseEndMs = context.nowMs + Timeouts.TICK_MS;
-    firstSenderLead = 0;
+  /** Serves every follower at once, at most until the next tick finds one that can be deferred. */
+  void serveAllFollowers() {
     if (deferredSender != null) {
       deferredSender.setDeferred(false);
       deferredSender = null;
@@ -115,6 +99,36 @@ final class AppendScheduler {
 
   void close() {
     deferredSender = null;
+    overdueRequest = null;
+  }
+
+  private void updateDeferredFollower() {
+    if (!canDefer()) {
+      serveAllFollowers();
+      return;
+    }
+    int preferredId =
+        context.followerRanking.chooseFollower(
+            senders.get(0).peerId, senders.get(1).peerId, context.nowMs);
+    int preferredIndex = preferredId == senders.get(0).peerId ? 0 : 1;
+    LogSender slowerSender = senders.get(1 - preferredIndex);
+    if (slowerSender == deferredSender) {
+      return;
+    }
+    serveAllFollowers();
+    if (!isOverdue() && hasCompletedOverdueRequest(senders.get(preferredIndex))) {
+      overdueRequest = null;
+      deferredSender = slowerSender;
+      deferredSender.setDeferred(true);
+      scheduleTimer();
+    }
+  }
+
+  /** Returns whether the leader and {@code sender} alone would have completed it by now. */
+  private boolean hasCompletedOverdueRequest(LogSender sender) {
+    return overdueRequest == null
+        || (Math.min(log.getDurableIndex(), sender.getMatchIndex()) >= overdueRequest.index()
+            && sender.getAcknowledgedSequence() >= overdueRequest.sequence());
   }
 
   private boolean canDefer() {
@@ -157,8 +171,9 @@ final class AppendScheduler {
           Math.max(0, getRemainingMicros()) / 1000 + 1,
           () -> {
             isTimerScheduled = false;
-            if (isOverdue()) {
-              startTrial();
+            if (deferredSender != null && isOverdue()) {
+              overdueRequest = requests.getFirst();
+              serveAllFollowers();
             }
             scheduleTimer();
           });

@@ -18,6 +18,7 @@ final class HostContext {
   final ReplicationMetrics metrics;
   final ReplicaListener listener;
   final RoundTripBaselines roundTripBaselines = new RoundTripBaselines();
+  final FollowerRanking followerRanking = new FollowerRanking();
 
   /**
    * Counts ticks instead of reading the clock, so that a local pause does not look like a peer's

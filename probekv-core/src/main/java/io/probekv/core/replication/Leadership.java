@@ -137,21 +137,18 @@ final class Leadership {
     if (sender != null) {
       sender.handleReply(reply);
       continueTransfer();
-      advanceCommitIndex(sender);
+      advanceCommitIndex();
     }
   }
 
   void advanceCommitIndex() {
-    advanceCommitIndex(null);
-  }
 
-  private void advanceCommitIndex(@Nullable LogSender answeredSender) {
     long index = getQuorumValue(log.getDurableIndex(), LogSender::getMatchIndex);
     // Counting replicas commits only entries of the leader's own term.
     if (index >= firstIndex) {
       log.advanceCommitIndex(index);
     }
-    scheduler.recordProgress(answeredSender, getConfirmedSequence());
+    scheduler.recordProgress(getConfirmedSequence());
     if (removedServerId != 0 && !isMembershipChanging()) {
       replica.notifyIfRemoved(removedServerId);
       removedServerId = 0;
@@ -331,7 +328,7 @@ final class Leadership {
 
   private void proposeMembership(
       List<Integer> voters, List<Integer> learners, List<Integer> stayingVoters) {
-    scheduler.startTrial();
+    scheduler.serveAllFollowers();
     appendEntry(
         EntryTypes.MEMBERSHIP,
         EntryTypes.MEMBERSHIP_CODEC.encode(
@@ -400,7 +397,7 @@ final class Leadership {
   }
 
   private void stopServing() {
-    scheduler.startTrial();
+    scheduler.serveAllFollowers();
     confirmations.clear();
     applier.stopServing();
   }

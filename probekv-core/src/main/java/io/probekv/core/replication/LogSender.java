@@ -304,8 +304,9 @@ final class LogSender {
     while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= reportedMatchIndex) {
       SentAppend append = inFlight.removeFirst();
       inFlightBytes -= append.bytes();
-      context.listener.onAppendAcknowledged(
-          peerId, context.loop.getMonotonicMicros() - append.sentAtMicros());
+      long latencyMicros = context.loop.getMonotonicMicros() - append.sentAtMicros();
+      context.followerRanking.recordLatency(peerId, append.sentAtMicros(), latencyMicros);
+      context.listener.onAppendAcknowledged(peerId, latencyMicros);
     }
     if (sequence > rewindSequence && snapshot == null) {
       isProbing = false;

@@ -26,6 +26,22 @@ class DeferredFollowerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
+  void followerThatBecomesTheSlowerOneIsDeferred(int followerId) {
+    int otherId = 5 - followerId;
+    cluster.getServer(otherId).disk.setExtraLatencyMicros(2000);
+    cluster.commitValues(0, 1000, 0);
+    cluster.getServer(otherId).disk.setExtraLatencyMicros(0);
+    cluster.getServer(followerId).disk.setExtraLatencyMicros(2000);
+    cluster.commitValues(0, 1000, 0);
+
+    List<Envelope> appends = cluster.network.recordMessages(sent -> sent.to() == followerId);
+    cluster.commitValues(0, 1000, 0);
+
+    assertThat(appends).hasSizeLessThan(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
   void crashOfEitherFollowerDelaysACommitByMilliseconds(int followerId) {
     cluster.commitValues(0, 200, 0);
     cluster.getServer(followerId).process.crash();
