@@ -26,19 +26,22 @@ final class CommandLog {
     final List<ShardCommand> commands = new ArrayList<>();
     final List<Runnable> callbacks = new ArrayList<>();
     private long index;
+    private long proposedAtMicros;
     private int payloadBytes;
     private boolean hasWaitedOneTick;
   }
 
   private final Loop loop;
   private final ReplicatedLog replica;
+  private final DelayedProposals delayedProposals;
   private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
   private Proposal open = new Proposal();
   private WireWriter output = new WireWriter(INITIAL_BUFFER_BYTES);
   private boolean flushScheduled;
   private boolean closed;
 
-  CommandLog(Loop loop, ReplicatedLog replica) {
+  CommandLog(Loop loop, ReplicatedLog replica, DelayedProposals delayedProposals) {
+    this.delayedProposals = delayedProposals;
     this.loop = loop;
     this.replica = replica;
   }
@@ -47,22 +50,26 @@ final class CommandLog {
    * Proposes {@code command} in this turn. {@code onApplied} runs only if this leader applies it.
    */
   void appendCommand(ShardCommand command, Runnable onApplied) {
-    appendCommand(command, 0, onApplied);
+    appendCommand(command, 0, false, onApplied);
   }
 
-  /** Likewise, for a command that has {@code payloadBytes} of keys and values. */
-  void appendCommand(ShardCommand command, int payloadBytes, Runnable onApplied) {
+  /**
+   * Likewise, for a command that has {@code payloadBytes} of keys and values, and that may wait for
+   * another entry of this loop if {@code canWait}.
+   */
+  void appendCommand(ShardCommand command, int payloadBytes, boolean canWait, Runnable onApplied) {
     open.commands.add(command);
     open.callbacks.add(onApplied);
     open.payloadBytes += payloadBytes;
     if (open.payloadBytes >= TARGET_ENTRY_BYTES) {
       flushCommands();
-    } else if (!flushScheduled) {
+    } else if (!flushScheduled && !(canWait && delayedProposals.tryDelayFlush(this))) {
       flushScheduled = true;
       loop.runAtTurnEnd(
           () -> {
             flushScheduled = false;
             flushCommands();
+            delayedProposals.onUrgentEntry();
           });
     }
   }
@@ -100,6 +107,7 @@ final class CommandLog {
       output.truncate(0);
     }
     proposal.index = replica.propose(entry);
+    proposal.proposedAtMicros = loop.getMonotonicMicros();
     unapplied.add(proposal);
   }
 
@@ -112,6 +120,7 @@ final class CommandLog {
     if (proposal == null || proposal.index != index) {
       throw new IllegalStateException("the leader did not propose the entry at index " + index);
     }
+    delayedProposals.recordLatency(loop.getMonotonicMicros() - proposal.proposedAtMicros);
     return proposal;
   }
 

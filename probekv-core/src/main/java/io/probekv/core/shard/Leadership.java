@@ -36,7 +36,7 @@ final class Leadership {
     this.clock = environment.clock;
     this.state = state;
     this.replica = replica;
-    this.log = new CommandLog(loop, replica);
+    this.log = new CommandLog(loop, replica, environment.delayedProposals);
     this.endSlot = state.getEndSlot();
     this.expiry = new ExpiryService(this);
     this.loader = new CallLoader(this);

@@ -30,6 +30,7 @@ final class ShardEnvironment {
   final ClockHistory clockHistory;
   final KeyLoader keyLoader;
   final SnapshotPins pins;
+  final DelayedProposals delayedProposals;
   final ReadBudget readBudget = new ReadBudget();
   final FeedReadQueue feedReads = new FeedReadQueue();
 
@@ -49,6 +50,7 @@ final class ShardEnvironment {
     this.clock = clock;
     this.clockHistory = new ClockHistory(loop, clock);
     this.keyLoader = keyLoader;
+    this.delayedProposals = new DelayedProposals(loop);
     this.pins = new SnapshotPins(loop, keyLoader.getStore(), readBudget);
   }
 

@@ -6,6 +6,7 @@ import io.probekv.core.shard.state.ShardState;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
@@ -85,11 +86,32 @@ final class Voter {
     locks.getStripes().recordPrepare(transaction, prepare.writes());
     leadership.feed.describePrepare(request, prepare);
     leadership.log.appendCommand(
-        prepare, builder.getPayloadBytes(), () -> onPrepareApplied(transaction, prepare));
+        prepare,
+        builder.getPayloadBytes(),
+        isAheadOfOtherParticipant(request),
+        () -> onPrepareApplied(transaction, prepare));
     if (request.holdsAllLocks()) {
       transaction.releasesEarly = true;
       earlyRelease.releaseContendedLocks(transaction, prepare.writes());
     }
+  }
+
+  /**
+   * Returns whether this shard is on the coordinator's server, and so votes one round trip before a
+   * participant that is not. In a cluster of three, each turn already has a packet for every peer.
+   */
+  private boolean isAheadOfOtherParticipant(ShardMessage.Prepare request) {
+    int serverId = leadership.loop.getServerId();
+    if (request.txnId().serverId() == serverId
+        && leadership.environment.router.getClusterMap().servers().size()
+            > ClusterMap.REPLICATION_FACTOR) {
+      for (int shardId : request.participants()) {
+        if (leadership.getLeaderId(shardId) != serverId) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   void refusePrepare(ShardMessage.Prepare request, Vote.Refused refusal) {
