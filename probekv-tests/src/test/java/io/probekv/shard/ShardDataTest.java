@@ -76,6 +76,20 @@ class ShardDataTest {
     assertThat(refusedCount).isBetween(1, 2999);
   }
 
+  @Test
+  void readHasTheStripesOfItsTimestampWhenTheyApplyAfterALaterAdd() throws Exception {
+    Key key = Key.of("counter");
+    data.addDelta(key, 10, 100);
+    data.addDelta(key, 5, 300);
+    data.addStripes(key, 3, 200);
+
+    assertThat(StoredValues.decodeValue(data.readAt(key, 150))).asString().isEqualTo("10");
+    assertThat(StoredValues.decodeValue(data.readAt(key, 250)))
+        .isEqualTo(new StripedCounter(10, 3).encodeValue());
+    assertThat(StoredValues.decodeValue(data.readAt(key, 300)))
+        .isEqualTo(new StripedCounter(15, 3).encodeValue());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "key1", "absent"})
   void pinnedPagesIgnoreLaterCommitsAndEviction(String prefix) throws Exception {

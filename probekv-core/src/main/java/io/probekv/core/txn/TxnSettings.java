@@ -22,13 +22,7 @@ public record TxnSettings(
     int maxOpenTransactions,
     int addWaitMs) {
   public static final TxnSettings DEFAULT =
-      new TxnSettings(
-          TxnOptions.DEFAULT_LOCK_TIMEOUT_MS,
-          30_000,
-          300_000,
-          10_000,
-          32_768,
-          Integer.getInteger("addWait", 20));
+      new TxnSettings(TxnOptions.DEFAULT_LOCK_TIMEOUT_MS, 30_000, 300_000, 10_000, 32_768, 20);
 
   public TxnSettings {
     requirePositive("lockTimeoutMs", lockTimeoutMs);

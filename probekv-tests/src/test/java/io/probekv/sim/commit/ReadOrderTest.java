@@ -4,6 +4,7 @@ import static io.probekv.sim.SimTransaction.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.AttemptIdentity;
 import io.probekv.protocol.client.ClusterRequest;
@@ -51,6 +52,17 @@ final class ReadOrderTest extends TwoShardFixture {
 
     assertThat(awaitErrorCode(declined.commit(failingDebit))).isEqualTo(ErrorCode.CONDITION_FAILED);
 
+    assertNextWriteFollowsEmptying(getLeader(1));
+  }
+
+  @Test
+  void declineOrdersLaterWritesOfAShardThatWithdrewTheAttempt() {
+    Key lockedCounter = cluster.findKey(1, "counter");
+    awaitValues(beginTransaction(getLeader(1)).readForUpdate(lockedCounter));
+    SimTransaction declined = readFirstKey();
+    emptySecondKey();
+    assertThat(awaitErrorCode(declined.commit(createAdd(lockedCounter, 1), failingDebit)))
+        .isEqualTo(ErrorCode.CONDITION_FAILED);
     assertNextWriteFollowsEmptying(getLeader(1));
   }
 

@@ -69,13 +69,11 @@ final class FaultSchedule {
     FaultSequences.Scheduler scheduler =
         (name, target, durationMs) -> startFault(faultsByName.get(name), target, durationMs);
     FaultSequences sequences = new FaultSequences(cluster, load, scheduler);
-    EarlyReleaseFaults earlyRelease =
-        EarlyReleaseFaults.isSelectedBy(simulator.getSeed())
-            ? new EarlyReleaseFaults(cluster, load, scheduler)
-            : null;
+    ShardSequences shardSequences = createShardSequences(scheduler);
+
     for (int remaining = random.nextInt(4, 16); remaining > 0; remaining--) {
-      if (earlyRelease != null && simulator.drawBoolean(0.8)) {
-        earlyRelease.runSequence();
+      if (shardSequences != null && simulator.drawBoolean(0.8)) {
+        shardSequences.runSequence();
         continue;
       }
       if (simulator.getSeed() < 0 && simulator.drawBoolean(0.6)) {
@@ -99,6 +97,19 @@ final class FaultSchedule {
         60_000,
         () -> operations.getPendingJoinCount() == 0 ? null : "no server has accepted a join");
     simulator.traceEvent(() -> "all faults have ended");
+  }
+
+  /** Returns null unless the seed concentrates on early lock release or on commit attempts. */
+  private ShardSequences createShardSequences(FaultSequences.Scheduler scheduler) {
+    ShardSequences sequences = new ShardSequences(cluster, load, scheduler);
+    if (EarlyReleaseFaults.isSelectedBy(simulator.getSeed())) {
+      new EarlyReleaseFaults(cluster, sequences::setTarget).start();
+    } else if (AttemptFaults.isSelectedBy(simulator.getSeed())) {
+      new AttemptFaults(cluster, sequences::setTarget).start();
+    } else {
+      return null;
+    }
+    return sequences;
   }
 
   /** Returns the names of the message types that the run has sent. */

@@ -49,6 +49,7 @@ final class FaultSimulation {
       return;
     }
     FeedLoad feed = FeedLoad.isSelectedBy(simulator.getSeed()) ? new FeedLoad(cluster) : null;
+    cluster.getNetwork().addFilter(new AttemptCoverage(coverage));
     SimLoad load = new SimLoad(cluster);
     FaultSchedule schedule = new FaultSchedule(cluster, load, coverage);
     ExpiryLoad expiryLoad = new ExpiryLoad(cluster, coverage);
@@ -115,6 +116,9 @@ final class FaultSimulation {
             : NodeSettings.DEFAULT.withUnsynchronizedClocks();
     if (StripeChurn.isSelectedBy(simulator.getSeed()) && random.nextBoolean()) {
       node = node.withStripes(StripeChurn.EAGER_SETTINGS);
+    }
+    if (AttemptFaults.isSelectedBy(simulator.getSeed())) {
+      node = node.withTxn(AttemptFaults.drawSettings(simulator));
     }
     if (overload != null) {
       node = node.withFlow(overload.drawSettings());

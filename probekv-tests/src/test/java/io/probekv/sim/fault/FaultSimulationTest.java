@@ -27,8 +27,12 @@ final class FaultSimulationTest {
     return LongStream.range(TimestampLoad.FIRST_SEED, TimestampLoad.FIRST_SEED + 16);
   }
 
+  static LongStream listAttemptSeeds() {
+    return LongStream.range(AttemptFaults.FIRST_SEED + 4, AttemptFaults.FIRST_SEED + 16);
+  }
+
   @ParameterizedTest(name = "seed {0}")
-  @MethodSource({"listBatchSeeds", "listFeedSeeds", "listTimestampSeeds"})
+  @MethodSource({"listBatchSeeds", "listFeedSeeds", "listTimestampSeeds", "listAttemptSeeds"})
   @CsvFileSource(resources = "/failed-seeds.csv")
   void keepsGuaranteesUnderFaults(long seed) {
     assertThatCode(() -> FaultSimulation.runSeed(new Simulator(seed), new Coverage()))

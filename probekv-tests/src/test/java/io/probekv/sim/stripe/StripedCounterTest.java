@@ -300,6 +300,73 @@ final class StripedCounterTest extends StripeFixture {
   }
 
   @Test
+  void nextHomeLeaderDeclinesNoDebitWhileNewStripesAreUndecided() {
+    restripe(0);
+    Runnable resume = withholdOutcomes(getShardId(counter));
+    restripe(3);
+    sendHint(3);
+    assertThat(commit(createPayment(2, 50))).isEqualTo(OK);
+    getLeader(counter).kill();
+    simulator.runUntil("a new leader", 5000, () -> cluster.getLeaderId(getShardId(counter)) != 0);
+
+    CompletableFuture<Reply> debit =
+        getLeader(counter)
+            .openConnection(0)
+            .beginTransaction()
+            .commit(new Write.Add(counter, -160, 0));
+    simulator.runForMs(100);
+    resume.run();
+
+    assertThat(cluster.awaitReply(debit)).isEqualTo(OK);
+  }
+
+  @Test
+  void fundingTakesNoMoreThanAStripeHasAtItsCommit() {
+    List<Envelope> held = new ArrayList<>();
+    Runnable resume =
+        cluster
+            .getNetwork()
+            .withholdMessages(held, envelope -> envelope.message() instanceof ShardMessage.Prepare);
+    restripe(3);
+    resume.run();
+    assertThat(held).isNotEmpty();
+    assertThat(commit(createPut(counter, "0"))).isEqualTo(OK);
+
+    held.forEach(cluster.getNetwork()::deliverMessage);
+    simulator.runForMs(200);
+
+    assertThat(getCommitError(new Write.Add(counter, -1, 0))).isEqualTo(ErrorCode.CONDITION_FAILED);
+    assertThat(readCounter()).isEqualTo("0");
+  }
+
+  @Test
+  void settlementBehindAnUndecidedAddReleasesTheOtherStripes() {
+    Write[] stalledPayment = {createPayment(1, 1)[0], createPayment(3, 1)[0], createAdd(1)};
+    Runnable resume = withholdOutcomes(getShardId(counter.getStripe(1)));
+    assertThat(commit(stalledPayment)).isEqualTo(OK);
+    CompletableFuture<Reply> settlement = beginTransaction().readForUpdate(counter);
+    simulator.runForMs(20);
+    long startMs = simulator.getNowMs();
+    assertThat(commit(createPayment(2, 5))).isEqualTo(OK);
+
+    assertThat(simulator.getNowMs() - startMs).isLessThan(1500);
+    assertThat(getErrorCode(cluster.awaitReply(settlement))).isEqualTo(ErrorCode.ABORTED);
+    resume.run();
+    assertThat(readCounter()).isEqualTo("116");
+  }
+
+  /** Keeps {@code shardId} from learning outcomes, from coordinators or by recovery. */
+  private Runnable withholdOutcomes(int shardId) {
+    return cluster
+        .getNetwork()
+        .addFilter(
+            envelope ->
+                envelope.message().getRoutingKey() != shardId
+                    || !(envelope.message() instanceof ShardMessage.Decide
+                        || envelope.message() instanceof ShardMessage.VoteReport));
+  }
+
+  @Test
   void fundingMovesTheStripesHomeAndKeepsTheSum() {
     restripe(3);
     assertThat(readPart(counter.getStripe(1))).asString().isEqualTo("0");
