@@ -43,7 +43,7 @@ final class LockService
   interface Listener {
     void onCallGranted(ShardTransaction transaction, ShardMessage.LockingCall call);
 
-    /** The transaction has been released. */
+    /** The transaction has been released, except for the read locks of a declined one. */
     void onCallFailed(ShardMessage.LockingCall call, ErrorCode code, String reason);
 
     /** The attempt {@code request} must be withdrawn. Its locks are not yet released. */
@@ -86,12 +86,25 @@ final class LockService
     return "admits no new transaction to the lock queue of " + key;
   }
 
-  /** Returns the refusal of a prepare whose condition or add fails with {@code violation}. */
-  static Vote.Refused createDecline(ShardTransaction transaction, String violation) {
-    return transaction.dependencies.isEmpty()
-        ? new Vote.Refused(ErrorCode.CONDITION_FAILED, violation)
-        : new Vote.Refused(
-            ErrorCode.ABORTED, "cannot decline a transaction that has read an undecided write");
+  /**
+   * Refuses {@code prepare}, whose condition or add fails with {@code violation}. Another
+   * participant may withdraw the attempt meanwhile, and the next one needs the read locks.
+   */
+  void declinePrepare(ShardTransaction transaction, ShardMessage.Prepare prepare, String violation) {
+    if (!transaction.dependencies.isEmpty()) {
+      failCall(
+          transaction,
+          prepare,
+          ErrorCode.ABORTED,
+          "cannot decline a transaction that has read an undecided write");
+      return;
+    }
+    if (prepare.participants().length == 1) {
+      releaseTransaction(transaction);
+    } else {
+      releaseAttempt(transaction, prepare.startTimestamp());
+    }
+    listener.onCallFailed(prepare, ErrorCode.CONDITION_FAILED, violation);
   }
 
   LockTable<ShardTransaction> getTable() {
@@ -405,8 +418,7 @@ final class LockService
     }
     for (Write write : prepare.writes()) {
       if (write instanceof Write.Add add && add.key().equals(key)) {
-        Vote.Refused decline = createDecline(transaction, add.describeCrossedFloor());
-        failCall(transaction, prepare, decline.code(), decline.message());
+        declinePrepare(transaction, prepare, add.describeCrossedFloor());
       }
     }
   }

@@ -76,7 +76,7 @@ final class Voter {
     PrepareBuilder builder = new PrepareBuilder(request, leadership);
     String failure = builder.resolveWrites(transaction, locks.getTable());
     if (failure != null) {
-      refusePrepare(request, LockService.createDecline(transaction, failure));
+      locks.declinePrepare(transaction, request, failure);
       return;
     }
     earlyRelease.addWriteDependencies(transaction, request.writes());

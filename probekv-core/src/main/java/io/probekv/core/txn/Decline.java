@@ -25,7 +25,7 @@ final class Decline {
   }
 
   /**
-   * Keeps the earliest decline. A shard that declines releases its locks, so it orders later writes
+   * Keeps the earliest decline. A shard that declines confirms no locks, so it orders later writes
    * only after its own timestamp.
    */
   void addVote(int otherShardId, Vote.Declined other) {
