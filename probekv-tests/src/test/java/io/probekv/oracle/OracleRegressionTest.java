@@ -61,6 +61,41 @@ final class OracleRegressionTest {
   }
 
   @Test
+  void queuedCopyOfAnAnsweredReadLeavesItsQueue() {
+    cluster.awaitReply(beginTransaction(1, 1).readForUpdate(firstKey));
+    List<Envelope> requests = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addFilter(
+            envelope ->
+                !(envelope.message() instanceof ShardMessage.Acquire) || requests.add(envelope));
+    cluster.awaitReply(beginTransaction(2, 2).readForUpdate(secondKey));
+    var answered = (ShardMessage.Acquire) requests.get(0).message();
+
+    // Shard 1 stands for a leader that has queued the call, which another one has granted.
+    cluster
+        .getServer(2)
+        .getProcess()
+        .getLoop(0)
+        .send(
+            cluster.getLeaderId(1),
+            new ShardMessage.Acquire(
+                1,
+                answered.txnId(),
+                answered.waitId(),
+                answered.options(),
+                answered.mode(),
+                false,
+                List.of(firstKey),
+                false,
+                null));
+    simulator.runUntil("a waiter", 50, () -> !observer.listTables().isEmpty());
+
+    simulator.runForMs(500);
+    assertThat(observer.listTables()).isEmpty();
+  }
+
+  @Test
   void longQueuesWithOppositeArrivalOrdersDrainWithoutAVictim() {
     SimTransaction holder = beginTransaction(1, 1);
     cluster.awaitReply(holder.readForUpdate(firstKey, secondKey));

@@ -90,7 +90,8 @@ final class LockService
    * Refuses {@code prepare}, whose condition or add fails with {@code violation}. Another
    * participant may withdraw the attempt meanwhile, and the next one needs the read locks.
    */
-  void declinePrepare(ShardTransaction transaction, ShardMessage.Prepare prepare, String violation) {
+  void declinePrepare(
+      ShardTransaction transaction, ShardMessage.Prepare prepare, String violation) {
     if (!transaction.dependencies.isEmpty()) {
       failCall(
           transaction,
@@ -429,6 +430,19 @@ final class LockService
       releaseTransaction(transaction);
     } else {
       failCall(transaction, transaction.waits.get(0).call, code, reason);
+    }
+  }
+
+  /**
+   * Releases {@code txnId} if its read {@code waitId} is still queued, although the coordinator has
+   * an answer. Another leader has then granted the read, so the locks of this one cannot commit.
+   */
+  void failAnsweredRead(TxnId txnId, int waitId) {
+    ShardTransaction transaction = findTransaction(txnId);
+    if (transaction != null
+        && transaction.phase == ShardTransaction.Phase.READING
+        && transaction.listWaiters().stream().anyMatch(waiter -> waiter.getWaitId() == waitId)) {
+      failTransaction(transaction, ErrorCode.UNAVAILABLE, Participant.LOCKS_LOST);
     }
   }
 

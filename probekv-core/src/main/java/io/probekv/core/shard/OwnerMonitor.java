@@ -114,6 +114,7 @@ final class OwnerMonitor {
         expireTransaction(transaction);
       }
     }
+    report.answered().forEach(wait -> locks.failAnsweredRead(wait.txnId(), wait.waitId()));
   }
 
   private void expireTransaction(ShardTransaction transaction) {

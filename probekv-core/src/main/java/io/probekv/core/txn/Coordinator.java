@@ -17,6 +17,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -179,6 +180,7 @@ public final class Coordinator {
     links.getLink(check.shardId()).setCheckBackoffMs(check.backoffMs());
     List<TxnId> active = new ArrayList<>();
     List<TxnId> ended = new ArrayList<>();
+    List<DetectorMessage.Wait> answered = new ArrayList<>();
     for (CoordinatorMessage.OwnerStatus owner : check.owners()) {
       Transaction transaction = findOwnTransaction(owner.txnId());
       if (transaction == null) {
@@ -186,11 +188,13 @@ public final class Coordinator {
       } else {
         active.add(owner.txnId());
         for (int waitId : owner.queuedWaitIds()) {
-          transaction.recordQueuedCall(senderId, waitId);
+          if (!transaction.recordQueuedCall(senderId, waitId)) {
+            answered.add(new DetectorMessage.Wait(owner.txnId(), waitId));
+          }
         }
       }
     }
-    loop.send(senderId, new ShardMessage.OwnerReport(check.shardId(), active, ended));
+    loop.send(senderId, new ShardMessage.OwnerReport(check.shardId(), active, ended, answered));
   }
 
   private void tick() {

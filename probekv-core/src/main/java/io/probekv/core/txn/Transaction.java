@@ -348,7 +348,8 @@ final class Transaction extends TrackedTransaction {
     }
   }
 
-  void recordQueuedCall(int senderId, int waitId) {
+  /** Returns whether the call {@code waitId} is still unanswered. */
+  boolean recordQueuedCall(int senderId, int waitId) {
     ShardCall call = findCall(waitId);
     if (call != null) {
       call.recordQueued(senderId);
@@ -363,6 +364,7 @@ final class Transaction extends TrackedTransaction {
                 coordinator.loop.getMonotonicMs());
       }
     }
+    return call != null;
   }
 
   /** Resends calls and enforces timeouts. */

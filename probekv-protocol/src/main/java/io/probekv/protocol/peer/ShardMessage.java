@@ -200,9 +200,15 @@ public sealed interface ShardMessage extends PeerMessage {
   @Tag(49)
   record FindLeader(int shardId, int loopIndex) implements ShardMessage {}
 
-  /** Answers {@link CoordinatorMessage.CheckOwners}. */
+  /**
+   * Answers {@link CoordinatorMessage.CheckOwners}.
+   *
+   * @param answered the calls that were reported as queued, but already have a response
+   */
   @Tag(50)
-  record OwnerReport(int shardId, List<TxnId> active, List<TxnId> ended) implements ShardMessage {}
+  record OwnerReport(
+      int shardId, List<TxnId> active, List<TxnId> ended, List<DetectorMessage.Wait> answered)
+      implements ShardMessage {}
 
   /**
    * Fails a prepare that still waits for locks, because the transaction blocks another
