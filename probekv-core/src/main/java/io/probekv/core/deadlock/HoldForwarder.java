@@ -60,6 +60,7 @@ final class HoldForwarder {
       TrackedTransaction txn = findTransaction.apply(hold.hold().txnId());
       if (txn != null) {
         txn.isBlocker = true;
+        txn.isInWaitChain |= hold.lock() != null && hold.hold().mode() != LockMode.ADD;
         txn.recordInheritedAge(period, hold.inheritedAge());
         if (hold.lock() != null && txn.countStalledHold(period) > MAX_NARROW_HOLD_COUNT) {
           txn.hasManyStalledHolds = true;

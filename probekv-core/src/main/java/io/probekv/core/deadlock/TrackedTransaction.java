@@ -34,6 +34,7 @@ public class TrackedTransaction {
   // The largest of its own age and the priorities of the probes that have reached it.
   long probePriority;
   boolean hasManyStalledHolds;
+  boolean isInWaitChain;
   @Nullable LockId vertex;
   private int stalledHoldCount;
   private long stalledHoldPeriod;
@@ -60,6 +61,14 @@ public class TrackedTransaction {
 
   public final String getLabel() {
     return label;
+  }
+
+  /**
+   * Returns whether one of its holds other than an add has been stalled, with a waiter that may
+   * block further transactions.
+   */
+  public final boolean isInWaitChain() {
+    return isInWaitChain;
   }
 
   /** Counts a report of a stalled hold, and returns the number of those in {@code period}. */

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * holds an add, or that rests on a wrong belief about stripes. The commit then keeps its read
  * locks, removes the cause while it holds no other add, and makes another attempt.
  *
- * <p>So no chain of waits passes through an add. See journal/commit-attempts.md.
+ * <p>So no chain of waits passes through an add, unless one already passes through a read lock of
+ * the same transaction. See journal/commit-attempts.md.
  */
 final class CommitSequence {
 
@@ -62,7 +63,10 @@ final class CommitSequence {
     return isRepeated;
   }
 
-  /** Returns how long an attempt with {@code addCount} adds may wait for a lock, or 0 for ever. */
+  /**
+   * Returns how long an attempt with {@code addCount} adds may wait for a lock, or 0 for ever. A
+   * withdrawal cannot break a chain through the read locks, and would prolong it by every attempt.
+   */
   int getMaxAddWaitMs(int addCount) {
     int waitMs = transaction.coordinator.settings.addWaitMs();
     int timeoutMs = transaction.getLockTimeoutMs();
@@ -70,7 +74,7 @@ final class CommitSequence {
         (long) blockedCount * addCount >= MAX_WITHDRAWN_ADD_COUNT
             || (blockedCount >= MAX_SLOW_ATTEMPT_COUNT
                 && transaction.getElapsedMs() - startMs >= timeoutMs / 2);
-    return isLast || waitMs >= timeoutMs ? 0 : waitMs;
+    return isLast || transaction.isInWaitChain() || waitMs >= timeoutMs ? 0 : waitMs;
   }
 
   /** Withdraws {@code attempt}, which {@code shardId} has refused durably, and repeats it. */
