@@ -12,6 +12,7 @@ import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.DetectorMessage.BlockingHold;
 import io.probekv.protocol.peer.Shortcut;
 import io.probekv.protocol.peer.Shortcut.LockId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,11 +32,17 @@ final class StalledLockMonitor {
 
   private static final long MAX_STALL_INTERVAL_MS = 250;
 
+  /** The periods after which an edge passes an age on. Most deadlocks are broken sooner. */
+  private static final int LASTING_REFRESH_COUNT = 3;
+
   private final Loop loop;
   private final LockTable<?> table;
   private final LocalWaitGraph graph;
   private final Counter shortcutCounter;
   private final ShortcutJoiner joiner;
+
+  /** The table's last serial at each of the latest refreshes. */
+  private final ArrayDeque<Long> refreshSerials = new ArrayDeque<>();
 
   // Holds up to stalledSerial are stalled, and those up to sampledSerial will be at nextSampleMs.
   private long stalledSerial;
@@ -69,11 +76,12 @@ final class StalledLockMonitor {
           Math.max(
               round + 1, loop.getWallClockMicros() / 1000 / DetectorLimits.REFRESH_INTERVAL_MS);
       table.expireInheritedAges(DetectorLimits.SHORTCUT_TTL_MS);
-      sendStalledHolds();
+      refreshSerials.add(table.getLastSerial());
+      sendStalledHolds(refreshSerials.size() > LASTING_REFRESH_COUNT ? refreshSerials.remove() : 0);
     }
   }
 
-  private void sendStalledHolds() {
+  private void sendStalledHolds(long lastingSerial) {
     Map<Long, List<BlockingHold>> holdsByCoordinator = new LinkedHashMap<>();
     for (Lock lock : table.getContendedLocks()) {
       if (!lock.isHeldSince(stalledSerial)) {
@@ -85,7 +93,7 @@ final class StalledLockMonitor {
       boolean mayBeOnCycle =
           lock.getWaiters().stream().anyMatch(next -> next.getOwner().mayBlockOthers());
       LockId lockId = mayBeOnCycle ? graph.getLockId(lock) : null;
-      AgeInheritance inheritance = AgeInheritance.computeForLock(lock);
+      AgeInheritance inheritance = new AgeInheritance(lock, lastingSerial);
       for (Hold hold : lock.listHolds()) {
         if (hold.getSerial() <= stalledSerial) {
           var stalled =

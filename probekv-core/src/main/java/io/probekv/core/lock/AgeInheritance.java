@@ -1,39 +1,47 @@
 package io.probekv.core.lock;
 
-import java.util.Collections;
-import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Priority inheritance for one lock: each holder becomes effectively older than every waiter. In
  * other queues it then precedes the transactions that wait for it, directly or not, so no cycle
  * lasts through the order of a queue. Victims are still chosen by their own ages.
+ *
+ * <p>Only edges that have outlasted the detection of a deadlock pass an age on. Around a cycle,
+ * ages fall without limit, and would replace the order by age in every queue that it reaches.
  */
 public final class AgeInheritance {
-  private final Waiter oldestWaiter;
+  private final long maxSerial;
+  private @Nullable LockOwner oldestOwner;
+  private long oldestAge = Long.MAX_VALUE;
 
-  /** The least effective age among the waiters of other owners than {@link #oldestWaiter}'s. */
-  private final long otherAge;
+  /** The least effective age among the waiters of other owners than {@link #oldestOwner}. */
+  private long otherAge = Long.MAX_VALUE;
 
-  private AgeInheritance(Waiter oldestWaiter, long otherAge) {
-    this.oldestWaiter = oldestWaiter;
-    this.otherAge = otherAge;
-  }
-
-  /** Takes time linear in the waiters of {@code lock}, which must have at least one. */
-  public static AgeInheritance computeForLock(Lock lock) {
-    Waiter oldest =
-        Collections.min(lock.getWaiters(), Comparator.comparingLong(next -> next.effectiveAge));
-    long otherAge =
-        lock.getWaiters().stream()
-            .filter(next -> next.owner != oldest.owner)
-            .mapToLong(next -> next.effectiveAge)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    return new AgeInheritance(oldest, otherAge);
+  /**
+   * Considers the waiters and holds of {@code lock} whose serials are at most {@code maxSerial}.
+   */
+  public AgeInheritance(Lock lock, long maxSerial) {
+    this.maxSerial = maxSerial;
+    for (Waiter waiter : lock.getWaiters()) {
+      if (waiter.serial > maxSerial) {
+        continue;
+      }
+      if (waiter.owner != oldestOwner) {
+        otherAge = Math.min(otherAge, Math.max(oldestAge, waiter.effectiveAge));
+      }
+      if (waiter.effectiveAge < oldestAge) {
+        oldestOwner = waiter.owner;
+        oldestAge = waiter.effectiveAge;
+      }
+    }
   }
 
   /** A holder inherits nothing from its own upgrade, or its age would fall in every period. */
   public long getInheritedAge(Hold hold) {
-    return (hold.owner == oldestWaiter.owner ? otherAge : oldestWaiter.effectiveAge) - 1;
+    if (hold.serial > maxSerial) {
+      return Long.MAX_VALUE;
+    }
+    return (hold.owner == oldestOwner ? otherAge : oldestAge) - 1;
   }
 }
