@@ -116,11 +116,7 @@ class LockTableInvariantTest {
                     == holds.stream().anyMatch(hold -> hold.getOwner() == waiter.getOwner()))
         .isSortedAccordingTo(Comparator.comparing(Waiter::isUpgrade).reversed());
     if (!waiters.isEmpty()) {
-      // A compatible head with an inherited age may leave the holders to drain for a later waiter.
-      Waiter head =
-          waiters.get(0).hasInheritedAge()
-              ? waiters.stream().filter(Waiter::conflictsWithHolders).findFirst().orElseThrow()
-              : waiters.get(0);
+      Waiter head = waiters.get(0);
       assertThat(holds)
           .anyMatch(
               hold ->

@@ -53,7 +53,7 @@ class StarvationTest {
 
   @Test
   void readersWithInheritedAgesDoNotStarveAWriter() {
-    assertThat(countBypasses(SHARED, this::replaceByInheritance)).isEqualTo(2 + 16);
+    assertThat(countBypasses(SHARED, this::replaceByInheritance)).isEqualTo(2);
   }
 
   @Test
@@ -62,10 +62,12 @@ class StarvationTest {
     LockOwner reader = requestLock(SHARED);
 
     table.inheritAge(getWaiter(reader), oldest.getAge() - 1);
-    assertThat(fixture.endedWaits).isEmpty();
 
-    List.of(holder, reader).forEach(table::releaseAll);
-    assertThat(fixture.endedWaits).containsExactly("younger GRANTED", "oldest GRANTED");
+    assertThat(fixture.endedWaits).containsExactly("younger BYPASS_REFUSED");
+    assertThat(reader.hasWaiters()).isFalse();
+    assertThat(table.getHeldMode(reader, KEY)).isNull();
+    table.releaseAll(holder);
+    assertThat(table.getHeldMode(oldest, KEY)).isEqualTo(EXCLUSIVE);
   }
 
   @Test

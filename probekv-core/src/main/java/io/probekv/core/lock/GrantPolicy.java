@@ -42,7 +42,6 @@ final class GrantPolicy {
     private Set<Long> releasedAges = Set.of();
 
     private HeadState(long sinceMs, long sinceSerial) {
-
       this.sinceMs = sinceMs;
       this.sinceSerial = sinceSerial;
     }
@@ -115,20 +114,12 @@ final class GrantPolicy {
     // lock from ever being free, and then no debit could be declined.
     while (head != null
         && (head.isUpgrade() || lock.isCompatible(head.mode, null))
-        && (isHandover || mayJoinAsHead(head))
-        && scheduler.tryEndWait(head)) {
+        && (isHandover || head.isUpgrade() || !head.hasInheritedAge()
+            ? scheduler.tryEndWait(head)
+            : tryEndWaitByBypass(head))) {
       head = lock.getHead();
     }
     recordHead(lock);
-  }
-
-  /** Beyond the bypass limit, a head with an inherited age waits for the next handover. */
-  private boolean mayJoinAsHead(Waiter head) {
-    if (head.isUpgrade() || !head.hasInheritedAge()) {
-      return true;
-    }
-    recordHead(head.lock);
-    return tryAdmitToGeneration(head);
   }
 
   void recordHead(Lock lock) {
@@ -258,9 +249,19 @@ final class GrantPolicy {
   /**
    * Cycles: a waiter that is compatible with the holders may join them to leave a cycle, while a
    * holder of the head's first or second generation remains, unless it is the retry of a reader of
-   * the first. It always may if it passes no older transaction.
+   * the first. It always may if it passes no older transaction. Otherwise it is refused. The same
+   * holds for a waiter that an inherited age has made the head. Returns whether the wait has ended.
    */
-  boolean tryAdmitToGeneration(Waiter waiter) {
+  boolean tryEndWaitByBypass(Waiter waiter) {
+    recordHead(waiter.lock);
+    if (tryAdmitToGeneration(waiter)) {
+      return scheduler.tryEndWait(waiter);
+    }
+    scheduler.endWait(waiter, AcquireResult.BYPASS_REFUSED);
+    return true;
+  }
+
+  private boolean tryAdmitToGeneration(Waiter waiter) {
     Waiter head = Objects.requireNonNull(waiter.lock.getHead());
     Hold oldestHold = Objects.requireNonNull(waiter.lock.firstHold);
     if (oldestHold.owner == head.owner) {

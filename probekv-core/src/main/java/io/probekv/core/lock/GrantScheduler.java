@@ -73,12 +73,7 @@ final class GrantScheduler {
     if (waiter.isUpgrade() || !waiter.lock.isCompatible(waiter.mode, null)) {
       return false;
     }
-    boolean hasEnded = true;
-    if (policy.tryAdmitToGeneration(waiter)) {
-      hasEnded = tryEndWait(waiter);
-    } else {
-      endWait(waiter, AcquireResult.BYPASS_REFUSED);
-    }
+    boolean hasEnded = policy.tryEndWaitByBypass(waiter);
     grantWaiters(waiter.lock);
     return hasEnded;
   }
@@ -247,7 +242,7 @@ final class GrantScheduler {
     }
   }
 
-  private void endWait(Waiter waiter, AcquireResult result) {
+  void endWait(Waiter waiter, AcquireResult result) {
     removeWaiter(waiter);
     endedWaits.add(new EndedWait(waiter, result));
   }
