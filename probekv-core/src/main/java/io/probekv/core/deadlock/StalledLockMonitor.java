@@ -33,7 +33,7 @@ final class StalledLockMonitor {
   private static final long MAX_STALL_INTERVAL_MS = 250;
 
   /** The periods after which an edge passes an age on. Most deadlocks are broken sooner. */
-  private static final int LASTING_REFRESH_COUNT = 3;
+  private static final int LASTING_REFRESH_COUNT = 2;
 
   private final Loop loop;
   private final LockTable<?> table;
