@@ -51,3 +51,23 @@ At 63,000/s on one machine, one run each:
 
 Clusters of three servers therefore defer no follower. The effect on the peak, and that of the network-delay signal,
 were not measured.
+
+## One choice per loop
+
+Each leader chose in a trial of 25 ms, every 3 s and after every overdue request. A server's four leaders therefore
+used both connections, and their appends seldom shared a packet. `FollowerRanking` replaces the trials with one mean
+latency per peer, which the deferred follower's batches keep current. After an overdue request, both followers are served only
+until the preferred one has answered it.
+
+| 24 simulated servers at 9,000/s, one seed | Packets a payment | Raft's | p50, p99, ms |
+|---|---|---|---|
+| Trials | 9.88 | 3.84 | 18.3, 42.2 |
+| One ranking; both followers are served until the next tick | 9.48 | 3.49 | 18.3, 41.7 |
+| One ranking (chosen) | 9.39 | 3.39 | 18.3, 42.5 |
+
+A faster choice was expected to lower p99 too, and did not. [Other runs](second-participant.md) have more seeds and 400 servers.
+
+The cost is that one survivor inherits all of a failed server's leaderships. After a zone cut, eight survivors led 8 shards
+and eight led 4; with trials, three led 8, five 7, five 5 and three 4. In that one run each, with the waiting prepares too, the busiest loop was 55 to 62%
+busy instead of 65 to 72%. p99 in the third second was 594 ms instead of 66, and the cause was not found. Four more
+seeds on 12 servers differed by at most 17 ms in every second.
