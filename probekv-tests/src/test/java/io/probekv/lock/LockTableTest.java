@@ -10,6 +10,7 @@ import static io.probekv.protocol.Write.NO_FLOOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.lock.AcquireResult;
+import io.probekv.core.lock.AgeInheritance;
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
 import io.probekv.protocol.Key;
@@ -216,6 +217,23 @@ class LockTableTest {
     assertThat(fixture.endedWaits).isEmpty();
     table.releaseAll(stalled);
     assertThat(fixture.endedWaits).containsExactly("settlement GRANTED");
+  }
+
+  @Test
+  void holderInheritsOnlyFromLastingWaitersOfOtherTransactions() {
+    LockOwner upgrader = requestLock("upgrader", SHARED, GRANTED);
+    requestLock("reader", SHARED, GRANTED);
+    LockOwner older = fixture.createOwner("older");
+    table.acquire(upgrader, 2, KEY, EXCLUSIVE);
+    LockOwner younger = requestLock("younger", EXCLUSIVE, QUEUED);
+    long lastingSerial = table.getLastSerial();
+    table.acquire(older, 1, KEY, EXCLUSIVE);
+
+    AgeInheritance inheritance = new AgeInheritance(table.findLock(KEY), lastingSerial);
+
+    assertThat(table.findLock(KEY).listHolds())
+        .map(inheritance::getInheritedAge)
+        .containsExactly(younger.getAge() - 1, upgrader.getAge() - 1);
   }
 
   @Test

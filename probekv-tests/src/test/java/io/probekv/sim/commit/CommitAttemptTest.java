@@ -7,8 +7,10 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.Vote;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimTransaction;
 import java.util.ArrayList;
@@ -67,6 +69,46 @@ final class CommitAttemptTest extends TwoShardFixture {
     assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
     assertThat(awaitValues(read)).containsExactly("paid");
     assertThat(readBothKeys()).containsExactly("11", "21");
+  }
+
+  @Test
+  void declineThatAWithdrawalOvertakesIsReportedByTheNextAttempt() {
+    SimTransaction settlement = lockKey(secondKey);
+    SimTransaction payment = lockKey(firstKey);
+    Runnable resumeDeclines =
+        holdMessages(
+            message ->
+                message instanceof CoordinatorMessage.Voted voted
+                    && voted.vote() instanceof Vote.Declined);
+    CompletableFuture<Reply> commit =
+        payment.commit(new Write.Add(firstKey, -1, 0), createAdd(secondKey, 1));
+    simulator.runForMs(WITHDRAWAL_MS);
+    assertThat(heldMessages).isNotEmpty();
+    resumeDeclines.run();
+
+    cluster.awaitReply(settlement.rollback());
+
+    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.CONDITION_FAILED);
+    assertThat(readBothKeys()).containsOnlyNulls();
+  }
+
+  @Test
+  void commitIsNotWithdrawnIfAChainPassesThroughItsReadLock() {
+    Key payerKey = cluster.findKey(1, "payer");
+    SimTransaction settlement = lockKey(secondKey);
+    SimTransaction payment = lockKey(payerKey);
+    var unused = lockKey(cluster.findKey(1, "other")).readForUpdate(payerKey);
+    simulator.runForMs(400);
+    List<?> withdrawals =
+        network.recordMessages(envelope -> envelope.message() instanceof ShardMessage.Withdraw);
+
+    CompletableFuture<Reply> commit =
+        payment.commit(createAdd(firstKey, 1), createAdd(secondKey, 1));
+    simulator.runForMs(WITHDRAWAL_MS);
+    cluster.awaitReply(settlement.rollback());
+
+    assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
+    assertThat(withdrawals).isEmpty();
   }
 
   @Test
