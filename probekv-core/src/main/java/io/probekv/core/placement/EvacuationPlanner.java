@@ -103,9 +103,11 @@ final class EvacuationPlanner {
             });
   }
 
-  /** Moves a replica if every quorum of {@code shard} has a slow server. */
+  /**
+   * Moves a replica if every quorum of {@code shard} has a server that is slow even as a follower.
+   */
   private void replaceSlowQuorumMember(ShardInfo shard) {
-    List<Integer> slowIds = shard.replicas().stream().filter(detector::isSlow).toList();
+    List<Integer> slowIds = shard.replicas().stream().filter(detector::isSlowAsFollower).toList();
     // A move would postpone the transfer of a slow leadership, which is much quicker.
     boolean awaitsTransfer =
         detector.isSlow(shard.leaderHint()) && slowIds.size() < shard.replicas().size();

@@ -19,7 +19,7 @@ final class LoopMeter {
   /** From this utilization on, a loop's queue makes up most of its latency. */
   static final int SATURATED_PERCENT = 90;
 
-  private static final long WINDOW_MS = 1000;
+  static final long WINDOW_MS = 1000;
 
   /** Saturation starts or ends after this many consecutive ticks. */
   private static final int SATURATION_TICK_COUNT = 2;

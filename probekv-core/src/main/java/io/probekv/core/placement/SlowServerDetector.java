@@ -23,6 +23,10 @@ final class SlowServerDetector {
   private static final class Server {
     SlowServer description = new SlowServer(0, 0, 0);
     boolean isSlow;
+    boolean isOutlier;
+
+    /** From then on, reports describe the slow server without its leaderships. */
+    long evacuatedFromMs;
 
     /** Rises while the server is an outlier, and otherwise falls by half of the elapsed time. */
     double suspicionMs;
@@ -55,6 +59,15 @@ final class SlowServerDetector {
   boolean isSlow(int serverId) {
     Server server = servers.get(serverId);
     return server != null && server.isSlow;
+  }
+
+  /** Returns whether the server is still an outlier although it has lost its leaderships' load. */
+  boolean isSlowAsFollower(int serverId) {
+    Server server = servers.get(serverId);
+    return server != null
+        && server.isSlow
+        && server.isOutlier
+        && loop.getMonotonicMs() >= server.evacuatedFromMs;
   }
 
   /** Returns whether the server is slow, or has recently had the latency of a slow server. */
@@ -92,14 +105,21 @@ final class SlowServerDetector {
       double excess =
           finding.excess()
               * (server.isSlow ? settings.latencyFactor() / settings.recoveryLatencyFactor() : 1);
-      if (excess > 1) {
+      server.isOutlier = excess > 1;
+      if (!server.isSlow) {
+        server.evacuatedFromMs =
+            loop.getMonotonicMs()
+                + 2 * LoopMeter.WINDOW_MS
+                + PlacementClient.getReportIntervalMs(map);
+      }
+      if (server.isOutlier) {
         outlierIds.add(serverId);
       }
       server.description =
           new SlowServer(
               serverId, (long) finding.latencyMicros(), (long) finding.referenceMicros());
       // 1.5 times the limit counts in full, and a marginal excess must last much longer.
-      double suspicionRate = excess > 1 ? Math.min(1, 2 * (excess - 1)) : -0.5;
+      double suspicionRate = server.isOutlier ? Math.min(1, 2 * (excess - 1)) : -0.5;
       updateVerdict(server, finding, suspicionRate * elapsedMs, detectionMs);
     }
     slowServers =

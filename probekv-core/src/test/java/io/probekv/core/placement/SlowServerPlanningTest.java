@@ -4,6 +4,7 @@ import static io.probekv.core.placement.PlannerFixture.NORMAL_BUSY_PERCENT;
 import static io.probekv.core.placement.PlannerFixture.NORMAL_LATENCY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.PlacementMessage.ResourceWaits;
 import java.util.Arrays;
 import java.util.Set;
@@ -38,6 +39,21 @@ class SlowServerPlanningTest {
     assertThat(fixture.listSlowServerIds()).containsExactly(1, 2);
     assertThat(fixture.listLedShards(1)).isEmpty();
     assertThat(fixture.listLedShards(2)).isEmpty();
+  }
+
+  @Test
+  void twoServersThatAreSlowOnlyUnderTheirLeadershipsKeepTheirReplicas() {
+    PlannerFixture fixture = startFixture(18);
+    fixture.latencyMsByLink =
+        (leaderId, followerId) ->
+            followerId <= 2 && !fixture.listLedShards(followerId).isEmpty()
+                ? 200
+                : NORMAL_LATENCY_MS;
+    fixture.runForSeconds(6);
+    assertThat(fixture.listSlowServerIds()).containsExactly(1, 2);
+    assertThat(fixture.directives)
+        .hasSize(8)
+        .hasOnlyElementsOfType(PlacementMessage.TransferLeader.class);
   }
 
   @Test
