@@ -8,8 +8,6 @@ the old test was run against the new code. Changes that only follow a signature 
 
 | Old test | Old limit | Now |
 |---|---|---|
-| `SheddingTest`: a server whose loops are ten times slower | One leadership left after 2 s | All four remain after 5 s, and none after 6 s. `SlowServerTest` allows 7 s. The longer wait avoids [false evacuations](placement-planner.md#the-signal). |
-| `SheddingTest`: a dominant shard's leader, and its successor | No other leadership after 8 s, and 2 s after a failover | It keeps four for at least 19 s. The rules for dominant shards were removed, and hot counters are striped instead. No test bounds a successor's time. |
 | `LinkedConvoyTest` | An add that holds one counter leaves the long queue of another, so a settlement of the first proceeds within 1 s | The rule was removed, and the settlement waits. The new test only requires that the queues drain within 2 s after the stall ends. |
 
 ## Weaker, and restored
@@ -18,7 +16,7 @@ the old test was run against the new code. Changes that only follow a signature 
 |---|---|
 | `CycleLimitTest` | That the survivors of a long ring commit and leak nothing |
 | `CounterWindowTest` | That a hot counter on a slow disk fails no commit to another key; recovery within 1 s; the exact number of lock owners |
-| `SheddingTest` | Slow loops on a machine that is otherwise healthy |
+| `SheddingTest` | Slow loops on a machine that is otherwise healthy. That a loop ten times slower, and a dominant shard's successor, lead one shard after 2 s; [two details differ](slow-machines.md#sheddingtest). |
 | `BackupProcessTest` | A restored key could expire 60 s early instead of 1 s. |
 | The oracle | Edges between waiters, at the old size of up to 48 clients; retries after the load with `--large`. [Both still fail some seeds](deadlock-oracle.md#restored-checks). |
 | `longQueuesWithOppositeOrders...` | That the queues have no cycle after 2 s, while their holder remains |

@@ -20,12 +20,15 @@ import org.slf4j.LoggerFactory;
 final class SlowServerDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlowServerDetector.class);
 
+  /** A server whose utilization explains less queueing than this is not slow from its load. */
+  private static final double BUSY_QUEUE_FACTOR = 1.2;
+
   private static final class Server {
     SlowServer description = new SlowServer(0, 0, 0);
     boolean isSlow;
     boolean isOutlier;
 
-    /** From then on, reports describe the slow server without its leaderships. */
+    /** From then on, the load of its former leaderships explains none of its latency. */
     long evacuatedFromMs;
 
     /** Rises while the server is an outlier, and otherwise falls by half of the elapsed time. */
@@ -108,9 +111,11 @@ final class SlowServerDetector {
       server.isOutlier = excess > 1;
       if (!server.isSlow) {
         server.evacuatedFromMs =
-            loop.getMonotonicMs()
-                + 2 * LoopMeter.WINDOW_MS
-                + PlacementClient.getReportIntervalMs(map);
+            reports.estimateQueueFactor(serverId) < BUSY_QUEUE_FACTOR
+                ? 0
+                : loop.getMonotonicMs()
+                    + 2 * LoopMeter.WINDOW_MS
+                    + PlacementClient.getReportIntervalMs(map);
       }
       if (server.isOutlier) {
         outlierIds.add(serverId);

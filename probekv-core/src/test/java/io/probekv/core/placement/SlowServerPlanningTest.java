@@ -49,6 +49,7 @@ class SlowServerPlanningTest {
             followerId <= 2 && !fixture.listLedShards(followerId).isEmpty()
                 ? 200
                 : NORMAL_LATENCY_MS;
+    fixture.busyPercentByLoop = (serverId, loopIndex) -> serverId <= 2 ? 80 : NORMAL_BUSY_PERCENT;
     fixture.runForSeconds(6);
     assertThat(fixture.listSlowServerIds()).containsExactly(1, 2);
     assertThat(fixture.directives)

@@ -1,0 +1,99 @@
+# Slow machines in a congested cluster
+
+This extends [the placement planner](placement-planner.md). All figures are simulated. None is from real machines.
+
+## Problem
+
+On 400 real servers, five with 40 ms of delay were not reported in 15 s, [while a typical append took 24 ms](fleet-runs.md#400-servers).
+
+The first guess was that unequal machines had raised the limit. The simulation got processors that differ by 2x, and a
+log-normal steal time of 3% at the median. On 48 such servers the old detector still found a delayed one in 4 s.
+
+The cause was the limit's form. It was 2.5 times the healthy servers' latency, and a delay adds to that latency. With jitter
+that makes a typical append take 25 ms, the delayed server took 62 to 67 ms: 0.91 to 1.02 times its limit, so it was never named.
+
+```sh
+bin/simulate timeline --servers 48 --max-slowdown 2 --steal-ms 1.2 --steal-sigma 0.8 --delay-ms 1 --jitter-ms 12 \
+  --rate 0-18000:5,18000:10,18000:5,18000:10,18000:5 --fault 20=DELAY --targets 20
+```
+
+## The fastest append
+
+| Option | Assessment |
+|---|---|
+| A lower factor | Healthy real servers reached 2.6 to 4.3 times the reference, and [were evacuated](placement-planner.md#the-signal). Not run again. |
+| The same factor for the fastest append | By calculation 1.6 times the limit in this run, and never reached with 50 ms between zones. Not built. |
+| The fastest append's delay, against the healthy servers' queueing time (chosen) | Pauses and jitter hardly lengthen it. It was 12 ms for a healthy server, and 52 ms for the delayed one. |
+
+| The command above, one seed | Evacuated after | p99 before, ms | From 10 to 15 s, ms |
+|---|---|---|---|
+| Before | Never | 172 | 202 |
+| After | 5 s | 143 | 136 |
+
+The two builds differ in other commits too, hence the two baselines. About 0.2% of the payments fail with `OVERLOADED` in both,
+before the fault as well.
+
+A standing queue also lengthens the fastest append. The limit therefore rises with the server's utilization, and with the
+cluster's queueing relative to its 30 s average. The second is checked only on scripted reports.
+
+## The other changes
+
+Each row compares a build with one that lacks all of these, in a scenario that needs only that change. Cells are p99 in ms
+for three seeds, at 1,200 payments/s on 6 servers unless stated. The normal p99 is 30 to 43 ms.
+
+| Change | Scenario | Without | With |
+|---|---|---|---|
+| Cache misses as a signal | Reads take 40 ms longer; 10 to 15 s later | 69, 68, 67 | 45, 36, 37 |
+| Steal time as a signal | 35% steal; 10 to 15 s later | 33, 34, 43 | 33, 35, 43 |
+| Write stalls as a signal (removed) | The store stops writing; 10 to 15 s later | 38, 38, 38 | 38, 37, 40 |
+| A shard with two slow replicas replaces one | Two servers of one triple are delayed, of 24; 10 to 15 s later | 69, 68, 69 | 41, 35, 37 |
+| A loop that alone is saturated keeps one leadership | A loop ten times slower; 2 to 6 s later | 86, 79, 79 | 39, 40, 44 |
+| A dominant shard has its loop to itself | 18 servers, 5,000/s on one unstriped fee account | 45, 41, 41 | 41, 39, 40 |
+| | 2 to 6 s after its leader loses power | 39, 43, 51 | 49, 41, 56 |
+
+- **Steal time gained nothing here**, because the appends reveal 35% among equal machines. It stays for machines that differ
+  enough to raise the appends' limit. That case is tested only on scripted reports.
+- **Write stalls duplicated a rule of replication**: a replica whose checkpoint is 3 s behind gives up its leadership. Removing the
+  signal also removed a wrapper around the store. A compaction that only slows the disk shows in appends and cache misses.
+- **The rule for dominant shards has no measurable gain** at this load. It is back because `SheddingTest` requires it.
+- `EvacuationPlanner` holds every action that ignores the balancer's margins. It replaces that part of `LoadPlanner`.
+
+## Many slow servers at once
+
+One seed each, with the unequal machines above.
+
+| Scenario | Verdicts |
+|---|---|
+| 48 servers, from idle to 18,000/s in 5 s | None, in three runs |
+| 48 servers 1.5 times slower, 36,000/s for 12 s | None |
+| 24 servers twice as slow, from 9,000/s to 18,000/s for 15 s | None |
+| 48 servers, a zone is cut off for 12 s | None |
+| 400 servers, from idle to 150,000/s in 8 s | **Five** |
+
+## 400 servers
+
+```sh
+bin/simulate timeline --max-slowdown 2 --steal-ms 1.2 --steal-sigma 0.8 --clients 60 \
+  --rate 0-150000:8,150000:6,150000:4,150000:10,150000:4 --fault 18=DELAY --targets 20,100,183,260,345
+```
+
+One run, of `b5e771e`. All five delayed servers were named by their fastest append after 5 to 6 s, and led nothing after 7 s.
+p99 was about 150 ms under the fault, and 81 ms from 10 to 14 s. One payment failed.
+
+The run has no settled baseline. p99 was 69 ms during the ramp, and 532 ms in the 4 s before the fault, while the slowest machines
+were saturated. So the goal of 1.25 times the earlier p99 is met only against the ramp, or trivially.
+
+The five verdicts before the fault were machines 1.7 to 2 times slower than the reference, with appends of 41 to 163 ms against
+a typical 6. The median machine's packet processor was 60% busy, so theirs were probably saturated. Four recovered within 13 s,
+and began to get leaderships back. Utilization counts only the loop, so the balancer cannot see that limit, and they may relapse.
+
+Two of the five shared a triple, which started 12 replica moves at the peak. A busy server must now stay slow without its
+leaderships before a replica moves. Making every server wait for that raised the two delayed servers' p99 to 56, 58 and 38 ms.
+This change was not run on 400 servers.
+
+## SheddingTest
+
+It is `eea03ff`'s again, with its seed and its limits of 2 s. A loop ten times slower had one leadership after 2 s in 12 of 12 seeds.
+
+- That server later loses its last leadership too, so the test expects four transfers instead of three.
+- The dominant shard's test disables stripes, which `eea03ff` did not have.
