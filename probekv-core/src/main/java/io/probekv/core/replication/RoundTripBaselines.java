@@ -8,28 +8,27 @@ import java.util.Map;
  * a longer route but not a standing queue.
  */
 final class RoundTripBaselines {
-  private static final long RISE_MICROS_PER_MS = 8;
+  private static final long RISE_MICROS_PER_MS = 16;
 
-  private static final class Baseline {
-    long roundTripMicros;
-    long sampledAtMs;
+  /** A baseline that rose at once would follow jitter, and shrink the packet gap under load. */
+  private static final long HOLD_MS = 2000;
+
+  private record Minimum(long roundTripMicros, long sampledAtMs) {
+    long computeBaselineMicros(long nowMs) {
+      return roundTripMicros + RISE_MICROS_PER_MS * Math.max(0, nowMs - sampledAtMs - HOLD_MS);
+    }
   }
 
-  private final Map<Integer, Baseline> baselinesByPeer = new HashMap<>();
+  private final Map<Integer, Minimum> minimumsByPeer = new HashMap<>();
 
   /** Takes one sample, and returns its excess over the baseline. */
   long recordSample(int peerId, long roundTripMicros, long nowMs) {
-    Baseline baseline = baselinesByPeer.get(peerId);
-    long baselineMicros = roundTripMicros;
-    if (baseline == null) {
-      baseline = new Baseline();
-      baselinesByPeer.put(peerId, baseline);
-    } else {
-      long riseMicros = RISE_MICROS_PER_MS * (nowMs - baseline.sampledAtMs);
-      baselineMicros = Math.min(roundTripMicros, baseline.roundTripMicros + riseMicros);
+    Minimum minimum = minimumsByPeer.get(peerId);
+    long excessMicros =
+        minimum == null ? 0 : roundTripMicros - minimum.computeBaselineMicros(nowMs);
+    if (excessMicros <= 0) {
+      minimumsByPeer.put(peerId, new Minimum(roundTripMicros, nowMs));
     }
-    baseline.roundTripMicros = baselineMicros;
-    baseline.sampledAtMs = nowMs;
-    return roundTripMicros - baselineMicros;
+    return Math.max(0, excessMicros);
   }
 }
