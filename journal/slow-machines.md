@@ -52,7 +52,7 @@ for three seeds, at 1,200 payments/s on 6 servers unless stated. The normal p99 
 | | 2 to 6 s after its leader loses power | 39, 43, 51 | 49, 41, 56 |
 
 - **Steal time gained nothing here**, because the appends reveal 35% among equal machines. It stays for machines that differ
-  enough to raise the appends' limit. That case is tested only on scripted reports.
+  enough to raise the appends' limit. Of 400 servers it named one, with 23% steal on average, after the load had ended.
 - **Write stalls duplicated a rule of replication**: a replica whose checkpoint is 3 s behind gives up its leadership. Removing the
   signal also removed a wrapper around the store. A compaction that only slows the disk shows in appends and cache misses.
 - **The rule for dominant shards has no measurable gain** at this load. It is back because `SheddingTest` requires it.
@@ -78,7 +78,7 @@ bin/simulate timeline --max-slowdown 2 --steal-ms 1.2 --steal-sigma 0.8 --client
 ```
 
 One run, of `b5e771e`. All five delayed servers were named by their fastest append after 5 to 6 s, and led nothing after 7 s.
-p99 was about 150 ms under the fault, and 81 ms from 10 to 14 s. One payment failed.
+p99 was about 150 ms under the fault, and 81 ms from 10 to 14 s. One payment failed, before the fault. The audit passed.
 
 The run has no settled baseline. p99 was 69 ms during the ramp, and 532 ms in the 4 s before the fault, while the slowest machines
 were saturated. So the goal of 1.25 times the earlier p99 is met only against the ramp, or trivially.
