@@ -109,6 +109,8 @@ One wrong rule reached 400 real servers: any queued exclusive request marked its
 marked thousands of merchants, which delayed settlements by 3 s and multiplied the wallets' permits. The
 simulation had only group transfers. Now only deep requests mark, and only keys on which transactions start count.
 
+[A limit on the depth of waits](wait-depth.md) and other changes later doubled the pools' capacity.
+
 ## Overloaded keys that are locked last
 
 `payments-locking` already ran at its keys' capacity: 16 fee accounts, held for one round trip each. The excess

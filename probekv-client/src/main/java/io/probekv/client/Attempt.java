@@ -86,7 +86,10 @@ final class Attempt {
    */
   Attempt createRetry() {
     boolean needsCommittedReads =
-        hasReadUncommitted && failure != null && failure.getCode() == ErrorCode.ABORTED;
+        hasReadUncommitted
+            && commitStarted
+            && failure != null
+            && failure.getCode() == ErrorCode.ABORTED;
     return new Attempt(loop, options, retries, readsUncommitted && !needsCommittedReads);
   }
 
@@ -322,12 +325,12 @@ final class Attempt {
           && directLocks.trySend(
               read,
               Objects.requireNonNull(connection),
-              values -> guardTask(() -> onDirectResult(values)).run());
+              reply -> guardTask(() -> onDirectResult(reply)).run());
     }
 
-    private void onDirectResult(TxnReply.@Nullable Values values) {
-      if (values != null) {
-        accept(values);
+    private void onDirectResult(@Nullable Reply reply) {
+      if (reply != null) {
+        accept(reply);
         return;
       }
       TxnRequest request = outcome.isDone() ? null : createRequest(factory, this);

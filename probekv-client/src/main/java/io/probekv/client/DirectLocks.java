@@ -3,6 +3,7 @@ package io.probekv.client;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.AttemptIdentity;
 import io.probekv.protocol.client.DirectGrant;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ShardInfo;
@@ -35,11 +36,11 @@ final class DirectLocks {
 
   /**
    * Sends {@code read} to its shard's leader, unless {@code coordinator} is the better way. Returns
-   * whether it did; {@code onResult} then gets the values, or null if the coordinator must lock
-   * them.
+   * whether it did; {@code onResult} then gets the values, a failure that ends the attempt, or null
+   * if the coordinator must lock the keys.
    */
   boolean trySend(
-      TxnRequest.Read read, Connection coordinator, Consumer<TxnReply.@Nullable Values> onResult) {
+      TxnRequest.Read read, Connection coordinator, Consumer<@Nullable Reply> onResult) {
     stepCount++;
     List<Key> keys = read.keys();
     long nowMicros = loop.getNowMicros();
@@ -69,8 +70,10 @@ final class DirectLocks {
           if (reply instanceof TxnReply.Locked locked) {
             unreportedGrants = unreportedGrants.isEmpty() ? new ArrayList<>(2) : unreportedGrants;
             unreportedGrants.add(
-                new DirectGrant(shard.id(), locked.lockToken(), read.exclusive(), keys));
+                new DirectGrant(shard.id(), locked.signedLockToken(), read.exclusive(), keys));
             onResult.accept(locked.values());
+          } else if (reply instanceof Reply.Failure failure && failure.age() != 0) {
+            onResult.accept(failure);
           } else {
             keys.forEach(key -> loop.getContendedKeys().add(key, loop.getNowMicros()));
             onResult.accept(null);

@@ -7,43 +7,12 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.SimServer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/**
- * Six congested keys of shard 2 get four permits from shard 1. Each test starts with all of them in
- * use.
- */
 @SuppressWarnings("FutureReturnValueIgnored") // ScriptedTransaction records every reply.
-class ContentionAdmissionTest {
-  private final DeadlockFixture fixture = DeadlockFixture.createWithFixedLeaders(1);
-  private final List<Key> keys = new ArrayList<>();
-  private final List<ScriptedTransaction> holders = new ArrayList<>();
-  private final Key plainKey = fixture.cluster.findKey(3, "plain");
-  private final ScriptedTransaction deferred;
-  private final CompletableFuture<Reply> deferredRead;
-
-  ContentionAdmissionTest() {
-    ScriptedTransaction deep = fixture.beginHolder(Key.of("first"));
-    fixture.awaitGrant(deep.lockExclusive(Key.of("second")));
-    for (int i = 0; i < 6; i++) {
-      keys.add(fixture.cluster.findKey(2, "wallet" + i));
-      fixture.awaitGrant(deep.lockExclusive(keys.get(i)));
-    }
-    deep.rollBack();
-    for (Key key : keys.subList(0, 4)) {
-      ScriptedTransaction holder = beginTransaction();
-      fixture.awaitGrant(holder.lockExclusive(key));
-      holders.add(holder);
-    }
-    deferred = beginTransaction();
-    deferredRead = deferred.lockExclusive(keys.get(4));
-    fixture.simulator.runForMs(1500);
-    assertThat(deferredRead).isNotDone();
-  }
-
+class ContentionAdmissionTest extends FullPoolFixture {
   @Test
   void endOfATransactionAdmitsTheNext() {
     holders.get(0).rollBack();
@@ -174,8 +143,25 @@ class ContentionAdmissionTest {
         .isLessThan(20);
   }
 
-  private ScriptedTransaction beginTransaction() {
-    return fixture.beginTransaction(fixture.cluster.getLeaderId(2), fixture.allocateAge());
+  @Test
+  void firstLockDoesNotAwaitItsPermitUntilThePoolIsFull() {
+    endBacklog();
+    assertThat(fixture.awaitFirstGrant(List.of(beginTransaction().lockExclusive(keys.get(4)))))
+        .isLessThan(2.5);
+    fixture.simulator.runForMs(10);
+    CompletableFuture<Reply> excessRead = beginTransaction().lockExclusive(keys.get(5));
+    fixture.simulator.runForMs(500);
+    assertThat(excessRead).isNotDone();
+  }
+
+  @Test
+  void retryPassesTheBacklog() {
+    CompletableFuture<Reply> retryRead =
+        fixture.beginTransaction(fixture.cluster.getLeaderId(2), 1).lockExclusive(keys.get(5));
+    fixture.simulator.runForMs(10);
+    holders.get(0).rollBack();
+    assertThat(fixture.awaitFirstGrant(List.of(retryRead))).isLessThan(20);
+    assertThat(deferredRead).isNotDone();
   }
 
   private void assertGrantWithin(double limitMs) {

@@ -2,9 +2,11 @@ package io.probekv.core.flow;
 
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.ShardMessage.PermitMessage;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the transactions that run on the congested keys of a group of shards, and adapts the limit
@@ -16,21 +18,32 @@ public final class PermitPool {
 
   private static final int MIN_PERMIT_COUNT = 4;
   private static final double MIN_PERMITS_PER_KEY = 0.08;
-  private static final double MAX_PERMITS_PER_KEY = 2;
+
+  /** The limit on the depth of waits hides conflicts, so the adaptation alone may not stop. */
+  private static final double MAX_PERMITS_PER_KEY = 0.5;
+
   private static final double ADAPTATION_GAIN = 0.002;
 
+  /** A retry that passes the backlog takes {@code firstSeenMs} and {@code age} from its head. */
   private record Entry(
-      int serverId, PermitMessage.RequestPermit request, long firstSeenMs, long lastSeenMs) {}
+      int serverId,
+      PermitMessage.RequestPermit request,
+      long firstSeenMs,
+      long age,
+      long lastSeenMs) {}
 
   private final FlowSettings settings;
   private final int shardId;
   private final ObjIntConsumer<PermitMessage> sender;
   private final QueuePolicy policy;
-  private final Map<TxnId, Entry> backlog = new LinkedHashMap<>();
+  private final Object2ObjectLinkedOpenHashMap<TxnId, Entry> backlog =
+      new Object2ObjectLinkedOpenHashMap<>();
   private final Map<TxnId, Entry> permits = new LinkedHashMap<>();
   private final Map<Integer, Entry> lastRequestByShard = new LinkedHashMap<>();
   private int congestedKeyCount;
-  private double permitsPerKey = 1.5 * MIN_PERMITS_PER_KEY;
+  private long nextNoticeMs = Long.MIN_VALUE;
+  private PermitMessage.Backlog noticedBacklog = PermitMessage.Backlog.NONE;
+  private double permitsPerKey = 2 * MIN_PERMITS_PER_KEY;
 
   /** {@code sender} sends a message to a server. */
   public PermitPool(
@@ -41,15 +54,29 @@ public final class PermitPool {
     policy = new QueuePolicy(settings, settings.permitWaitMs(), nowMs);
   }
 
+  /** Returns the least limit of a pool with {@code keyCount} congested keys. */
+  public static int computeMinLimit(int keyCount) {
+    return computeLimit(MIN_PERMITS_PER_KEY, keyCount);
+  }
+
+  private static int computeLimit(double permitsPerKey, int keyCount) {
+    return MIN_PERMIT_COUNT + (int) (permitsPerKey * keyCount);
+  }
+
   public void requestPermit(int senderId, PermitMessage.RequestPermit request, long nowMs) {
     Entry queued = backlog.get(request.txnId());
+    Entry head = findHead();
+    boolean passesHead = queued == null && head != null && request.age() < head.age();
+    Entry position = passesHead ? head : queued;
     Entry entry =
-        new Entry(senderId, request, queued == null ? nowMs : queued.firstSeenMs(), nowMs);
+        position == null
+            ? new Entry(senderId, request, nowMs, request.age(), nowMs)
+            : new Entry(senderId, request, position.firstSeenMs(), position.age(), nowMs);
     Entry previous = lastRequestByShard.put(request.senderShardId(), entry);
     congestedKeyCount +=
         request.congestedKeyCount()
             - (previous == null ? 0 : previous.request().congestedKeyCount());
-    if (request.isRenewal()) {
+    if (request.isAdmitted()) {
       backlog.remove(request.txnId());
       adaptLimit(request.conflictSample());
       permits.put(request.txnId(), entry);
@@ -58,12 +85,19 @@ public final class PermitPool {
     } else if (queued != null) {
       backlog.put(request.txnId(), entry);
       sendReply(entry, PermitMessage.Status.QUEUED);
+    } else if (passesHead) {
+      // An aborted attempt has already waited in the backlog.
+      backlog.putAndMoveToFirst(request.txnId(), entry);
+      grantPermits(nowMs);
     } else if (policy.refusesArrival(
         getHeadWaitMs(nowMs), request.remainingMs(), backlog.size() > getLimit() / 2, nowMs)) {
       sendReply(entry, PermitMessage.Status.REFUSED);
     } else {
       backlog.put(request.txnId(), entry);
       grantPermits(nowMs);
+    }
+    if (permits.size() >= getLimit()) {
+      sendFullNotices(nowMs);
     }
   }
 
@@ -83,8 +117,32 @@ public final class PermitPool {
       grantPermits(nowMs);
     }
     while (policy.refusesHead(getHeadWaitMs(nowMs), backlog.size(), nowMs)) {
-      sendReply(removeHead(), PermitMessage.Status.REFUSED);
+      sendReply(backlog.removeFirst(), PermitMessage.Status.REFUSED);
     }
+  }
+
+  /** Each shard of the pool gets a notice twice per lease, and at once when the backlog grows. */
+  private void sendFullNotices(long nowMs) {
+    PermitMessage.Backlog level = getBacklogLevel();
+    if (nowMs < nextNoticeMs && level.compareTo(noticedBacklog) <= 0) {
+      return;
+    }
+    nextNoticeMs = nowMs + LEASE_MS / 2;
+    noticedBacklog = level;
+
+    lastRequestByShard.forEach(
+        (memberShardId, entry) ->
+            sender.accept(
+                new PermitMessage.PoolFull(memberShardId, shardId, level), entry.serverId()));
+  }
+
+  private PermitMessage.Backlog getBacklogLevel() {
+    if (backlog.isEmpty()) {
+      return PermitMessage.Backlog.NONE;
+    }
+    return backlog.size() >= settings.minBacklogLength()
+        ? PermitMessage.Backlog.LONG
+        : PermitMessage.Backlog.SHORT;
   }
 
   private void adaptLimit(int conflictSample) {
@@ -100,12 +158,12 @@ public final class PermitPool {
   private int getLimit() {
     return congestedKeyCount == 0
         ? Integer.MAX_VALUE
-        : MIN_PERMIT_COUNT + (int) (permitsPerKey * congestedKeyCount);
+        : computeLimit(permitsPerKey, congestedKeyCount);
   }
 
   private void grantPermits(long nowMs) {
     while (!backlog.isEmpty() && permits.size() < getLimit()) {
-      Entry entry = removeHead();
+      Entry entry = backlog.removeFirst();
       if (nowMs - entry.lastSeenMs() < LEASE_MS) {
         permits.put(entry.request().txnId(), entry);
         sendReply(entry, PermitMessage.Status.GRANTED);
@@ -114,13 +172,12 @@ public final class PermitPool {
   }
 
   private long getHeadWaitMs(long nowMs) {
-    return backlog.isEmpty() ? 0 : nowMs - backlog.values().iterator().next().firstSeenMs();
+    Entry head = findHead();
+    return head == null ? 0 : nowMs - head.firstSeenMs();
   }
 
-  private Entry removeHead() {
-    Entry head = backlog.values().iterator().next();
-    backlog.remove(head.request().txnId());
-    return head;
+  private @Nullable Entry findHead() {
+    return backlog.isEmpty() ? null : backlog.get(backlog.firstKey());
   }
 
   private void sendReply(Entry entry, PermitMessage.Status status) {

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Defers a transaction's first request for a congested key until a {@link PermitPool} admits it, so
  * that a backlog does not turn into thrashing. A shard may have too few such keys for a limit of
- * its own, so neighbouring shards share the pool of one of their leaders. See
- * journal/contention-admission.md.
+ * its own, so neighbouring shards share the pool of one of their leaders. Until the pool reports
+ * that it is full, a request takes its permit without waiting. See journal/contention-admission.md.
  */
 final class ContentionAdmission {
   /** Receives the end of each deferral. */
@@ -105,6 +105,9 @@ final class ContentionAdmission {
   private final Map<TxnId, Requester> admitted = new LinkedHashMap<>();
   private final long learnsUntilMs;
   private int silentRoundCount;
+  private long poolFullUntilMs;
+  private long backlogUntilMs = Long.MIN_VALUE;
+  private long longBacklogUntilMs = Long.MIN_VALUE;
   private long overloadedUntilMs = Long.MIN_VALUE;
 
   ContentionAdmission(Leadership leadership, LockTable<?> table, Listener listener) {
@@ -116,6 +119,7 @@ final class ContentionAdmission {
     this.learnsUntilMs =
         loop.getMonotonicMs()
             + (leadership.state.getCommitCount() > 0 ? settings.burstWaitMs() : 0);
+    this.poolFullUntilMs = learnsUntilMs;
     this.listener = listener;
     this.ownPool =
         new PermitPool(
@@ -136,15 +140,29 @@ final class ContentionAdmission {
     }
     for (Key key : call.keys()) {
       // A repeated call may have its locks already.
-      if ((congestedKeys.containsKey(key) || isStalled(key)) && !transaction.hasHolds()) {
+      boolean isStalled = isStalled(key);
+      if ((isStalled || congestedKeys.containsKey(key)) && !transaction.hasHolds()) {
         Requester requester = new Requester(transaction, call, key, findPoolShardId());
         congestedKeys.recordFirstLock(key);
+        if (!isStalled && presumesFreePermit()) {
+          takePermit(requester);
+          return false;
+        }
         deferred.put(call.txnId(), requester);
         sendRequest(requester);
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code key} is congested, and its pool has recently had a backlog. */
+  boolean hasBacklog(Key key) {
+    return loop.getMonotonicMs() < backlogUntilMs && congestedKeys.containsKey(key);
+  }
+
+  boolean hasLongBacklog() {
+    return loop.getMonotonicMs() < longBacklogUntilMs;
   }
 
   void recordRequest(ShardMessage.Acquire call, Key key, boolean isQueued) {
@@ -195,6 +213,8 @@ final class ContentionAdmission {
       ownPool.requestPermit(senderId, request, loop.getMonotonicMs());
     } else if (message instanceof PermitMessage.ReleasePermit release) {
       ownPool.releasePermit(release, loop.getMonotonicMs());
+    } else if (message instanceof PermitMessage.PoolFull notice) {
+      recordFullPool(notice.backlog());
     } else {
       handleReply((PermitMessage.PermitReply) message);
     }
@@ -248,14 +268,15 @@ final class ContentionAdmission {
     }
   }
 
-  private PermitMessage.RequestPermit createRequest(Requester requester, boolean isRenewal) {
+  private PermitMessage.RequestPermit createRequest(Requester requester, boolean isAdmitted) {
     return new PermitMessage.RequestPermit(
         requester.poolShardId,
         leadership.shardId,
         requester.call.txnId(),
+        requester.call.options().age(),
         requester.call.options().remainingMs(),
         congestedKeys.getFirstLockKeyCount(),
-        isRenewal,
+        isAdmitted,
         requester.takeConflictSample());
   }
 
@@ -287,6 +308,7 @@ final class ContentionAdmission {
       return;
     }
     if (reply.hasBacklog()) {
+      recordFullPool(PermitMessage.Backlog.SHORT);
       congestedKeys.recordBacklog(requester.key, loop.getMonotonicMs());
     }
     if (reply.status() == PermitMessage.Status.GRANTED) {
@@ -294,6 +316,29 @@ final class ContentionAdmission {
     } else if (reply.status() == PermitMessage.Status.REFUSED) {
       overloadedUntilMs = loop.getMonotonicMs() + settings.maxBurstMs();
       listener.onCallRefused(requester.transaction, requester.key);
+    }
+  }
+
+  /** The local limit bounds a burst that arrives before the pool's notice. */
+  private boolean presumesFreePermit() {
+    return deferred.isEmpty()
+        && loop.getMonotonicMs() >= poolFullUntilMs
+        && admitted.size() < PermitPool.computeMinLimit(congestedKeys.getFirstLockKeyCount());
+  }
+
+  private void recordFullPool(PermitMessage.Backlog backlog) {
+    long untilMs = loop.getMonotonicMs() + PermitPool.LEASE_MS;
+    poolFullUntilMs = Math.max(poolFullUntilMs, untilMs);
+    backlogUntilMs = backlog == PermitMessage.Backlog.NONE ? backlogUntilMs : untilMs;
+    longBacklogUntilMs = backlog == PermitMessage.Backlog.LONG ? untilMs : longBacklogUntilMs;
+  }
+
+  /** Counts {@code requester} against the pool's limit without waiting for its reply. */
+  private void takePermit(Requester requester) {
+    Lock lock = table.findLock(requester.key);
+    if (lock == null || lock.getWaiterCount() < MAX_QUEUE_LENGTH_WITH_PERMIT) {
+      admitted.put(requester.call.txnId(), requester);
+      sendToPool(createRequest(requester, true));
     }
   }
 

@@ -7,9 +7,13 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.AttemptIdentity;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Grants the locks that a client requests at this leader instead of at its coordinator, which saves
- * two hops. It refuses whatever would wait, so every wait still starts at the coordinator, where
- * the deadlock detector expects it.
+ * two hops. A refused request is repeated through the coordinator, where the deadlock detector
+ * expects every wait to start. Under a backlog, a request for a congested key first waits briefly
+ * in {@link DirectWaits}.
  *
  * <p>The coordinator learns of a grant from the client's next request. If that never comes, the
  * {@link OwnerMonitor} releases the locks.
@@ -32,9 +37,6 @@ final class DirectLocker {
 
   /** Larger values are read under the budgets of the usual path. */
   private static final int MAX_VALUE_BYTES = 4 << 10;
-
-  /** The id of no call. A direct request never waits, so nothing refers to it. */
-  private static final int WAIT_ID = Integer.MAX_VALUE;
 
   private final Leadership leadership;
   private final LockService locks;
@@ -59,7 +61,7 @@ final class DirectLocker {
     }
     List<Key> uncachedKeys = data.findUncachedKeys(request.keys());
     if (uncachedKeys.isEmpty()) {
-      onReply.accept(lockCachedKeys(request));
+      lockCachedKeys(request, onReply);
     } else if (leadership.environment.keyLoader.isOverloaded(uncachedKeys.size())) {
       onReply.accept(REFUSED);
     } else {
@@ -68,20 +70,23 @@ final class DirectLocker {
       data.loadKeys(
           uncachedKeys,
           isComplete -> {
-            if (loadRefusals.remove(refusal)) {
-              onReply.accept(
-                  servesKeys(request.keys()) && data.findUncachedKeys(request.keys()).isEmpty()
-                      ? lockCachedKeys(request)
-                      : REFUSED);
+            if (!loadRefusals.remove(refusal)) {
+              return;
+            }
+            if (servesCachedKeys(request.keys())) {
+              lockCachedKeys(request, onReply);
+            } else {
+              refusal.run();
             }
           });
     }
   }
 
-  /** Refuses the requests that wait for a load. A closed replica never ends its loads. */
+  /** Refuses the requests that wait. A closed replica never ends its loads. */
   void close() {
     loadRefusals.forEach(Runnable::run);
     loadRefusals.clear();
+    locks.getDirectWaits().cancelWaits(Long.MAX_VALUE);
   }
 
   private boolean servesKeys(List<Key> keys) {
@@ -94,69 +99,153 @@ final class DirectLocker {
                         && key.getSlot() < leadership.endSlot);
   }
 
-  private Reply lockCachedKeys(TxnRequest.TryLock request) {
+  private boolean servesCachedKeys(List<Key> keys) {
+    return servesKeys(keys) && data.findUncachedKeys(keys).isEmpty();
+  }
+
+  private void lockCachedKeys(TxnRequest.TryLock request, Consumer<Reply> onReply) {
+    if (!admitsRequest(request)) {
+      onReply.accept(REFUSED);
+      return;
+    }
+    if (request.attempt().readsUncommitted()) {
+      request.keys().forEach(locks.getEarlyRelease()::releaseRequestedLock);
+    }
+    boolean isFree =
+        request.keys().stream().allMatch(key -> locks.getTable().findLock(key) == null);
+    if (!canReadValues(request) || !(isFree || mayWait(request))) {
+      onReply.accept(REFUSED);
+      return;
+    }
+    ShardTransaction transaction = recordRequest(request, !isFree);
+    if (isFree) {
+      LockMode mode = request.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED;
+      request
+          .keys()
+          .forEach(key -> locks.getTable().acquire(transaction, DirectWaits.WAIT_ID, key, mode));
+      onReply.accept(readValues(transaction, request));
+    } else {
+      Key key = request.keys().get(0);
+      locks
+          .getDirectWaits()
+          .startWait(
+              transaction,
+              key,
+              result -> onReply.accept(createReply(transaction, request, result)));
+      locks.getDetector().onRequestQueued(transaction, DirectWaits.WAIT_ID, null);
+      locks.getDepthLimiter().onHolderQueued(key);
+    }
+  }
+
+  private boolean admitsRequest(TxnRequest.TryLock request) {
     TxnId txnId = request.attempt().txnId();
     ShardTransaction transaction = locks.findTransaction(txnId);
-    long costBytes = Costs.estimateKeys(request.keys());
-    if ((transaction != null
-            && (transaction.phase != ShardTransaction.Phase.READING
-                || !transaction.waits.isEmpty()))
-        || leadership.environment.router.getClusterMap().findServer(txnId.serverId()) == null
-        || leadership
-                .loop
-                .getMemory()
-                .findRefusal(transaction == null ? 0 : transaction.charge.getBytes(), costBytes)
-            != null
-        || !request.keys().stream().allMatch(key -> canGrant(key, request.attempt().age()))) {
-      return REFUSED;
-    }
+    long heldBytes = transaction == null ? 0 : transaction.charge.getBytes();
+    return (transaction == null
+            || (transaction.phase == ShardTransaction.Phase.READING
+                && transaction.reservedAdd == null
+                && transaction.waits.isEmpty()
+                && !locks.getDirectWaits().isWaiting(txnId)))
+        && leadership.environment.router.getClusterMap().findServer(txnId.serverId()) != null
+        && leadership.loop.getMemory().findRefusal(heldBytes, Costs.estimateKeys(request.keys()))
+            == null;
+  }
+
+  private boolean mayWait(TxnRequest.TryLock request) {
+    Key key = request.keys().get(0);
+    ShardTransaction transaction = locks.findTransaction(request.attempt().txnId());
+    // The holder's write will be ahead of the attempt's age.
+    return request.attempt().readsUncommitted()
+        && request.exclusive()
+        && request.keys().size() == 1
+        && locks.getAdmission().hasBacklog(key)
+        && (transaction == null || locks.getTable().getHeldMode(transaction, key) == null);
+  }
+
+  private ShardTransaction recordRequest(TxnRequest.TryLock request, boolean isQueued) {
+    AttemptIdentity attempt = request.attempt();
+    ShardTransaction transaction = locks.findTransaction(attempt.txnId());
     if (transaction == null) {
-      transaction = locks.addTransaction(txnId, request.attempt().age(), request.label());
+      transaction = locks.addTransaction(attempt.txnId(), attempt.getAge(), request.label());
     }
-    transaction.charge.addBytes(costBytes);
+    transaction.charge.addBytes(Costs.estimateKeys(request.keys()));
     transaction.maxSlot = Math.max(transaction.maxSlot, Leadership.getMaxSlot(request.keys()));
-    ValueAttributes attributes = new ValueAttributes(leadership.state, request.keys().size());
-    List<byte @Nullable []> values = new ArrayList<>(request.keys().size());
+    transaction.readsUncommitted = attempt.readsUncommitted();
     for (Key key : request.keys()) {
       locks.getStripes().getPlanner().recordLock(key);
       if (request.exclusive()) {
-        locks.getAdmission().recordExclusiveRequest(key, request.stepCount(), false);
+        locks.getAdmission().recordExclusiveRequest(key, request.stepCount(), isQueued);
       }
-      locks
-          .getTable()
-          .acquire(
-              transaction,
-              WAIT_ID,
-              key,
-              request.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED);
-      values.add(StoredValues.decodeValue(attributes.recordValue(data.readLatest(key))));
+    }
+    return transaction;
+  }
+
+  private Reply createReply(
+      ShardTransaction transaction, TxnRequest.TryLock request, DirectWaits.Result result) {
+    if (result == DirectWaits.Result.TOO_DEEP) {
+      if (!transaction.hasHolds()) {
+        // The coordinator does not know this shard, so its rollback would not reach it.
+        locks.releaseTransaction(transaction);
+      }
+      return new Reply.Failure(
+          ErrorCode.ABORTED, ShardMessage.CheckWaitDepth.ABORT_REASON, transaction.getAge(), null);
+    }
+    // After a refusal the lock stays, and serves the same request from the coordinator.
+    return result == DirectWaits.Result.GRANTED
+            && servesCachedKeys(request.keys())
+            && canReadValues(request)
+        ? readValues(transaction, request)
+        : REFUSED;
+  }
+
+  private Reply readValues(ShardTransaction transaction, TxnRequest.TryLock request) {
+    ValueAttributes attributes = new ValueAttributes(leadership.state, request.keys().size());
+    List<byte @Nullable []> values = new ArrayList<>(request.keys().size());
+    boolean isAheadOfAge = false;
+    for (Key key : request.keys()) {
+      isAheadOfAge |= isAheadOfAge(key, request.attempt());
+      values.add(
+          StoredValues.decodeValue(
+              attributes.recordValue(locks.getEarlyRelease().readLatest(transaction, key))));
     }
     transaction.readSerial = locks.getTable().getLastSerial();
     return new TxnReply.Locked(
         new TxnReply.Values(
             values,
             leadership.loop.getServerId(),
-            false,
+            isAheadOfAge,
             attributes.getKinds(),
             attributes.getTtlsMs(),
             null),
-        transaction.lockToken);
+        isAheadOfAge ? -transaction.lockToken : transaction.lockToken);
   }
 
   /**
-   * The coordinator never learns this shard's clock from a direct grant, so the value must date
-   * from before the attempt's {@code age}. One with a TTL may expire, which is a later change.
+   * The coordinator never learns this shard's clock from a direct grant. So it must treat a value
+   * that may be later than the attempt's age like an undecided one.
    */
-  private boolean canGrant(Key key, long age) {
-    if (locks.getTable().findLock(key) != null
-        || locks.getStripes().isPart(key)
-        || locks.getEarlyRelease().hasUncommittedWrite(key)
-        || data.mayHaveChangedAfter(key, age)) {
-      return false;
-    }
+  private boolean isAheadOfAge(Key key, AttemptIdentity attempt) {
+    return locks.getEarlyRelease().hasUncommittedWrite(key)
+        || data.mayHaveChangedAfter(key, attempt.getAge());
+  }
+
+  private boolean canReadValues(TxnRequest.TryLock request) {
+    AttemptIdentity attempt = request.attempt();
+    return request.keys().stream()
+        .allMatch(
+            key ->
+                hasSimpleValue(key) && (attempt.readsUncommitted() || !isAheadOfAge(key, attempt)));
+  }
+
+  /** A striped counter needs its coordinator, and an expiry is a change with a later timestamp. */
+  private boolean hasSimpleValue(Key key) {
+    Write.Put put = locks.getEarlyRelease().findUncommittedPut(key);
     byte[] stored = data.readLatest(key);
-    return stored == null
-        || (stored.length <= MAX_VALUE_BYTES
-            && StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY);
+    return !locks.getStripes().isPart(key)
+        && (put == null
+            || (put.kind() != ValueKind.STRIPED && put.value().length <= MAX_VALUE_BYTES))
+        && (stored == null
+            || (stored.length <= MAX_VALUE_BYTES
+                && StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY));
   }
 }

@@ -105,6 +105,11 @@ final class EarlyRelease {
     return findLatestWrite(key) != null;
   }
 
+  Write.@Nullable Put findUncommittedPut(Key key) {
+    UncommittedWrite write = findLatestWrite(key);
+    return write == null ? null : write.put();
+  }
+
   void forEachWriter(Key key, Consumer<ShardTransaction> action) {
     ArrayDeque<UncommittedWrite> writes = writesByKey.get(key);
     if (writes != null) {

@@ -60,6 +60,8 @@ final class LockService
   private final ShardDetector detector;
   private final EarlyRelease earlyRelease;
   private final ContentionAdmission admission;
+  private final WaitDepthLimiter depthLimiter;
+  private final DirectWaits directWaits;
   private final StripeGuard stripes;
   private final HotKeySampler hotKeys = new HotKeySampler();
   private final Map<TxnId, ShardTransaction> transactions = new LinkedHashMap<>();
@@ -78,6 +80,8 @@ final class LockService
     stripes = new StripeGuard(leadership, table, this::readCounter);
     earlyRelease = new EarlyRelease(leadership, table);
     admission = new ContentionAdmission(leadership, table, this);
+    depthLimiter = new WaitDepthLimiter(leadership, table, admission);
+    directWaits = new DirectWaits(leadership, table);
     detector = new ShardDetector(leadership.loop, leadership.shardId, table, this);
     nextLockToken = (leadership.loop.getRandom().nextLong() >>> 2) + 1;
   }
@@ -122,6 +126,14 @@ final class LockService
 
   ContentionAdmission getAdmission() {
     return admission;
+  }
+
+  WaitDepthLimiter getDepthLimiter() {
+    return depthLimiter;
+  }
+
+  DirectWaits getDirectWaits() {
+    return directWaits;
   }
 
   @Override
@@ -211,6 +223,7 @@ final class LockService
 
   /** Requests all locks of {@code call} at once, unless admission defers it. */
   void acquireLocks(ShardTransaction transaction, ShardMessage.LockingCall call) {
+    directWaits.endWait(call.txnId(), DirectWaits.Result.CANCELLED);
     // Repeated reads of one key would otherwise add up without limit.
     transaction.charge.setBytes(
         Math.min(transaction.charge.getBytes(), Costs.MAX_LOCK_BYTES)
@@ -341,6 +354,9 @@ final class LockService
             table.acquire(transaction, call.waitId(), key, mode) == AcquireResult.QUEUED;
         queuedKeyCount += isQueued ? 1 : 0;
         admission.recordRequest(acquire, key, isQueued);
+        if (isQueued && !call.options().first()) {
+          depthLimiter.onHolderQueued(key);
+        }
       }
     } else {
       ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
@@ -463,6 +479,7 @@ final class LockService
     transaction.charge.setBytes(0);
     transactions.remove(transaction.getTxnId());
     removeWaits(transaction);
+    directWaits.endWait(transaction.getTxnId(), DirectWaits.Result.CANCELLED);
     admission.releasePermit(transaction.getTxnId());
     leadership.expiry.releaseKeys(transaction.getTxnId(), key -> true);
     table.releaseAll(transaction);
@@ -519,6 +536,7 @@ final class LockService
     detector.tick();
     processEndedWaits();
     admission.tick();
+    directWaits.cancelWaits(nowMs);
     while (!waitsByDeadline.isEmpty() && waitsByDeadline.first().deadlineMs <= nowMs) {
       expireWait(waitsByDeadline.first());
     }
@@ -565,8 +583,12 @@ final class LockService
   private void processEndedWaits() {
     for (EndedWait ended = endedWaits.poll(); ended != null; ended = endedWaits.poll()) {
       ShardTransaction transaction = ended.transaction();
+      depthLimiter.onHandover(ended.key());
       ShardTransaction.Wait wait = transaction.findWait(ended.waitId());
       if (wait == null) {
+        if (ended.waitId() == DirectWaits.WAIT_ID) {
+          directWaits.handleGrant(transaction);
+        }
         continue;
       }
       if (ended.result() == AcquireResult.CONDITION_FAILED

@@ -83,6 +83,10 @@ final class ShardLeader {
       participant.releaseUnprepared(release);
     } else if (message instanceof ShardMessage.PermitMessage permit) {
       locks.getAdmission().handleMessage(senderId, permit);
+    } else if (message instanceof ShardMessage.CheckWaitDepth check) {
+      locks.getDepthLimiter().checkWait(check);
+    } else if (message instanceof ShardMessage.AbortDirectWait abort) {
+      locks.getDirectWaits().endWait(abort.txnId(), DirectWaits.Result.TOO_DEEP);
     } else if (message instanceof ShardMessage.Cancel cancel) {
       participant.getVoter().cancelPrepare(cancel);
     } else if (message instanceof ShardMessage.Withdraw withdraw) {

@@ -106,6 +106,10 @@ final class ShardTransaction extends LockOwner {
 
   List<ShardTransaction> dependents = List.of();
   boolean hasAbortedDependency;
+
+  /** Its last wait that its coordinator has reported to block a lock holder, or 0. */
+  int deepWaitId;
+
   private @Nullable ArrayDeque<Consumer<Vote>> voteListeners;
 
   ShardTransaction(

@@ -147,6 +147,11 @@ public final class Coordinator {
       stripeHints.handleHint(hint);
     } else if (message instanceof CoordinatorMessage.Restripe restripe) {
       restriper.handleRequest(restripe);
+    } else if (message instanceof CoordinatorMessage.ChainMessage chainMessage) {
+      Transaction transaction = findOwnTransaction(chainMessage.txnId());
+      if (transaction != null) {
+        transaction.handleChainMessage(chainMessage);
+      }
     } else {
       CoordinatorMessage.Response response = (CoordinatorMessage.Response) message;
       Transaction transaction = findOwnTransaction(response.txnId());

@@ -56,6 +56,9 @@ final class LockingRead extends KeyRead {
                   transaction.session.truncatesValues,
                   null));
         });
+    if (transaction.waitChain != null) {
+      transaction.waitChain.onReadStarted();
+    }
   }
 
   /** A read that cannot get every stripe must not block the adds to the others meanwhile. */
@@ -95,6 +98,9 @@ final class LockingRead extends KeyRead {
         lockStripes();
         return;
       }
+    }
+    if (transaction.waitChain != null) {
+      transaction.waitChain.abortVictims();
     }
     onValues.accept(this, createReply());
   }

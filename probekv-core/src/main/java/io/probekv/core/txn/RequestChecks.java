@@ -46,7 +46,7 @@ final class RequestChecks {
     if (transaction.options.readOnly() || transaction.lockTokens.isEmpty()) {
       return "a direct grant needs an earlier lock of its transaction";
     }
-    if (grant.lockToken() == 0 || grant.shardId() <= 0 || grant.keys().isEmpty()) {
+    if (grant.getLockToken() <= 0 || grant.shardId() <= 0 || grant.keys().isEmpty()) {
       return "a direct grant needs a shard, a lock token and a key";
     }
     return transaction.lockedKeys.addKeys(grant.keys());

@@ -47,7 +47,7 @@ final class Transaction extends TrackedTransaction {
   /** The striped counters that it has locked and read. */
   Map<Key, GatheredCounter> gatheredCounters = Map.of();
 
-  /** Whether it has read a write whose outcome and commit timestamp it does not know. */
+  /** Whether it has read a write whose outcome or commit timestamp it does not know. */
   boolean hasDependencies;
 
   /**
@@ -61,6 +61,9 @@ final class Transaction extends TrackedTransaction {
 
   /** Whether one of its operations has gone through the {@link BulkQueue}. */
   boolean isBulk;
+
+  /** Null until a shard reports a wait on a congested key under a backlog. */
+  @Nullable WaitChain waitChain;
 
   long handle;
 
@@ -160,11 +163,16 @@ final class Transaction extends TrackedTransaction {
     }
   }
 
+  void handleChainMessage(CoordinatorMessage.ChainMessage message) {
+    waitChain = waitChain == null ? new WaitChain(this) : waitChain;
+    waitChain.handleMessage(message);
+  }
+
   /** Returns what the client needs for direct locks, once, if this transaction takes locks. */
   @Nullable AttemptIdentity takeIdentity() {
     boolean isDue = !hasSentIdentity && !options.readOnly();
     hasSentIdentity = true;
-    return isDue ? new AttemptIdentity(getTxnId(), getAge()) : null;
+    return isDue ? AttemptIdentity.of(getTxnId(), getAge(), options.readsUncommitted()) : null;
   }
 
   /** Makes direct {@code grants} locks of this transaction. Returns why it must abort, or null. */
@@ -181,12 +189,13 @@ final class Transaction extends TrackedTransaction {
             ErrorCode.UNAVAILABLE, "shard " + grant.shardId() + " is not in the coordinator's map");
       }
       hasDirectReadsAheadOfClock |= getAge() > coordinator.clock.getLatestTimestamp();
+      hasDependencies |= grant.hasReadAheadOfAge();
       // Load control takes a call's wait id for the number of lock steps before it.
       allocateWaitId();
       if (grant.exclusive()) {
         lockedKeys.addExclusiveKeys(grant.keys());
       }
-      Reply.Failure loss = recordLockToken(grant.shardId(), grant.lockToken());
+      Reply.Failure loss = recordLockToken(grant.shardId(), grant.getLockToken());
       failure = loss == null ? failure : loss;
     }
     return failure;

@@ -52,9 +52,13 @@ public sealed interface TxnReply extends Reply {
     }
   }
 
-  /** Grants a {@link TxnRequest.TryLock}. */
+  /**
+   * Grants a {@link TxnRequest.TryLock}.
+   *
+   * @param signedLockToken negated if {@link DirectGrant#hasReadAheadOfAge()}
+   */
   @Tag(5)
-  record Locked(Values values, long lockToken) implements TxnReply {}
+  record Locked(Values values, long signedLockToken) implements TxnReply {}
 
   /**
    * One page of a scan. It may be short or empty; the scan has ended when {@code nextCursor} is

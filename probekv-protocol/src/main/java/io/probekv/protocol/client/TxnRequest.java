@@ -49,8 +49,9 @@ public sealed interface TxnRequest extends Request {
 
   /**
    * Locks and reads {@code keys} for an attempt that another server coordinates, if the receiving
-   * loop leads their shard and no lock exists on any of them. The reply is {@link TxnReply.Locked},
-   * or a failure that leaves the attempt unchanged.
+   * loop leads their shard and can grant them soon. The reply is {@link TxnReply.Locked}, or a
+   * failure that leaves the attempt unchanged. After a failure with an age, the client should roll
+   * the attempt back and retry.
    *
    * @param stepCount the attempt's lock requests so far, with this one; a hint for load control
    */

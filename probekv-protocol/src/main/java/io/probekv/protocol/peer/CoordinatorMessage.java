@@ -167,4 +167,35 @@ public sealed interface CoordinatorMessage extends PeerMessage {
       return loopIndex;
     }
   }
+
+  /** A message that limits the depth of waits, for the coordinator of {@code txnId}. */
+  sealed interface ChainMessage extends CoordinatorMessage {
+    TxnId txnId();
+
+    @Override
+    default int getRoutingKey() {
+      return txnId().loopIndex();
+    }
+  }
+
+  /**
+   * Reports that {@code txnId} blocks a transaction that holds a lock.
+   *
+   * @param victim that transaction's wait, if it blocks a third lock holder
+   */
+  @Tag(88)
+  record HolderBlocked(TxnId txnId, @Nullable DeepWait victim) implements ChainMessage {}
+
+  /** A wait of a transaction that blocks a lock holder. As a message, it aborts the transaction. */
+  @Tag(89)
+  record DeepWait(TxnId txnId, int shardId, int waitId, boolean isDirect) implements ChainMessage {}
+
+  /**
+   * Reports that a direct request has entered or left a lock queue.
+   *
+   * @param blocksOthers as in {@link LockResponse}
+   */
+  @Tag(90)
+  record DirectWait(TxnId txnId, int shardId, int waitId, boolean isQueued, boolean blocksOthers)
+      implements ChainMessage {}
 }

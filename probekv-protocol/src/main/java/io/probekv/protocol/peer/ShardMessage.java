@@ -217,6 +217,17 @@ public sealed interface ShardMessage extends PeerMessage {
   @Tag(79)
   record RefuseQueuedPrepare(int shardId, TxnId txnId) implements ShardMessage {}
 
+  /** Reports that the transaction of the wait {@code waitId} blocks a lock holder. */
+  @Tag(74)
+  record CheckWaitDepth(int shardId, TxnId txnId, int waitId) implements ShardMessage {
+    public static final String ABORT_REASON =
+        "the transaction waited for an overloaded key while it blocked another lock holder";
+  }
+
+  /** Fails a queued direct request, as {@link CoordinatorMessage.DeepWait} does a call. */
+  @Tag(75)
+  record AbortDirectWait(int shardId, TxnId txnId) implements ShardMessage {}
+
   /** A question from the leader of another shard. */
   sealed interface Query extends ShardMessage {
     int senderShardId();
@@ -265,16 +276,18 @@ public sealed interface ShardMessage extends PeerMessage {
     }
 
     /**
-     * Asks for a permit, or renews one. The sender has {@code congestedKeyCount} congested keys.
+     * Asks for a permit, or takes or renews one for a transaction that {@code isAdmitted}. The
+     * sender has {@code congestedKeyCount} congested keys.
      */
     @Tag(70)
     record RequestPermit(
         int shardId,
         int senderShardId,
         TxnId txnId,
+        @Fixed long age,
         int remainingMs,
         int congestedKeyCount,
-        boolean isRenewal,
+        boolean isAdmitted,
         int conflictSample)
         implements PermitMessage {}
 
@@ -283,6 +296,17 @@ public sealed interface ShardMessage extends PeerMessage {
     record PermitReply(
         int shardId, int senderShardId, TxnId txnId, Status status, boolean hasBacklog)
         implements PermitMessage {}
+
+    /** The length of a pool's queue. A {@code LONG} one leads to refusals if it lasts. */
+    enum Backlog {
+      NONE,
+      SHORT,
+      LONG
+    }
+
+    /** Tells a pool's shards that it has no free permit. It is repeated while that lasts. */
+    @Tag(73)
+    record PoolFull(int shardId, int senderShardId, Backlog backlog) implements PermitMessage {}
 
     /** Returns a permit, or cancels a request. */
     @Tag(72)

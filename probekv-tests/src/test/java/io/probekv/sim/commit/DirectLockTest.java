@@ -108,7 +108,7 @@ final class DirectLockTest extends TwoShardFixture {
 
   private DirectGrant lockFirstKey() {
     return new DirectGrant(
-        1, ((TxnReply.Locked) tryLock(attempt)).lockToken(), true, List.of(firstKey));
+        1, ((TxnReply.Locked) tryLock(attempt)).signedLockToken(), true, List.of(firstKey));
   }
 
   private Reply commit(DirectGrant grant, Write write) {

@@ -144,11 +144,11 @@ final class ReadOrderTest extends TwoShardFixture {
   void declineIsNotReportedAfterDirectReadAheadOfTheCoordinator() {
     emptySecondKey();
     // A retry keeps the age that another coordinator, here the second key's leader, assigned.
-    long age = beginAttempt(getLeader(2).openConnection(0), TxnOptions.DEFAULT).age();
+    long age = beginAttempt(getLeader(2).openConnection(0), TxnOptions.DEFAULT).getAge();
     SimConnection connection = coordinator.openConnection(0);
     AttemptIdentity attempt =
         beginAttempt(connection, new TxnOptions(false, age, 0, "", false, false, 0));
-    long lockToken = ((TxnReply.Locked) lockSecondKeyDirectly(attempt)).lockToken();
+    long lockToken = ((TxnReply.Locked) lockSecondKeyDirectly(attempt)).signedLockToken();
 
     CompletableFuture<Reply> commit =
         connection.sendRequest(
@@ -160,6 +160,31 @@ final class ReadOrderTest extends TwoShardFixture {
                 List.of(new DirectGrant(2, lockToken, false, List.of(secondKey)))));
 
     assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.ABORTED);
+  }
+
+  @Test
+  void declineIsNotReportedAfterDirectReadOfALaterWrite() {
+    SimConnection connection = coordinator.openConnection(0);
+    List<DirectGrant> grants = lockLaterWriteDirectly(connection);
+
+    CompletableFuture<Reply> commit =
+        connection.sendRequest(
+            new TxnRequest.Commit(
+                1, null, List.of(new Write.Add(firstKey, -1, 0)), List.of(), grants));
+
+    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.ABORTED);
+  }
+
+  @Test
+  void commitWithoutWritesOrdersLaterWritesAfterDirectReadOfALaterWrite() {
+    SimConnection connection = coordinator.openConnection(0);
+    List<DirectGrant> grants = lockLaterWriteDirectly(connection);
+
+    CompletableFuture<Reply> commit =
+        connection.sendRequest(new TxnRequest.Commit(1, null, List.of(), List.of(), grants));
+
+    assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
+    assertNextWriteFollowsEmptying(getLeader(1));
   }
 
   @Test
@@ -245,6 +270,19 @@ final class ReadOrderTest extends TwoShardFixture {
   private AttemptIdentity beginAttempt(SimConnection connection, TxnOptions options) {
     TxnRequest read = new TxnRequest.Read(1, options, false, List.of(cluster.findKey(1, "other")));
     return ((TxnReply.Values) cluster.awaitReply(connection.sendRequest(read))).attempt();
+  }
+
+  /** Reads the first key, and then the emptied second key, in an attempt with uncommitted reads. */
+  private List<DirectGrant> lockLaterWriteDirectly(SimConnection connection) {
+    TxnOptions options = new TxnOptions(false, 0, 0, "", false, true);
+    Reply values =
+        cluster.awaitReply(
+            connection.sendRequest(new TxnRequest.Read(1, options, false, List.of(firstKey))));
+    emptySecondKey();
+    TxnReply.Locked locked =
+        (TxnReply.Locked) lockSecondKeyDirectly(((TxnReply.Values) values).attempt());
+    assertThat(locked.values().hasUncommitted()).isTrue();
+    return List.of(new DirectGrant(2, locked.signedLockToken(), false, List.of(secondKey)));
   }
 
   private Reply lockSecondKeyDirectly(AttemptIdentity attempt) {

@@ -51,7 +51,8 @@ final class DirectLockRouter {
           connection.close();
           // A lost reply leaves a lock that the coordinator never hears of.
           if (reply instanceof TxnReply.Locked locked && cluster.getSimulator().drawBoolean(0.98)) {
-            grants.add(new DirectGrant(shardId, locked.lockToken(), read.exclusive(), read.keys()));
+            grants.add(
+                new DirectGrant(shardId, locked.signedLockToken(), read.exclusive(), read.keys()));
             onReply.accept(locked.values());
           } else {
             sendToCoordinator(request, onReply);
