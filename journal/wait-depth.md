@@ -88,3 +88,15 @@ Three alternating runs each; every audit passed.
 | 6,000/s: commits/s | 2,139 to 2,253 | 2,212 to 2,498 |
 
 Far beyond capacity the gain shrinks to a tenth. The cause was not isolated.
+
+Without added delay, in three alternating runs each, the highest rate within the SLO did not change by more than the noise:
+
+| p99, in ms | Before | After |
+|---|---|---|
+| `payments` at 90,000/s | 90, 26, 16 | 30, 17, 52 |
+| At 105,000/s | 49, 27, 102 | 81, 31, 33 |
+| Its group transfers, over steps of 60,000 to 105,000/s | 384, 90, 503 | 172, 79, 129 |
+| `payments-locking` at 9,000/s | 8, 10, 15 | 13, 19, 11 |
+| At 11,000/s | 69, 110, 10 | 697, 51, 21 |
+
+Two earlier pairs, whose builds differed in other commits too, had a `payments` p99 at 80,000/s of 27 and 37 ms before, and 75 and 65 after.
