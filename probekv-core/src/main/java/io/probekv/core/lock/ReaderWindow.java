@@ -6,11 +6,11 @@ package io.probekv.core.lock;
  * long, so a backlog of readers delays each add by one window. See journal/commit-attempts.md.
  */
 final class ReaderWindow {
-  private static final int OPEN_FACTOR = Integer.getInteger("open", 2);
+  private static final int OPEN_FACTOR = 2;
   private static final long MAX_OPEN_MS = 1000;
 
   /** A window serves one more reader for this many that wait, so that they cannot starve. */
-  private static final int WAITERS_PER_READER = Integer.getInteger("per", 8);
+  private static final int WAITERS_PER_READER = 8;
 
   /** The readers that the current window has served, or 0 outside a window. */
   private int readerCount;
