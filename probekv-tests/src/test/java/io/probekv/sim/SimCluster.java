@@ -38,6 +38,7 @@ public final class SimCluster {
   private final RaftMessageInvariants raftInvariants = new RaftMessageInvariants();
   private final Settings settings;
   private final Map<Integer, SimServer> servers = new TreeMap<>();
+  private boolean allowsDiscardedStates;
 
   /** Initializes a cluster. Its groups elect leaders once the simulator runs. */
   public SimCluster(Simulator simulator, Settings settings) {
@@ -45,6 +46,7 @@ public final class SimCluster {
     this.settings = settings;
     this.network = new SimNetwork(simulator);
     network.addFilter(raftInvariants);
+    network.addFilter(this::requireNoDiscardedState);
     List<ServerInfo> members = listMembers(settings.serverCount());
     ClusterMap map =
         InitialMap.build(simulator.getRandom().nextLong(), members, settings.shardCount());
@@ -79,6 +81,19 @@ public final class SimCluster {
 
   public RaftMessageInvariants getRaftInvariants() {
     return raftInvariants;
+  }
+
+  /** Allows replicas to contradict their logs, which only an accepted loss justifies. */
+  public void allowDiscardedStates() {
+    allowsDiscardedStates = true;
+  }
+
+  private boolean requireNoDiscardedState(Envelope envelope) {
+    SimServer sender = servers.get(envelope.from());
+    if (!allowsDiscardedStates && sender != null && sender.getProcess().hasDiscardedState()) {
+      throw new AssertionError("server " + envelope.from() + " applied two different outcomes");
+    }
+    return true;
   }
 
   public Settings getSettings() {

@@ -1,5 +1,6 @@
 package io.probekv.sim;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.probekv.core.flow.MemoryBudget;
@@ -16,6 +17,8 @@ public final class SimProcess {
   private final MeterRegistry meters = new SimpleMeterRegistry();
 
   /** Random, so that comparing monotonic times of different processes fails. */
+  private final Counter discardedStates = meters.counter("probekv.replication.states.discarded");
+
   private final long monotonicOffsetMicros;
 
   private long clockSkewMicros;
@@ -80,6 +83,10 @@ public final class SimProcess {
   /** Makes the wall clock jump to the true time plus {@code skewMs}, which may be negative. */
   public void setClockSkewMs(long skewMs) {
     clockSkewMicros = skewMs * 1000;
+  }
+
+  boolean hasDiscardedState() {
+    return discardedStates.count() > 0;
   }
 
   long getMonotonicMicros() {

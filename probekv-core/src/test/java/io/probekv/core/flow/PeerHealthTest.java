@@ -23,6 +23,13 @@ class PeerHealthTest {
   }
 
   @Test
+  void peerIsUnavailableAfterTwoSecondsWithoutCongestion() {
+    health.recordRequest(0, 5000);
+    assertThat(health.isUnavailable(6999)).isFalse();
+    assertThat(health.isUnavailable(7000)).isTrue();
+  }
+
+  @Test
   void backoffOf400SendersGivesAPeer200ProbesASecond() {
     health.recordRequest(0, 0);
     countProbes(0, 10_000);

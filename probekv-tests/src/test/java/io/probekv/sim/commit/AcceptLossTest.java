@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 final class AcceptLossTest extends TwoShardFixture {
   @Test
   void deposedLeaderDiscardsACommitThatItsSuccessorAborted() {
+    cluster.allowDiscardedStates();
     SimServer deposed = getLeader(1);
     List<SimServer> victims = stopSurvivor(2, observer);
     Runnable resume = holdMessages(message -> message instanceof ShardMessage.Decide);

@@ -156,6 +156,7 @@ final class AcceptLossScenario {
 
   /** The loss includes the children of splits that a surviving replica has not applied. */
   private void forgetCommits(int groupId) {
+    cluster.allowDiscardedStates();
     cluster.getRaftInvariants().forgetCommits(groupId);
     for (SimServer server : cluster.getServers()) {
       Shard survivor = server.findShard(groupId);

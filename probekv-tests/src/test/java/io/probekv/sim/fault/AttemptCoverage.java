@@ -44,6 +44,8 @@ final class AttemptCoverage implements Predicate<Envelope> {
       kindsByTransaction.put(txnId, "that add stripes");
     } else if (write instanceof Write.Add add && add.key().isStripe() && add.delta() < 0) {
       kindsByTransaction.put(txnId, "that fund a home value");
+    } else if (write instanceof Write.Delete && write.key().isStripe()) {
+      kindsByTransaction.put(txnId, "that remove stripes");
     }
   }
 

@@ -23,20 +23,9 @@ final class EndChecks {
     this.cluster = cluster;
   }
 
-  /** Throws if a replica has contradicted its log, unless the seed accepts a loss. */
-  void requireNoDiscardedState() {
-    for (SimServer server : cluster.getServers()) {
-      if (server.getProcess().getMeters().counter("probekv.replication.states.discarded").count()
-              > 0
-          && !AcceptLossScenario.isSelectedBy(cluster.getSimulator().getSeed())) {
-        throw new AssertionError("server " + server.getId() + " applied two different outcomes");
-      }
-    }
-  }
-
   /** Looks for a transaction, lock, probe, pinned snapshot or outcome record on an idle cluster. */
   @Nullable String findLeak() {
-    requireNoDiscardedState();
+
     for (SimServer server : cluster.getServers()) {
       for (Node node : server.getNodes()) {
         String leak = findLeak(server, node);

@@ -166,8 +166,7 @@ final class FaultSchedule {
                 + " for "
                 + durationMs
                 + " ms");
-    // A restart resets the meters.
-    new EndChecks(cluster).requireNoDiscardedState();
+
     coverage.addCount("fault " + fault.name(), 1);
     int injectionId = injectionCount++;
     undoTasks.put(injectionId, fault.injector().injectFault(target));
