@@ -1,16 +1,92 @@
 # Changed and deleted tests
 
 A fault test may only be replaced by one as strict. The verdicts below are model-labelled, by a model that wrote none
-of the changes. They cover the tests, `checks/`, `.ci` and `examples/check` of `eea03ff`. Where a verdict was in doubt,
-the old test was run against the new code. Changes that only follow a signature are left out.
+of the changes under review. Where a verdict was in doubt, the old assertion was run against the new code. Changes that
+only follow a signature are left out.
 
-## Weaker, because the code fails the old test
+## Since `c272b4d`
+
+The review read the removed and changed lines of the tests, `checks/` and `.ci` up to `a697672`. It did not review the
+simulated fleet's new cost model, or rerun the process-level tests and `checks/`.
+
+### Weaker, because the code fails the old test
+
+| Test | Old limit | Now |
+|---|---|---|
+| `settlementBehindStalledAddReleasesTheOtherStripes` | While a locking read waits for one stripe, a credit to another commits within 350 ms | The read's limit of 250 ms was removed. The old scenario is faster, under 100 ms, because its stalled add is withdrawn. But behind an undecided add the credit took 1,449 ms, which a new test bounds at 1,500 ms. Behind an add that is not withdrawn (measured with `addWaitMs` at its maximum), it got `LOCK_TIMEOUT` after 10 s. |
+| `successorOfADominantLeader...` | The default settings | Restored from `eea03ff` with striping disabled. By its author's run, it fails with stripes. |
+| `serverThatWaitsForItsOwnMachineIsEvacuated`, new in this period | A server whose writes stall is reported as slow | It loses its leaderships, but is not reported. That signal was removed. |
+| `standingQueueIsStillReported...`, new in this period | 220 ms of a standing 300 ms queue are reported after 10 s | 172 ms. A longer route becomes the baseline after 4.5 s instead of 5 s. |
+| `ContentionReportTest`, new in this period | The longest wait is at least 950 ms of 1 s | 905 ms, because a withdrawal restarts the wait. The sum's bounds are unchanged. |
+
+### Weaker, and restored
+
+| Test | What was lost |
+|---|---|
+| Every simulated cluster | Two outcomes of one transaction threw an exception. Then they only raised a counter, which scripted tests and the oracle ignored. `SimCluster` now fails on it, until a test accepts a loss. |
+| `serverThatWaitsForItsOwnMachineIsEvacuated` | The verdict, the exact leaderships, and its rate of 300 payments a second |
+| `PeerHealthTest` | The timeout of exactly 2,000 ms. With a congestion allowance of 100 ms it is now 2,100 ms, and a second test has none. |
+
+### As strict or stricter
+
+| Test | Note |
+|---|---|
+| `TimestampLoad` | It ignores a snapshot that lacks both keys. With the bug of `cc40bfe` planted again, the first seed, 750,000, fails. |
+| `HotCounterTest`, `HotCounterCycle` | The same assertions, without withdrawals. They test the detector on commits that keep their adds, which still occur. `CommitAttemptTest` covers the default. |
+| `HotCounterCommitTest` | With stripes. Its 15 cases also passed without them. |
+| `StripedCounterTest` | A stale hint may no longer cause `ABORTED`. |
+| `LinkedConvoyTest` | No transaction may fail. Its backlog was above 500, and is now 300 to 700: the lower bound is only a precondition, and the upper one is new. |
+| `prepareThatIsQueuedOnAnotherShardIsAborted` | Two puts instead of two adds, which would be withdrawn before the split aborts them |
+| `LockTableTest`, `StalledCounter` | No add passes a settlement after its convoy. |
+| `StarvationTest`, `LockTableInvariantTest`, `KnotFailoverTest`, `ExecutionTest`, `ContentionAdmissionTest`, the oracle | Restored to the limits of `eea03ff`. Only a victim's own retry is kept from the readers, where any next reader was. The oracle's [restored checks](deadlock-oracle.md#restored-checks) still fail some seeds. |
+| `SheddingTest`, two rows of `SlowServerTest` | 2 s instead of 7 s. The fourth transfer is the slow server's last leadership. |
+| `VoteChecker` | It compares the votes of one attempt, which is what a vote refers to. |
+| `StripeChurn` | It requests fewer merges, but 64 seeds still committed 3,328 removals of stripes. |
+| `RaftMessageInvariants` | It forgets commits only where a test accepts their loss. A seed of that kind ends early if a slot has no copy. |
+| `BackupFileTest` | Format 2 has the same damage, and no longer compares the trailer. Format 3 samples its middle; one run with a flip and a truncation at every byte passed, in 11 s. |
+| `AuthenticatorTest` | Its two partly copied files are among twelve mistakes. |
+| `checks/error_rules.py` | A plain command's `LOCK_TIMEOUT` needs 10 s instead of 1.8 s. One new workload expects the documented 1.3 s. |
+| `checks/ledger_workload.py`, `SimRespCluster`, `FakeLoop`, `FormatVersionTest`, `PlannerFixture`, `ClusterReportTest` | More load, a stricter fixture or a new message, with no looser assertion |
+| `FullDiskTest` | It never ran, and now must run in CI. |
+| `RetriesTest` | Deleted with the benchmark's rule that `UNAVAILABLE` ends a load. `BatchSchedulerTest` covers its replacement. |
+| The simulated fleet's tests | The same seeds and limits on a machine model with more costs |
+
+### Bugs planted in commit attempts and stripes
+
+In 64 ordinary seeds, 726 commits followed a reservation, 414 a refused write to a striped counter, 1,980 added stripes
+and 64 funded a home value. Yet seeds -30 to 100 caught only 3 of 12 planted bugs: random replays rarely hit a running commit,
+and a home shard is rarely the last to learn of its stripes. `AttemptFaults` aims at both.
+
+| Planted bug | Seeds -30 to 100 | 60 seeds from 250,004 | Scripted test |
+|---|---|---|---|
+| A withdrawal drops a direct lock | The 1st | Not run | Not run |
+| A withdrawal keeps only the first read's locks | The 1st | Not run | Not run |
+| A prepare does not end the earlier attempt | The 7th | Not run | Not run |
+| Recovery takes an earlier attempt's vote | Missed | The 1st | New |
+| A late withdrawal aborts a later attempt | Missed | The 1st | Existing |
+| A shard keeps only the first attempt's fence | Missed | The 1st | New |
+| A new leader forgets undecided stripes | Missed | The 8th | New |
+| A snapshot misses stripes that apply after a later add | Missed | The 11th | New |
+| A home shard declines while its stripes are undecided | Missed | The 12th | Existing |
+| A deposed leader commits an earlier attempt | Missed | Missed | New |
+| Funding has no floor | Missed | Missed | New |
+| A decline does not confirm the reads of a shard that withdrew | Missed | Missed | New |
+
+Reading the code found no wrong answer. Neither did 96 of the new seeds, or 640 seeds that added their faults to the feed,
+timestamp, early release and accepted loss ranges. The reading noticed that a decline which a withdrawal overtakes loses its read locks,
+and wrongly judged it rare. The oracle then showed that every retry could end in `UNAVAILABLE`, and `480d7d8` fixed it.
+
+## From `eea03ff` to `c272b4d`
+
+These verdicts cover the tests, `checks/`, `.ci` and `examples/check` of `eea03ff`.
+
+### Weaker, because the code fails the old test
 
 | Old test | Old limit | Now |
 |---|---|---|
-| `LinkedConvoyTest` | An add that holds one counter leaves the long queue of another, so a settlement of the first proceeds within 1 s | The rule was removed, and the settlement waits. The new test only requires that the queues drain within 2 s after the stall ends. |
+| `LinkedConvoyTest` | An add that holds one counter leaves the long queue of another, so a settlement of the first proceeds within 1 s | The rule was removed, and the settlement waited. The test only required that the queues drain within 2 s after the stall. `CommitAttemptTest` has the old scenario again, with a limit of 20 ms. |
 
-## Weaker, and restored
+### Weaker, and restored
 
 | Test | What was lost |
 |---|---|
@@ -27,7 +103,7 @@ the old test was run against the new code. Changes that only follow a signature 
 | `ContentionAdmissionTest` | A pause hid a release that a server without the replica dropped. |
 | `ERROR_CODE` | Any error could follow another. The code must repeat again, unless the token's owner is unreachable. |
 
-## A behaviour was removed on purpose
+### A behaviour was removed on purpose
 
 | Test | Removed behaviour | Covered by |
 |---|---|---|
@@ -38,13 +114,13 @@ the old test was run against the new code. Changes that only follow a signature 
 | `twoEmptyDisksRecover...` | Automatic recovery without a quorum | `QuorumLossTest`: the same 301 values, once the loss is accepted |
 | `WallClockTest`: rejected and adopted clock steps | Expiry by the wall clock | A step changes no lifetime. |
 | `EXPIRED` | Expiry within 250 ms across a restart | It may be 5 s and the downtime later. `NOT_EXPIRED` lost its 250 ms tolerance and its exemption under skew. |
-| Successors and `moveBefore` in `StarvationTest` and `LockTableTest` | Queues in arrival order | Inherited ages, with the same 16 handovers. A reader beyond the second generation waits for a handover instead of getting `ABORTED`, so it may pass a writer within those 16. |
+| Successors and `moveBefore` in `StarvationTest` and `LockTableTest` | Queues in arrival order | Inherited ages, with the same 16 handovers. A reader beyond the second generation is refused, as before. |
 | A ring of 4,096 times out | The limit on a cycle's length | A ring of 10,000 has one victim. |
 | `RespIdleTimeoutTest`, errors that stick to a connection | Transactions bound to a connection | `TokenFaultTest`, the RESP scenarios |
 | `RelayRouterTest`, `RelaySelectorTest`, `TurnPacerTest` | Batching relays and the turn pacer | `BrokenLinkTest` still covers a broken link, now also on five servers. |
 | `restore --overwrite` replaces a key | It is refused. | `SingleServerTest` |
 
-## As strict or stricter
+### As strict or stricter
 
 | Test | Note |
 |---|---|
@@ -58,7 +134,7 @@ the old test was run against the new code. Changes that only follow a signature 
 | `GroupCommitterTest` | The refused client no longer gets `OVERLOADED` at once, because the server retries. The other client's result is unchanged. |
 | `failed-seeds.csv` | Unchanged. The simulation draws more, so these seeds no longer replay the schedules that failed. |
 
-## Faults found by reading the code
+### Faults found by reading the code
 
 Each has a test that failed before its fix. No simulation seed had found them.
 

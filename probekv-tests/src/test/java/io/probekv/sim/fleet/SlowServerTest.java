@@ -87,13 +87,16 @@ class SlowServerTest {
   @ParameterizedTest
   @CsvSource({"STEAL, 0", "WRITE_STALL, 0", "SLOW_READS, 15000"})
   void serverThatWaitsForItsOwnMachineIsEvacuated(FleetFault fault, int faultStartMs) {
-    SimFleet fleet = startFleet(3, UNIFORM_ACCOUNTS, 1000);
+    SimFleet fleet = startFleet(3, UNIFORM_ACCOUNTS, 300);
     // An account can miss the cache only after it was written and evicted.
     fleet.runForMs(faultStartMs);
     List<FleetServer> targets = List.of(fleet.getServer(2));
     fault.applyTo(fleet, targets);
     fleet.runForMs(10_000);
-    assertThat(fleet.countLeaderships()[1]).isZero();
+    // A replica whose checkpoint is late gives up its leadership without a verdict.
+    assertThat(listSlowServerIds(fleet))
+        .isEqualTo(fault == FleetFault.WRITE_STALL ? List.of() : List.of(2));
+    assertThat(fleet.countLeaderships()).containsExactly(6, 0, 6);
     FleetFault.RECOVER.applyTo(fleet, targets);
     FleetAudit.stopAndAudit(fleet);
   }
