@@ -165,4 +165,34 @@ difference was not traced; the restored bypass limits and the withdrawal of comm
 same seed passed, in 295 s.
 
 One forced seed had a hard cycle of 2,460 ms that was no deadlock. A call was queued at the leader, resent to another server and granted
-there. The first copy stayed in its queue, although the coordinator no longer waited for it. It remains until its transaction ends.
+there. The first copy stayed in its queue, although the coordinator no longer waited for it. It remained until its transaction ended.
+The owner check now tells the shard which of its queued calls are answered, and the shard releases that transaction. The test injects such a copy.
+
+## Unfinished seeds: the withdrawal of commits
+
+The suspects were the grant rules and the probes that end. Each row changes one thing, on the 12 hardest `--wide` seeds and `--large` 22037
+and 22043. Ages pass on after 600 ms ([grant order](grant-order.md#ages-that-fall-around-cycles)). An unfinished seed stops early, so its time is too low.
+
+| Variant | Unfinished of 14 | Sum of the simulated seconds |
+|---|---|---|
+| None | 3 | 1,285 |
+| No convoy of readers | 7 | 1,293 |
+| No blockers first | 4 | 1,307 |
+| A soft cycle always gets `ABORTED` | 5 | 1,457 |
+| Probes follow a sample of the holders again | 6 | 1,280 |
+| A decline keeps its read locks; the rows below add to it | 5 | 1,424 |
+| No commit is withdrawn | 0 | 910 |
+| An add to a key that the transaction has read does not count as one | 2 | 1,154 |
+| One withdrawal at most, with the previous row | 0 | 1,026 |
+| No second withdrawal if a read lock is stalled | 1 | 1,092 |
+| No withdrawal if a read lock is stalled | 0 | 899 |
+
+So none of the four guesses helped. Following the oldest transaction through the lock tables showed two causes at once.
+
+**A lost decline.** In `--wide` 21042 the oldest transaction got `UNAVAILABLE` eight times in a row, over 41 s. One shard declined its add and released
+its locks. Another had withdrawn the attempt just before, so the coordinator ignored the decline, and the next attempt found its locks gone. A decline now
+keeps the read locks until the decision, as a withdrawal does. That alone does not speed up the seeds.
+
+**Attempts that prolong a chain.** A commit made up to five attempts, each hidden from the detector, and lost its new locks after each. All that time it
+held its read locks, for which everyone else waited. A withdrawal exists to keep chains from passing through a transaction, which it cannot do then. The
+last row is kept, but only for a lock whose waiter may block others. Payments that queue for one payer hold nothing else, so they are still withdrawn.

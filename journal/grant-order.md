@@ -138,3 +138,30 @@ gains, and the cycle stays. That is the remaining failure. These runs force 48 c
 
 The wrong guess was that a larger decrement would outrun the falling ages; one of its seeds also left 7 clients unfinished. Expiry is kept because an age that stayed in one queue and not in
 the next made them disagree for good.
+
+## Ages that fall around cycles
+
+In `--large` 22037, inherited ages had reached -547 when the oldest transaction's was 14, and that one was 14th in a queue. This is the count to
+infinity of distance-vector routing: some short-lived cycle always exists, and lowers the ages of all that it reaches. So now an edge passes an age on only
+after both its waiter and its hold have lasted for some periods, by when most deadlocks are broken. On the 12 hardest `--wide` seeds:
+
+| Edges that pass an age on | Seeds with a cycle of 2 s through a queue | Longest, ms |
+|---|---|---|
+| All stalled ones | 7 | 4,960 |
+| None | 12 | 8,140 |
+| The waiter has lasted 600 ms | 2 | 2,320 |
+| The waiter and the hold have | 0 | 1,740 |
+
+On 48 seeds with 48 clients, 30% wide transactions, shared locks and 50 ms links, after the [changes to withdrawal](deadlock-oracle.md#unfinished-seeds-the-withdrawal-of-commits):
+
+| Threshold | Longest, ms | The same if a wide transaction passes its age on at once |
+|---|---|---|
+| 600 ms | 2,360 | 1,840 |
+| 400 ms (kept) | 1,760 | 1,660 |
+| 200 ms | Not run | 3,380 |
+
+The immediate message gained too little at 400 ms to keep. The threshold was tuned on these seeds. With reader windows, which came later, one of them
+lasts 2,300 ms: its members' ages fell by 2 every 400 ms and stayed equal, presumably below a cycle that outlasted the threshold.
+
+An inherited age now proves a lasting wait. So a compatible head with such an age gets the same rule as a waiter in a cycle: it joins the holders, or
+beyond the second generation is refused. That replaces its wait for the handover, with which readers could pass a writer 18 times instead of 2.
