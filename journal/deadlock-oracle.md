@@ -196,3 +196,12 @@ keeps the read locks until the decision, as a withdrawal does. That alone does n
 **Attempts that prolong a chain.** A commit made up to five attempts, each hidden from the detector, and lost its new locks after each. All that time it
 held its read locks, for which everyone else waited. A withdrawal exists to keep chains from passing through a transaction, which it cannot do then. The
 last row is kept, but only for a lock whose waiter may block others. Payments that queue for one payer hold nothing else, so they are still withdrawn.
+
+## What remains
+
+On new seeds, 0 of 1,000 default ones fail, 0 of 1,000 with `--wide`, and 3 of 200 with `--large`, all unfinished. Seeds 32078 and 32127 were not traced.
+
+Seed 32122 has 500 clients on 3 keys, and 313,344 refusals for 308 commits. One shard refuses a first request while another has queued its other part.
+These retries are old, so they take the next handover, and hold the lock until their release arrives, up to 100 ms later on that seed's links. Slow
+handovers presumably keep the refusals going. The wrong guess was that releases overtook their requests. With shards that ignore such a request, the seed
+passed, but still had 353,316 failures in 277 s, so that was not kept.
