@@ -114,7 +114,7 @@ final class GrantPolicy {
     // lock from ever being free, and then no debit could be declined.
     while (head != null
         && (head.isUpgrade() || lock.isCompatible(head.mode, null))
-        && (isHandover || head.isUpgrade() || !head.hasInheritedAge()
+        && ((isHandover || head.isUpgrade() || !head.hasInheritedAge())
             ? scheduler.tryEndWait(head)
             : tryEndWaitByBypass(head))) {
       head = lock.getHead();
