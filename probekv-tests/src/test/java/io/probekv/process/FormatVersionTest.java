@@ -18,16 +18,20 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.util.SafeEncoder;
 
-/** Opens files that version 0.1.0 wrote. The README beside them lists the commands. */
+/** Opens files of every stored format. The README beside them lists the commands. */
 @Timeout(120)
 final class FormatVersionTest {
-  private static final Path FIXTURES = Path.of("src/test/resources/format-v1");
+  private static final Path FIXTURES = Path.of("src/test/resources");
   private static final Map<String, String> EXPECTED_VALUES =
       Map.of(
           "flushed",
@@ -44,8 +48,15 @@ final class FormatVersionTest {
           "42");
 
   /** The commits that each client of {@code loaded-server.zip} had been told of at the kill. */
-  private static final int[] ACKNOWLEDGED_COUNTS = {
+  private static final int[] VERSION_1_COUNTS = {
     174, 166, 167, 169, 167, 169, 166, 154, 162, 181, 164, 164, 175, 155, 164, 170
+  };
+
+  private static final int[] VERSION_2_COUNTS = {
+    348, 344, 351, 366, 347, 372, 336, 340, 342, 375, 350, 346, 344, 343, 346, 338
+  };
+  private static final int[] VERSION_3_COUNTS = {
+    367, 356, 366, 357, 368, 362, 353, 353, 354, 369, 403, 364, 359, 355, 371, 358
   };
 
   /** Every run has the fixtures' server identities, which name their sync counters. */
@@ -54,30 +65,43 @@ final class FormatVersionTest {
 
   @Test
   void dataDirectoryOpensAndReplaysItsLog(@TempDir Path directory) throws IOException {
-    checkDataDirectory("server.zip", 22600, directory, FormatVersionTest::assertExpectedEntries);
+    checkDataDirectory(
+        "format-v1/server.zip", 22600, directory, FormatVersionTest::assertExpectedEntries);
   }
 
   @Test
   void serverKilledUnderLoadKeepsEveryTransactionWhole(@TempDir Path directory) throws IOException {
     checkDataDirectory(
-        "loaded-server.zip",
+        "format-v1/loaded-server.zip",
         14100,
         directory,
         cluster -> {
           Map<String, String> values = scanValues(cluster);
-          Map<String, String> expected = new HashMap<>();
-          for (int client = 0; client < ACKNOWLEDGED_COUNTS.length; client++) {
-            int count = Integer.parseInt(values.get("credit:" + client));
-            assertThat(count - ACKNOWLEDGED_COUNTS[client]).isBetween(0, 1);
-            expected.put("credit:" + client, Integer.toString(count));
-            expected.put("debit:" + client, Integer.toString(-count));
-            expected.put("expiring-count:" + client, Integer.toString(count));
-            expected.put("last:" + client, Integer.toString(count - 1));
-            for (int i = 0; i < count; i++) {
-              expected.put("record:" + client + ":" + i, "N");
-            }
-          }
-          assertThat(values).isEqualTo(expected);
+          assertThat(values).isEqualTo(computeLoadResult(values, VERSION_1_COUNTS, "N"));
+        });
+  }
+
+  @Test
+  void version2KeepsTransactionsStripesAndRecords(@TempDir Path directory) throws IOException {
+    checkDataDirectory(
+        "format-v2/loaded-server.zip",
+        14200,
+        directory,
+        cluster -> assertStripedLoadIsWhole(cluster, VERSION_2_COUNTS));
+  }
+
+  @Test
+  void version3AlsoKeepsTheFeedRetention(@TempDir Path directory) throws IOException {
+    checkDataDirectory(
+        "format-v3/loaded-server.zip",
+        14300,
+        directory,
+        cluster -> {
+          assertStripedLoadIsWhole(cluster, VERSION_3_COUNTS);
+          CommandResult status =
+              CommandResult.runCommand("feed", "--connect", cluster.getConnectString());
+          status.assertExitCode(0);
+          assertThat(status.output()).contains("with a retention of 24h");
         });
   }
 
@@ -88,7 +112,7 @@ final class FormatVersionTest {
               "restore",
               "--connect",
               cluster.getConnectString(),
-              FIXTURES.resolve("cluster.backup").toString())
+              FIXTURES.resolve("format-v1/cluster.backup").toString())
           .assertExitCode(0);
       assertExpectedEntries(cluster);
     }
@@ -111,6 +135,9 @@ final class FormatVersionTest {
       try (LocalCluster cluster = LocalCluster.start(directory, settings)) {
         check.accept(cluster);
       }
+      assertThat(directory.resolve("server-1/identity.properties"))
+          .content()
+          .contains("format_version=3");
     }
   }
 
@@ -123,10 +150,56 @@ final class FormatVersionTest {
     }
   }
 
+  /** Resends each client's last acknowledged command, which must not apply again. */
+  private static void assertStripedLoadIsWhole(LocalCluster cluster, int[] acknowledgedCounts) {
+    try (Jedis jedis = new Jedis(HostAndPort.from(cluster.getServer(1).respAddress()))) {
+      for (int client = 0; client < acknowledgedCounts.length; client++) {
+        String arguments =
+            String.format(
+                Locale.ROOT,
+                "record:%1$d:%2$d EX 3000000000 ADD debit:%1$d -1 ADD credit:%1$d 1"
+                    + " ADD expiring-count:%1$d 1 ADD fee 1 SET last:%1$d %2$d"
+                    + " PSETEX expired:%1$d 1 x",
+                client,
+                acknowledgedCounts[client] - 1);
+        assertThat(jedis.sendCommand(() -> SafeEncoder.encode("TXN.EXEC"), arguments.split(" ")))
+            .isEqualTo(SafeEncoder.encode("OK"));
+      }
+    }
+    Map<String, String> values = scanValues(cluster);
+    Map<String, String> expected =
+        computeLoadResult(values, acknowledgedCounts, ValueKind.RECORD.name());
+    long commitCount = expected.keySet().stream().filter(key -> key.startsWith("record")).count();
+    expected.put("fee", Long.toString(commitCount));
+    assertThat(values).isEqualTo(expected);
+  }
+
+  /**
+   * Returns the expected values. {@code values} shows whether each client's unacknowledged
+   * transaction committed.
+   */
+  private static Map<String, String> computeLoadResult(
+      Map<String, String> values, int[] acknowledgedCounts, String recordValue) {
+    Map<String, String> expected = new HashMap<>();
+    for (int client = 0; client < acknowledgedCounts.length; client++) {
+      int count = Integer.parseInt(values.get("credit:" + client));
+      assertThat(count - acknowledgedCounts[client]).isBetween(0, 1);
+      expected.put("credit:" + client, Integer.toString(count));
+      expected.put("debit:" + client, Integer.toString(-count));
+      expected.put("expiring-count:" + client, Integer.toString(count));
+      expected.put("last:" + client, Integer.toString(count - 1));
+      for (int i = 0; i < count; i++) {
+        expected.put("record:" + client + ":" + i, recordValue);
+      }
+    }
+    return expected;
+  }
+
   private static void assertExpectedEntries(LocalCluster cluster) {
     assertThat(scanValues(cluster)).isEqualTo(EXPECTED_VALUES);
   }
 
+  /** Returns every key's value, or for a record with a kind, the name of that kind. */
   private static Map<String, String> scanValues(LocalCluster cluster) {
     Map<String, String> values = new HashMap<>();
     try (ServerConnection connection = ServerConnection.open(cluster.getServer(1).address())) {
@@ -137,10 +210,12 @@ final class FormatVersionTest {
                 new TxnRequest.Scan(1, begin, Key.of(""), cursor, 100), TxnReply.Page.class);
         for (ScanEntry entry : page.entries()) {
           String key = entry.key().toString();
-          values.put(key, new String(entry.value(), StandardCharsets.UTF_8));
-          if (key.startsWith("record")) {
-            assertThat(entry.kind()).isEqualTo(ValueKind.UNTYPED);
-          }
+          boolean isTypedRecord = key.startsWith("record") && entry.kind() != ValueKind.UNTYPED;
+          values.put(
+              key,
+              isTypedRecord
+                  ? entry.kind().name()
+                  : new String(entry.value(), StandardCharsets.UTF_8));
           assertThat(entry.ttlMs() != 0)
               .as("%s expires", key)
               .isEqualTo(key.startsWith("expiring") || key.startsWith("record"));

@@ -19,15 +19,15 @@ import org.jspecify.annotations.Nullable;
 record IdentityFile(ServerIdentity identity, boolean hasChecksum) {
   static final String NAME = "identity.properties";
 
-  private static final char FORMAT_VERSION = '2';
+  private static final char FORMAT_VERSION = '3';
 
-  /** A directory of the older version opens, and is upgraded before its storage is. */
-  private static final List<Character> READABLE_VERSIONS = List.of('1', FORMAT_VERSION);
+  /** A directory of an older version opens, and is upgraded before its storage is. */
+  private static final List<Character> READABLE_VERSIONS = List.of('1', '2', FORMAT_VERSION);
 
   private static final Pattern VERSION_LINE = Pattern.compile("(?m)^format_version *= *([0-9]+)$");
   private static final Pattern CONTENTS =
       Pattern.compile(
-          "(?:checksum=(?<checksum>[0-9a-f]{8})\n)?(?<body>format_version=[12]\n"
+          "(?:checksum=(?<checksum>[0-9a-f]{8})\n)?(?<body>format_version=[1-3]\n"
               + "cluster_id=(?<cluster>[0-9a-f]{1,16})\nserver_id=(?<server>[0-9]{1,9})\n)");
 
   /** The checksum comes first, so that a truncated file never passes as one without a checksum. */

@@ -21,7 +21,9 @@ class DataDirectoryTest {
   private static final ServerIdentity IDENTITY = new ServerIdentity(0x1234_5678_9abc_def0L, 12);
   private static final String TEXT = IdentityFile.formatText(IDENTITY);
   private static final String TEXT_WITHOUT_CHECKSUM =
-      TEXT.substring(TEXT.indexOf('\n') + 1).replace("version=2", "version=1");
+      TEXT.substring(TEXT.indexOf('\n') + 1).replace("version=3", "version=1");
+  private static final String TEXT_OF_VERSION_2 =
+      "checksum=5d169d35\nformat_version=2\ncluster_id=123456789abcdef0\nserver_id=12\n";
 
   @TempDir Path root;
   private DataDirectory directory;
@@ -44,15 +46,8 @@ class DataDirectoryTest {
     if (hasOwnerMarker) {
       new StateDirectory(directory).prepareDirectories(IDENTITY);
     }
-    for (int offset = 0; offset < TEXT.length(); offset++) {
-      List<String> texts = new ArrayList<>(List.of(TEXT.substring(0, offset)));
-      for (int bit = 0; bit < Byte.SIZE; bit++) {
-        texts.add(
-            TEXT.substring(0, offset)
-                + (char) (TEXT.charAt(offset) ^ (1 << bit))
-                + TEXT.substring(offset + 1));
-      }
-      for (String text : texts) {
+    for (String original : List.of(TEXT, TEXT_OF_VERSION_2)) {
+      for (String text : listDamagedTexts(original)) {
         writeIdentityText(text);
         assertThat(directory.readIdentity()).as(text).isEqualTo(hasOwnerMarker ? IDENTITY : null);
       }
@@ -72,10 +67,14 @@ class DataDirectoryTest {
   }
 
   @Test
-  void versionOneIsUpgradedSoThatTheOlderReleaseRefusesIt() throws IOException {
-    writeIdentityText(TEXT_WITHOUT_CHECKSUM);
-    directory.writeIdentity(IDENTITY);
-    assertThat(root.resolve(IdentityFile.NAME)).content().contains("format_version=2");
+  void olderVersionIsUpgradedSoThatItsReleaseRefusesIt() throws IOException {
+    for (String text : List.of(TEXT_WITHOUT_CHECKSUM, TEXT_OF_VERSION_2)) {
+      writeIdentityText(text);
+      assertThat(directory.readIdentity()).isEqualTo(IDENTITY);
+      directory.writeIdentity(IDENTITY);
+      assertThat(root.resolve(IdentityFile.NAME)).content().contains("format_version=3");
+      assertThat(root.resolve("damaged-1." + IdentityFile.NAME)).doesNotExist();
+    }
   }
 
   @Test
@@ -95,9 +94,9 @@ class DataDirectoryTest {
     new StateDirectory(directory).prepareDirectories(IDENTITY);
     for (String text :
         List.of(
-            TEXT.replace("version=2", "version=4"),
-            TEXT_WITHOUT_CHECKSUM.replace("version=1", "version=3"),
-            "checksum=00000000\n" + TEXT_WITHOUT_CHECKSUM.replace("version=1", "version=3"))) {
+            TEXT.replace("version=3", "version=4"),
+            TEXT_WITHOUT_CHECKSUM.replace("version=1", "version=7"),
+            "checksum=00000000\n" + TEXT_WITHOUT_CHECKSUM.replace("version=1", "version=7"))) {
       writeIdentityText(text);
       assertThatThrownBy(() -> directory.writeIdentity(IDENTITY))
           .hasMessageContaining("has format_version");
@@ -139,6 +138,21 @@ class DataDirectoryTest {
     directory.acceptAssignedIdentity(IDENTITY);
     assertThat(root.resolve("state")).doesNotExist();
     assertThat(root.resolve("damaged-1/log/0000000001.log")).hasContent("entries");
+  }
+
+  /** Returns every truncation of {@code original}, and every text that differs in one bit. */
+  private static List<String> listDamagedTexts(String original) {
+    List<String> texts = new ArrayList<>();
+    for (int offset = 0; offset < original.length(); offset++) {
+      texts.add(original.substring(0, offset));
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        texts.add(
+            original.substring(0, offset)
+                + (char) (original.charAt(offset) ^ (1 << bit))
+                + original.substring(offset + 1));
+      }
+    }
+    return texts;
   }
 
   private void writeIdentityText(String text) throws IOException {

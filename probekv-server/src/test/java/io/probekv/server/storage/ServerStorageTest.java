@@ -249,8 +249,8 @@ class ServerStorageTest {
       assertThat(directory.readIdentity()).isEqualTo(new ServerIdentity(-1, 3));
       assertThatThrownBy(() -> directory.writeIdentity(new ServerIdentity(2, 3)))
           .hasMessageContaining("belongs to");
-      Files.writeString(root.resolve("identity.properties"), "format_version=3");
-      assertThatThrownBy(directory::readIdentity).hasMessageContaining("format_version 3");
+      Files.writeString(root.resolve("identity.properties"), "format_version=4");
+      assertThatThrownBy(directory::readIdentity).hasMessageContaining("format_version 4");
     }
   }
 
