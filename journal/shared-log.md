@@ -46,3 +46,4 @@ these syncs take 150 µs, so an uncapped thread would use half a core. Other cap
 | Simulation seed 3892 | A read looked up positions, relocation then deleted that segment, and a retained entry was reported missing. | The read repeats its lookup. |
 | All three disks filled under 3,000 payments/s | A server ran out of heap in both runs; the audits passed. Every refused prepare logged a fence, and clients retried up to 186,000 times a second. 600,000 fences used up the preallocated log, and resent prepares then queued without bound. | Coordinators refuse before they send a prepare, and client backoff grows with the outage. The same run then kept 75 MB of heap and served reads; retries still reached 70,000 a second. |
 | `FullDiskTest` on ext4 | RocksDB never resumed. A failed flush was retried every 200 ms; each retry queues a request, RocksDB discards one a second, and it resumes only with an empty queue. The cluster runs had missed this. | Retry every 5 s. As a guard, not yet triggered by any test, a store that stays stopped for 2 minutes with free space stops the server. |
+| `FullDiskTest`, in 2 of 48 runs on a busy machine | The store never resumed if the disk filled during a write stall. The stalled writer held RocksDB's write queue and waited for the recovery, whose flush waited for that queue. The 2-minute guard runs on the writer's thread, so it never fired. With 3 MiB left for the first flush, 8 of 8 runs hung. | Writes use `no_slowdown`, and the writer waits outside RocksDB: 32 of 32 runs pass. |

@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -39,6 +41,7 @@ import org.rocksdb.WriteBatch;
  */
 final class RocksDatabase implements AutoCloseable {
   private static final long MIN_RECLAIMED_BYTES = 256 << 10;
+  private static final long MAX_STALL_DELAY_MS = 1000;
 
   private final RocksOptions options;
   private final Consumer<Throwable> onReadFailure;
@@ -145,7 +148,9 @@ final class RocksDatabase implements AutoCloseable {
    */
   boolean writeBatch(WriteBatch batch) {
     try (batch) {
-      database.write(options.write, batch);
+      while (!tryWriteBatch(batch)) {
+        LockSupport.parkNanos(computeStallDelayNanos(batch.getDataSize()));
+      }
       emptyRanges.closeBatch();
       limiter.recordWrite(
           batch.getDataSize(), () -> readProperty("rocksdb.estimate-pending-compaction-bytes"));
@@ -154,6 +159,29 @@ final class RocksDatabase implements AutoCloseable {
       rethrowUnlessFull(e);
       return false;
     }
+  }
+
+  /** Returns false, having applied nothing, during a write stall. */
+  private boolean tryWriteBatch(WriteBatch batch) throws RocksDBException {
+    try {
+      database.write(options.write, batch);
+      return true;
+    } catch (RocksDBException e) {
+      if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /**
+   * Where RocksDB only limits the write rate, it charges a refused batch too. So the delay covers
+   * {@code byteCount} twice.
+   */
+  private long computeStallDelayNanos(long byteCount) throws RocksDBException {
+    long bytesPerSecond = database.getLongProperty("rocksdb.actual-delayed-write-rate");
+    long delayMs = bytesPerSecond == 0 ? 0 : 2 * byteCount * 1000 / bytesPerSecond;
+    return TimeUnit.MILLISECONDS.toNanos(Math.min(delayMs + 1, MAX_STALL_DELAY_MS));
   }
 
   /** Makes all applied batches durable. Returns false if the disk is full. */

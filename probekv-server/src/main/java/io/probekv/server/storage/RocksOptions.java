@@ -32,6 +32,9 @@ final class RocksOptions implements AutoCloseable {
     // The shared log replaces RocksDB's. Atomic flushes keep both column families at the same
     // batch.
     write.setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+    // A writer that waits inside RocksDB holds its write queue, which the recovery from a full disk
+    // needs, so neither would ever continue. RocksDatabase waits for a write stall outside.
+    write.setNoSlowdown(true);
     database
         .setAtomicFlush(true)
         .setAllowConcurrentMemtableWrite(false)

@@ -35,6 +35,7 @@ class FullDiskTest {
     public static void main(String[] arguments) {
       try {
         checkFullDisk(Path.of(arguments[0]), Path.of(arguments[1]));
+        checkFlushFailureDuringWriteStall(Path.of(arguments[0]), Path.of(arguments[1]));
       } catch (Exception | AssertionError e) {
         e.printStackTrace();
         System.exit(1);
@@ -126,6 +127,31 @@ class FullDiskTest {
         assertThat(fixture.store.get(StoreKeys.encodeDataKey(index, new byte[0])))
             .hasSize(value.length);
       }
+    }
+  }
+
+  /**
+   * The first flush has space for part of its file, so it fails after the writes have filled every
+   * memtable.
+   */
+  private static void checkFlushFailureDuringWriteStall(Path root, Path counterDirectory)
+      throws Exception {
+    byte[] value = new byte[1 << 20];
+    try (StorageFixture fixture = new StorageFixture(root.resolve("data"), counterDirectory)) {
+      Path filler = root.resolve("filler");
+      Path reserve = Files.write(root.resolve("reserve"), new byte[3 << 20]);
+      assertThatThrownBy(() -> fillDisk(filler)).isInstanceOf(IOException.class);
+      Files.delete(reserve);
+      for (int index = 1; index <= VALUE_COUNT; index++) {
+        byte[] key = StoreKeys.encodeDataKey(VALUE_COUNT + index, new byte[0]);
+        fixture.store.write(writer -> writer.put(key, value), () -> {});
+      }
+      CompletableFuture.runAsync(
+          () -> filler.toFile().delete(), CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+      fixture.awaitCallback(fixture.store::flush);
+      assertThat(fixture.fatalErrors).isEmpty();
+      assertThat(fixture.store.get(StoreKeys.encodeDataKey(2 * VALUE_COUNT, new byte[0])))
+          .hasSize(value.length);
     }
   }
 
