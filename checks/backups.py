@@ -3,6 +3,8 @@
 import asyncio
 import sys
 import tempfile
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from pathlib import Path
 
 from .ledger_workload import scan_prefix
@@ -46,16 +48,23 @@ async def record_backup(
     started_s: float,
 ) -> None:
     """Scans the restored server even if the restore failed, so that the rules report its gaps."""
-    directory = backup_file.with_name("cluster")
-    try:
-        options = ["--dir", str(directory), "--servers", "1", "--base-port", str(restore_port)]
-        if not await run_command(launcher, "cluster", "start", *options):
-            raise RuntimeError(f"cannot start a server on --restore-port {restore_port}")
-        address = f"127.0.0.1:{restore_port}"
+    async with start_temporary_server(launcher, restore_port) as address:
         await run_command(launcher, "restore", "--connect", address, str(backup_file))
         async with recorder.open_session("backup", address, backup_started_s=started_s) as session:
             await scan_prefix(session, prefix, page_size=500)
         async with recorder.open_session("counter_backup", address) as session:
             await scan_prefix(session, f"{recorder.prefix}counter:", page_size=500)
-    finally:
-        await run_command(launcher, "cluster", "stop", "--dir", str(directory))
+
+
+@asynccontextmanager
+async def start_temporary_server(launcher: str, port: int) -> AsyncIterator[str]:
+    """Yields the address of a new cluster of one server."""
+    with tempfile.TemporaryDirectory() as parent_directory:
+        directory = str(Path(parent_directory, "cluster"))
+        try:
+            options = ["--dir", directory, "--servers", "1", "--base-port", str(port)]
+            if not await run_command(launcher, "cluster", "start", *options):
+                raise RuntimeError(f"cannot start a server on --restore-port {port}")
+            yield f"127.0.0.1:{port}"
+        finally:
+            await run_command(launcher, "cluster", "stop", "--dir", directory)

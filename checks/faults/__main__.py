@@ -15,15 +15,15 @@ from ..report import Report, print_reports
 from ..suite import check_history
 from .schedule import SERVER_COUNT, record_run
 
-# The last range is for the server into which backups are restored.
-PORT_COUNT = PORTS_PER_SERVER * (SERVER_COUNT + 1)
+# The last four ranges are for the servers into which backups are restored.
+PORT_COUNT = PORTS_PER_SERVER * (SERVER_COUNT + 4)
 
 
 class FaultRule(Enum):
     SCHEDULE = "every fault ends under load, and a started server is ready within 60 s"
     NO_CRASH = "no server exits by itself"
     RESTRIPED = "counters were striped during the run"
-    AUDIT = "the benchmark's audit and the history check pass"
+    AUDIT = "the benchmark's audit, the history check and any settlement check pass"
     AVAILABLE = "every shard has a leader at the end"
 
 
@@ -35,6 +35,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="selects the faults' targets")
     parser.add_argument(
         "--target", choices=["probekv", "resp"], default="probekv", help="the benchmark's client"
+    )
+    parser.add_argument(
+        "--settlements", action="store_true", help="turn the feed on, and run checks.settlements too"
     )
     parser.add_argument("--verify-only", action="store_true", help="check an earlier run")
     return parser.parse_args()
@@ -48,10 +51,14 @@ def check_events(events: EventsByKind) -> Report:
         report.add_case(FaultRule.NO_CRASH, event["exit_code"] is None, str(event))
     counts = [int(event["count"]) for event in events["restripes"]]
     report.notes.append(f"restripes since the servers' starts: {counts}")
+    withdrawn_counts = [int(event["withdrawn_count"]) for event in events["restripes"]]
+    report.notes.append(f"withdrawn commit attempts, likewise: {withdrawn_counts}")
     report.add_case(FaultRule.RESTRIPED, any(counts), "probekv_counters_restripes_total stayed 0")
     for event in events["audit"]:
         description = f"{event['command']}: {event['output'][-1500:]} {event['error'][-500:]}"
         report.add_case(FaultRule.AUDIT, event["exit_code"] == 0, description)
+    for event in events["settlements"]:
+        report.add_case(FaultRule.AUDIT, event["exit_code"] == 0, "checks.settlements failed")
     for event in events["end"]:
         for shard in event["status"]["shards"]:
             report.add_case(FaultRule.AVAILABLE, bool(shard["leader_id"]), str(shard))
@@ -69,7 +76,13 @@ def main() -> int:
         prepare_run(launcher, directory, ports)
         asyncio.run(
             record_run(
-                launcher, directory, arguments.base_port, arguments.seed, arguments.target, library
+                launcher,
+                directory,
+                arguments.base_port,
+                arguments.seed,
+                arguments.target,
+                arguments.settlements,
+                library,
             )
         )
     reports = [

@@ -113,9 +113,10 @@ async def sample_restripes(cluster: Cluster, recorder: Recorder) -> None:
         await asyncio.sleep(METRIC_INTERVAL_S)
         try:
             count = await sum_metric(cluster.list_available(), "counters_restripes_total")
+            withdrawn_count = await sum_metric(cluster.list_available(), "commits_withdrawn_total")
         except OSError:
             continue
-        cluster.log.add_event("restripes", count=count)
+        cluster.log.add_event("restripes", count=count, withdrawn_count=withdrawn_count)
 
 
 async def run_audited_commands(cluster: Cluster, seed: int, target: str) -> None:
@@ -132,8 +133,23 @@ async def run_audited_commands(cluster: Cluster, seed: int, target: str) -> None
     )
 
 
+async def run_settlements(cluster: Cluster, launcher: Path, directory: Path, port: int) -> None:
+    """Uses another process, so that its load does not delay the other recorder's clients."""
+    command = [sys.executable, "-m", "checks.settlements", directory / "settlements"]
+    command += ["--connect", ",".join(cluster.member_addresses), "--seconds", LOAD_S]
+    command += ["--launcher", launcher, "--restore-port", port]
+    process = await asyncio.create_subprocess_exec(*map(str, command))
+    cluster.log.add_event("settlements", exit_code=await process.wait())
+
+
 async def record_run(
-    launcher: Path, directory: Path, base_port: int, seed: int, target: str, faketime_library: Path
+    launcher: Path,
+    directory: Path,
+    base_port: int,
+    seed: int,
+    target: str,
+    has_settlements: bool,
+    faketime_library: Path,
 ) -> None:
     random.seed(seed)
     with (
@@ -161,6 +177,9 @@ async def record_run(
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(run_audited_commands(cluster, seed, target))
             tasks.create_task(record_history(recorder, [], str(launcher), restore_port))
+            if has_settlements:
+                first_port = restore_port + PORTS_PER_SERVER
+                tasks.create_task(run_settlements(cluster, launcher, directory, first_port))
             tasks.create_task(step_clocks(cluster, recorder))
             tasks.create_task(sample_restripes(cluster, recorder))
             tasks.create_task(run_phases(cluster, recorder, PHASES))
