@@ -37,7 +37,9 @@ def parse_arguments() -> argparse.Namespace:
         "--target", choices=["probekv", "resp"], default="probekv", help="the benchmark's client"
     )
     parser.add_argument(
-        "--settlements", action="store_true", help="turn the feed on, and run checks.settlements too"
+        "--settlements",
+        action="store_true",
+        help="turn the feed on, and run checks.settlements too",
     )
     parser.add_argument("--verify-only", action="store_true", help="check an earlier run")
     return parser.parse_args()

@@ -14,11 +14,12 @@ from pathlib import Path
 from ..__main__ import parse_servers
 from ..backups import run_command
 from ..fleet.cluster import wait_until
-from ..history import read_history
+from ..history import Attempt, read_history
 from ..recorder import Recorder
 from ..report import print_reports
 from .feed import FeedRecorder, record_restores, run_continuous_backup
-from .rules import check_settlements
+from .mutations import MUTATIONS
+from .rules import FeedLine, check_settlements
 from .workload import SettlementWorkload
 
 HISTORY_FILE = "history.gz"
@@ -32,6 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=60, help="duration (default: 60)")
     parser.add_argument("--launcher", type=Path, default=Path(__file__).parents[2] / "bin/probekv")
     parser.add_argument("--restore-port", type=int, default=7910, help="first of 30 local ports")
+    parser.add_argument("--mutate", action="store_true", help="show that each rule can fail")
     return parser.parse_args()
 
 
@@ -87,14 +89,32 @@ async def record_run(arguments: argparse.Namespace) -> None:
         )
 
 
+def read_record(directory: Path) -> tuple[list[Attempt], list[FeedLine]]:
+    with gzip.open(directory / FEED_FILE, "rt") as lines:
+        return read_history(directory / HISTORY_FILE), [json.loads(line) for line in lines]
+
+
+def check_mutations(directory: Path) -> bool:
+    """Returns whether every rule reports more violations after its mutation."""
+    original = check_settlements(*read_record(directory))
+    added_counts = []
+    for rule, mutate_record in MUTATIONS.items():
+        record = read_record(directory)
+        mutate_record(*record)
+        mutated = check_settlements(*record)
+        added_counts.append(len(mutated.violations[rule]) - len(original.violations[rule]))
+        print(f"{rule.name}: {mutate_record.__name__} adds {added_counts[-1]} violations")
+    return min(added_counts) > 0
+
+
 def main() -> int:
     arguments = parse_arguments()
     if arguments.connect:
         asyncio.run(record_run(arguments))
-    with gzip.open(arguments.output_directory / FEED_FILE, "rt") as lines:
-        feed = [json.loads(line) for line in lines]
-    history = read_history(arguments.output_directory / HISTORY_FILE)
-    return print_reports("Settlements", [check_settlements(history, feed)])
+    if arguments.mutate:
+        return 0 if check_mutations(arguments.output_directory) else 1
+    report = check_settlements(*read_record(arguments.output_directory))
+    return print_reports("Settlements", [report])
 
 
 if __name__ == "__main__":

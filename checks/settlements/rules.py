@@ -11,7 +11,14 @@ from ..report import Report
 from .workload import BACKLOG_LIMIT_S, MIN_SETTLED_TOTAL, ROLLBACK_LIMIT_S
 
 FeedLine = dict[str, Any]
-RETRYABLE_CODES = ("DEADLOCK", "ABORTED", "LOCK_TIMEOUT", "TXN_TIMEOUT", "UNAVAILABLE", "OVERLOADED")
+RETRYABLE_CODES = (
+    "DEADLOCK",
+    "ABORTED",
+    "LOCK_TIMEOUT",
+    "TXN_TIMEOUT",
+    "UNAVAILABLE",
+    "OVERLOADED",
+)
 # A slower lock-free read shows a fault, during which time limits do not apply.
 MAX_READ_DURATION_S = 0.5
 
@@ -132,7 +139,7 @@ class StateIndex:
         self._versions: dict[tuple[str, ...], list[tuple[Request, tuple[int, ...]]]] = {}
 
     def list_states(self, keys: list[str], start_s: float, end_s: float) -> list[tuple[int, ...]]:
-        """Returns the states with every commit that ended before `start_s`, and none after `end_s`."""
+        """Returns the states that a read from `start_s` to `end_s` may see in real-time order."""
         states = [(0,) * len(keys)]
         versions = iter(self._list_versions(tuple(keys)))
         for request, state in versions:
@@ -165,7 +172,7 @@ def check_request(key: str, request: Request, index: StateIndex, report: Report)
     if get_claim(attempt) == "DECLINED" and "floor" in attempt.parameters:
         payer, delta = attempt.parameters["adds"][0]
         states = index.list_states([payer], request.started_s, attempt.ended_s)
-        is_justified = any(balance + delta < attempt.parameters["floor"] for balance, in states)
+        is_justified = any(balance + delta < attempt.parameters["floor"] for (balance,) in states)
         report.add_case(SettlementRule.DECLINE, is_justified, f"{description}: {states}")
     elif get_claim(attempt) == "NO_RECORD":
         if attempt.steps[0].name == "SETTLE":

@@ -33,7 +33,10 @@ class SettlementWorkload:
         clients = [(self._send_checkout, 0.02)] * CHECKOUT_CLIENT_COUNT
         clients += [(self._send_settlement, 2)] * 2
         clients += [(self._send_payout, 1), (self._send_payout_burst, 8), (self._read_accounts, 5)]
-        clients += [(self._send_rollback_behind_commit, 0.3), (self._send_commit_behind_credits, 12)]
+        clients += [
+            (self._send_rollback_behind_commit, 0.3),
+            (self._send_commit_behind_credits, 12),
+        ]
         await asyncio.gather(*(self._repeat_action(*client) for client in clients))
 
     async def commit_end_marker(self) -> str:
@@ -76,7 +79,9 @@ class SettlementWorkload:
         counter = random.choice(self._counters)
         amount = random.choice([150, 500, 1_500])
         payees = random.sample(self._customers, 20)
-        await asyncio.gather(*(self._send_transfer(counter, 0, [(payee, amount)]) for payee in payees))
+        await asyncio.gather(
+            *(self._send_transfer(counter, 0, [(payee, amount)]) for payee in payees)
+        )
 
     async def _send_transfer(self, payer: str, floor: int, amounts: list[tuple[str, int]]) -> None:
         total = sum(amount for _, amount in amounts)
@@ -176,7 +181,9 @@ class SettlementWorkload:
         """The credits wait for the lock of a transaction whose commit follows them."""
         key = f"{self._recorder.prefix}{{backlog{self._recorder.allocate_id()}}}"
         request = self._create_request_key(key)
-        async with self._recorder.open_session("backlog", request=request, adds=[(key, 1)]) as holder:
+        async with self._recorder.open_session(
+            "backlog", request=request, adds=[(key, 1)]
+        ) as holder:
             begin = await holder.begin_transaction("IDEMPOTENCY", request, "GETFORUPDATE", key)
             if begin.error:
                 return
@@ -186,7 +193,7 @@ class SettlementWorkload:
             ]
             commit = ["TXN.COMMIT", begin.reply[0], "ADD", key, "1"]
             pipeline = asyncio.create_task(holder.send_commands(*credits, commit))
-            # Replies come in command order, so only another connection sees when the commit applies.
+            # Replies come in command order, so only another connection can time the commit.
             async with self._recorder.open_session(
                 "backlog_reads", holder.attempt.server, blocked=request
             ) as reader:
