@@ -23,9 +23,8 @@ final class CommitSequence {
 
   // A commit to many contended counters would never find them all open. So its last attempt waits
   // like any other request, visible to the deadlock detector. That is once its blocked attempts
-  // have had this many adds, or if this many of them have taken half of its lock timeout.
+  // have had this many adds. A limit on time instead would exempt the whole backlog of a spike.
   private static final int MAX_WITHDRAWN_ADD_COUNT = 48;
-  private static final int MAX_SLOW_ATTEMPT_COUNT = 3;
 
   final Transaction transaction;
   final long requestId;
@@ -34,7 +33,6 @@ final class CommitSequence {
   /** The counters whose stripes have refused an add of this commit. */
   private Set<Key> homeKeys = Set.of();
 
-  private final long startMs;
   private int blockedCount;
   private boolean isRepeated;
 
@@ -42,7 +40,6 @@ final class CommitSequence {
     this.transaction = transaction;
     this.requestId = requestId;
     this.request = request;
-    startMs = transaction.getElapsedMs();
   }
 
   /** Starts the commit, or aborts its transaction if the request has a {@code problem}. */
@@ -70,10 +67,7 @@ final class CommitSequence {
   int getMaxAddWaitMs(int addCount) {
     int waitMs = transaction.coordinator.settings.addWaitMs();
     int timeoutMs = transaction.getLockTimeoutMs();
-    boolean isLast =
-        (long) blockedCount * addCount >= MAX_WITHDRAWN_ADD_COUNT
-            || (blockedCount >= MAX_SLOW_ATTEMPT_COUNT
-                && transaction.getElapsedMs() - startMs >= timeoutMs / 2);
+    boolean isLast = (long) blockedCount * addCount >= MAX_WITHDRAWN_ADD_COUNT;
     return isLast || transaction.isInWaitChain() || waitMs >= timeoutMs ? 0 : waitMs;
   }
 
