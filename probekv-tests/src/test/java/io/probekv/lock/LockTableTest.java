@@ -253,7 +253,7 @@ class LockTableTest {
   }
 
   @Test
-  void addsPassTheNextReaderForTwiceAsLongAsTheLastOneBlockedThem() {
+  void addsPassTheNextReaderForThreeTimesAsLongAsTheLastOneBlockedThem() {
     LockOwner first = requestAdd("first", 1, Write.NO_FLOOR, AcquireResult.GRANTED);
     LockOwner settlement = requestLock("settlement", LockMode.EXCLUSIVE, AcquireResult.QUEUED);
     requestLock("next settlement", LockMode.EXCLUSIVE, AcquireResult.QUEUED);
@@ -263,7 +263,7 @@ class LockTableTest {
     table.releaseAll(settlement);
     assertThat(fixture.endedWaits).containsExactly("settlement GRANTED", "queued GRANTED");
 
-    fixture.simulator.runForMs(19);
+    fixture.simulator.runForMs(29);
     LockOwner passing = requestAdd("passing", 1, Write.NO_FLOOR, AcquireResult.GRANTED);
     table.releaseAll(queued);
     fixture.simulator.runForMs(1);

@@ -2,15 +2,15 @@ package io.probekv.core.lock;
 
 /**
  * Divides a contended counter's time between its readers and its adds. A <em>window</em> lasts from
- * when a reader blocks the adds until they continue. The adds then pass all readers for twice as
- * long, so a backlog of readers delays each add by one window. See journal/commit-attempts.md.
+ * when a reader blocks the adds until they continue. The adds then pass all readers for three times
+ * as long, so a backlog of readers delays each add by one window. See journal/commit-attempts.md.
  */
 final class ReaderWindow {
-  private static final int OPEN_FACTOR = 2;
-  private static final long MAX_OPEN_MS = 1000;
+  private static final int OPEN_FACTOR = 3;
+  private static final long MAX_OPEN_MS = 3000;
 
   /** A window serves one more reader for this many that wait, so that they cannot starve. */
-  private static final int WAITERS_PER_READER = 8;
+  private static final int WAITERS_PER_READER = 32;
 
   /** The readers that the current window has served, or 0 outside a window. */
   private int readerCount;
