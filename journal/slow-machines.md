@@ -95,5 +95,8 @@ This change was not run on 400 servers.
 
 It is `eea03ff`'s again, with its seed and its limits of 2 s. A loop ten times slower had one leadership after 2 s in 12 of 12 seeds.
 
-- That server later loses its last leadership too, so the test expects four transfers instead of three.
+- With one leadership, that server's appends are at the limit of a slow one (0.7 to 1.2 times it, with the test's seed). The test first
+  required the verdict within 14 s. That held in 3 of 12 seeds when it was written, and in 3, 6 and 5 on later builds, and a change
+  elsewhere made its seed fail. It now accepts either verdict there, with exactly one transfer for each lost leadership. A second case, 13
+  times slower, requires the verdict and four transfers, which held in 12 of 12 seeds.
 - The dominant shard's test disables stripes, which `eea03ff` did not have.

@@ -39,7 +39,7 @@ simulated fleet's new cost model, or rerun the process-level tests and `checks/`
 | `prepareThatIsQueuedOnAnotherShardIsAborted` | Two puts instead of two adds, which would be withdrawn before the split aborts them |
 | `LockTableTest`, `StalledCounter` | No add passes a settlement after its convoy. |
 | `StarvationTest`, `LockTableInvariantTest`, `KnotFailoverTest`, `ExecutionTest`, `ContentionAdmissionTest`, the oracle | Restored to the limits of `eea03ff`. Only a victim's own retry is kept from the readers, where any next reader was. The oracle's [restored checks](deadlock-oracle.md#restored-checks) still fail some seeds. |
-| `SheddingTest`, two rows of `SlowServerTest` | 2 s instead of 7 s. The fourth transfer is the slow server's last leadership. |
+| `SheddingTest`, two rows of `SlowServerTest` | 2 s instead of 7 s. A fourth transfer, of the last leadership, is [required at a slowdown of 13, and allowed at 10](slow-machines.md#sheddingtest). |
 | `VoteChecker` | It compares the votes of one attempt, which is what a vote refers to. |
 | `StripeChurn` | It requests fewer merges, but 64 seeds still committed 3,328 removals of stripes. |
 | `RaftMessageInvariants` | It forgets commits only where a test accepts their loss. A seed of that kind ends early if a slot has no copy. |
