@@ -577,3 +577,43 @@ The cause of the last failure was inferred from the code, not traced.
 ## Two test suites on one machine
 
 `FormatVersionTest.serverKilledUnderLoadKeepsEveryTransactionWhole` failed in two suites that ran it in the same seconds. Its fixture has a fixed server identity, and the identity lock and the sync counter file are per machine. One suite's server was refused as a duplicate. The other's did not become ready within 120 s, probably because the first suite's cleanup deleted the shared counter file; its log was not kept. Run alone on 2 cores, the class passed twice, in 14 s and 18 s. Two suites on one machine can still collide in this test.
+
+## Commit attempts, the change feed and restores
+
+A model that wrote none of the product listed the promises that are new since `c272b4d`, and added `checks/settlements` for those without an independent rule. No existing rule, limit or schedule changed.
+
+| Promise | Rules |
+|---|---|
+| The five promises, isolation, expiry, tokens and resends | The 26 rules of `checks`, the history check and the benchmark's audit |
+| A commit that is withdrawn and repeated behind a locked counter applies once and whole | `FEED_ONCE`, `FEED_WHOLE`, `REPLY` |
+| A striped counter with concurrent debits keeps its floor, and declines only with cause | `FLOOR`, `DECLINE`, `SNAPSHOT` |
+| `TXN.DECLINE`, and an exception of a Java function, rest on valid reads and leave no record | `DECLINE`, `REPLY` |
+| A digest confirms only its own request, and is the same in both interfaces | `DIGEST` |
+| `TXN.OUTCOME` and `getOutcome` see every acknowledged outcome | `OUTCOME` |
+| A rollback cancels a waiting commit of its own connection | `ROLLBACK`, `REPLY` |
+| A commit behind thousands of credits on its connection is read | `BACKLOG` |
+| The feed is ordered, has each commit once across a consumer's restarts, and hides stripes | The three `FEED_` rules |
+| A restore to a timestamp has exactly the commits up to it | `RESTORE` |
+
+Not checked here: the feed's partitions, retention and TTL fields; a resumed restore; `accept-loss`; TLS; and the aborts of a shared RESP connection, apart from their codes.
+
+### Design
+
+The earlier counter rules have one owner per counter, because concurrent owners allow only bounds. The feed supplies the missing serial order, so every settlement's amount and every floor is now exact. A wrong feed cannot hide a wrong store: replies, snapshots and restores are compared with the same replay. The Java client runs behind a small RESP bridge, so one recorder and one set of rules cover both interfaces, and a retry may change its interface.
+
+- `--mutate` made all 12 rules report. No bug was planted in the product.
+- The first draft striped no counter: it had about 100 adds per read, and the policy needs 200. Debits are now weighted 1:2:7 over the three counters.
+- The clients are a closed loop, so an outage leaves only about 25 requests in doubt.
+
+### Local runs
+
+Each row ran once, on 16 CPUs that other work shared.
+
+| Commit | Run | Counts | Result |
+|---|---|---|---|
+| `e468f3f` | `checks.faults`, seed 5, Java benchmark, feed off | 156,013 attempts; 2,489 rings, slowest 1.19 s; 53,880 payments, none failed | Pass |
+| `622fbfd` | `checks.faults --settlements`, seed 6, RESP benchmark | 148,535 attempts; 2,552 rings, slowest 1.03 s; 53,902 payments, none failed; 93,451 feed commits; over 4,000 withdrawals and 30 restripes | Pass |
+| `6ee2f08` | `probekv check`, six servers, seed 7, 25 faults of all 11 kinds in 150 s | 98,196 attempts; 37,433 feed commits; 3 restores | Pass |
+| `6ee2f08` | `checks.settlements` for 180 s on three servers with two loops and 6 ms between zones: 19 pauses, 14 isolations, 7 cut links and 4 one-way cuts of 0.3 to 2.5 s, 4 kills, and 13 requested splits | 88,812 feed commits; 315 declines; over 3,600 withdrawals and 28 restripes | Pass |
+
+In the second run, 1,318 of the 36,000 pipelined credits got `OVERLOADED`, and none of those was applied.
