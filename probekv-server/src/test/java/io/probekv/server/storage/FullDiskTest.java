@@ -146,8 +146,8 @@ class FullDiskTest {
         byte[] key = StoreKeys.encodeDataKey(VALUE_COUNT + index, new byte[0]);
         fixture.store.write(writer -> writer.put(key, value), () -> {});
       }
-      CompletableFuture.runAsync(
-          () -> filler.toFile().delete(), CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
+          .execute(() -> filler.toFile().delete());
       fixture.awaitCallback(fixture.store::flush);
       assertThat(fixture.fatalErrors).isEmpty();
       assertThat(fixture.store.get(StoreKeys.encodeDataKey(2 * VALUE_COUNT, new byte[0])))
