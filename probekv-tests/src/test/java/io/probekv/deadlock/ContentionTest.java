@@ -74,6 +74,20 @@ class ContentionTest {
   }
 
   @Test
+  void overloadedKeyAdmitsATransactionThatIsOlderThanItsWaiters() {
+    Key hotKey = Key.of("hot");
+    ScriptedTransaction oldest = fixture.beginTransaction();
+    LockingLoad load = new LockingLoad(fixture, () -> List.<Key[]>of(new Key[] {hotKey}));
+    load.scheduleArrivals(2000, 3000);
+    fixture.simulator.runForMs(3000);
+    assertThat(load.abortCounts).containsOnlyKeys(ErrorCode.OVERLOADED);
+
+    var unused = oldest.lockAndCommit(hotKey);
+
+    assertThat(fixture.awaitErrorCodes(List.of(oldest))).containsOnlyNulls();
+  }
+
+  @Test
   void throughputReturnsWithinTwoSecondsAfterAStalledHolderReleases() {
     assertThat(LockingLoad.createGroupTransfers(fixture, 400).measureRecoveryMs(1200))
         .isLessThanOrEqualTo(2000);

@@ -110,10 +110,17 @@ public final class LockTable<O extends LockOwner> {
     scheduler.releaseLock(owner, key);
   }
 
-  /** Returns whether a transaction that holds no lock yet may request {@code key}. */
-  public boolean admitsFirstLock(Key key, int remainingMs) {
+  /**
+   * Returns whether a transaction of {@code age} that holds no lock yet may request {@code key}.
+   * One that is older than every waiter does not wait for the queue, so the oldest is always
+   * admitted.
+   */
+  public boolean admitsFirstLock(Key key, long age, int remainingMs) {
     Lock lock = scheduler.contendedLocks.isEmpty() ? null : findLock(key);
-    return lock == null || lock.queue == null || !lock.queue.isOverloaded(remainingMs);
+    return lock == null
+        || lock.queue == null
+        || !lock.queue.isOverloaded(remainingMs)
+        || lock.getWaiters().stream().allMatch(waiter -> age < waiter.owner.getAge());
   }
 
   /** Lets compatible waiters pass a head that a stalled holder blocks. */

@@ -207,13 +207,14 @@ final class LockService
   @Nullable Key findOverloadedKey(ShardMessage.LockingCall call) {
     if (call instanceof ShardMessage.Acquire acquire) {
       for (Key key : acquire.keys()) {
-        if (!table.admitsFirstLock(key, call.options().remainingMs())) {
+        if (!table.admitsFirstLock(key, call.options().age(), call.options().remainingMs())) {
           return key;
         }
       }
     } else {
       for (Write write : ((ShardMessage.Prepare) call).writes()) {
-        if (!table.admitsFirstLock(write.key(), call.options().remainingMs())) {
+        if (!table.admitsFirstLock(
+            write.key(), call.options().age(), call.options().remainingMs())) {
           return write.key();
         }
       }
