@@ -98,3 +98,31 @@ to two merchants, while the detector sampled transactions with many holds and wa
 | Rely on the detector | Fixed too, but it reports a `DEADLOCK` that a plain key would not have had |
 | **Give up the stripes after 250 ms, more in each retry** | Chosen. It bounds the blocking whatever the cause. |
 | Stripe fewer merchants | Also done: 500 adds/s a stripe |
+
+## Never slower than a plain key
+
+With many refunds, six servers had a p99 of 10 s with stripes and 30 ms without. On 400 servers, idle time had merged the stripes, and the load
+then prevented new ones.
+
+| Change | Replaces | Why |
+|---|---|---|
+| `AddStripes` takes an add lock on the home key | The exclusive restripe, the start probability and the pause while a transaction is in doubt | Listing more stripes commutes with adds. While it is undecided the key counts as striped, or a debit could be declined from the home value. |
+| A token bucket of reads, which adds fill | Counts over a 60 s window | Idle time changes nothing, and five reads in a row merge the counter whatever came before. |
+| The home value is funded with adds | A lock on all stripes for each uncovered debit, for 5 s | Debiting a stripe directly would need a lower bound on the home value, which a debit without a floor can break. |
+| Hints are leases, and a shard waits one lease after an accepted loss | Hints without an end | 10 of 200 simulated losses had a wrong sum; now none. |
+
+Stripes that a lost home value no longer lists are zeroed when it lists them again. Keeping their values would change a balance at an arbitrary
+later time, after the operator has reconciled it, and would count a stripe twice if the loss had undone its deletion.
+
+`bin/simulate counters` compares random mixes with striping disabled. The old policy was 8 to 1,500 times slower in 5 of 16.
+
+| Policy | Mixes above 1.25 times |
+|---|---|
+| A rate of 2,000/s on 10 servers needs stripes, down to 10 adds a read | 6 of 100, up to 473 times |
+| That takes 20 servers and at most 3 locks a second; a merge has the oldest age and bypasses admission | 0 of 100 |
+
+The second row's changes were made together, after seeing those 100 mixes. They have at most 12 servers, so none exercises the rule for a
+saturating rate. Of the first 50, only 15 were ever striped.
+
+On 48 real servers, an idle merchant that got 20,000 checkouts a second had p99 142 and 178 ms in its first two seconds at one generator, and about
+120 ms afterwards. No payment failed. The moment of its first stripe was not recorded.
