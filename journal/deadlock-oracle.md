@@ -197,11 +197,47 @@ keeps the read locks until the decision, as a withdrawal does. That alone does n
 held its read locks, for which everyone else waited. A withdrawal exists to keep chains from passing through a transaction, which it cannot do then. The
 last row is kept, but only for a lock whose waiter may block others. Payments that queue for one payer hold nothing else, so they are still withdrawn.
 
-## What remains
+## Three unfinished seeds on `d8875cb`
 
-On new seeds, 0 of 1,000 default ones fail, 0 of 1,000 with `--wide`, and 3 of 200 with `--large`, all unfinished. Seeds 32078 and 32127 were not traced.
+On new seeds, 0 of 1,000 default ones fail, 0 of 1,000 with `--wide`, and 3 of 200 with `--large`, all unfinished.
 
 Seed 32122 has 500 clients on 3 keys, and 313,344 refusals for 308 commits. One shard refuses a first request while another has queued its other part.
 These retries are old, so they take the next handover, and hold the lock until their release arrives, up to 100 ms later on that seed's links. Slow
 handovers presumably keep the refusals going. The wrong guess was that releases overtook their requests. With shards that ignore such a request, the seed
 passed, but still had 353,316 failures in 277 s, so that was not kept.
+
+## Starvation or low throughput
+
+A temporary patch recorded each transaction's time and errors while it was the oldest, and let the clients run on after the check had failed.
+None of these seeds has a phantom, or a cycle through holders above 1,280 ms.
+
+| Seed on `d8875cb` | Last client finishes | Longest time as the oldest | Verdict |
+|---|---|---|---|
+| `--large` 32078 | 402 s | 18 s | Low throughput |
+| `--large` 32127 | 384 s | 15 s | Low throughput |
+| `--large` 32122 | 372 s | 127 s, with 1,644 `OVERLOADED` | Starvation |
+
+Seeds do not replay across commits. So these runs force each seed's workload, cluster size and network, without faults, splits or CPU cost,
+under the same drain check. `eea03ff` used its own check of queue-order cycles. Cycles were not sampled above 48 clients.
+
+| Failed runs with the workload of | `eea03ff` | `c272b4d` | `9582fb2` | With the fix |
+|---|---|---|---|---|
+| 32122 | 0 of 3 | 3 of 3 | 3 of 3 | 0 of 8 |
+| 32078 | No result in 7 minutes of real time | 3 of 3 | 2 of 3 | 2 of 3 |
+| 32127 | No result in 4 minutes of real time | 3 of 3 | 3 of 3 | 3 of 3 |
+| `--wide` 23115 | 0 of 12, up to 1,720 ms | 12 of 12, up to 7,580 ms | 0 of 12, up to 1,580 ms | Not run |
+
+**The fix.** A first lock was refused by the expected wait of the whole queue, although an older request becomes its head. In one forced run the oldest
+transaction got 3,281 refusals in 238 s, and had not finished. Now a request that is older than every waiter is admitted. The eight runs end after 62 to 68 s,
+and no transaction is the oldest for more than 1.4 s. Seed 32122 with only this change passes in 70 s. There the oldest client still took 10.8 s, with 87 refusals and 7 real deadlocks
+with a restriping, whose age is 1. Those refusals presumably came from the restriping's queued requests.
+One key with 450 arrivals a second for 30 s has 8,987 commits instead of 8,989, no lock timeout, and a largest latency of 10.4 s instead of 14.2 (one run each).
+
+**Queue-order cycles.** In 23115, T1 held one key and was queued behind T0 on another, while T0 waited for T1's key. After 1,640 ms T0 was granted the second key, and
+the resulting cycle of holders lasted 680 ms. `--wide` 41891 has the same shape with three members: 1,680 ms, then 740 ms. So the detector is in time, but
+age inheritance had not reordered the queue. Why not was not traced. Both seeds still count as failures.
+
+## What remains
+
+On `25f1d0c`, 0 of 1,000 new default seeds fail, 1 of 1,000 with `--wide` (41891), and 1 of 200 with `--large` (42176). That one is unfinished, with 500 clients
+on 12 keys and 50 ms links. It resembles 32078, and was not traced.
