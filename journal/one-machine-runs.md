@@ -266,3 +266,98 @@ An unpipelined RESP command needs its own system calls, which the Java client sh
 
 Bulk load writes 660,000 to 910,000 accounts a second on the idle machine. A server killed after
 about 700,000 payments opened its storage in 0.9 s.
+
+## The figures published with `c272b4d`
+
+Searches with `--trial-seconds 2`, alternating with the previous release. `payments` was confirmed for 20 s, the others for 6 s.
+
+| Workload | `--search-from` | Payments/s | Server CPU per payment, µs | `eea03ff`, payments/s | `eea03ff`, µs |
+|---|---|---|---|---|---|
+| `payments` | 70000 | 121,684, 140,000, **133,487** | 91, 80, 83 | 92,066, 100,399, **96,535** | 96, 82, 95 |
+| `payments-uniform` | 55000 | 87,978 | 128 | 102,300 | 97 |
+| `payments-one-shot` | 80000 | 99,349 | 111 | | |
+| `payments-locking` | 7000 | 11,772 | 587 | 12,468 | 424 |
+| `payments` with `--target resp` | 35000 | 66,580 | 154 | 60,842 | 118 |
+
+At those rates `payments` has a p50 of 4 to 5 ms and a p99 of 26 to 32 ms. PostgreSQL 18 committed at most 6,407/s, at 758 µs, in three
+searches on another day (`bin/bench-suite postgres-payments`).
+
+| Goal | Result |
+|---|---|
+| `payments`: twice `eea03ff`, 25 times PostgreSQL, and 50 µs | **Missed:** 1.38 times, 21 times, and 83 µs |
+| `payments-uniform`: 1.5 times `eea03ff` | **Missed:** 0.86 times |
+| `payments-one-shot`: 4 times `eea03ff`'s `payments` | **Missed:** 1.03 times |
+| `payments-locking`: no worse | **Missed:** 0.94 times |
+| RESP: 70% of the Java client | **Missed:** 50% |
+
+Group transfers limit `payments`. They lock several of 200 wallets, and queue once busy loops lengthen each hop. One 2 s trial
+committed 173,918/s at 66 µs, with a p99 of 396 ms. CPU per payment is higher below the peak, because loops spend spare time on
+smaller batches. [The journal](payment-cost.md) has the breakdown.
+
+## Runs of `e468f3f` and `9582fb2`
+
+[performance.md](../docs/performance.md#one-machine) has the commands. Every completed audit passed, except the one marked.
+
+### Searches
+
+On an idle machine, in this order. Each search had a limit of 110 s, which was too short for two of them.
+
+| Commit | Confirmed payments/s | Server CPU, µs | p99 ms | Group transfers: p99 ms | `ABORTED` attempts |
+|---|---|---|---|---|---|
+| `c272b4d` | 96,774 | 111 | 24 | 58 | 0 |
+| `9582fb2` | Stopped; 129,431 had missed with p99 54 ms | 88 | | | |
+| `c272b4d` | 139,397 | 79 | 26 | 82 | 0 |
+| `9582fb2` | 139,397 | 80 | 28 | 218 | 478 |
+| `c272b4d` | Stopped; 154,586 had missed with p99.9 676 ms | 73 | | | |
+| `9582fb2` | 147,158 | 75 | 35 | 382 | 1,320 |
+
+At a fixed 70,000/s for 15 s on a busy machine, `e468f3f` took 123, 117 and 127 µs, with p99 45, 102 and 39 ms and 0, 243 and 0 failures.
+`c272b4d` took 127, 111 and 122 µs, with p99 45, 5,439 and 163 ms and 0, 148,647 and 2,068 failures.
+
+### Spikes
+
+In series A, the clusters with 2,000 and 650 merchants ran at the same time, on 16 CPUs each. The virtual CPUs waited for the host
+for 2 to 16% of the time in the runs of `c272b4d`, and 16 to 24% in those of `e468f3f`, so the series is biased against the latter.
+Series B ran one cluster at a time, at a load average of 40 to 100 on 32 CPUs. Parentheses give failed payments.
+
+| Series | Commit | Merchants | p99 before, ms | p99 from 5 s after, ms | Spike: committed/s | Messages per payment, before and in the spike | Refusals: p50, p99 ms |
+|---|---|---|---|---|---|---|---|
+| A | `c272b4d` | 2,000 | 5,615 (548) | 7,753 (1,453) | 46,114 | 5.9, 3.9 | 410, 4,665 |
+| A | `c272b4d` | 2,000 | 8,560 (2,284) | 8,454 (3,478) | 73,811 | 7.5, 3.5 | 103, 1,282 |
+| A | `c272b4d` | 2,000 | 8,658 (2,158) | 9,314 (980) | 42,098 | 6.4, 4.1 | 484, 4,071 |
+| A | `e468f3f` | 2,000 | 723 (23,024) | 316 (0) | 16,847 | 2.8, 3.8 | 740, 4,804 |
+| A | `e468f3f` | 2,000 | 466 (0) | 406 (49) | 24,134 | 3.0, 4.0 | 717, 5,091 |
+| A | `e468f3f` | 2,000 | 328 (0) | 310 (0) | 24,828 | 3.5, 3.9 | 525, 4,837 |
+| A | `c272b4d` | 650 | 3,446 (1,424) | 4,141 (99) | 40,046 | 7.0, 5.5 | 363, 4,077 |
+| A | `c272b4d` | 650 | 7,950 (1,940) | 11,141 (1,182) | 70,760 | 8.5, 4.9 | 86, 1,058 |
+| A | `c272b4d` | 650 | 5,672 (1,770) | 8,089 (718) | 36,742 | 7.9, 6.4 | 569, 5,578 |
+| A | `e468f3f` | 650 | 1,178 (64,276) | 731 (0) | 12,023 | 3.4, 5.1 | 1,061, 5,816 |
+| A | `e468f3f` | 650 | 911 (1,488) | 6,524 (5,397) | 18,711 | 3.7, 6.0 | 787, 5,541 |
+| A | `e468f3f` | 650 | 624 (10) | 2,650 (4,544) | 23,033 | 4.2, 5.5 | 550, 4,587 |
+| B | `c272b4d` | 2,000 | 4,968 (664) | 9,191 (1,024) | 44,470 | 7.7, 5.3 | 424, 3,916 |
+| B | `c272b4d` | 2,000 | 3,150 (696) | 10,576 (1,539) | 56,222 | 5.9, 3.4 | 336, 2,673 |
+| B | `9582fb2` | 2,000 | 321 (0) | 330 (0) | 34,424 | 3.5, 3.4 | 675, 5,120 |
+| B | `9582fb2` | 2,000 | 496 (1) | 468 (577) | 30,523 | 3.3, 3.4 | 467, 5,624 |
+| B | `9582fb2` | 650 | 581 (23) | 966 (1,213) | 30,714 | 4.0, 4.4 | 518, 5,530 |
+| B, **audit failed** | `9582fb2` | 650 | 796 (162) | 2,259 (43,851) | 21,602 | 3.8, 5.5 | 580, 6,910 |
+
+**The failed audit** (`--seed 767326759`, 1,958,652 payments, no injected fault, no unknown outcome) had two violations: one customer's balance was 548
+too high, and one fee account's 10 too low. All merchants balanced. That fits one acknowledged checkout of which only the merchant's credit
+was applied. The cause is not known, and the servers' logs were not kept.
+
+With `--shares settlement=0,refund=0 --warmup-seconds 25 --rate 30000:3,150000:10` and 2,000 merchants, both builds ran at the same time
+on the machine of series A. So the lower throughput needs neither settlements nor refunds. Its cause was not isolated.
+
+| Commit | Spike: committed/s | Server CPU, µs | Messages per payment | `ABORTED` attempts |
+|---|---|---|---|---|
+| `c272b4d` | 42,240, 51,673, 75,374 | 170, 150, 117 | 2.6, 2.4, 2.0 | 854, 794, 258 |
+| `e468f3f` | 33,481, 34,095, 46,685 | 212, 214, 199 | 2.1, 2.3, 2.1 | 176, 164, 234 |
+
+### Refunds
+
+p99 in ms of the two steps of each run of `e468f3f`, at a load average of 30 to 60:
+
+| Servers | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Default | 34, 15 | 49, 23 | 60, 49 |
+| Striping disabled | 27, 15 | 47, 34 | 197, 24 |
