@@ -265,7 +265,24 @@ A model that wrote none of the product started the fourth run's schedule once, w
 
 ### Sixth run: `b38f718` passes
 
-After the fifth run's results were known, more machine time was allowed for one complete run. The same model ran it, with the same schedule, workload, seeds and `checks/`. Only documents differ between `b141341` and `b38f718`. docs/testing.md has the counts; `--clock-skew-from-s` was 200.867.
+After the fifth run's results were known, more machine time was allowed for one complete run. The same model ran it, with the same schedule, workload, seeds and `checks/`. Only documents differ between `b141341` and `b38f718`. `--clock-skew-from-s` was 200.867.
+
+| Check | Cases | Violations |
+|---|---|---|
+| `DURABLE`, `ABORTED` | 4,964 commits, 6,383 aborts | 0 |
+| `ATOMIC`, `CURRENT`, `ORDERED` | 4,188 snapshots, including those of 40 scans and 8 backups; 4,114 for `ORDERED` | 0 |
+| `EXACTLY_ONCE`, `DUPLICATE` | 3,051 resent payments, 1,952 refusals | 0 |
+| `DECLINE` | 2,237 | 0 |
+| `NO_DIRTY_READ` | 3,817 | 0 |
+| `COUNTER`, `REGISTER` | 6,106 and 6,558 | 0 |
+| `BREAK_TIME` | 1,845 rings; p50 106 ms, p99 700 ms, maximum 1.64 s | 0 |
+| `TRUE_CYCLE` | 2,187 victims | 0 |
+| `ONE_VICTIM`, `NO_FALSE_DEADLOCK` | 1,866 rings, 17,539 attempts | 0 |
+| `LOCK_TIMEOUT`, `ERROR_CODE` | 1,440 and 43,159 | 0 |
+| `NOT_EXPIRED`, `EXPIRED`, `STAYS_EXPIRED` | 2,822, 2,429 and 4,642 | 0 |
+| `RECOVERED` | 1,142 final reads | 0 |
+| History check | 82,321 attempts | 0 |
+| Benchmark audits | 735,500 and 82,229 payments | 0 |
 
 - No rule had a violation in 86,885 attempts. The history check and both audits passed.
 - No recorded attempt got the `UNAVAILABLE` for a refused reorder. The fourth run had one violation in 2,167 victims, so this pass alone does not show that it is fixed.
@@ -615,5 +632,41 @@ Each row ran once, on 16 CPUs that other work shared.
 | `622fbfd` | `checks.faults --settlements`, seed 6, RESP benchmark | 148,535 attempts; 2,552 rings, slowest 1.03 s; 53,902 payments, none failed; 93,451 feed commits; over 4,000 withdrawals and 30 restripes | Pass |
 | `6ee2f08` | `probekv check`, six servers, seed 7, 25 faults of all 11 kinds in 150 s | 98,196 attempts; 37,433 feed commits; 3 restores | Pass |
 | `6ee2f08` | `checks.settlements` for 180 s on three servers with two loops and 6 ms between zones: 19 pauses, 14 isolations, 7 cut links and 4 one-way cuts of 0.3 to 2.5 s, 4 kills, and 13 requested splits | 88,812 feed commits; 315 declines; over 3,600 withdrawals and 28 restripes | Pass |
+| `1935ff0` | `checks.faults --settlements`, seed 8, Java benchmark, at a load average of 90 | 49,080 attempts; 819 rings, slowest 2.10 s; 28,461 feed commits | Pass |
 
 In the second run, 1,318 of the 36,000 pipelined credits got `OVERLOADED`, and none of those was applied.
+In the last, 22,038 did, and so did 4 of the 13 commits behind them. The prepare limit also refuses a transaction that holds locks, as it did in `c272b4d`. Its slowest ring closed 2 s after all servers had restarted, while lock-free reads took over 500 ms, so `BREAK_TIME` did not count that time.
+
+### Nine machines: `b3a3741`
+
+The run was made once, with a schedule that was fixed beforehand. docs/testing.md has the counts. Servers 1 to 3 are zone a, 4 to 6 zone b, and 7 to 9 zone c. They have default options and no supervisor, and the sync counter is deleted after every power loss.
+
+| Fault | Seconds, and server ids or zones |
+|---|---|
+| Power loss | 18-23 (1), 65-72 (c), 84-89 (all), 153-160 (b), 175-180 (all) |
+| Pause | 30-35 (5) |
+| Full partition | 40-48 (a), 197-204 (b) |
+| One-way partition | 53-60 (c) |
+| Two-server partition | 106-113 (1, 4) |
+| Power loss, then the directory that was copied and synced at second 23 | 117-121 (1) |
+| Power loss, then an empty disk | 131-135 (2) |
+| Split | 40, 55, 148, 165 |
+| Clock step | 146 (1: +300 s, 5: -600 s, 7: +3 s) |
+
+```sh
+python3 -m checks record --connect $ALL --seconds 215 --launcher probekv --shared-key '_bench:{merchant:0}:b' history.gz
+# On the second client machine:
+probekv check --connect $ALL --seconds 215 --rate 500 --seed 1 &
+python3 -m checks.settlements settlements --connect $ALL --seconds 215 --launcher probekv
+# On the third:
+probekv bench --connect $ALL --customers 50000 --workload payments --rate 3000 --seconds 95 --warmup-seconds 0 --seed 1
+probekv bench --connect $ALL --customers 50000 --workload payments --rate 3000 --seconds 95 --warmup-seconds 0 --seed 2 --target resp --skip-load
+```
+
+**All checks passed.** The independent check recorded 69,922 attempts.
+
+- The slowest ring took 1.90 s, close to the limit of 2 s. It was not traced.
+- 20,545 of the 28,121 failed RESP payments were `OVERLOADED`, and 6,812 `UNAVAILABLE`. The Java half had 42 failures. Its faults differed, and the cause of the difference was not isolated.
+- One resumed `probekv changes` exited with `UNAVAILABLE` because it started while all servers were down or starting. The next one continued from the same cursor.
+- Restripes and withdrawals were not counted, so only the local runs show that these workloads cause them.
+- Unlike the earlier runs on nine machines, this one had no drain, damaged disk or `payments-locking`.
