@@ -18,7 +18,7 @@ of a read's stripes, and the `ABORTED` after a wrong stripe hint with its 5 s of
 | Which locks stay | Those before the prepare, or those before the last read | Before the last read (`readSerial`). With the first, a late reservation could drop a read lock and keep its token. |
 | Is the withdrawal acknowledged | A plain message is cheaper | Yes. It runs beside the reservation, so it costs no time. |
 | Does the detector see a withdrawable wait | | No. It ends by itself, and a cycle through adds then has no victim. |
-| Trigger | At once, after a short wait, or on a report | After 20 ms; see [withdrawal-trigger.md](withdrawal-trigger.md). |
+| Trigger | At once, after a short wait, or on a report | After 20 ms. The report trigger was better in simulation, but has had no fault tests; see [withdrawal-trigger.md](withdrawal-trigger.md). |
 
 ## Runs on 48 real servers
 
@@ -72,4 +72,4 @@ queue. With 60 merchants, a convoy delay of 300 ms instead of 25 was worse (4.0 
 ## Cold start, simulated
 
 400 servers from idle to 150,000/s in 5 s, ten seeds: no payment failed. p99 was 61 to 81 ms in the ramp, 66 to 93 ms in the next 5 s, and 62 to
-130 ms in the 3 s after those. `c272b4d` had 6.8 s, and 6.3% failed. Nine audits passed; the tenth had not finished when I read its output.
+130 ms in the 3 s after those. `c272b4d` had 6.8 s, and 6.3% failed. Nine audits passed; I did not see the tenth's result.

@@ -261,3 +261,148 @@ timeouts from 560 to 390 a second. Committing checkouts still blocked hundreds o
 
 In runs 20 to 22, restripes all but stopped at 150,000/s. Whether none was due or they failed was not checked. Runs 21 and 22 reused the stripes of run 20, so
 a cold start of the last builds is untested. No echo was run at this size. These machines used 836 core-hours.
+
+### The figures published with c272b4d
+
+**48 servers meet the SLO at 18,000 payments/s. 400 servers miss it by far at 150,000/s, with a worse p99 than `eea03ff`.**
+
+The servers are virtual machines with 2 cores and 8 GiB in three zones, 2 to 3 ms apart, with default settings on JDK 17.
+Their traffic goes through user-space tunnels that take over half of the CPU in use, and their speed varies by up to 2x. Each
+figure is one run, and every audit passed. Nothing in this section is simulated or extrapolated.
+The [journal](#third-series) lists all runs.
+
+#### 48 servers
+
+Commit `42caf04` and then `eea03ff` ran on the same machines, with ten three-core load generators.
+
+```sh
+probekv bench --connect db1:7400 --machines 10 --machine-index $I --run-id run-1 --client-threads 1 \
+  --customers 4800000 --fee-accounts 8 --wallets 240 --warmup-seconds 20 \
+  --rate 18000:45,9000:15,13500:10,18000:15,22500:10,27000:15,32000:10,40000:15,60000:10,120000:10,18000:10
+```
+
+Parentheses give `eea03ff`. Messages, packets and CPU are per payment. Packets are all that the servers send, replies to clients
+included. Clients send about 2.5 more in both builds.
+
+| Offered/s | Committed/s | p50 ms | p99 ms | Failed | Messages | Packets | Server CPU, µs |
+|---|---|---|---|---|---|---|---|
+| 9,000 | all | 12 (15) | **36** (**38**) | 0 (0) | 6.8 (12.7) | 8.9 (17.6) | 1,679 (1,954) |
+| 13,500 | all | 14 (17) | **40** (**47**) | 0 (0) | 6.6 (12.1) | 7.9 (15.7) | 1,273 (1,421) |
+| 18,000 | all | 15 (22) | **42** (60) | 0 (0) | 5.9 (11.1) | 7.2 (14.2) | 1,025 (1,070) |
+| 22,500 | all | 17 (27) | 52 (70) | 0 (0) | 5.7 (10.8) | 6.6 (13.2) | 950 (902) |
+| 27,000 | all | 18 (36) | 50.02 (94) | 0 (0) | 5.6 (10.2) | 6.2 (11.8) | 793 (819) |
+| 40,000 | all (39,677) | 22 (58) | 69 (153) | 0 (0.7%) | 5.0 (9.6) | 5.4 (9.2) | 572 (591) |
+| 60,000 | 59,578 (59,198) | 35 (83) | 100 (240) | 0.6% (0.9%) | 4.4 (8.7) | 4.1 (6.3) | 420 (449) |
+| 120,000 | 111,742 (91,088) | 104 (251) | 1,840 (1,529) | 4.5% (23%) | 4.5 (7.4) | 1.9 (3.0) | 311 (404) |
+
+Bold steps met the SLO: **1.3 times the rate of `eea03ff`, against a goal of 3 times.** The SLO is back 3 s after the overload. Leaderships
+changed 5 times in the run, against 66.
+
+| p50/p99 ms | 9,000/s | 18,000/s | 27,000/s | 40,000/s |
+|---|---|---|---|---|
+| Checkout | 11/34 (14/35) | 14/39 (22/56) | 17/45 (36/82) | 21/58 (58/137) |
+| Transfer | 16/41 (17/43) | 19/48 (25/67) | 23/55 (40/100) | 29/70 (64/172) |
+| Group transfer | 25/60 (30/73) | 31/79 (46/131) | 40/109 (106/367) | 76/346 (6,951/7,643) |
+| Balance read | 8/35 (8/25) | 10/36 (10/38) | 11/38 (15/55) | 13/44 (22/86) |
+
+**The network's floor** is p50 8 ms and p99 16 ms on the median machine, and 16 and 30 ms on the slowest. That is a C program's time for four
+sequential round trips to random peers, at the 3,450 packets a second that a server sends at 27,000/s. At that rate the median
+machine is 56% busy, its loop takes 29% of one core, and the hosts steal 2% of the median machine's time and up to 18%.
+
+#### Failures on 48 servers
+
+Commit `8d08291` at 18,000/s, with `--cycle-rate 12 --hot-key-waiters 60`. p99 was 38 ms beforehand. **None of 4.6 million payments failed.** All
+2,788 constructed cycles broke within 0.43 s, and none of 692 near-cycles had a victim.
+
+| Event | Timeline |
+|---|---|
+| One server's packets are delayed by 40 ms, for 34 s | p99 is 140 to 1,090 ms for 5 s, then 45 ms. The server is reported as slow after 5 s, and as normal 9 s after the delay ends. |
+| The busiest server loses power, and restarts 19 s later | p99 is 578 ms for one second. The return has no visible effect. |
+| A zone is cut off for 60 s | 13,218/s in the first second, then the offered rate. p99 is 0.9 to 2.7 s for 5 s, then 36 to 89 ms. |
+| The zone returns | p99 is 226 and 309 ms for two seconds. |
+
+#### 400 servers
+
+Commit `1e036e7`, with 60 three-core load generators and about 1.96 billion keys. Two machines had lost their network links, so 398
+servers ran. They had just restarted on the data of earlier runs, whose hot counters were already striped.
+
+```sh
+probekv bench --connect db1:7400 --machines 60 --machine-index $I --run-id run-1 --client-threads 1 --skip-load \
+  --customers 40000000 --fee-accounts 64 --wallets 2000 --cycle-rate 100 --hot-key-waiters 500 --warmup-seconds 20 \
+  --rate 20000:10,50000:30,100000:20,150000:20,150000:120,150000:30,150000:25,150000:70,150000:25,300000:20,450000:10,150000:15
+```
+
+| Seconds | Offered/s | Event | Committed/s | p50 ms | p99 ms | Failed |
+|---|---|---|---|---|---|---|
+| 10 to 40 | 50,000 | | 49,954 | 16 | 64 | 0 |
+| 40 to 60 | 100,000 | | 98,745 | 25 | 1,734 | 18 |
+| **80 to 200** | **150,000** | | **148,924** | **94** | **6,189** | **0.9%** |
+| 200 to 230 | 150,000 | Five servers get 40 ms of delay. None is reported as slow after about 15 s. | 148,526 | 87 | 6,095 | 0.6% |
+| 230 to 255 | 150,000 | The leader of the top merchant's home key loses power | 148,912 | 82 | 6,545 | 0.7% |
+| 255 to 325 | 150,000 | Its zone is cut off for 64 s. The offered rate returns after 2 s. | 146,266 | 178 | 6,898 | 2.5% |
+| 325 to 350 | 150,000 | Healed | 147,204 | 111 | 6,627 | 1.5% |
+| 350 to 370 | 300,000 | | 259,398 | 364 | 6,504 | 11% |
+| 370 to 380 | 450,000 | | 306,876 | 720 | 6,214 | 29% |
+
+- **No step met the SLO.** On other machines of the same kind, `eea03ff` had p50 63 ms, p99 672 ms and 0.7% failures at 150,000/s. It failed four
+  times as many payments in a zone cut, and committed 223,528 of 300,000/s.
+- **Lock convoys probably set the tail.** A checkout that pays several merchants holds an add on one while it waits behind a settlement of another. A
+  settlement of the first then waits for it, and thousands of adds wait behind that. These chains lasted 5 to 10 s.
+- At 150,000/s a payment took 11.0 messages, 15.3 server packets and 1,390 µs. Group transfers had p50 550 ms, and only a third of them committed.
+- 35,917 constructed cycles broke within 2 s, and **2 later**; the slowest took 3.2 s, in the zone cut. Another 94 ended through a lost lock. None of
+  8,961 near-cycles had a victim.
+- Commit `570cb45` lets queued adds pass a blocked settlement. In a 60 s step at 150,000/s it committed 149,514/s, with p50 54 ms, p99 3,748 ms and
+  0.7% failures. The chains remained.
+- The network's floor was not measured at this size.
+
+## Fourth series
+
+Two runs on 400 two-core servers with 120 two-core generators and 2 billion keys. docs/performance.md has the second run's command.
+
+### Run 23: `eda61c6`
+
+The 120 generators were the best of 128. The audit passed (50,075,147 payments). Five servers were delayed and all were reported as slow.
+A zone was cut off for about 42 s from step 11. Group transfers kept failing for about 30 s after the spike. All 36,187 constructed
+cycles broke within 1.2 s, and 108 more ended through a lost lock. The floor's p99 was 55 to 69 ms.
+
+| Step | Offered/s | Seconds | Committed/s | p50 ms | p99 ms | p99.9 ms | Failed | p99 under 50 ms from second | Under 250 ms from second |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0 to 60,000 | 10 | 29,627 | 32.0 | 204.8 | 493.8 | 0 (0.0000%) | never | never |
+| 2 | 60,000 | 40 | 60,033 | 22.6 | 171.4 | 904.6 | 0 (0.0000%) | never | 31 |
+| 3 | 0 | 30 | 45 | 16.4 | 82.1 | 90.4 | 0 (0.0000%) | 1 | 0 |
+| 4 | 0 to 150,000 | 15 | 74,500 | 18.5 | 126.0 | 827.6 | 0 (0.0000%) | never | 11 |
+| 5 | 150,000 | 30 | 149,892 | 31.8 | 368.3 | 986.8 | 7,891 (0.1753%) | never | 22 |
+| 6 | 150,000 | 30 | 150,007 | 19.4 | 152.2 | 530.2 | 2 (0.0000%) | never | 3 |
+| 7 | 300,000 | 15 | 271,202 | 225.6 | 1,939.3 | 3,935.3 | 332,184 (7.3684%) | never | never |
+| 8 | 150,000 | 5 | 170,038 | 35.3 | 794.4 | 1,957.5 | 6,356 (0.8470%) | never | never |
+| 9 | 150,000 | 25 | 149,136 | 18.7 | 130.5 | 2,470.7 | 23,026 (0.6139%) | never | never |
+| 10 | 150,000 | 30 | 149,886 | 17.1 | 96.1 | 281.5 | 893 (0.0199%) | never | 10 |
+| 11 | 150,000 | 30 | 145,186 | 60.7 | 6,471.9 | 22,880.4 | 116,079 (2.5791%) | never | never |
+| 12 | 150,000 | 30 | 149,201 | 62.3 | 879.0 | 3,381.9 | 45,254 (1.0059%) | never | never |
+| 13 | 150,000 | 30 | 149,248 | 26.6 | 194.9 | 2,202.7 | 27,600 (0.6133%) | never | never |
+| 14 | 150,000 | 30 | 150,064 | 18.6 | 75.2 | 162.7 | 4 (0.0001%) | never | 0 |
+| 15 | 450,000 | 10 | 315,186 | 427.1 | 2,726.6 | 4,812.9 | 1,221,608 (26.8061%) | never | never |
+| 16 | 150,000 | 20 | 157,451 | 23.8 | 591.4 | 4,536.2 | 31,317 (1.0441%) | never | never |
+
+### Run 24: `9582fb2`
+
+The generators were not screened. The audit passed (67,452,012 payments). Five servers had 40 ms of delay from about second 407.
+I applied the power loss and the zone cut too late, during the audit, so this run measures neither. Step 5's tail is probably JIT compilation.
+
+| Step | Offered/s | Seconds | Committed/s | p50 ms | p99 ms | p99.9 ms | Failed | p99 under 50 ms from second | Under 250 ms from second |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0 to 60,000 | 10 | 29,751 | 28.9 | 245.4 | 541.5 | 0 (0.0000%) | never | never |
+| 2 | 60,000 | 45 | 60,023 | 19.3 | 112.3 | 267.6 | 0 (0.0000%) | never | 0 |
+| 3 | 0 | 120 | 10 | 17.3 | 58.2 | 217.4 | 0 (0.0000%) | 1 | 1 |
+| 4 | 0 to 150,000 | 15 | 74,568 | 17.3 | 113.9 | 230.9 | 0 (0.0000%) | never | 0 |
+| 5 | 150,000 | 60 | 149,967 | 22.8 | 262.0 | 1,190.2 | 509 (0.0057%) | never | 24 |
+| 6 | 150,000 | 120 | 150,056 | 15.7 | 55.5 | 109.6 | 0 (0.0000%) | never | 0 |
+| 7 | 300,000 | 15 | 279,052 | 194.7 | 1,780.9 | 3,298.2 | 204,218 (4.5378%) | never | never |
+| 8 | 150,000 | 5 | 171,348 | 26.1 | 598.9 | 1,032.1 | 2,460 (0.3283%) | never | 4 |
+| 9 | 150,000 | 20 | 150,034 | 16.7 | 100.7 | 324.4 | 0 (0.0000%) | never | 17 |
+| 10 | 150,000 | 30 | 150,094 | 16.3 | 81.2 | 323.7 | 0 (0.0000%) | never | 12 |
+| 11 | 150,000 | 30 | 149,919 | 16.4 | 57.9 | 106.3 | 0 (0.0000%) | never | 0 |
+| 12 | 150,000 | 65 | 150,020 | 16.1 | 50.4 | 89.1 | 0 (0.0000%) | 62 | 0 |
+| 13 | 150,000 | 25 | 150,082 | 16.2 | 57.1 | 294.2 | 0 (0.0000%) | never | 4 |
+| 14 | 450,000 | 10 | 338,931 | 371.0 | 2,341.1 | 4,041.0 | 1,018,032 (22.3886%) | never | never |
+| 15 | 150,000 | 15 | 159,337 | 19.6 | 495.7 | 943.4 | 3,926 (0.1742%) | never | 6 |

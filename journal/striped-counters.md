@@ -126,3 +126,9 @@ saturating rate. Of the first 50, only 15 were ever striped.
 
 On 48 real servers, an idle merchant that got 20,000 checkouts a second had p99 142 and 178 ms in its first two seconds at one generator, and about
 120 ms afterwards. No payment failed. The moment of its first stripe was not recorded.
+
+## A locking read that releases its stripes
+
+[stripe-release.patch](stripe-release.patch) lets a blocked locking read release its other stripes after 200 ms and repeat, and restores the test's 350 ms limit.
+It passed 476 related tests and 300 fault seeds. It is not applied, because the deadlock oracle has not run on it: a release during a validation
+could abort the victim of a cycle that has just dissolved.
