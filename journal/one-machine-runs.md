@@ -344,6 +344,9 @@ Series B ran one cluster at a time, at a load average of 40 to 100 on 32 CPUs. P
 **The failed audit** (`--seed 767326759`, 1,958,652 payments, no injected fault, no unknown outcome) had two violations: one customer's balance was 548
 too high, and one fee account's 10 too low. All merchants balanced. That fits one acknowledged checkout of which only the merchant's credit
 was applied. The cause is not known, and the servers' logs were not kept.
+The numbers also fit a refund that was reported as failed, but applied everywhere except on the merchant's shard. Either way, the two shards that
+agree are those that get `Withdraw` when the merchant's shard withdraws an attempt. A short reading of `Voter`, `WriteCommit`, `InDoubtResolver` and
+`OutcomeLedger` found no such path. `Outcome` records and an aborting `Decide` are applied by transaction id, whatever the attempt.
 
 With `--shares settlement=0,refund=0 --warmup-seconds 25 --rate 30000:3,150000:10` and 2,000 merchants, both builds ran at the same time
 on the machine of series A. So the lower throughput needs neither settlements nor refunds. Its cause was not isolated.
