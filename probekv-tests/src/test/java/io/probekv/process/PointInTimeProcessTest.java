@@ -59,7 +59,8 @@ final class PointInTimeProcessTest {
         backup.destroyForcibly().waitFor();
       }
 
-      List<JsonNode> commits = readCommits(4, "changes", connect, "--from=" + cursor);
+      List<JsonNode> commits =
+          readCommitsAfterOutage(cluster, 4, "changes", connect, "--from=" + cursor);
       assertThat(commits.get(1).get("writes"))
           .extracting(JsonNode::toString)
           .containsExactlyInAnyOrder(
@@ -82,9 +83,19 @@ final class PointInTimeProcessTest {
     return new Write.Add(Key.of(key), delta, Write.NO_FLOOR);
   }
 
-  private static List<JsonNode> readCommits(int count, String... arguments) throws Exception {
+  /** Starts the command while the only server is down. */
+  private static List<JsonNode> readCommitsAfterOutage(
+      LocalCluster cluster, int count, String... arguments) throws Exception {
+    cluster.killServer(1);
     Process changes = startCommand(arguments);
     try {
+      assertThat(
+              changes
+                  .errorReader()
+                  .lines()
+                  .anyMatch(line -> line.startsWith("Waiting for the cluster")))
+          .isTrue();
+      cluster.startServer(1);
       List<JsonNode> commits = new ArrayList<>();
       while (commits.size() < count) {
         JsonNode line = new ObjectMapper().readTree(changes.inputReader().readLine());
@@ -99,8 +110,6 @@ final class PointInTimeProcessTest {
   }
 
   private static Process startCommand(String... arguments) throws IOException {
-    return Subcommands.createProcess(List.of("-Xmx128m"), arguments)
-        .redirectError(ProcessBuilder.Redirect.DISCARD)
-        .start();
+    return Subcommands.createProcess(List.of("-Xmx128m"), arguments).start();
   }
 }

@@ -1,5 +1,6 @@
 package io.probekv.cli.backup;
 
+import io.probekv.cli.OutageRetries;
 import io.probekv.client.ProbeKvClient;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -47,7 +48,10 @@ public final class BackupCommand implements Callable<Integer> {
     if (isContinuous && path.equals(STANDARD_OUTPUT)) {
       throw new IllegalArgumentException("--continuous needs a directory, not standard output");
     }
-    try (ProbeKvClient client = cluster.connectClient()) {
+    try (ProbeKvClient client =
+        isContinuous
+            ? OutageRetries.retryUntilAvailable(cluster::connectClient, spec.commandLine().getErr())
+            : cluster.connectClient()) {
       if (isContinuous) {
         writeToDirectory(client);
       } else if (path.equals(STANDARD_OUTPUT)) {

@@ -1,6 +1,7 @@
 package io.probekv.cli.feed;
 
 import io.probekv.cli.ConnectOptions;
+import io.probekv.cli.OutageRetries;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCursor;
@@ -55,14 +56,17 @@ public final class ChangesCommand implements Callable<Integer> {
   @Spec CommandSpec spec = CommandSpec.create();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     FeedOptions options = createOptions();
-    try (ProbeKvClient client = connection.connectClient();
-        Subscription subscription = client.subscribe(options);
+    PrintWriter warnings = spec.commandLine().getErr();
+    try (ProbeKvClient client =
+            OutageRetries.retryUntilAvailable(connection::connectClient, warnings);
+        Subscription subscription =
+            OutageRetries.retryUntilAvailable(() -> client.subscribe(options), warnings);
         FeedJsonWriter writer = new FeedJsonWriter(new FileOutputStream(FileDescriptor.out))) {
       long printedTimestamp = 0;
       for (long timestamp = subscription.getStartCursor().timestamp(); ; ) {
-        FeedBatch batch = pollBatch(subscription, timestamp, spec.commandLine().getErr());
+        FeedBatch batch = pollBatch(subscription, timestamp, warnings);
         timestamp = batch.getResolvedTimestamp();
         if (!batch.getEntries().isEmpty()
             || timestamp - printedTimestamp >= IDLE_LINE_INTERVAL_MICROS) {
