@@ -42,6 +42,21 @@ Measurements, with docs/backup.md's method:
 The restore's goal was 15.5 s, and is missed. The servers spend about 250 CPU-seconds on three copies either way, which is 16 s of 16 CPUs. Less
 needs a path around transactions and the log, such as ingesting files.
 
+## TTLs after a jump of the cluster's time
+
+A restore subtracted elapsed timestamps from each TTL. A cluster that restarted with its clocks 30 minutes ahead kept its 10-minute records,
+and its restore dropped them. The missing rule: timestamps measure time only while a shard keeps logging.
+
+| Option | Assessment |
+|---|---|
+| The command measures time with its own monotonic clock | It knows nothing of the time for which it was stopped, so an hour of expired keys could return. |
+| Each reply carries the shard time | A backup that catches up reads old commits with today's reading. |
+| The feed records the shard time every second | Exact, but a day of 3,200 shards is 276 million readings in the restore's memory. |
+| The feed records each period of over 500 ms between two logged timestamps (chosen) | A shard with TTLs logs a cutoff every 100 ms, so periods are rare. The cost: a failover makes a restored TTL late by its length. |
+
+A period's entry is at its start, not its end: a restore to a time within the jump must see it too. Its retention counts from its end, or
+an outage longer than the retention would expire the cursor of a consumer that had missed nothing.
+
 ## Scans
 
 A scan of one snapshot still fails when one of its servers restarts, because the values that it needs exist only in that process's view. The feed

@@ -36,6 +36,7 @@ final class RangeReader {
   private final TreeMap<Key, KeyChanges> changesByKey = new TreeMap<>();
   private final ArrayDeque<BackupEntry> snapshotEntries = new ArrayDeque<>();
   private int nextBucketSlot;
+  private @Nullable IdleTime idleTime;
 
   RangeReader(RestorePoint point, int rangeIndex) {
     this.point = point;
@@ -119,8 +120,14 @@ final class RangeReader {
 
   /** Returns {@code entry} with the TTL that it has at the restore point, or null if it expired. */
   private @Nullable BackupEntry reduceTtl(BackupEntry entry, long entryTimestamp) {
-    long elapsedMs = (point.timestamp - entryTimestamp) / 1000 - EXPIRY_MARGIN_MS;
-    if (entry.isPersistent() || elapsedMs <= 0) {
+    if (entry.isPersistent()) {
+      return entry;
+    }
+    if (idleTime == null || entry.key().getSlot() >= idleTime.getEndSlot()) {
+      idleTime = point.computeIdleTime(entry.key().getSlot());
+    }
+    long elapsedMs = idleTime.computeRunningMicros(entryTimestamp) / 1000 - EXPIRY_MARGIN_MS;
+    if (elapsedMs <= 0) {
       return entry;
     }
     return entry.ttlMs() <= elapsedMs

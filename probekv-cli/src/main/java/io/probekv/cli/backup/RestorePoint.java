@@ -3,9 +3,11 @@ package io.probekv.cli.backup;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.feed.FeedEntry;
+import io.probekv.protocol.feed.IdlePeriod;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -19,6 +21,7 @@ final class RestorePoint implements Closeable {
   final long timestamp;
   final Key prefix;
   final ChangeBuckets changes;
+  private final List<IdlePeriod> idlePeriods = new ArrayList<>();
 
   /** Collects the changes. {@code timestamp} must be restorable. */
   RestorePoint(
@@ -50,10 +53,16 @@ final class RestorePoint implements Closeable {
   }
 
   private void addChanges(FeedEntry entry) throws IOException {
+    if (entry.timestamp() > timestamp) {
+      return;
+    }
+    if (IdlePeriod.isEncodedIn(entry)) {
+      idlePeriods.add(IdlePeriod.fromEntry(entry));
+      return;
+    }
     for (Write write : entry.decodeWrites()) {
       // A range's snapshot includes the commits up to its timestamp.
-      if (entry.timestamp() <= timestamp
-          && entry.timestamp() > getSnapshotTimestamp(SlotRanges.findIndex(write.key()))
+      if (entry.timestamp() > getSnapshotTimestamp(SlotRanges.findIndex(write.key()))
           && write.key().startsWith(prefix)) {
         changes.addChange(new ChangeBuckets.Change(entry.timestamp(), write));
       }
@@ -62,6 +71,10 @@ final class RestorePoint implements Closeable {
 
   long getSnapshotTimestamp(int rangeIndex) {
     return index.getState().snapshotTimestamps()[rangeIndex];
+  }
+
+  IdleTime computeIdleTime(int slot) {
+    return new IdleTime(idlePeriods, slot, timestamp);
   }
 
   List<Integer> listRanges() {

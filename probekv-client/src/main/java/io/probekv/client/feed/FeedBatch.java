@@ -2,6 +2,7 @@ package io.probekv.client.feed;
 
 import io.probekv.protocol.Write;
 import io.probekv.protocol.feed.FeedEntry;
+import io.probekv.protocol.feed.IdlePeriod;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,6 +21,10 @@ public final class FeedBatch {
     List<FeedCommit> commits = new ArrayList<>();
     for (int end = 0; end < entries.size(); ) {
       FeedEntry first = entries.get(end);
+      if (IdlePeriod.isEncodedIn(first)) {
+        end++;
+        continue;
+      }
       List<Write> writes = new ArrayList<>();
       for (; end < entries.size() && entries.get(end).txnId().equals(first.txnId()); end++) {
         writes.addAll(entries.get(end).decodeWrites());

@@ -10,6 +10,7 @@ import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.feed.FeedStatus;
+import io.probekv.protocol.feed.IdlePeriod;
 import io.probekv.protocol.peer.LogicalWrites;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,6 +32,9 @@ import java.util.function.Consumer;
 public final class FeedLog {
   private static final long MIN_LIMIT_BYTES = 4 << 20;
 
+  /** A leader with expiring keys logs a cutoff five times as often. No restart is as quick. */
+  private static final long MIN_IDLE_MICROS = 500_000;
+
   private final Store store;
   private final String directory;
   private final byte[] metadataKey;
@@ -46,6 +50,7 @@ public final class FeedLog {
   private List<FeedEntry> checkpointEntries = List.of();
   private long retentionMs;
   private long startTimestamp;
+  private long lastLoggedTimestamp;
   private long maxStoredTimestamp;
   private long maxCheckpointTimestamp;
 
@@ -66,6 +71,7 @@ public final class FeedLog {
       hasStoredMetadata = true;
       retentionMs = metadata.retentionMs();
       startTimestamp = metadata.startTimestamp();
+      lastLoggedTimestamp = metadata.lastLoggedTimestamp();
       metadata
           .leases()
           .forEach(lease -> renewalTimestampsByLease.put(lease.id(), lease.renewalTimestamp()));
@@ -135,10 +141,28 @@ public final class FeedLog {
         Objects.requireNonNullElse(logicalWritesByPrepare.remove(txnId), LogicalWrites.UNCHANGED)
             .translateWrites(physicalWrites);
     if (!writes.isEmpty()) {
-      FeedEntry entry = FeedEntry.ofWrites(commitTimestamp, txnId, writes);
-      dirtyEntries.add(entry);
-      segments.addEntry(entry, getEffectiveRetentionMicros());
+      addEntry(FeedEntry.ofWrites(commitTimestamp, txnId, writes), commitTimestamp);
     }
+  }
+
+  /**
+   * Takes the timestamp of a log record, and records the {@link IdlePeriod} before it, if any.
+   *
+   * @param mayHaveTtls false only if no key of the slots has or is about to get a TTL
+   */
+  public void recordLoggedTimestamp(
+      long timestamp, int firstSlot, int endSlot, boolean mayHaveTtls) {
+    if (timestamp - lastLoggedTimestamp > MIN_IDLE_MICROS && mayHaveTtls && isRecording()) {
+      addEntry(
+          new IdlePeriod(firstSlot, endSlot, lastLoggedTimestamp, timestamp).toEntry(), timestamp);
+    }
+    lastLoggedTimestamp = Math.max(lastLoggedTimestamp, timestamp);
+  }
+
+  /** The retention of {@code entry} counts from {@code timestamp}. */
+  private void addEntry(FeedEntry entry, long timestamp) {
+    dirtyEntries.add(entry);
+    segments.addEntry(timestamp, entry.getSizeBytes(), getEffectiveRetentionMicros());
   }
 
   public void recordAbort(TxnId txnId) {
@@ -279,6 +303,7 @@ public final class FeedLog {
                 .map(lease -> new FeedMetadata.Lease(lease.getKey(), lease.getValue()))
                 .toList(),
             startTimestamp,
+            lastLoggedTimestamp,
             storedSegments,
             prepares,
             descriptions));

@@ -15,6 +15,7 @@ record FeedMetadata(
     long retentionMs,
     List<Lease> leases,
     long startTimestamp,
+    long lastLoggedTimestamp,
     List<Segment> segments,
     List<TxnId> earlierPrepares,
     List<Description> descriptions) {

@@ -4,10 +4,12 @@ import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedPosition;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
+import io.probekv.protocol.feed.IdlePeriod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the earliest entries that a read selects, from overlapping sources. Whenever the page is
@@ -47,13 +49,21 @@ final class FeedPageBuilder {
     return new FeedReply.Page(new ArrayList<>(entries), end);
   }
 
+  /** Only backups, which hold a lease, receive idle periods. */
+  private @Nullable FeedEntry selectEntry(FeedEntry entry) {
+    if (IdlePeriod.isEncodedIn(entry)) {
+      return read.leaseId() == FeedRequest.NO_LEASE ? null : entry;
+    }
+    return read.filter().filterEntry(entry);
+  }
+
   private void addEntry(FeedEntry candidate) {
     FeedPosition position = candidate.getPosition();
     if (position.compareTo(read.after()) <= 0 || position.compareTo(end) > 0) {
       return;
     }
     scannedBytes += candidate.getSizeBytes();
-    FeedEntry entry = read.filter().filterEntry(candidate);
+    FeedEntry entry = selectEntry(candidate);
     if (entry == null || !entries.add(entry)) {
       return;
     }

@@ -1,6 +1,5 @@
 package io.probekv.core.feed;
 
-import io.probekv.protocol.feed.FeedEntry;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -20,22 +19,22 @@ final class FeedSegments {
     totalBytes += segment.sizeBytes();
   }
 
-  void addEntry(FeedEntry entry, long retentionMicros) {
+  void addEntry(long timestamp, int sizeBytes, long retentionMicros) {
     FeedMetadata.Segment last = segments.peekLast();
     if (last == null
         || last.sizeBytes() >= Math.max(MIN_SEGMENT_BYTES, totalBytes / TARGET_SEGMENT_COUNT)
-        || entry.timestamp() - last.firstTimestamp()
+        || timestamp - last.firstTimestamp()
             >= Math.max(MIN_SEGMENT_MICROS, retentionMicros / TARGET_SEGMENT_COUNT)) {
-      last = new FeedMetadata.Segment(entry.timestamp(), entry.timestamp(), 0);
+      last = new FeedMetadata.Segment(timestamp, timestamp, 0);
     } else {
       segments.removeLast();
     }
     segments.add(
         new FeedMetadata.Segment(
             last.firstTimestamp(),
-            Math.max(last.maxTimestamp(), entry.timestamp()),
-            last.sizeBytes() + entry.getSizeBytes()));
-    totalBytes += entry.getSizeBytes();
+            Math.max(last.maxTimestamp(), timestamp),
+            last.sizeBytes() + sizeBytes));
+    totalBytes += sizeBytes;
   }
 
   /**

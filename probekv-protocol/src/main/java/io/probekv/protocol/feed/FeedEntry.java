@@ -7,7 +7,8 @@ import io.probekv.protocol.wire.Fixed;
 import java.util.List;
 
 /**
- * One shard's part of a committed transaction. Shards and backups store this form.
+ * One shard's part of a committed transaction, or an {@link IdlePeriod}. Shards and backups store
+ * this form.
  *
  * @param encodedWrites the client's writes, which most readers only copy
  */

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.bench.history.FeedAudit;
 import io.probekv.client.AsyncTransaction;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.SimClusterClients;
 import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.Subscription;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.Simulator;
 import java.io.ByteArrayOutputStream;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A continuous backup of a simulated cluster. It drives the production scans, feed, file format and
@@ -34,6 +37,7 @@ import java.util.function.Consumer;
 public final class SimBackup {
   private static final int CONCURRENT_RANGES = 8;
   private static final int RESTORE_COUNT = 4;
+  private static final long BACKUP_ID = 1;
   private static final TransactionOptions SCAN_OPTIONS =
       TransactionOptions.READ_ONLY
           .withMaxAttempts(Integer.MAX_VALUE)
@@ -54,11 +58,14 @@ public final class SimBackup {
     this.client = client;
     simulator = cluster.getSimulator();
     try {
-      destination.startBackup(new BackupBlock.Header(start.clusterId(), 1, start.timestamp()));
+      destination.startBackup(
+          new BackupBlock.Header(start.clusterId(), BACKUP_ID, start.timestamp()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    copyChanges(client.subscribeAsync(FeedOptions.DEFAULT.withCursor(start.toString())).join());
+    new SimClusterClients(cluster)
+        .awaitResult(client.getFeedAdmin().setLeaseAsync(BACKUP_ID, true));
+    copyChanges(client.subscribeAsync(new FeedOptions(start, FeedFilter.ALL, BACKUP_ID)).join());
     for (int i = 0; i < CONCURRENT_RANGES; i++) {
       simulator.scheduleMs(simulator.getRandom().nextLong(3000), this::copyNextRange);
     }
@@ -69,6 +76,32 @@ public final class SimBackup {
    * Returns how many of those times are before the last of {@code commits}.
    */
   public int checkRestores(List<FeedCommit> commits, Key prefix, long endTimestamp) {
+    return readBackup(endTimestamp, index -> checkRestores(index, commits, prefix));
+  }
+
+  /** Ends the backup, and returns the keys that a restore to {@code timestamp} writes. */
+  public List<BackupEntry> restoreEntries(long timestamp) {
+    return readBackup(timestamp, index -> listEntries(index, timestamp, SnapshotScanner.ALL_KEYS));
+  }
+
+  private static List<BackupEntry> listEntries(BackupIndex index, long timestamp, Key prefix) {
+    List<BackupEntry> entries = new ArrayList<>();
+    try (RestorePoint point =
+        new RestorePoint(
+            index, timestamp, prefix, RestorePoint.MAX_BUFFERED_BYTES, Path.of("unused"))) {
+      for (int rangeIndex : point.listRanges()) {
+        RangeReader reader = point.openRange(rangeIndex);
+        for (BackupEntry entry; (entry = reader.readEntry()) != null; ) {
+          entries.add(entry);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return entries;
+  }
+
+  private <T> T readBackup(long endTimestamp, Function<BackupIndex, T> reader) {
     cluster.waitUntilResolved(
         "stalled backup",
         60_000,
@@ -84,7 +117,7 @@ public final class SimBackup {
       Path file =
           Files.write(Files.createTempFile("probekv-sim-", ".backup"), output.toByteArray());
       try {
-        return checkRestores(BackupIndex.verifyBackup(file), commits, prefix);
+        return reader.apply(BackupIndex.verifyBackup(file));
       } finally {
         Files.delete(file);
       }
@@ -93,8 +126,7 @@ public final class SimBackup {
     }
   }
 
-  private int checkRestores(BackupIndex index, List<FeedCommit> commits, Key prefix)
-      throws IOException {
+  private int checkRestores(BackupIndex index, List<FeedCommit> commits, Key prefix) {
     long earliest = index.getState().getEarliestTimestamp();
     List<Long> commitTimestamps =
         commits.stream().map(FeedCommit::timestamp).filter(time -> time > earliest).toList();
@@ -105,15 +137,8 @@ public final class SimBackup {
     }
     for (long timestamp : timestamps) {
       Map<Key, byte[]> restored = new TreeMap<>();
-      try (RestorePoint point =
-          new RestorePoint(
-              index, timestamp, prefix, RestorePoint.MAX_BUFFERED_BYTES, Path.of("unused"))) {
-        for (int rangeIndex : point.listRanges()) {
-          RangeReader reader = point.openRange(rangeIndex);
-          for (BackupEntry entry; (entry = reader.readEntry()) != null; ) {
-            assertThat(restored.put(entry.key(), entry.value())).isNull();
-          }
-        }
+      for (BackupEntry entry : listEntries(index, timestamp, prefix)) {
+        assertThat(restored.put(entry.key(), entry.value())).isNull();
       }
       assertThat(
               FeedAudit.findDifference(

@@ -297,7 +297,7 @@ public final class ShardState {
    */
   public void applyCommand(ShardCommand command, long receivedMicros) {
     if (command instanceof ShardCommand.Prepare prepare) {
-      observeTimestamp(prepare.timestamp());
+      observeLeaderClock(prepare.timestamp());
       if (prepare.shardTime() != ShardCommand.Prepare.NO_SHARD_TIME) {
         followShardTime(prepare.shardTime(), receivedMicros);
       }
@@ -319,16 +319,16 @@ public final class ShardState {
     } else if (command instanceof ShardCommand.RaiseCeiling raise) {
       ceiling = Math.max(ceiling, raise.timestamp());
     } else if (command instanceof ShardCommand.Expire expire) {
-      observeTimestamp(expire.cutoff().timestamp());
+      observeLeaderClock(expire.cutoff().timestamp());
       data.getExpiryHistory().addCutoff(expire.cutoff());
       followShardTime(expire.cutoff().shardTime(), receivedMicros);
     } else if (command instanceof ShardCommand.CloseTimestamp close) {
-      observeTimestamp(close.timestamp());
+      observeLeaderClock(close.timestamp());
       closedTimestamp = close.timestamp();
     } else if (command instanceof ShardCommand.DescribePrepare description) {
       feed.describePrepare(description.txnId(), description.writes());
     } else if (command instanceof ShardCommand.SetFeedRetention setting) {
-      observeTimestamp(setting.timestamp());
+      observeLeaderClock(setting.timestamp());
       feed.setRetention(
           setting.leaseId(),
           setting.retentionMs(),
@@ -523,6 +523,13 @@ public final class ShardState {
       sweeper.recordExpiringWrite(key.getBytes().length + value.length);
     }
     data.putValue(key, StoredValues.encodeValue(value, expiry, kind), commitTimestamp, isLeading);
+  }
+
+  /** Takes a logged reading of the leader's clock, which is the same on every replica. */
+  private void observeLeaderClock(long timestamp) {
+    observeTimestamp(timestamp);
+    feed.recordLoggedTimestamp(
+        timestamp, firstSlot, endSlot, !prepared.isEmpty() || hasExpiringKeys());
   }
 
   private void observeTimestamp(long timestamp) {
