@@ -59,5 +59,5 @@ an outage longer than the retention would expire the cursor of a consumer that h
 
 ## Scans
 
-A scan of one snapshot still fails when one of its servers restarts, because the values that it needs exist only in that process's view. The feed
-can move a range forward to a later timestamp, but not back to the scan's. `scanResumably` gives up the single snapshot instead.
+The feed can move a range forward to a later timestamp, but not back to a scan's. Scans therefore have [their own mechanism](scan-restarts.md),
+which a backup's ranges also use.

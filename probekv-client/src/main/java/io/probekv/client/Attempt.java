@@ -58,6 +58,7 @@ final class Attempt {
   private @Nullable Connection connection;
   private @Nullable DirectLocks directLocks;
   private @Nullable KeepAliveTimer keepAlive;
+  private @Nullable ScanRecovery scanRecovery;
   private long handle;
   private long lastRequestId;
   private int routingSlot;
@@ -246,7 +247,13 @@ final class Attempt {
 
   private void sendKeepAlive() {
     if (openOnServer && connection != null && pendingReads.isEmpty()) {
-      connection.send(new TxnRequest.KeepAlive(handle), true, reply -> {});
+      sendRequest(
+          new TxnRequest.KeepAlive(handle),
+          reply -> {
+            if (reply instanceof Reply.Failure cause) {
+              tryResumeSnapshot(cause);
+            }
+          });
     }
   }
 
@@ -284,6 +291,7 @@ final class Attempt {
     private final Function<Reply, T> decoder;
     private final boolean isBarrier;
     private boolean isSent;
+    private @Nullable TxnRequest sentScan;
 
     Read(int slot, RequestFactory factory, Function<Reply, T> decoder, boolean isBarrier) {
       this.isBarrier = isBarrier;
@@ -312,6 +320,11 @@ final class Attempt {
       awaitsBarrier = isBarrier;
       routingSlot = connection == null ? slot : routingSlot;
       TxnRequest request = createRequest(factory, this);
+      if (request instanceof TxnRequest.Scan scan) {
+        scanRecovery = scanRecovery != null ? scanRecovery : new ScanRecovery(loop, options);
+        sentScan = scanRecovery.createRequest(scan);
+        request = sentScan;
+      }
       if (request != null && !trySendDirectly(request)) {
         openOnServer = !(request instanceof TxnRequest.Get);
         sendRequest(request, this);
@@ -345,8 +358,19 @@ final class Attempt {
         return;
       }
       if (reply instanceof Reply.Failure refusal) {
-        handleFailure(refusal);
+        if (!mayResume() || !tryResumeSnapshot(refusal)) {
+          handleFailure(
+              isResumption() && refusal.code() == ErrorCode.ABORTED
+                  ? Reply.Failure.of(ErrorCode.UNAVAILABLE, refusal.message())
+                  : refusal);
+        }
         return;
+      }
+      if (scanRecovery != null && sentScan != null && reply instanceof TxnReply.Page page) {
+        scanRecovery.recordPage(sentScan, page);
+      }
+      if (scanRecovery != null && (!isResumption() || pendingReads.size() == 1)) {
+        scanRecovery.resetRetries();
       }
       if (reply instanceof TxnReply.Values values) {
         loop.getRoutingTable().recordLeader(slot, values.leaderId());
@@ -373,6 +397,21 @@ final class Attempt {
       sendCommitIfReady();
     }
 
+    /** A read-only attempt has no other barrier. */
+    private boolean isResumption() {
+      return isBarrier && options.readOnly();
+    }
+
+    /** Any other read may have failed because the version cache has dropped the snapshot. */
+    private boolean mayResume() {
+      return scanRecovery != null
+          && connection != null
+          && (isResumption()
+              || !connection.isResponsive()
+              || (sentScan instanceof TxnRequest.LongScan longScan
+                  && scanRecovery.isRetained(longScan.scan())));
+    }
+
     private void failWithAttempt() {
       ClientThreads.runOnCompletion(
           outcome,
@@ -380,6 +419,39 @@ final class Attempt {
               result.completeExceptionally(
                   Objects.requireNonNullElseGet(error, () -> new ProbeKvException(ROLLED_BACK))));
     }
+  }
+
+  /**
+   * Moves the attempt to a new transaction with the same snapshot, and repeats its pending reads
+   * there. The old one is not rolled back, which would end the snapshot's retention.
+   */
+  private boolean tryResumeSnapshot(Reply.Failure cause) {
+    if (scanRecovery == null || outcome.isDone() || commitStarted || loop.isClosed()) {
+      return false;
+    }
+    long delayMicros = scanRecovery.recordFailure(cause);
+    if (delayMicros == RetryPolicy.NO_RETRY) {
+      return false;
+    }
+    suspectCoordinator(cause.code());
+    connection = null;
+    handle = 0;
+    lastRequestId = 0;
+    openOnServer = false;
+    awaitsBarrier = true;
+    pendingReads.removeIf(Read::isResumption);
+    pendingReads.forEach(read -> read.isSent = false);
+    Read<Reply> resumption =
+        new Read<>(routingSlot, scanRecovery::createResumption, reply -> reply, true);
+    pendingReads.add(0, resumption);
+    loop.schedule(
+        delayMicros,
+        guardTask(
+            () -> {
+              awaitsBarrier = false;
+              resumption.send();
+            }));
+    return true;
   }
 
   private void sendCommitIfReady() {
@@ -405,7 +477,9 @@ final class Attempt {
     if (outcome.isDone()) {
       return;
     }
-    if (reply instanceof Reply.Failure refusal) {
+    // The reads of a snapshot are valid without its coordinator.
+    if (reply instanceof Reply.Failure refusal
+        && (scanRecovery == null || !scanRecovery.survivesFailure(refusal))) {
       ErrorCode code = refusal.code();
       validated = code == ErrorCode.CONDITION_FAILED || code == ErrorCode.IDEMPOTENCY_MISMATCH;
       if (stopCause == null || validated || code == ErrorCode.OUTCOME_UNKNOWN) {
@@ -435,7 +509,8 @@ final class Attempt {
     Reply.Failure cause = findSendFailure(connection, isFirst);
     if (cause != null) {
       // Deferred, so that a caller that starts a transaction from each completion does not recurse.
-      loop.schedule(0, guardTask(() -> callback.accept(cause)));
+      long failedHandle = handle;
+      loop.schedule(0, () -> deliverReply(failedHandle, callback, cause));
     } else {
       return factory.createRequest(
           handle,
@@ -466,6 +541,7 @@ final class Attempt {
     boolean abandonable = options.idempotent() || !Connection.hasWrites(request);
     Connection coordinator = Objects.requireNonNull(connection);
     boolean isFirst = lastRequestId == 0;
+    long sentHandle = handle;
     lastRequestId =
         coordinator.send(
             addGrants(request),
@@ -474,10 +550,17 @@ final class Attempt {
               if (isFirst) {
                 coordinator.startThrottle.recordFirstReply(reply, loop.getNowMicros());
               }
-              guardTask(() -> callback.accept(reply)).run();
+              deliverReply(sentHandle, callback, reply);
             });
     if (keepAlive != null) {
       keepAlive.recordRequest();
+    }
+  }
+
+  /** Ignores the replies of a transaction whose snapshot another has resumed. */
+  private void deliverReply(long sentHandle, Consumer<Reply> callback, Reply reply) {
+    if (sentHandle == handle) {
+      guardTask(() -> callback.accept(reply)).run();
     }
   }
 
@@ -489,13 +572,17 @@ final class Attempt {
     ErrorCode code = cause.code();
     // The coordinator has already ended a refused attempt; a rollback would add to the overload.
     openOnServer &= code != ErrorCode.OVERLOADED;
+    suspectCoordinator(code);
+    fail(cause);
+  }
+
+  private void suspectCoordinator(ErrorCode code) {
     if ((code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN)
         && connection != null
         && connection.isResponsive()) {
       // The coordinator may answer pings while it is draining or partitioned from its peers.
       loop.suspectCoordinator(routingSlot, connection.getAddress());
     }
-    fail(cause);
   }
 
   private void fail(Reply.Failure cause) {

@@ -11,7 +11,6 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.Outcome;
 import io.probekv.protocol.RequestException;
-import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
@@ -289,17 +288,6 @@ public final class ProbeKvClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> writeAsync(List<? extends Write> writes) {
     return runTransactionAsync(createWrite(writes));
-  }
-
-  /**
-   * Passes the keys that start with {@code prefix} to {@code consumer}, and continues through
-   * restarts of any servers. A key that exists throughout arrives exactly once, with a committed
-   * value. The keys are <em>not</em> from one snapshot, unlike those of {@link Transaction#scan}.
-   *
-   * @throws ProbeKvException after two minutes without progress
-   */
-  public void scanResumably(String prefix, Consumer<ScanEntry> consumer) {
-    new ResumableScan(this, Key.of(prefix), consumer).scanKeys();
   }
 
   /** Subscribes to every transaction that begins from now on. */

@@ -29,9 +29,11 @@ public final class SlotCursor {
     return cursor.length >= 2 * HEADER_BYTES && cursor[0] == MARKER;
   }
 
-  /** Returns the slot that a limited {@code cursor} reads next. */
+  /** Returns the slot that {@code cursor} reads next. */
   public static int getSlot(byte[] cursor) {
-    return ByteBuffer.wrap(cursor).getChar(HEADER_BYTES + 1);
+    return cursor.length < HEADER_BYTES
+        ? 0
+        : ByteBuffer.wrap(cursor).getChar(isLimited(cursor) ? HEADER_BYTES + 1 : 1);
   }
 
   public static int getEndSlot(byte[] cursor) {

@@ -8,6 +8,7 @@ import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.core.shard.data.ExpirySweeper;
 import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.PinnedSnapshot;
+import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.SnapshotTooOldException;
 import io.probekv.core.shard.data.StoredValues;
@@ -50,7 +51,7 @@ class ShardDataTest {
   private final KeyLoader loader =
       new KeyLoader(store, new VersionCache(16 << 10), new SimpleMeterRegistry(), () -> 0);
   private final Map<Key, TreeMap<Long, Commit>> history = new TreeMap<>();
-  private ShardData data = new ShardData(loader, 0, ExpiryCutoff.INITIAL);
+  private ShardData data = openData(0);
   private long now = 100;
   private String keyPrefix = "key";
   private KeyRange range = StoreKeys.getDataRange(0, Key.SLOT_COUNT);
@@ -256,7 +257,7 @@ class ShardDataTest {
     writeCheckpoint();
     data.addDelta(key, 10, 2);
     data.close();
-    data = new ShardData(loader, 1, ExpiryCutoff.INITIAL);
+    data = openData(1);
     data.addDelta(key, 10, 2);
     assertThat(decodeCounter(data.readLatest(key))).isEqualTo(11);
   }
@@ -272,7 +273,7 @@ class ShardDataTest {
     insertKeys(400);
     assertThat(decodeCounter(data.readLatest(key))).isEqualTo(2);
     data.close();
-    data = new ShardData(loader, now, ExpiryCutoff.INITIAL);
+    data = openData(now);
     insertKeys(250);
     assertThat(data.readLatest(key)).isNull();
   }
@@ -387,5 +388,13 @@ class ShardDataTest {
     return stored == null
         ? null
         : Decimals.parseLong(StoredValues.decodeValue(stored)).orElseThrow();
+  }
+
+  private ShardData openData(long openTimestamp) {
+    return new ShardData(
+        loader,
+        openTimestamp,
+        ExpiryCutoff.INITIAL,
+        new RetainedSnapshots(loader.getStore(), 1, "scan"));
   }
 }

@@ -95,6 +95,10 @@ public final class Shard implements StateMachine {
     }
   }
 
+  public int countRetainedSnapshots() {
+    return state.getData().getRetainedSnapshots().listSnapshots().size();
+  }
+
   public @Nullable LockTable<?> getLockTable() {
     return leader == null ? null : leader.getLocks().getTable();
   }
@@ -227,7 +231,11 @@ public final class Shard implements StateMachine {
     return log.getLeaderId();
   }
 
-  void trimFeed(long maxBytes) {
+  /** Bounds the feed to {@code maxBytes}, and the retained snapshots to half of that. */
+  void trimHistory(long maxBytes) {
+    if (state.getData().getRetainedSnapshots().trimSnapshots(maxBytes / 2)) {
+      requestCheckpoint();
+    }
     if (state.getFeed().trimEntries(environment.clock.getPhysicalMicros(), maxBytes)) {
       requestCheckpoint();
     }

@@ -160,6 +160,6 @@ public final class ShardHost {
         FeedLog.computeMaxBytes(
             environment.keyLoader.getStore().getFreeDiskBytes(),
             shards.size() * environment.loop.getLoopCount());
-    shards.values().forEach(shard -> shard.trimFeed(feedBytes));
+    shards.values().forEach(shard -> shard.trimHistory(feedBytes));
   }
 }

@@ -9,6 +9,7 @@ final class ShardLeader {
   private final Leadership leadership;
   private final LockService locks;
   private final SnapshotReader snapshots;
+  private final ScanService scans;
   private final Participant participant;
   private final InDoubtResolver resolver;
   private final OwnerMonitor owners;
@@ -23,6 +24,7 @@ final class ShardLeader {
     participant = new Participant(leadership);
     locks = participant.getLocks();
     snapshots = new SnapshotReader(leadership, locks, participant.getVoter());
+    scans = new ScanService(leadership, snapshots);
     resolver = new InDoubtResolver(leadership, participant);
     owners = new OwnerMonitor(leadership, locks, resolver);
     collector = new OutcomeCollector(leadership);
@@ -100,7 +102,11 @@ final class ShardLeader {
     } else if (message instanceof ShardMessage.AwaitDependencies await) {
       snapshots.awaitDependencies(await);
     } else if (message instanceof ShardMessage.PinSnapshot pin) {
-      snapshots.pinSnapshot(pin);
+      scans.pinSnapshot(pin);
+    } else if (message instanceof ShardMessage.RetainSnapshot retain) {
+      scans.retainSnapshot(retain);
+    } else if (message instanceof ShardMessage.SetSnapshotLease lease) {
+      scans.setLease(lease);
     } else if (message instanceof ShardMessage.FindLeader find) {
       leadership.environment.sendLocation(
           senderId,
@@ -129,6 +135,7 @@ final class ShardLeader {
     collector.tick();
     splitter.tick();
     snapshots.expireReads();
+    scans.tick();
     leadership.expiry.tick();
     leadership.feed.tick();
     leadership.log.flushIdleCommands();

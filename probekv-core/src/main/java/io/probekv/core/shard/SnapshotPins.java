@@ -3,8 +3,6 @@ package io.probekv.core.shard;
 import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.shard.data.PinnedSnapshot;
-import io.probekv.core.shard.data.ShardData;
-import io.probekv.core.shard.data.SnapshotTooOldException;
 import io.probekv.core.storage.Store;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Limits;
@@ -77,16 +75,14 @@ final class SnapshotPins {
   }
 
   /**
-   * Pins the snapshot of {@code pin} unless it already is. Returns false if the limit is reached.
+   * Takes over {@code snapshot}, which serves {@code pin}. Returns false if the limit is reached.
    */
-  boolean addPin(ShardMessage.PinSnapshot pin, ShardData data) throws SnapshotTooOldException {
-    if (findSnapshot(pin.txnId(), pin.waitId()) != null) {
-      return true;
+  boolean addPin(ShardMessage.PinSnapshot pin, PinnedSnapshot snapshot) {
+    boolean isPinned = findSnapshot(pin.txnId(), pin.waitId()) != null;
+    if (isPinned || pinCount == MAX_PIN_COUNT) {
+      snapshot.close();
+      return isPinned;
     }
-    if (pinCount == MAX_PIN_COUNT) {
-      return false;
-    }
-    PinnedSnapshot snapshot = data.pinSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
     Owner owner = owners.computeIfAbsent(pin.txnId(), unused -> new Owner(pin.shardId()));
     owner.snapshotsByWaitId.put(pin.waitId(), snapshot);
     owner.pinsByWaitId.put(pin.waitId(), pin);

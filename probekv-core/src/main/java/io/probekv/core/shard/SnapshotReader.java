@@ -81,7 +81,7 @@ final class SnapshotReader {
     }
   }
 
-  private record CallId(TxnId txnId, int waitId) {}
+  record CallId(TxnId txnId, int waitId) {}
 
   private final Leadership leadership;
   private final ShardEnvironment environment;
@@ -128,47 +128,6 @@ final class SnapshotReader {
     } else {
       completeCall(read, timestamp);
     }
-  }
-
-  void pinSnapshot(ShardMessage.PinSnapshot pin) {
-    leadership.clock.observeTimestamp(pin.timestamp());
-    awaitCeiling(
-        pin,
-        pin.timestamp(),
-        () ->
-            awaitWriters(
-                pin,
-                List.of(),
-                pin.timestamp(),
-                () ->
-                    leadership.replica.requestCheckpoint(
-                        () -> {
-                          if (leadership.log.isClosed() || !checkSlot(pin, pin.endSlot() - 1)) {
-                            return;
-                          }
-                          try {
-                            if (environment.pins.addPin(pin, leadership.state.getData())) {
-                              environment.sendResponse(
-                                  new CoordinatorMessage.Pinned(
-                                      pin.txnId(),
-                                      pin.waitId(),
-                                      leadership
-                                          .state
-                                          .getData()
-                                          .listStripedKeys(
-                                              pin.timestamp(), pin.firstSlot(), pin.endSlot())));
-                            } else {
-                              environment.rejectCall(
-                                  pin,
-                                  ErrorCode.OVERLOADED,
-                                  "already serves the limit of "
-                                      + SnapshotPins.MAX_PIN_COUNT
-                                      + " scans");
-                            }
-                          } catch (SnapshotTooOldException e) {
-                            rejectOldSnapshot(pin, e);
-                          }
-                        })));
   }
 
   /**
@@ -293,21 +252,21 @@ final class SnapshotReader {
         });
   }
 
-  private void rejectOldSnapshot(ShardMessage.Call call, SnapshotTooOldException cause) {
+  void rejectOldSnapshot(ShardMessage.Call call, SnapshotTooOldException cause) {
     // The location carries this shard's clock, so that a retry chooses a late enough timestamp.
     environment.sendLocation(call, CoordinatorMessage.Location.LEADER);
     environment.rejectCall(call, ErrorCode.UNAVAILABLE, String.valueOf(cause.getMessage()));
   }
 
   /** Returns whether the shard still has {@code slot}, and otherwise rejects {@code call}. */
-  private boolean checkSlot(ShardMessage.Call call, int slot) {
+  boolean checkSlot(ShardMessage.Call call, int slot) {
     if (slot >= leadership.endSlot) {
       environment.rejectCall(call, ErrorCode.UNAVAILABLE, environment.reportMovedSlots(call));
     }
     return slot < leadership.endSlot;
   }
 
-  private void completeCall(ShardMessage.Call call, long timestamp) {
+  void completeCall(ShardMessage.Call call, long timestamp) {
     environment.sendResponse(
         new CoordinatorMessage.Completed(
             call.txnId(),
@@ -322,8 +281,7 @@ final class SnapshotReader {
    * Waits for the writers of {@code keys} (of any key, if empty) that were prepared at or before
    * {@code timestamp}.
    */
-  private void awaitWriters(
-      ShardMessage.Call call, List<Key> keys, long timestamp, Runnable continuation) {
+  void awaitWriters(ShardMessage.Call call, List<Key> keys, long timestamp, Runnable continuation) {
     ArrayDeque<ShardTransaction> writers = new ArrayDeque<>(0);
     Consumer<ShardTransaction> addIfPrepared =
         transaction -> {
@@ -379,7 +337,7 @@ final class SnapshotReader {
   }
 
   /** Waits until the applied log fixes the ceiling and the expiry cutoff for {@code timestamp}. */
-  private void awaitCeiling(ShardMessage.Call call, long timestamp, Runnable continuation) {
+  void awaitCeiling(ShardMessage.Call call, long timestamp, Runnable continuation) {
     long ceiling = leadership.state.getCeiling();
     long leadMicros =
         Math.max(

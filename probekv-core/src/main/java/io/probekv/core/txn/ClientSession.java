@@ -99,11 +99,9 @@ public final class ClientSession implements ReplySink {
             .start(accessesStripes ? null : Limits.checkKeys(get.keys()));
       }
     } else if (request instanceof TxnRequest.Scan scan) {
-      Transaction transaction = resolveTransaction(requestId, scan.handle(), scan.begin(), sink);
-      if (transaction != null && admitScan(transaction, requestId, scan.prefix())) {
-        new ScanPage(transaction, requestId, scan)
-            .start(RequestChecks.checkScan(transaction, scan));
-      }
+      startScan(requestId, scan, false, 0, sink);
+    } else if (request instanceof TxnRequest.LongScan longScan) {
+      startScan(requestId, longScan.scan(), true, longScan.resumedTimestamp(), sink);
     } else if (request instanceof TxnRequest.TryLock tryLock) {
       lockDirectly(requestId, tryLock);
     } else if (request instanceof TxnRequest.KeepAlive keepAlive) {
@@ -199,6 +197,10 @@ public final class ClientSession implements ReplySink {
     }
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   void removeTransaction(Transaction transaction) {
     transactionsByHandle.remove(transaction.handle, transaction);
   }
@@ -215,6 +217,15 @@ public final class ClientSession implements ReplySink {
                 transaction.options.readsUncommitted(),
                 transaction::completeOperation);
     operation.start(accessesStripes ? null : RequestChecks.checkRead(transaction, read));
+  }
+
+  private void startScan(
+      long requestId, TxnRequest.Scan scan, boolean isLong, long resumedTimestamp, ReplySink sink) {
+    Transaction transaction = resolveTransaction(requestId, scan.handle(), scan.begin(), sink);
+    if (transaction != null && admitScan(transaction, requestId, scan.prefix())) {
+      new ScanPage(transaction, requestId, scan, isLong, resumedTimestamp)
+          .start(RequestChecks.checkScan(transaction, scan));
+    }
   }
 
   private void startExecution(long requestId, TxnRequest.Execute execute) {

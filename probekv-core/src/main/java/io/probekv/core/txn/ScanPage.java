@@ -34,6 +34,10 @@ final class ScanPage extends Operation {
   private final TxnRequest.Scan scan;
   private final Snapshot snapshot;
 
+  // See TxnRequest.LongScan.
+  private final boolean isLong;
+  private final long resumedTimestamp;
+
   /** The request's cursor without its limit; see {@link SlotCursor}. */
   private final byte[] cursor;
 
@@ -54,9 +58,16 @@ final class ScanPage extends Operation {
   private int pageEndSlot;
   private CoordinatorMessage.@Nullable PageRead page;
 
-  ScanPage(Transaction transaction, long requestId, TxnRequest.Scan scan) {
+  ScanPage(
+      Transaction transaction,
+      long requestId,
+      TxnRequest.Scan scan,
+      boolean isLong,
+      long resumedTimestamp) {
     super(transaction, requestId);
     this.scan = scan;
+    this.isLong = isLong;
+    this.resumedTimestamp = resumedTimestamp;
     cursor = SlotCursor.removeLimit(scan.cursor());
     this.map = coordinator.router.getClusterMap();
     this.snapshot = transaction.getSnapshot();
@@ -68,6 +79,15 @@ final class ScanPage extends Operation {
       timestamp = snapshot.getTimestamp();
       continueScan();
     } else if (snapshot.claimChoice(this)) {
+      startSnapshot();
+    }
+  }
+
+  private void startSnapshot() {
+    if (resumedTimestamp != 0) {
+      timestamp = resumedTimestamp;
+      continueScan();
+    } else {
       choosesTimestamp = true;
       timestamp = coordinator.clock.nextTimestamp();
       listShards().forEach(shard -> requestTimestamp(shard.id(), List.of()));
@@ -111,7 +131,11 @@ final class ScanPage extends Operation {
   @Override
   void onRoundCompleted() {
     if (page != null) {
-      sendPage(page);
+      if (!isLong
+          || (page.nextCursor() == null && pageEndSlot == scan.getEndSlot())
+          || !sendMissingRetentions()) {
+        sendPage(page);
+      }
     } else if (!stripes.isEmpty() && !hasChosenWithStripes) {
       hasChosenWithStripes = true;
       snapshot.discardPins();
@@ -129,11 +153,14 @@ final class ScanPage extends Operation {
 
   /** Pins the shards, reads the striped counters, and then reads the page. */
   private void continueScan() {
-    Snapshot.Pin pin = snapshot.findPin(getFirstSlot());
+    Snapshot.Pin pin = snapshot.findPin(scan.getFirstSlot());
     if ((pin == null || cursor.length == 0) && sendMissingPins()) {
       return;
     }
     if (!snapshot.hasTimestamp()) {
+      if (resumedTimestamp != 0) {
+        leaseSlots().markKnownToClient();
+      }
       snapshot.setTimestamp(timestamp);
     }
     List<Key> counters =
@@ -190,16 +217,19 @@ final class ScanPage extends Operation {
 
   private void sendPage(CoordinatorMessage.PageRead read) {
     byte[] nextCursor =
-        read.nextCursor() == null && pageEndSlot < getEndSlot()
+        read.nextCursor() == null && pageEndSlot < scan.getEndSlot()
             ? StoreKeys.encodeDataKey(pageEndSlot, scan.prefix().getBytes())
             : read.nextCursor();
     if (nextCursor != null && SlotCursor.isLimited(scan.cursor())) {
-      nextCursor = SlotCursor.addLimit(nextCursor, getEndSlot());
+      nextCursor = SlotCursor.addLimit(nextCursor, scan.getEndSlot());
     }
     List<ScanEntry> entries =
         snapshot.counterValues.isEmpty()
             ? read.entries()
             : read.entries().stream().map(this::addStripes).toList();
+    if (snapshot.lease != null) {
+      snapshot.lease.markKnownToClient();
+    }
     transaction.completeOperation(this, new TxnReply.Page(entries, nextCursor, timestamp));
   }
 
@@ -216,8 +246,8 @@ final class ScanPage extends Operation {
   /** Returns whether any pin was missing. */
   private boolean sendMissingPins() {
     for (ShardInfo shard : listShards()) {
-      int firstSlot = Math.max(getFirstSlot(), shard.firstSlot());
-      int endSlot = Math.min(getEndSlot(), shard.endSlot());
+      int firstSlot = Math.max(scan.getFirstSlot(), shard.firstSlot());
+      int endSlot = Math.min(scan.getEndSlot(), shard.endSlot());
       Snapshot.Pin existing = snapshot.findPin(firstSlot);
       if (existing == null || existing.endSlot() < endSlot) {
         ShardMessage.PinSnapshot pin =
@@ -227,7 +257,8 @@ final class ScanPage extends Operation {
                 transaction.allocateWaitId(),
                 timestamp,
                 firstSlot,
-                endSlot);
+                endSlot,
+                resumedTimestamp != 0);
         pinCallsByWaitId.put(pin.waitId(), pin);
         sendCall(pin);
       }
@@ -235,12 +266,49 @@ final class ScanPage extends Operation {
     return !pinCallsByWaitId.isEmpty();
   }
 
+  /** Returns whether the shards had yet to retain any of the scan's slots. */
+  private boolean sendMissingRetentions() {
+    if (snapshot.lease != null && snapshot.lease.hasSlots(scan.getFirstSlot(), scan.getEndSlot())) {
+      return false;
+    }
+    leaseSlots();
+    for (ShardInfo shard : listShards()) {
+      int firstSlot = Math.max(scan.getFirstSlot(), shard.firstSlot());
+      int endSlot = Math.min(scan.getEndSlot(), shard.endSlot());
+      List<Key> counters =
+          snapshot.counterValues.keySet().stream()
+              .filter(key -> key.getSlot() >= firstSlot && key.getSlot() < endSlot)
+              .toList();
+      List<byte @Nullable []> values = new ArrayList<>();
+      counters.forEach(key -> values.add(snapshot.counterValues.get(key)));
+      sendCall(
+          new ShardMessage.RetainSnapshot(
+              shard.id(),
+              transaction.getTxnId(),
+              transaction.allocateWaitId(),
+              timestamp,
+              firstSlot,
+              endSlot,
+              counters,
+              values));
+    }
+    return true;
+  }
+
+  private SnapshotLease leaseSlots() {
+    if (snapshot.lease == null) {
+      snapshot.lease = new SnapshotLease(transaction, timestamp);
+    }
+    snapshot.lease.addSlots(scan.getFirstSlot(), scan.getEndSlot());
+    return snapshot.lease;
+  }
+
   private void readPage(Snapshot.Pin pin) {
-    pageEndSlot = Math.min(getEndSlot(), pin.endSlot());
+    pageEndSlot = Math.min(scan.getEndSlot(), pin.endSlot());
     byte[] position =
         cursor.length > 0
             ? cursor
-            : StoreKeys.encodeDataKey(getFirstSlot(), scan.prefix().getBytes());
+            : StoreKeys.encodeDataKey(scan.getFirstSlot(), scan.prefix().getBytes());
     sendCallToServer(
         pin.serverId(),
         new ShardMessage.ReadPage(
@@ -257,24 +325,12 @@ final class ScanPage extends Operation {
 
   private List<ShardInfo> listShards() {
     return map.shards().stream()
-        .filter(shard -> shard.endSlot() > getFirstSlot() && shard.firstSlot() < getEndSlot())
+        .filter(
+            shard -> shard.endSlot() > scan.getFirstSlot() && shard.firstSlot() < scan.getEndSlot())
         .toList();
   }
 
   private boolean coversAllSlots() {
-    return getFirstSlot() == 0 && getEndSlot() == Key.SLOT_COUNT;
-  }
-
-  private int getFirstSlot() {
-    if (cursor.length > 0) {
-      return StoreKeys.decodeSlot(cursor, 0);
-    }
-    return scan.prefix().hasHashTag() ? scan.prefix().getSlot() : 0;
-  }
-
-  private int getEndSlot() {
-    return scan.prefix().hasHashTag()
-        ? scan.prefix().getSlot() + 1
-        : SlotCursor.getEndSlot(scan.cursor());
+    return scan.getFirstSlot() == 0 && scan.getEndSlot() == Key.SLOT_COUNT;
   }
 }

@@ -147,7 +147,10 @@ final class ShardCall {
         : (coordinator.router.getLeader(shardId) != serverId || (isDue && !link.isSuspected()))) {
       resendMessage();
     }
-    return hasTimedOut() || (fixedServerId == 0 && link.isUnavailable());
+    return hasTimedOut()
+        || (fixedServerId == 0
+            ? link.isUnavailable()
+            : isDue && coordinator.loop.isUnreachable(fixedServerId));
   }
 
   long getQueuedMs() {

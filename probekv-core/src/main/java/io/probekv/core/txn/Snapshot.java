@@ -36,6 +36,9 @@ final class Snapshot {
   /** The values of the other pinned striped counters, or null for a missing key. */
   final Map<Key, byte @Nullable []> counterValues = new HashMap<>();
 
+  /** Null unless shards retain this snapshot. */
+  @Nullable SnapshotLease lease;
+
   private long timestamp;
   private boolean choosing;
 

@@ -492,6 +492,9 @@ final class Transaction extends TrackedTransaction {
           pin ->
               coordinator.loop.send(
                   pin.serverId(), new ShardMessage.Release(pin.shardId(), getTxnId())));
+      if (snapshot.lease != null) {
+        snapshot.lease.onTransactionEnded(reply);
+      }
     }
     if (!(reply instanceof Reply.Failure failure)) {
       if (session.recordsDuration) {

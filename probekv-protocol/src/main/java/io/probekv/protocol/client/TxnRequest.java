@@ -4,6 +4,7 @@ import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.ScanBounds;
+import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
@@ -157,7 +158,28 @@ public sealed interface TxnRequest extends Request {
     public Scan(long handle, @Nullable TxnOptions begin, Key prefix, byte[] cursor, int limit) {
       this(handle, begin, prefix, cursor, limit, ScanBounds.NONE);
     }
+
+    /** Returns the slot in which this page starts. */
+    public int getFirstSlot() {
+      return prefix.hasHashTag() ? prefix.getSlot() : SlotCursor.getSlot(cursor);
+    }
+
+    public int getEndSlot() {
+      return prefix.hasHashTag() ? prefix.getSlot() + 1 : SlotCursor.getEndSlot(cursor);
+    }
   }
+
+  /**
+   * A {@link Scan} whose snapshot outlives its servers. Before a reply with a next cursor, the
+   * replicas of its slots retain the snapshot, until the attempt commits, rolls back or stops
+   * renewing it.
+   *
+   * @param resumedTimestamp 0, or in an attempt's first request the {@link
+   *     TxnReply.Page#snapshotTimestamp()} of a failed attempt. It fails with {@code ABORTED} if
+   *     that snapshot is not retained.
+   */
+  @Tag(9)
+  record LongScan(Scan scan, long resumedTimestamp) implements TxnRequest {}
 
   /**
    * Restarts the idle timeout of a read-only attempt. The reply is {@link Reply.Ok}, whether or not

@@ -173,11 +173,44 @@ public sealed interface ShardMessage extends PeerMessage {
   /**
    * Keeps the slots from {@code firstSlot} up to {@code endSlot} readable at {@code timestamp}
    * until the transaction ends.
+   *
+   * @param isResumed a client chose {@code timestamp}, so only a retained snapshot may serve it.
+   *     Without one, the call fails with {@code ABORTED}.
    */
   @Tag(47)
   record PinSnapshot(
-      int shardId, TxnId txnId, int waitId, @Fixed long timestamp, int firstSlot, int endSlot)
+      int shardId,
+      TxnId txnId,
+      int waitId,
+      @Fixed long timestamp,
+      int firstSlot,
+      int endSlot,
+      boolean isResumed)
       implements Call {}
+
+  /**
+   * Makes all replicas keep those slots at {@code timestamp} on disk, if their limits allow it.
+   *
+   * @param counterValues the sums of the striped {@code counters}, whose stripes are in other slots
+   */
+  @Tag(110)
+  record RetainSnapshot(
+      int shardId,
+      TxnId txnId,
+      int waitId,
+      @Fixed long timestamp,
+      int firstSlot,
+      int endSlot,
+      List<Key> counters,
+      List<byte @Nullable []> counterValues)
+      implements Call {}
+
+  /** Renews or ends the lease of the retained snapshots at {@code timestamp}. */
+  @Tag(111)
+  record SetSnapshotLease(int shardId, @Fixed long timestamp, boolean isHeld)
+      implements ShardMessage {
+    public static final long DURATION_MS = 120_000;
+  }
 
   /**
    * Reads from the snapshot that the call {@code pinWaitId} pinned on the receiver, which need not

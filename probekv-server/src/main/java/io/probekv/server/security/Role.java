@@ -65,6 +65,9 @@ public enum Role {
     if (request instanceof ClusterRequest.Feed feed) {
       return feed.isAdministration() ? ADMIN : READ_ONLY;
     }
+    if (request instanceof TxnRequest.LongScan longScan) {
+      return getRequiredRole(longScan.scan());
+    }
     if (request instanceof TxnRequest.Scan scan) {
       return getRoleToBegin(scan.begin());
     }

@@ -41,6 +41,7 @@ final class FeedLoad {
   private final List<Reader> readers = new ArrayList<>();
   private final FeedCursor startCursor;
   private final SimBackup backup;
+  private final SlowScans scans;
 
   private final class Reader {
     final List<FeedCommit> commits = new ArrayList<>();
@@ -96,6 +97,7 @@ final class FeedLoad {
         clients.awaitResult(client.getFeedAdmin().setRetentionAsync(Duration.ofDays(1), false));
     startCursor = new FeedCursor(cluster.getMap().clusterId(), summary.startTimestamp());
     backup = new SimBackup(cluster, client, startCursor);
+    scans = new SlowScans(simulator, client);
     int partitionCount = simulator.getRandom().nextInt(1, 4);
     for (int index = 0; index < partitionCount; index++) {
       readers.add(new Reader(FeedOptions.DEFAULT.withPartition(index, partitionCount)));
@@ -108,6 +110,7 @@ final class FeedLoad {
 
   /** Checks what the consumers received, what a new one reads from the stores, and the backup. */
   void checkFeed(History history, Attempt finalRead, Coverage coverage) {
+    simulator.runUntil("the end of the slow scans", 60_000, scans::tryStop);
     long endTimestamp = readTimestamp();
     Reader lateReader = new Reader(FeedOptions.DEFAULT);
     List<FeedCommit> commits = new ArrayList<>();
@@ -118,6 +121,7 @@ final class FeedLoad {
     FeedAudit.checkFeed(history, finalRead, commits);
     FeedAudit.checkFeed(history, finalRead, awaitCommits(lateReader, endTimestamp));
     coverage.addCount("commits in the feed", commits.size());
+    scans.checkScans(commits, history.getKeySpace().getPrefix(), coverage);
     coverage.addCount(
         "restores to a time during the load",
         backup.checkRestores(commits, history.getKeySpace().getPrefix(), endTimestamp));

@@ -7,6 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica's recently applied {@link ExpiryCutoff}s, for reads at earlier timestamps. */
 public final class ExpiryHistory {
+  /**
+   * The history spans at least this, and no replica deletes a key so soon after its expiry. A more
+   * recent snapshot can therefore be retained.
+   */
+  public static final long MIN_SPAN_MICROS = 5_000_000;
+
   /** Covers about 7 minutes of periodic cutoffs. */
   private static final int MAX_CUTOFF_COUNT = 4096;
 
@@ -28,7 +34,9 @@ public final class ExpiryHistory {
       latest = cutoff;
       cutoffsByTimestamp.put(cutoff.timestamp(), cutoff);
     }
-    if (cutoffsByTimestamp.size() > MAX_CUTOFF_COUNT) {
+    while (cutoffsByTimestamp.size() > MAX_CUTOFF_COUNT
+        && cutoffsByTimestamp.higherKey(cutoffsByTimestamp.firstKey())
+            <= latest.timestamp() - MIN_SPAN_MICROS) {
       cutoffsByTimestamp.pollFirstEntry();
     }
   }
@@ -39,7 +47,7 @@ public final class ExpiryHistory {
     return (entry != null ? entry : cutoffsByTimestamp.firstEntry()).getValue();
   }
 
-  ExpiryCutoff getCutoffAt(long timestamp) throws SnapshotTooOldException {
+  public ExpiryCutoff getCutoffAt(long timestamp) throws SnapshotTooOldException {
     ExpiryCutoff cutoff = findNearest(timestamp);
     if (cutoff.timestamp() > timestamp) {
       throw new SnapshotTooOldException(timestamp);

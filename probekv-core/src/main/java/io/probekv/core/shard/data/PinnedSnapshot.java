@@ -13,7 +13,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,16 +23,16 @@ public final class PinnedSnapshot {
   // These bound the size and the duration of one page.
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int MAX_PAGE_SEEKS = 500;
+  private static final int MIN_WINDOW_KEYS = 256;
 
   /** Entries in scan order; {@code nextCursor} is null at the end of the range. */
   public record Page(List<ScanEntry> entries, byte @Nullable [] nextCursor) {}
 
   private final StoreView view;
-  private final NavigableMap<byte[], Optional<byte[]>> earlierValues;
+  private final EarlierValues earlierValues;
   private final ExpiryCutoff cutoff;
 
-  PinnedSnapshot(
-      StoreView view, NavigableMap<byte[], Optional<byte[]>> earlierValues, ExpiryCutoff cutoff) {
+  PinnedSnapshot(StoreView view, EarlierValues earlierValues, ExpiryCutoff cutoff) {
     this.view = view;
     this.earlierValues = earlierValues;
     this.cutoff = cutoff;
@@ -47,26 +46,33 @@ public final class PinnedSnapshot {
    *     upper bound, unless it is the prefix itself.
    */
   public Page readPage(Key prefix, ScanBounds bounds, byte[] cursor, int endSlot, int limit) {
-    PageBuilder page = new PageBuilder(prefix, bounds.isReverse(), limit);
-    if (prefix.hasHashTag()) {
-      return new Page(page.entries, page.readRange(computeRange(prefix, bounds, cursor)));
+    KeyRange range =
+        prefix.hasHashTag()
+            ? computeRange(prefix, bounds, cursor)
+            : new KeyRange(cursor, StoreKeys.encodeDataKey(endSlot, new byte[0]));
+    if (range.isEmpty()) {
+      return new Page(List.of(), null);
     }
-    byte[] end = StoreKeys.encodeDataKey(endSlot, new byte[0]);
-    byte[] position = cursor;
-    for (int seeks = 0; seeks < MAX_PAGE_SEEKS && !page.isFull(); seeks++) {
-      position = page.readRange(new KeyRange(position, end));
-      if (position == null || Arrays.compareUnsigned(position, end) >= 0) {
-        return new Page(page.entries, null);
-      }
+    EarlierValues.Window window =
+        earlierValues.readWindow(view, range, bounds.isReverse(), Math.max(limit, MIN_WINDOW_KEYS));
+    PageBuilder page = new PageBuilder(window.values(), prefix, bounds.isReverse(), limit);
+    byte[] nextCursor =
+        prefix.hasHashTag() ? page.readRange(window.range()) : page.readSlots(window.range());
+    if (nextCursor == null && !window.range().equals(range)) {
+      nextCursor = bounds.isReverse() ? window.range().start() : window.range().end();
     }
-    return new Page(page.entries, position);
+    return new Page(page.entries, nextCursor);
   }
 
   /** Returns the entry of {@code key}, or null if it is missing or has expired. */
   public @Nullable ScanEntry readEntry(Key key) {
     byte[] storeKey = StoreKeys.encodeDataKey(key);
-    Optional<byte[]> earlier = earlierValues.get(storeKey);
-    return createEntry(key, earlier == null ? view.get(storeKey) : earlier.orElse(null));
+    byte[] earlier = earlierValues.findValue(view, storeKey);
+    return createEntry(key, earlier == null ? view.get(storeKey) : filterAbsent(earlier));
+  }
+
+  private static byte @Nullable [] filterAbsent(byte[] earlier) {
+    return earlier.length == 0 ? null : earlier;
   }
 
   private @Nullable ScanEntry createEntry(Key key, byte @Nullable [] stored) {
@@ -103,16 +109,19 @@ public final class PinnedSnapshot {
 
   private final class PageBuilder {
     final List<ScanEntry> entries = new ArrayList<>();
+    private final NavigableMap<byte[], byte[]> changedValues;
     private final Key prefix;
     private final boolean isReverse;
     private final int limit;
     private long visitedBytes;
-    private Iterator<Map.Entry<byte[], Optional<byte[]>>> changes = Collections.emptyIterator();
-    private Map.@Nullable Entry<byte[], Optional<byte[]>> nextChange;
+    private Iterator<Map.Entry<byte[], byte[]>> changes = Collections.emptyIterator();
+    private Map.@Nullable Entry<byte[], byte[]> nextChange;
     private byte @Nullable [] lastVisitedKey;
     private byte @Nullable [] resumePosition;
 
-    PageBuilder(Key prefix, boolean isReverse, int limit) {
+    PageBuilder(
+        NavigableMap<byte[], byte[]> changedValues, Key prefix, boolean isReverse, int limit) {
+      this.changedValues = changedValues;
       this.prefix = prefix;
       this.isReverse = isReverse;
       this.limit = limit;
@@ -131,8 +140,8 @@ public final class PinnedSnapshot {
       if (range.isEmpty()) {
         return null;
       }
-      NavigableMap<byte[], Optional<byte[]>> changed =
-          earlierValues.subMap(range.start(), true, range.end(), false);
+      NavigableMap<byte[], byte[]> changed =
+          changedValues.subMap(range.start(), true, range.end(), false);
       changes = (isReverse ? changed.descendingMap() : changed).entrySet().iterator();
       advanceChanges();
       view.scan(
@@ -148,6 +157,18 @@ public final class PinnedSnapshot {
       return resumePosition;
     }
 
+    /** Like {@link #readRange}, but seeks to the prefix in each slot. */
+    byte @Nullable [] readSlots(KeyRange range) {
+      byte[] position = range.start();
+      for (int seeks = 0; seeks < MAX_PAGE_SEEKS && !isFull(); seeks++) {
+        position = readRange(new KeyRange(position, range.end()));
+        if (position == null || Arrays.compareUnsigned(position, range.end()) >= 0) {
+          return null;
+        }
+      }
+      return position;
+    }
+
     private void advanceChanges() {
       nextChange = changes.hasNext() ? changes.next() : null;
     }
@@ -160,7 +181,7 @@ public final class PinnedSnapshot {
       while (nextChange != null
           && (storeKey == null
               || direction * Arrays.compareUnsigned(nextChange.getKey(), storeKey) < 0)) {
-        if (!visitKey(nextChange.getKey(), nextChange.getValue().orElse(null))) {
+        if (!visitKey(nextChange.getKey(), filterAbsent(nextChange.getValue()))) {
           return false;
         }
         advanceChanges();

@@ -8,10 +8,11 @@ import io.probekv.protocol.StripedKey;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
@@ -37,6 +38,7 @@ public final class ShardData {
   private final Store store;
   private final StripeIndex stripeIndex = new StripeIndex();
   private final ExpiryHistory expiryHistory;
+  private final RetainedSnapshots retainedSnapshots;
 
   /** Versions before this position belong to an earlier replica of the same slots. */
   private final long firstValidPosition;
@@ -54,7 +56,12 @@ public final class ShardData {
   private long dirtyBytes;
   private boolean isClosed;
 
-  public ShardData(KeyLoader loader, long openTimestamp, ExpiryCutoff cutoff) {
+  public ShardData(
+      KeyLoader loader,
+      long openTimestamp,
+      ExpiryCutoff cutoff,
+      RetainedSnapshots retainedSnapshots) {
+    this.retainedSnapshots = retainedSnapshots;
     this.expiryHistory = new ExpiryHistory(cutoff);
     this.loader = loader;
     this.cache = loader.getCache();
@@ -66,6 +73,10 @@ public final class ShardData {
 
   public ExpiryHistory getExpiryHistory() {
     return expiryHistory;
+  }
+
+  public RetainedSnapshots getRetainedSnapshots() {
+    return retainedSnapshots;
   }
 
   /** Returns the newest value, even if it has expired. */
@@ -242,7 +253,9 @@ public final class ShardData {
     firstCheckpointPosition = getFirstUnwrittenPosition();
     firstDirtyPosition = NO_LIMIT;
     dirtyBytes = 0;
+    StoreBatch earlierValues = retainedSnapshots.takeCheckpoint();
     return writer -> {
+      earlierValues.writeTo(writer);
       long[] slotsAndIndexes = new long[positions.size()];
       Arrays.setAll(
           slotsAndIndexes,
@@ -264,13 +277,25 @@ public final class ShardData {
    */
   public PinnedSnapshot pinSnapshot(long timestamp, int firstSlot, int endSlot)
       throws SnapshotTooOldException {
-    requireHistory(timestamp);
     ExpiryCutoff cutoff = expiryHistory.getCutoffAt(timestamp);
-    NavigableMap<byte[], Optional<byte[]>> earlierValues = new TreeMap<>(Arrays::compareUnsigned);
+    NavigableMap<byte[], byte[]> earlierValues = new TreeMap<>(Arrays::compareUnsigned);
+    readEarlierValues(timestamp, firstSlot, endSlot)
+        .forEach(
+            (key, stored) ->
+                earlierValues.put(
+                    StoreKeys.encodeDataKey(key), stored == null ? EarlierValues.ABSENT : stored));
+    return new PinnedSnapshot(store.openView(), new EarlierValues.InMemory(earlierValues), cutoff);
+  }
+
+  /** Returns the values at {@code timestamp} of the keys in a range of slots that changed later. */
+  public Map<Key, byte @Nullable []> readEarlierValues(long timestamp, int firstSlot, int endSlot)
+      throws SnapshotTooOldException {
+    requireHistory(timestamp);
+    Map<Key, byte @Nullable []> valuesByKey = new LinkedHashMap<>();
     for (Key key : listChangedKeys(timestamp, firstSlot, endSlot)) {
-      earlierValues.put(StoreKeys.encodeDataKey(key), Optional.ofNullable(readAt(key, timestamp)));
+      valuesByKey.put(key, readAt(key, timestamp));
     }
-    return new PinnedSnapshot(store.openView(), earlierValues, cutoff);
+    return valuesByKey;
   }
 
   public StripeIndex getStripeIndex() {
@@ -359,6 +384,10 @@ public final class ShardData {
         superseded >= firstDirtyPosition
             ? cache.getVersion(superseded).getDirtyIndex()
             : Integer.MAX_VALUE;
+    if (!retainedSnapshots.isEmpty()) {
+      retainedSnapshots.recordWrite(key, hasPrevious ? cache.getVersion(superseded) : null);
+      dirtyBytes += hasPrevious ? cache.getVersion(superseded).getSizeBytes() : 0;
+    }
     Version version = cache.appendVersion(key, stored, superseded, commitTimestamp);
     version.setHistory(
         hasPrevious ? superseded : Version.NO_POSITION,

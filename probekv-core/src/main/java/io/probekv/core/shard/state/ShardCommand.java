@@ -1,6 +1,7 @@
 package io.probekv.core.shard.state;
 
 import io.probekv.core.shard.data.ExpiryCutoff;
+import io.probekv.core.shard.data.RetainedSnapshot;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
@@ -11,6 +12,7 @@ import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A record in a shard's replicated log. */
 public sealed interface ShardCommand {
@@ -142,4 +144,17 @@ public sealed interface ShardCommand {
   /** Tells the change feed what the client wrote. The prepare follows in the same entry. */
   @Tag(18)
   record DescribePrepare(TxnId txnId, LogicalWrites writes) implements ShardCommand {}
+
+  /** Starts to retain {@code snapshot}. Every commit at or before its timestamp precedes this. */
+  @Tag(19)
+  record StartSnapshot(RetainedSnapshot snapshot) implements ShardCommand {}
+
+  /** Gives {@code snapshot} its stored {@code values} of the keys that changed before its start. */
+  @Tag(20)
+  record CompleteSnapshot(RetainedSnapshot snapshot, List<Key> keys, List<byte @Nullable []> values)
+      implements ShardCommand {}
+
+  /** Ends the retention of the snapshot {@code id}. */
+  @Tag(21)
+  record DropSnapshot(@Fixed long id) implements ShardCommand {}
 }

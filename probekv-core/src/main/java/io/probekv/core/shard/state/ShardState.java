@@ -3,8 +3,10 @@ package io.probekv.core.shard.state;
 import io.probekv.core.feed.FeedLog;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.shard.data.ExpiryCutoff;
+import io.probekv.core.shard.data.ExpiryHistory;
 import io.probekv.core.shard.data.ExpirySweeper;
 import io.probekv.core.shard.data.KeyLoader;
+import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.storage.KeyRange;
@@ -79,7 +81,12 @@ public final class ShardState {
     floor = metadata.floor();
     ceiling = metadata.ceiling();
     shardClock = new ShardClock(readMonotonicMicros, metadata.shardTime());
-    data = new ShardData(loader, metadata.maxTimestamp(), metadata.cutoff());
+    data =
+        new ShardData(
+            loader,
+            metadata.maxTimestamp(),
+            metadata.cutoff(),
+            new RetainedSnapshots(store, shardId, ShardMetadata.DIRECTORY + "/scan"));
     data.getStripeIndex().addKeys(metadata.stripedKeys());
     sweeper =
         new ExpirySweeper(
@@ -334,6 +341,16 @@ public final class ShardState {
           setting.retentionMs(),
           maxTimestamp,
           prepared.keySet().stream().filter(this::isUndecided).toList());
+    } else if (command instanceof ShardCommand.StartSnapshot start) {
+      observeLeaderClock(start.snapshot().id());
+      if (start.snapshot().timestamp() >= maxTimestamp - ExpiryHistory.MIN_SPAN_MICROS) {
+        data.getRetainedSnapshots().startSnapshot(start.snapshot());
+      }
+    } else if (command instanceof ShardCommand.CompleteSnapshot completion) {
+      data.getRetainedSnapshots()
+          .completeSnapshot(completion.snapshot(), completion.keys(), completion.values());
+    } else if (command instanceof ShardCommand.DropSnapshot drop) {
+      data.getRetainedSnapshots().dropSnapshot(drop.id());
     } else {
       ledger.forgetCommits((ShardCommand.Forget) command);
     }
@@ -359,9 +376,12 @@ public final class ShardState {
     endSlot = split.splitSlot();
     data.getStripeIndex().removeKeysFrom(endSlot);
     StoreBatch childFeed = feed.forkState(split.childShardId());
+    StoreBatch childSnapshots =
+        data.getRetainedSnapshots().forkState(split.splitSlot(), split.childShardId());
     return writer -> {
       child.writeTo(writer, split.childShardId());
       childFeed.writeTo(writer);
+      childSnapshots.writeTo(writer);
     };
   }
 
@@ -370,7 +390,12 @@ public final class ShardState {
    */
   public void sweepExpiredKeys(long timestamp, Runnable onSwept) {
     if (hasExpiringKeys()) {
-      sweeper.sweepKeys(data.getExpiryHistory().findNearest(timestamp), onSwept);
+      long maxSweptTimestamp = maxTimestamp - ExpiryHistory.MIN_SPAN_MICROS;
+      ExpiryCutoff cutoff =
+          data.getExpiryHistory().findNearest(Math.min(timestamp, maxSweptTimestamp));
+      if (cutoff.timestamp() <= maxSweptTimestamp) {
+        sweeper.sweepKeys(cutoff, onSwept);
+      }
     }
   }
 

@@ -1,0 +1,26 @@
+# Scans that survive restarts
+
+A scan's snapshot was a RocksDB view in each leader's process, and a transaction in one coordinator. A restart of any of them ended it, and
+the scan started again. The missing rule: state that must outlive a process is replicated state.
+
+| Option | Assessment |
+|---|---|
+| `scanResumably`: continue at the cursor on a new snapshot | Built first, and now deleted. A sum of balances was wrong after any restart. |
+| A view on every replica | It survives one failure, but no rolling restart and no move. |
+| A RocksDB checkpoint for each scan | It flushes the memtables for each scan, and the scan waits until that very server returns. |
+| Keep all versions for some hours | Every payment would pay for scans that may never run. |
+| Replicas store the values that they replace while a scan runs (chosen) | No cost without a scan. The values are in the shard's metadata range, so checkpoints, replica snapshots and moves carry them without new code. |
+
+## Details
+
+- Followers keep no history, and the snapshot's timestamp is already past when it is logged. So there are two records. The first starts
+  the copying, and the second has the leader's values of the keys that changed before that. One record would miss the commits between its proposal and its application.
+- A follower need not have cached a key that it overwrites. The checkpoint then reads the earlier value on the store's writer, never on a loop.
+  The key filter answers for most new keys.
+- Each replica deletes expired keys by itself, so one that lags could have deleted a key that the snapshot has. Deletion now trails the
+  replica's own log by 5 s, and an older snapshot is not retained.
+- A striped counter's stripes are on shards that a scan of one hash tag does not retain. The second record therefore has the sum.
+- The client supplies the timestamp when it resumes. Only a retained snapshot may answer, so a wrong timestamp moves no clock.
+- A split copies the child's values in the fork's batch. Keys ordered by slot would need no copy, but 65,536 range deletions for each scan.
+- Retention starts only when a page has a successor, so a scan of one page logs nothing.
+- RESP's `TXN.SCAN` is not covered: its token names one coordinator.

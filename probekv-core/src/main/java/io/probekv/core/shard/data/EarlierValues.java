@@ -1,0 +1,79 @@
+package io.probekv.core.shard.data;
+
+import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.StoreView;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The values that a snapshot has for the keys that changed after it, by store key. */
+interface EarlierValues {
+  /** The value of a key that the snapshot lacks. No stored value is empty. */
+  byte[] ABSENT = {};
+
+  /** At least the earlier values of {@code range}. */
+  record Window(KeyRange range, NavigableMap<byte[], byte[]> values) {}
+
+  /** Returns null if the key has not changed. */
+  byte @Nullable [] findValue(StoreView view, byte[] storeKey);
+
+  /**
+   * Reads {@code range}, or the part of it that a scan reaches first. It may stop after {@code
+   * keyCount} keys.
+   */
+  Window readWindow(StoreView view, KeyRange range, boolean isReverse, int keyCount);
+
+  /** Values that were taken from the version cache. */
+  record InMemory(NavigableMap<byte[], byte[]> values) implements EarlierValues {
+    @Override
+    public byte @Nullable [] findValue(StoreView view, byte[] storeKey) {
+      return values.get(storeKey);
+    }
+
+    @Override
+    public Window readWindow(StoreView view, KeyRange range, boolean isReverse, int keyCount) {
+      return new Window(range, values);
+    }
+  }
+
+  /** Values that the store has under {@code keyPrefix}. */
+  record Stored(byte[] keyPrefix) implements EarlierValues {
+    private static final int MAX_WINDOW_BYTES = 1 << 20;
+
+    byte[] encodeKey(byte[] storeKey) {
+      return ByteBuffer.allocate(keyPrefix.length + storeKey.length)
+          .put(keyPrefix)
+          .put(storeKey)
+          .array();
+    }
+
+    @Override
+    public byte @Nullable [] findValue(StoreView view, byte[] storeKey) {
+      return view.get(encodeKey(storeKey));
+    }
+
+    @Override
+    public Window readWindow(StoreView view, KeyRange range, boolean isReverse, int keyCount) {
+      NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+      KeyRange[] readRange = {range};
+      long[] sizeBytes = {0};
+      view.scan(
+          new KeyRange(encodeKey(range.start()), encodeKey(range.end())),
+          isReverse,
+          (key, value) -> {
+            byte[] storeKey = Arrays.copyOfRange(key, keyPrefix.length, key.length);
+            if (values.size() == keyCount || sizeBytes[0] >= MAX_WINDOW_BYTES) {
+              readRange[0] =
+                  isReverse ? range.withMinStart(values.firstKey()) : range.withMaxEnd(storeKey);
+              return false;
+            }
+            values.put(storeKey, value);
+            sizeBytes[0] += key.length + value.length;
+            return true;
+          });
+      return new Window(readRange[0], values);
+    }
+  }
+}

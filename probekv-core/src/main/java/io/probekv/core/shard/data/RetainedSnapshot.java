@@ -1,0 +1,39 @@
+package io.probekv.core.shard.data;
+
+import io.probekv.protocol.StripedKey;
+import io.probekv.protocol.wire.Fixed;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot that every replica keeps on disk, so that a scan can continue on any later leader.
+ *
+ * @param id unique within the shard
+ * @param cutoff the one in force at {@code timestamp}; null until the snapshot is complete
+ */
+public record RetainedSnapshot(
+    @Fixed long id,
+    @Fixed long timestamp,
+    int firstSlot,
+    int endSlot,
+    @Nullable ExpiryCutoff cutoff,
+    List<StripedKey> stripedKeys) {
+  boolean hasSlot(int slot) {
+    return firstSlot <= slot && slot < endSlot;
+  }
+
+  /** Returns the part from {@code minSlot} up to {@code maxEndSlot}, which may be empty. */
+  RetainedSnapshot limitSlots(int minSlot, int maxEndSlot) {
+    return new RetainedSnapshot(
+        id,
+        timestamp,
+        Math.max(firstSlot, minSlot),
+        Math.min(endSlot, maxEndSlot),
+        cutoff,
+        stripedKeys.stream()
+            .filter(
+                striped ->
+                    striped.key().getSlot() >= minSlot && striped.key().getSlot() < maxEndSlot)
+            .toList());
+  }
+}

@@ -1,0 +1,300 @@
+package io.probekv.core.shard.data;
+
+import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreView;
+import io.probekv.core.storage.StoreWriter;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.wire.Codec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's {@link RetainedSnapshot}s. The checkpoint that first changes one of their keys also
+ * stores its earlier value, so the store alone has the snapshot, through restarts and moves.
+ */
+public final class RetainedSnapshots {
+  /** Each snapshot costs a store lookup for each of its keys that a checkpoint writes. */
+  public static final int MAX_COUNT = 16;
+
+  /** Bounds how long a split occupies the store's writer with one snapshot. */
+  private static final long MAX_FORKED_BYTES = 128 << 20;
+
+  private static final Codec<Metadata> CODEC = Codec.of(Metadata.class);
+
+  private record Metadata(List<RetainedSnapshot> snapshots, long[] storedBytes) {}
+
+  /**
+   * An earlier value that awaits a checkpoint.
+   *
+   * @param value null for the value that the store has before that checkpoint
+   * @param replacesStored whether it also holds if an earlier checkpoint has stored one
+   */
+  private record PendingValue(byte @Nullable [] value, boolean replacesStored) {}
+
+  private static final class Entry {
+    RetainedSnapshot snapshot;
+    Map<Key, PendingValue> pendingValues = new HashMap<>();
+    boolean hasStoredValues;
+
+    /** The store's writer adds to it. */
+    final AtomicLong storedBytes = new AtomicLong();
+
+    Entry(RetainedSnapshot snapshot) {
+      this.snapshot = snapshot;
+    }
+  }
+
+  private final Store store;
+  private final int shardId;
+  private final String directory;
+  private final List<Entry> entries = new ArrayList<>();
+  private final List<KeyRange> droppedRanges = new ArrayList<>();
+  private boolean hasStoredMetadata;
+
+  /** Opens the snapshots in the metadata directory {@code directory} of a shard. */
+  public RetainedSnapshots(Store store, int shardId, String directory) {
+    this.store = store;
+    this.shardId = shardId;
+    this.directory = directory;
+    byte[] bytes = store.get(encodeMetadataKey(shardId));
+    hasStoredMetadata = bytes != null;
+    if (bytes != null) {
+      Metadata metadata = CODEC.decode(bytes);
+      for (RetainedSnapshot snapshot : metadata.snapshots()) {
+        Entry entry = new Entry(snapshot);
+        entry.hasStoredValues = true;
+        entry.storedBytes.set(metadata.storedBytes()[entries.size()]);
+        entries.add(entry);
+      }
+    }
+  }
+
+  public boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  public List<RetainedSnapshot> listSnapshots() {
+    return entries.stream().map(entry -> entry.snapshot).toList();
+  }
+
+  /** Returns those slots of a complete snapshot at {@code timestamp}, or null. */
+  public @Nullable RetainedSnapshot findSnapshot(long timestamp, int firstSlot, int endSlot) {
+    for (Entry entry : entries) {
+      RetainedSnapshot snapshot = entry.snapshot;
+      if (snapshot.timestamp() == timestamp
+          && snapshot.cutoff() != null
+          && snapshot.hasSlot(firstSlot)
+          && snapshot.hasSlot(endSlot - 1)) {
+        return snapshot.limitSlots(firstSlot, endSlot);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Pins {@code snapshot}, which must have been complete before the last written checkpoint.
+   * Returns null if it has been dropped.
+   */
+  public @Nullable PinnedSnapshot pinSnapshot(RetainedSnapshot snapshot) {
+    return findEntry(snapshot.id()) == null
+        ? null
+        : new PinnedSnapshot(
+            store.openView(),
+            getValues(shardId, snapshot),
+            Objects.requireNonNull(snapshot.cutoff()));
+  }
+
+  /** Keeps the values that are replaced from now on. */
+  public void startSnapshot(RetainedSnapshot snapshot) {
+    if (entries.size() < MAX_COUNT) {
+      entries.add(new Entry(snapshot));
+    }
+  }
+
+  /** Adds the {@code values} of the {@code keys} that may have changed before its start. */
+  public void completeSnapshot(
+      RetainedSnapshot snapshot, List<Key> keys, List<byte @Nullable []> values) {
+    Entry entry = findEntry(snapshot.id());
+    if (entry != null) {
+      entry.snapshot = snapshot;
+      for (int i = 0; i < keys.size(); i++) {
+        entry.pendingValues.put(keys.get(i), new PendingValue(encodeValue(values.get(i)), true));
+      }
+    }
+  }
+
+  public void dropSnapshot(long id) {
+    Entry entry = findEntry(id);
+    if (entry != null) {
+      entries.remove(entry);
+      if (entry.hasStoredValues) {
+        droppedRanges.add(getRange(shardId, entry.snapshot));
+      }
+    }
+  }
+
+  /** Drops the oldest snapshot if all exceed {@code maxBytes}, and returns whether it did. */
+  public boolean trimSnapshots(long maxBytes) {
+    if (entries.isEmpty()
+        || entries.stream().mapToLong(entry -> entry.storedBytes.get()).sum() <= maxBytes) {
+      return false;
+    }
+    dropSnapshot(entries.get(0).snapshot.id());
+    return true;
+  }
+
+  /** Precedes a write of {@code key}. {@code newest} is null if only the store has the key. */
+  void recordWrite(Key key, @Nullable Version newest) {
+    PendingValue value = null;
+    for (Entry entry : entries) {
+      if (entry.snapshot.hasSlot(key.getSlot()) && !entry.pendingValues.containsKey(key)) {
+        if (value == null) {
+          value = new PendingValue(newest == null ? null : encodeValue(newest.copyValue()), false);
+        }
+        entry.pendingValues.put(key, value);
+      }
+    }
+  }
+
+  /** Returns the changes since the last checkpoint, for the same batch as the changed keys. */
+  StoreBatch takeCheckpoint() {
+    List<StoreBatch> batches = new ArrayList<>();
+    droppedRanges.forEach(range -> batches.add(writer -> writer.deleteRange(range)));
+    droppedRanges.clear();
+    for (Entry entry : entries) {
+      Map<Key, PendingValue> pendingValues = entry.pendingValues;
+      RetainedSnapshot snapshot = entry.snapshot;
+      entry.pendingValues = new HashMap<>();
+      entry.hasStoredValues |= !pendingValues.isEmpty();
+      batches.add(
+          writer ->
+              entry.storedBytes.addAndGet(
+                  writePendingValues(writer, shardId, snapshot, pendingValues)));
+    }
+    if (hasStoredMetadata || !entries.isEmpty()) {
+      Metadata metadata =
+          new Metadata(
+              listSnapshots(),
+              entries.stream().mapToLong(entry -> entry.storedBytes.get()).toArray());
+      batches.add(writer -> writeMetadata(writer, shardId, metadata));
+    }
+    hasStoredMetadata = !entries.isEmpty();
+    return writer -> batches.forEach(batch -> batch.writeTo(writer));
+  }
+
+  /**
+   * Removes the slots from {@code splitSlot} on. Returns the stored state of the shard that takes
+   * them, for the same batch as the next checkpoint.
+   */
+  public StoreBatch forkState(int splitSlot, int childShardId) {
+    List<Entry> forks = new ArrayList<>();
+    for (Entry entry : List.copyOf(entries)) {
+      if (entry.snapshot.endSlot() > splitSlot && entry.snapshot.cutoff() != null) {
+        Entry fork = new Entry(entry.snapshot.limitSlots(splitSlot, Key.SLOT_COUNT));
+        fork.pendingValues.putAll(entry.pendingValues);
+        forks.add(fork);
+      }
+      entry.snapshot = entry.snapshot.limitSlots(0, splitSlot);
+      if (entry.snapshot.firstSlot() >= splitSlot) {
+        dropSnapshot(entry.snapshot.id());
+      }
+    }
+    return writer -> {
+      List<RetainedSnapshot> snapshots = new ArrayList<>();
+      long[] storedBytes = new long[forks.size()];
+      for (Entry fork : forks) {
+        long copiedBytes = copyStoredValues(writer, childShardId, fork.snapshot);
+        if (copiedBytes > MAX_FORKED_BYTES) {
+          writer.deleteRange(getRange(childShardId, fork.snapshot));
+        } else {
+          storedBytes[snapshots.size()] =
+              copiedBytes
+                  + writePendingValues(writer, childShardId, fork.snapshot, fork.pendingValues);
+          snapshots.add(fork.snapshot);
+        }
+      }
+      writeMetadata(writer, childShardId, new Metadata(snapshots, storedBytes));
+    };
+  }
+
+  /** Runs on the store's writer, and returns the bytes written. */
+  private long writePendingValues(
+      StoreWriter writer,
+      int targetShardId,
+      RetainedSnapshot snapshot,
+      Map<Key, PendingValue> pendingValues) {
+    EarlierValues.Stored source = getValues(shardId, snapshot);
+    EarlierValues.Stored target = getValues(targetShardId, snapshot);
+    long writtenBytes = 0;
+    for (Map.Entry<Key, PendingValue> entry : new TreeMap<>(pendingValues).entrySet()) {
+      byte[] storeKey = StoreKeys.encodeDataKey(entry.getKey());
+      PendingValue pending = entry.getValue();
+      if (snapshot.hasSlot(entry.getKey().getSlot())
+          && (pending.replacesStored() || store.get(source.encodeKey(storeKey)) == null)) {
+        byte[] key = target.encodeKey(storeKey);
+        byte[] value = pending.value() != null ? pending.value() : encodeValue(store.get(storeKey));
+        writer.put(key, value);
+        writtenBytes += key.length + value.length;
+      }
+    }
+    return writtenBytes;
+  }
+
+  /** Runs on the store's writer, and returns the bytes written. It stops beyond the limit. */
+  private long copyStoredValues(StoreWriter writer, int targetShardId, RetainedSnapshot snapshot) {
+    EarlierValues.Stored target = getValues(targetShardId, snapshot);
+    long writtenBytes = 0;
+    try (StoreView view = store.openView()) {
+      KeyRange range = StoreKeys.getDataRange(snapshot.firstSlot(), snapshot.endSlot());
+      while (!range.isEmpty() && writtenBytes <= MAX_FORKED_BYTES) {
+        EarlierValues.Window window =
+            getValues(shardId, snapshot).readWindow(view, range, false, Integer.MAX_VALUE);
+        for (Map.Entry<byte[], byte[]> entry : window.values().entrySet()) {
+          byte[] key = target.encodeKey(entry.getKey());
+          writer.put(key, entry.getValue());
+          writtenBytes += key.length + entry.getValue().length;
+        }
+        range = range.withMinStart(window.range().end());
+      }
+    }
+    return writtenBytes;
+  }
+
+  private void writeMetadata(StoreWriter writer, int targetShardId, Metadata metadata) {
+    if (metadata.snapshots().isEmpty()) {
+      writer.delete(encodeMetadataKey(targetShardId));
+    } else {
+      writer.put(encodeMetadataKey(targetShardId), CODEC.encode(metadata));
+    }
+  }
+
+  private static byte[] encodeValue(byte @Nullable [] stored) {
+    return stored == null ? EarlierValues.ABSENT : stored;
+  }
+
+  private @Nullable Entry findEntry(long id) {
+    return entries.stream().filter(entry -> entry.snapshot.id() == id).findAny().orElse(null);
+  }
+
+  private byte[] encodeMetadataKey(int ownerShardId) {
+    return StoreKeys.encodeMetadataKey(ownerShardId, directory + "/state");
+  }
+
+  private KeyRange getRange(int ownerShardId, RetainedSnapshot snapshot) {
+    return StoreKeys.getMetadataRange(
+        ownerShardId, directory + "/" + Long.toHexString(snapshot.id()));
+  }
+
+  private EarlierValues.Stored getValues(int ownerShardId, RetainedSnapshot snapshot) {
+    return new EarlierValues.Stored(getRange(ownerShardId, snapshot).start());
+  }
+}

@@ -1,0 +1,205 @@
+package io.probekv.sim.stripe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.probekv.client.AsyncTransaction;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
+import io.probekv.client.SimClusterClients;
+import io.probekv.client.TransactionOptions;
+import io.probekv.core.node.NodeSettings;
+import io.probekv.core.shard.Shard;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.ScanBounds;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.SimServer;
+import io.probekv.sim.SimTransaction;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A long scan keeps its snapshot through failures, while every key changes. */
+final class ScanRestartTest extends StripeFixture {
+  private static final int KEY_COUNT = 700;
+  private static final int PAGE_KEYS = 50;
+  private static final String TAG = "{merchant}:";
+
+  private final SimClusterClients clients = new SimClusterClients(cluster);
+  private final ProbeKvClient client = clients.createClient(cluster.getMap());
+  private final List<Key> keys = new ArrayList<>();
+
+  private final class Scan {
+    final AsyncTransaction transaction = client.beginAsyncTransaction(TransactionOptions.READ_ONLY);
+    final List<String> entries = new ArrayList<>();
+    final Key prefix;
+    final ScanBounds bounds;
+    byte[] cursor = {};
+
+    Scan(String prefix, boolean isReverse) {
+      this.prefix = Key.of(prefix);
+      bounds = new ScanBounds(null, null, isReverse);
+      readPage();
+      readPage();
+    }
+
+    void readPage() {
+      TxnReply.Page page =
+          clients.awaitResult(transaction.scanPage(prefix, bounds, cursor, PAGE_KEYS));
+      page.entries()
+          .forEach(
+              entry ->
+                  entries.add(
+                      entry.key() + "=" + new String(entry.value(), StandardCharsets.UTF_8)));
+      cursor = page.nextCursor();
+    }
+
+    List<String> readAllPages() {
+      while (cursor != null) {
+        readPage();
+      }
+      clients.awaitResult(transaction.commit());
+      return entries;
+    }
+  }
+
+  ScanRestartTest() {
+    super(3, 4, NodeSettings.DEFAULT.withStripes(MANUAL));
+    for (int i = 0; i < KEY_COUNT; i++) {
+      keys.add(Key.of("key:" + i));
+      keys.add(Key.of(TAG + i));
+    }
+    assertThat(commit(createAdd(1))).isEqualTo(OK);
+    restripe(3);
+    sendHint(3);
+    assertThat(commit(createPayment(1, 5))).isEqualTo(OK);
+    rewriteKeys(0);
+    assertThat(commit(new Write.Put(Key.of(TAG + "5-expiring"), new byte[1], 1500))).isEqualTo(OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false", "key:, false", "{merchant}:, false", "{merchant}:, true"})
+  void survivesARollingRestartThenSplitsThenAPowerLoss(String prefix, boolean isReverse) {
+    List<String> expected = new Scan(prefix, isReverse).readAllPages();
+    Scan scan = new Scan(prefix, isReverse);
+    for (SimServer server : cluster.getServers()) {
+      server.kill();
+      rewriteKeys(server.getId());
+      scan.readPage();
+      server.start();
+      cluster.waitUntilHealthy();
+      simulator.runForMs(5000);
+      scan.readPage();
+    }
+    for (int slot : new int[] {counter.getSlot(), Key.SLOT_COUNT - 5000}) {
+      assertThat(
+              cluster.awaitReply(
+                  cluster.openConnection(1).sendRequest(new ClusterRequest.Split(slot))))
+          .isEqualTo(OK);
+      rewriteKeys(slot);
+    }
+    cluster.getServers().forEach(SimServer::cutPower);
+    cluster.getServers().forEach(SimServer::start);
+
+    assertThat(scan.readAllPages()).isEqualTo(expected).hasSizeGreaterThan(KEY_COUNT / 2);
+    simulator.runUntil("the release of the snapshot", 5000, () -> countRetainedSnapshots() == 0);
+  }
+
+  @Test
+  void commitSucceedsWithoutTheCoordinator() {
+    Scan scan = new Scan("", false);
+    cluster.getServers().forEach(SimServer::kill);
+
+    assertThat(clients.awaitResult(scan.transaction.commit())).isNull();
+  }
+
+  @Test
+  void leaseLastsWhileTheScanRuns() {
+    Scan scan = new Scan("", false);
+    for (int i = 0; i < 16; i++) {
+      simulator.runForMs(9000);
+      scan.readPage();
+    }
+
+    assertThat(countRetainedSnapshots()).isEqualTo(12);
+  }
+
+  @Test
+  void abandonedSnapshotIsDroppedAndItsScanFailsAtOnce() {
+    Scan scan = new Scan("", false);
+    cluster.getServers().forEach(SimServer::kill);
+    cluster.getServers().forEach(SimServer::start);
+    simulator.runForMs(ShardMessage.SetSnapshotLease.DURATION_MS + 5000);
+    assertThat(countRetainedSnapshots()).isZero();
+    long startMs = simulator.getNowMs();
+
+    assertThatThrownBy(scan::readPage)
+        .hasMessageContaining("has not retained")
+        .isInstanceOfSatisfying(
+            ProbeKvException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+    assertThat(simulator.getNowMs() - startMs).isLessThan(2000);
+  }
+
+  @Test
+  void scanOfOnePageRetainsNothing() {
+    AsyncTransaction transaction = client.beginAsyncTransaction(TransactionOptions.READ_ONLY);
+    for (int limit : new int[] {PAGE_KEYS, Limits.MAX_SCAN_PAGE_KEYS}) {
+      clients.awaitResult(transaction.scanPage(Key.of(TAG), new byte[0], limit));
+    }
+
+    assertThat(countRetainedSnapshots()).isZero();
+  }
+
+  @Test
+  void futureResumedTimestampIsRefusedAndMovesNoClock() {
+    long timestamp = Long.MAX_VALUE / 2;
+    TxnRequest.Scan scan = new TxnRequest.Scan(1, TxnOptions.READ_ONLY, Key.of(""), new byte[0], 1);
+
+    Reply refusal =
+        cluster.awaitReply(
+            cluster.openConnection(1).sendRequest(new TxnRequest.LongScan(scan, timestamp)));
+    Reply page = cluster.awaitReply(cluster.openConnection(1).sendRequest(scan));
+
+    assertThat(SimTransaction.getErrorCode(refusal)).isEqualTo(ErrorCode.ABORTED);
+    assertThat(((TxnReply.Page) page).snapshotTimestamp()).isLessThan(timestamp);
+  }
+
+  /** Deletes a third of the keys, and writes the others and the striped counter. */
+  private void rewriteKeys(int round) {
+    List<Write> writes = new ArrayList<>(List.of(createAdd(1)));
+    for (int i = 0; i < keys.size(); i++) {
+      writes.add(
+          (i + round) % 3 == 0
+              ? new Write.Delete(keys.get(i))
+              : SimTransaction.createPut(keys.get(i), i + "/" + round));
+    }
+    clients.awaitResult(
+        client.runTransactionAsync(
+            TransactionOptions.DEFAULT.withIdempotent(true),
+            transaction -> {
+              writes.forEach(transaction::write);
+              return CompletableFuture.completedFuture(true);
+            }));
+  }
+
+  private int countRetainedSnapshots() {
+    return cluster.getServers().stream()
+        .flatMap(server -> server.getNodes().stream())
+        .flatMap(node -> node.getShardHost().getShards().stream())
+        .mapToInt(Shard::countRetainedSnapshots)
+        .sum();
+  }
+}
