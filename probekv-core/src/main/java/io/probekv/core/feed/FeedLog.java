@@ -12,6 +12,7 @@ import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.feed.FeedStatus;
 import io.probekv.protocol.feed.IdlePeriod;
 import io.probekv.protocol.peer.LogicalWrites;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -38,6 +39,7 @@ public final class FeedLog {
   private final Store store;
   private final String directory;
   private final byte[] metadataKey;
+  private final byte[] clockKey;
   private final FeedChunks chunks;
   private final FeedSegments segments = new FeedSegments();
   private final Map<Long, Long> renewalTimestampsByLease = new LinkedHashMap<>();
@@ -64,6 +66,7 @@ public final class FeedLog {
     this.store = store;
     this.directory = directory;
     metadataKey = encodeMetadataKey(shardId);
+    clockKey = encodeClockKey(shardId);
     chunks = new FeedChunks(shardId, directory + "/chunks");
     byte[] bytes = store.get(metadataKey);
     if (bytes != null) {
@@ -71,7 +74,8 @@ public final class FeedLog {
       hasStoredMetadata = true;
       retentionMs = metadata.retentionMs();
       startTimestamp = metadata.startTimestamp();
-      lastLoggedTimestamp = metadata.lastLoggedTimestamp();
+      byte[] clock = store.get(clockKey);
+      lastLoggedTimestamp = clock == null ? startTimestamp : ByteBuffer.wrap(clock).getLong();
       metadata
           .leases()
           .forEach(lease -> renewalTimestampsByLease.put(lease.id(), lease.renewalTimestamp()));
@@ -232,7 +236,11 @@ public final class FeedLog {
     }
     byte[] key = encodeMetadataKey(childShardId);
     byte[] metadata = encodeMetadata(List.of(), List.of(), List.of());
-    return writer -> writer.put(key, metadata);
+    byte[] clock = encodeClock();
+    return writer -> {
+      writer.put(key, metadata);
+      writer.put(encodeClockKey(childShardId), clock);
+    };
   }
 
   /** Returns the changes since the last checkpoint. */
@@ -250,6 +258,7 @@ public final class FeedLog {
                 logicalWritesByPrepare.entrySet().stream()
                     .map(entry -> new FeedMetadata.Description(entry.getKey(), entry.getValue()))
                     .toList());
+    byte[] clock = encodeClock();
     List<FeedEntry> entries = dirtyEntries;
     long deletedTimestamp = isRecording() ? droppedTimestamp : Long.MAX_VALUE - 1;
     checkpointEntries = entries;
@@ -263,8 +272,10 @@ public final class FeedLog {
       }
       if (metadata == null) {
         writer.delete(metadataKey);
+        writer.delete(clockKey);
       } else {
         writer.put(metadataKey, metadata);
+        writer.put(clockKey, clock);
       }
     };
   }
@@ -287,6 +298,14 @@ public final class FeedLog {
             retentionMs, renewalTimestampsByLease.isEmpty() ? 0 : FeedRequest.LEASE_DURATION_MS);
   }
 
+  private byte[] encodeClockKey(int shardId) {
+    return StoreKeys.encodeMetadataKey(shardId, directory + "/clock");
+  }
+
+  private byte[] encodeClock() {
+    return ByteBuffer.allocate(Long.BYTES).putLong(lastLoggedTimestamp).array();
+  }
+
   private byte[] encodeMetadataKey(int shardId) {
     return StoreKeys.encodeMetadataKey(shardId, directory + "/state");
   }
@@ -303,7 +322,6 @@ public final class FeedLog {
                 .map(lease -> new FeedMetadata.Lease(lease.getKey(), lease.getValue()))
                 .toList(),
             startTimestamp,
-            lastLoggedTimestamp,
             storedSegments,
             prepares,
             descriptions));

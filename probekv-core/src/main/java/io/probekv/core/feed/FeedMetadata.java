@@ -15,7 +15,6 @@ record FeedMetadata(
     long retentionMs,
     List<Lease> leases,
     long startTimestamp,
-    long lastLoggedTimestamp,
     List<Segment> segments,
     List<TxnId> earlierPrepares,
     List<Description> descriptions) {
