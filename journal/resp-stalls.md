@@ -39,9 +39,6 @@ Three local servers with two loops and 1 GiB, on shared CPUs. One run before and
 | It reads a second key | `ABORTED` | 288 and 323 ms; 1,184 and 1,392 credits `ABORTED` | Aborts |
 | A merchant with 1% of the traffic is locked for 5 s: p50 and p99 of the others | 2,602 and 4,961 ms | 18 and 278; 21 and 164 ms | Aborts, and remembered keys |
 
-A holder that began on another connection, and whose
-commit is behind over 8 MiB of plain writes to its key, is not found before its idle timeout.
-
 ## Plain writes
 
 Behind a plain write, each retry of a settlement was aborted again, and each write to a locked key stalled its connection for 1.3 s.
@@ -58,6 +55,21 @@ One ioredis connection, three servers on a busy machine, one run:
 | `MULTI`, 100 a second | 4, 282 ms | One is aborted |
 
 In each settlement run the balance equalled the confirmed credits.
+
+### An unread commit of another connection's holder
+
+The suspected gap was a commit behind 8 MiB of plain writes. In the simulator it was real, and began at 1 MiB: the queue was extended only on a
+connection with an open transaction, and a full queue aborted only that connection's holders. The missing rule was the one for `TXN.` commands: any lock
+wait extends the queue, and a wait that fills it ends.
+
+| The commit is applied within 1.9 s, behind | Before | Full queues are refused | And every lock wait extends the queue |
+|---|---|---|---|
+| 30,000 or 50,000 adds to one locked key | No | Yes | Yes |
+| 30,000 adds to 1,000 locked keys | No | No | Yes |
+
+The first stall fails only writes with a common key, so that one locked key does not fail a bulk load. A second one within 1 s fails all queued
+writes, or each of 1,000 keys would cost a stall. The price is that a bulk load which meets two locked keys in a row gets up to 8 MiB of `ABORTED`.
+The time still grows with the input ahead of the commit, by one stall for each 8 MiB. This was not run on real sockets.
 
 ## Rollback
 

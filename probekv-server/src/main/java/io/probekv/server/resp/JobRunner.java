@@ -110,9 +110,12 @@ final class JobRunner {
     return service.tokenRouter.mayHaveTransactions(connectionId);
   }
 
-  /** Aborts this loop's locking transactions whose latest command was on this connection. */
-  void abortLockHolders(Reply.Failure cause) {
-    service.tokenTable.abortLockHolders(connectionId, cause);
+  /**
+   * Aborts this loop's locking transactions whose latest command was on this connection, and
+   * returns whether there was one.
+   */
+  boolean tryAbortLockHolders(Reply.Failure cause) {
+    return service.tokenTable.tryAbortLockHolders(connectionId, cause);
   }
 
   void closeConnection() {

@@ -290,6 +290,7 @@ final class JobScheduler {
     boolean isFirstSuspect = plainWrites.isSuspect(slots.element());
     for (ReplySlot slot : slots) {
       if (!(slot.job instanceof Job.Plain plain)
+          || slot.refusal != null
           || plain.command().access() != first.command().access()
           || (!batch.isEmpty() && (isFirstSuspect || plainWrites.isSuspect(slot)))) {
         break;

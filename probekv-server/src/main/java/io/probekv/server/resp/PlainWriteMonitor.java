@@ -8,6 +8,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A lock holder whose reply it delays is aborted instead, but only once for each key.
  *   <li>Its own pipeline does not count as delayed, only commands that arrive while it waits.
+ *   <li>Once the queue is full, the holder's commit may be unread. So the queued writes that need
+ *       the lock fail together, and all queued writes do if that has just proved insufficient.
  * </ul>
  *
  * <p>Plain commands run one after another, so later writes to the key must then fail sooner. See
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class PlainWriteMonitor {
   /** A pipeline's commands arrive within this time after the first has started. */
   private static final long MAX_PIPELINE_MS = 25;
+
+  /** Two lock waits that fill the queue within this time count as one stall. */
+  private static final long REPEATED_STALL_MS = 1_000;
 
   private static final Reply.Failure HOLDER_CAUSE =
       Reply.Failure.of(
@@ -48,6 +54,8 @@ final class PlainWriteMonitor {
 
   /** Saves a search of the queue for each refusal. */
   private @Nullable ReplySlot delayedSlot;
+
+  private long repeatedStallUntilMs = Long.MIN_VALUE;
 
   PlainWriteMonitor(Loop loop, JobRunner runner, Queue<ReplySlot> slots) {
     this.loop = loop;
@@ -71,22 +79,30 @@ final class PlainWriteMonitor {
             .filter(slot -> slot.isAwaitedByLockHolder() && nowMs - slot.changedAtMs >= maxDelayMs)
             .toList();
     if (!holders.isEmpty() && yieldsToHolders) {
-      abortWrite(write, keys);
+      abortWrite(write, keys, isQueueFull);
     } else if (!holders.isEmpty() && runningMs >= MAX_DELAY_MS) {
       contestedKeys.addKeys(keys, nowMs);
       for (ReplySlot slot : holders) {
         slot.reply = RespValue.encodeReply(HOLDER_CAUSE);
         runner.abortJob(slot, HOLDER_CAUSE);
       }
-    } else if (isSuspect
-        ? findDelayedSlot(write, Long.MIN_VALUE) != null
-        : runningMs >= MAX_DELAY_MS
-            && write.lockWaitCheck.getAsBoolean()
-            && findDelayedSlot(write, write.changedAtMs + MAX_PIPELINE_MS) != null) {
-      abortWrite(write, keys);
-    } else if (isQueueFull && runningMs >= MAX_DELAY_MS) {
-      runner.abortLockHolders(HOLDER_CAUSE);
+    } else if (isBlocked(write, runningMs)
+        && findDelayedSlot(write, isSuspect ? Long.MIN_VALUE : write.changedAtMs + MAX_PIPELINE_MS)
+            != null) {
+      abortWrite(write, keys, isQueueFull);
+    } else if (isQueueFull
+        && runningMs >= maxDelayMs
+        && (yieldsToHolders || !runner.tryAbortLockHolders(HOLDER_CAUSE))
+        && isBlocked(write, runningMs)) {
+      abortWrite(write, keys, true);
     }
+  }
+
+  /** Returns whether {@code slot} is a plain write that presumably waits for a lock. */
+  boolean isBlocked(ReplySlot slot, long runningMs) {
+    return runningMs >= MAX_SUSPECT_DELAY_MS
+        && slot.isPlainWrite()
+        && (isSuspect(slot) || (runningMs >= MAX_DELAY_MS && slot.lockWaitCheck.getAsBoolean()));
   }
 
   /** Returns whether {@code slot} is a plain write that must not share a transaction. */
@@ -103,6 +119,9 @@ final class PlainWriteMonitor {
    * null.
    */
   Reply.@Nullable Failure findRefusal(ReplySlot write) {
+    if (write.refusal != null) {
+      return write.refusal;
+    }
     lockedKeys.removeExpired(loop.getMonotonicMs());
     if (lockedKeys.isEmpty() || !lockedKeys.containsAny(write.listPlainWriteKeys())) {
       return null;
@@ -125,12 +144,26 @@ final class PlainWriteMonitor {
     }
   }
 
-  private void abortWrite(ReplySlot write, Set<Key> keys) {
+  private void abortWrite(ReplySlot write, Set<Key> keys, boolean isQueueFull) {
     if (write.executor != null && write.executor.tryAbort(WAITER_CAUSE)) {
       write.refusal = WAITER_CAUSE;
       suspectKeys.addKeys(keys, loop.getMonotonicMs());
       if (keys.size() == 1) {
         lockedKeys.addKeys(keys, loop.getMonotonicMs());
+      }
+      if (isQueueFull) {
+        refuseQueuedWrites(keys);
+      }
+    }
+  }
+
+  private void refuseQueuedWrites(Set<Key> keys) {
+    boolean isRepeated = loop.getMonotonicMs() < repeatedStallUntilMs;
+    repeatedStallUntilMs = loop.getMonotonicMs() + REPEATED_STALL_MS;
+    for (ReplySlot slot : slots) {
+      if (slot.isPlainWrite()
+          && (isRepeated || !Collections.disjoint(keys, slot.listPlainWriteKeys()))) {
+        slot.refusal = WAITER_CAUSE;
       }
     }
   }

@@ -95,7 +95,9 @@ final class StallMonitor {
     boolean isBlocked = isBlocked(first);
     long runningMs = getRunningMs(first);
     quota.setExtended(
-        isBlocked || (runningMs >= MAX_SUSPECT_DELAY_MS && runner.hasOpenTransactions()));
+        isBlocked
+            || plainWrites.isBlocked(first, runningMs)
+            || (runningMs >= MAX_SUSPECT_DELAY_MS && runner.hasOpenTransactions()));
     if (isBlocked) {
       abortWaiters(isSuspect(first) ? MAX_SUSPECT_DELAY_MS : MAX_DELAY_MS);
     } else if (first.isPlainWrite()) {

@@ -98,13 +98,19 @@ final class TokenTable {
         .forEach(transaction -> transaction.submitStep(CLOSE_ROLLBACK, reply -> {}));
   }
 
-  /** Likewise with {@code cause}, for the idle transactions that are not read-only. */
-  void abortLockHolders(long connectionId, Reply.Failure cause) {
+  /**
+   * Likewise with {@code cause}, for the idle transactions that are not read-only. Returns whether
+   * there was one.
+   */
+  boolean tryAbortLockHolders(long connectionId, Reply.Failure cause) {
+    boolean hasAborted = false;
     for (TokenTransaction transaction : listTransactions(connectionId)) {
       if (transaction.isIdleLockHolder()) {
         transaction.submitStep(new TokenMessage.Rollback(cause), reply -> {});
+        hasAborted = true;
       }
     }
+    return hasAborted;
   }
 
   /** Ends the transactions that the coordinator has aborted while they were idle. */

@@ -78,6 +78,25 @@ class SharedConnectionTest {
     assertCredits("+OK");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 30000", "1, 50000", "1000, 30000"})
+  void commitOfAnotherConnectionsHolderBehindPlainWritesIsReadWithinTwoSeconds(
+      int keyCount, int writeCount) {
+    List<String> keys =
+        IntStream.range(0, keyCount)
+            .mapToObj(index -> index == 0 ? "merchant" : "shop" + index)
+            .toList();
+    String token = observer.beginTransaction("GETFORUPDATE " + String.join(" ", keys));
+    sendCommands(writeCount, index -> "ADD " + keys.get(index % keyCount) + " 1");
+    CompletableFuture<String> commit = sendCommit(token);
+    resp.simulator.runForMs(1_900);
+
+    assertThat(observer.runCommand("GET done")).isEqualTo("1");
+    assertThat(resp.awaitReply(commit)).isEqualTo("+OK");
+    assertThat(awaitCodes()).isSubsetOf("+OK", "-ABORTED");
+    assertBalanceCountsConfirmedCredits();
+  }
+
   @Test
   void settlementBesideAStreamOfCreditsFailsNone() {
     String token = shared.beginTransaction("GETFORUPDATE merchant");
