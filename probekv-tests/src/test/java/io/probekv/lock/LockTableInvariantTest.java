@@ -10,6 +10,7 @@ import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
+import io.probekv.protocol.peer.InheritedAge;
 import io.probekv.sim.Simulator;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,7 +42,8 @@ class LockTableInvariantTest {
               .simulator
               .drawElement(owners)
               .listWaiters()
-              .forEach(waiter -> fixture.table.inheritAge(waiter, age));
+              .forEach(
+                  waiter -> fixture.table.inheritAge(waiter, new InheritedAge(age, List.of())));
         }
         fixture.table.getLocks().forEach(LockTableInvariantTest::checkLock);
       }

@@ -16,6 +16,7 @@ import io.probekv.core.lock.LockTable;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.InheritedAge;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -147,6 +148,20 @@ class LockTableTest {
   }
 
   @Test
+  void readersFormNoConvoyPastABacklogOfWriters() {
+    requestLock("stalled", SHARED, GRANTED);
+    requestLock("writer", EXCLUSIVE, QUEUED);
+    advancePastConvoyDelay();
+    requestLock("early", SHARED, GRANTED);
+
+    requestLock("writer", EXCLUSIVE, QUEUED);
+
+    requestLock("late", SHARED, QUEUED);
+    advancePastConvoyDelay();
+    assertThat(fixture.endedWaits).isEmpty();
+  }
+
+  @Test
   void writerIsGrantedAlthoughOverlappingReadersNeverLeaveTheKeyFree() {
     LockOwner reader = requestLock("reader", SHARED, GRANTED);
     LockOwner writer = requestLock("writer", EXCLUSIVE, QUEUED);
@@ -232,8 +247,22 @@ class LockTableTest {
     AgeInheritance inheritance = new AgeInheritance(table.findLock(KEY), lastingSerial);
 
     assertThat(table.findLock(KEY).listHolds())
-        .map(inheritance::getInheritedAge)
+        .map(hold -> inheritance.getInheritedAge(hold).age())
         .containsExactly(younger.getAge() - 1, upgrader.getAge() - 1);
+  }
+
+  @Test
+  void waiterPrecedesADonorWhoseAgeHasFallenSince() {
+    requestLock("holder", EXCLUSIVE, GRANTED);
+    LockOwner donor = requestLock("donor", EXCLUSIVE, QUEUED);
+    LockOwner blocker = requestLock("blocker", EXCLUSIVE, QUEUED);
+    InheritedAge stale =
+        InheritedAge.NONE.extendChain(donor.getTxnId(), donor.getAge(), blocker.getTxnId());
+    table.inheritAge(donor.listWaiters().get(0), new InheritedAge(-10, List.of()));
+
+    table.inheritAge(blocker.listWaiters().get(0), stale);
+
+    assertThat(table.findLock(KEY).getHead().getOwner()).isSameAs(blocker);
   }
 
   @Test
@@ -241,7 +270,7 @@ class LockTableTest {
     requestLock("holder", EXCLUSIVE, GRANTED);
     LockOwner older = requestLock("older", EXCLUSIVE, QUEUED);
     LockOwner younger = requestLock("younger", EXCLUSIVE, QUEUED);
-    table.inheritAge(younger.listWaiters().get(0), older.getAge() - 1);
+    table.inheritAge(younger.listWaiters().get(0), new InheritedAge(older.getAge() - 1, List.of()));
 
     fixture.simulator.runForMs(500);
     table.expireInheritedAges(600);

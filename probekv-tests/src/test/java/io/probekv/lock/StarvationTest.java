@@ -11,6 +11,7 @@ import io.probekv.core.lock.Waiter;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.InheritedAge;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
@@ -61,7 +62,7 @@ class StarvationTest {
     LockOwner holder = exhaustGenerations(oldest);
     LockOwner reader = requestLock(SHARED);
 
-    table.inheritAge(getWaiter(reader), oldest.getAge() - 1);
+    table.inheritAge(getWaiter(reader), new InheritedAge(oldest.getAge() - 1, List.of()));
 
     assertThat(fixture.endedWaits).containsExactly("younger BYPASS_REFUSED");
     assertThat(reader.hasWaiters()).isFalse();
@@ -126,7 +127,7 @@ class StarvationTest {
   void oldestReaderIsNotRefusedForAWriterWithALowerInheritedAge() {
     LockOwner writer = fixture.createOwner("writer");
     exhaustGenerations(writer);
-    table.inheritAge(getWaiter(writer), oldest.getAge() - 1);
+    table.inheritAge(getWaiter(writer), new InheritedAge(oldest.getAge() - 1, List.of()));
     table.acquire(oldest, 1, KEY, SHARED);
 
     table.reorderForCycle(getWaiter(oldest));
@@ -191,7 +192,7 @@ class StarvationTest {
   }
 
   private void replaceByInheritance(LockOwner holder, LockOwner next) {
-    table.inheritAge(getWaiter(next), oldest.getAge() - 1);
+    table.inheritAge(getWaiter(next), new InheritedAge(oldest.getAge() - 1, List.of()));
     table.releaseAll(holder);
   }
 

@@ -2,11 +2,13 @@ package io.probekv.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.lock.Lock;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimCluster;
@@ -157,6 +159,40 @@ final class OracleRegressionTest {
     assertThat(findQueueOrderCycle()).isEmpty();
     cluster.awaitReply(stalled.rollback());
     assertThat(commits).map(cluster::awaitReply).noneMatch(Reply.Failure.class::isInstance);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5})
+  void holderPassesItsWaiterWhileThatIsOnAnotherCycle(int cycleLength) {
+    // Lost nominations make one cycle last as long as a succession of overlapping ones does.
+    cluster
+        .getNetwork()
+        .addFilter(envelope -> !(envelope.message() instanceof DetectorMessage.Nomination));
+    cluster.awaitReply(beginTransaction(1, 1).readForUpdate(firstKey));
+    SimTransaction holder = beginTransaction(2, 900);
+    Key heldKey = cluster.findKey(1, "held");
+    cluster.awaitReply(holder.readForUpdate(heldKey));
+    List<Key> keys = new ArrayList<>();
+    List<SimTransaction> cycle = new ArrayList<>();
+    for (int i = 0; i < cycleLength; i++) {
+      keys.add(cluster.findKey(1, "cycle" + i));
+      cycle.add(beginTransaction(1 + cluster.getLeaderId(1) % 3, 100 + i));
+      cluster.awaitReply(cycle.get(i).readForUpdate(keys.get(i)));
+    }
+    List<CompletableFuture<Reply>> reads = new ArrayList<>();
+    reads.add(cycle.get(0).readForUpdate(firstKey, heldKey, keys.get(cycleLength - 1)));
+    for (int i = 1; i < cycleLength; i++) {
+      reads.add(cycle.get(i).readForUpdate(keys.get(i - 1)));
+    }
+    reads.add(holder.readKeys(firstKey));
+    simulator.runForMs(MAX_CYCLE_AGE_MS - 20);
+
+    Lock lock = observer.listTables().get(0).locks().findLock(firstKey);
+    for (int elapsedMs = 0; elapsedMs < MAX_CYCLE_AGE_MS; elapsedMs += 20) {
+      assertThat(lock.getHead().getOwner().getAge()).isEqualTo(900);
+      simulator.runForMs(20);
+    }
+    assertThat(reads).noneMatch(CompletableFuture::isDone);
   }
 
   private List<Object> findQueueOrderCycle() {

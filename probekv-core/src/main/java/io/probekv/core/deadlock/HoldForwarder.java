@@ -9,6 +9,7 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.DetectorMessage.BlockingHold;
 import io.probekv.protocol.peer.DetectorMessage.BlockingWait;
+import io.probekv.protocol.peer.InheritedAge;
 import io.probekv.protocol.peer.Shortcut;
 import io.probekv.protocol.peer.Shortcut.LockId;
 import java.util.ArrayList;
@@ -103,7 +104,7 @@ final class HoldForwarder {
                 .computeIfAbsent(wait.shardId, unused -> new ArrayList<>())
                 .add(
                     new BlockingWait(
-                        txn.getTxnId(), wait.waitId, txn.getEffectiveAge(), forwardedHolds));
+                        txn.getTxnId(), wait.waitId, txn.getInheritedAge(), forwardedHolds));
           }
         });
     outbox.flushShortcuts();
@@ -142,7 +143,7 @@ final class HoldForwarder {
     return new BlockingHold(
         new Shortcut.StalledHold(txn.getTxnId(), vertex.serial(), LockMode.EXCLUSIVE),
         vertex,
-        txn.getEffectiveAge());
+        InheritedAge.NONE);
   }
 
   /**

@@ -112,13 +112,13 @@ final class StalledLockMonitor {
   }
 
   /**
-   * Passes the effective age of {@code wait} to its waiters, and links each of its holds to each
+   * Passes the inherited age of {@code wait} to its waiters, and links each of its holds to each
    * stalled lock for which its call is still queued.
    */
   void addBlockingWait(long holdRound, DetectorMessage.BlockingWait wait) {
     graph
         .listWaiters(wait.txnId(), wait.waitId())
-        .forEach(waiter -> table.inheritAge(waiter, wait.effectiveAge()));
+        .forEach(waiter -> table.inheritAge(waiter, wait.inheritedAge()));
     for (Waiter waiter : graph.listWaiters(wait.txnId(), wait.waitId())) {
       waiter.getOwner().setFlag(Flag.BLOCKS_OTHERS);
       if (waiter.getLock().isHeldSince(stalledSerial)) {

@@ -1,6 +1,7 @@
 package io.probekv.core.deadlock;
 
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.InheritedAge;
 import io.probekv.protocol.peer.Shortcut.LockId;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,8 +40,8 @@ public class TrackedTransaction {
   private int stalledHoldCount;
   private long stalledHoldPeriod;
   // The least ages that its stalled holds inherited in inheritancePeriod, and in the one before.
-  private long inheritedAge = Long.MAX_VALUE;
-  private long previousInheritedAge = Long.MAX_VALUE;
+  private InheritedAge inheritedAge = InheritedAge.NONE;
+  private InheritedAge previousInheritedAge = InheritedAge.NONE;
   private long inheritancePeriod;
 
   public TrackedTransaction(TxnId txnId, long age, String label) {
@@ -80,18 +81,18 @@ public class TrackedTransaction {
     return ++stalledHoldCount;
   }
 
-  final void recordInheritedAge(long period, long holdAge) {
+  final void recordInheritedAge(long period, InheritedAge holdAge) {
     if (period != inheritancePeriod) {
-      previousInheritedAge = period == inheritancePeriod + 1 ? inheritedAge : Long.MAX_VALUE;
-      inheritedAge = Long.MAX_VALUE;
+      previousInheritedAge = period == inheritancePeriod + 1 ? inheritedAge : InheritedAge.NONE;
+      inheritedAge = InheritedAge.NONE;
       inheritancePeriod = period;
     }
-    inheritedAge = Math.min(inheritedAge, holdAge);
+    inheritedAge = holdAge.selectOlder(inheritedAge);
   }
 
-  /** Returns the least of its own age and those that it has recently inherited. */
-  final long getEffectiveAge() {
-    return Math.min(age, Math.min(inheritedAge, previousInheritedAge));
+  /** Returns the least age that it has recently inherited. */
+  final InheritedAge getInheritedAge() {
+    return inheritedAge.selectOlder(previousInheritedAge);
   }
 
   final boolean hasMorePendingWaits(int count) {

@@ -1,47 +1,39 @@
 package io.probekv.core.lock;
 
-import org.jspecify.annotations.Nullable;
+import io.probekv.protocol.peer.InheritedAge;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * Priority inheritance for one lock: each holder becomes effectively older than every waiter. In
  * other queues it then precedes the transactions that wait for it, directly or not, so no cycle
  * lasts through the order of a queue. Victims are still chosen by their own ages.
  *
- * <p>Only edges that have outlasted the detection of a deadlock pass an age on. Around a cycle,
- * ages fall without limit, and would replace the order by age in every queue that it reaches.
+ * <p>An age does not fall when it returns to one of its donors. Around a cycle it would otherwise
+ * fall in each period, and no holder downstream would ever get ahead of its waiter.
  */
 public final class AgeInheritance {
   private final long maxSerial;
-  private @Nullable LockOwner oldestOwner;
-  private long oldestAge = Long.MAX_VALUE;
-
-  /** The least effective age among the waiters of other owners than {@link #oldestOwner}. */
-  private long otherAge = Long.MAX_VALUE;
+  private final List<Waiter> waitersByAge;
 
   /**
    * Considers the waiters and holds of {@code lock} whose serials are at most {@code maxSerial}.
    */
   public AgeInheritance(Lock lock, long maxSerial) {
     this.maxSerial = maxSerial;
-    for (Waiter waiter : lock.getWaiters()) {
-      if (waiter.serial > maxSerial) {
-        continue;
-      }
-      if (waiter.owner != oldestOwner) {
-        otherAge = Math.min(otherAge, Math.max(oldestAge, waiter.effectiveAge));
-      }
-      if (waiter.effectiveAge < oldestAge) {
-        oldestOwner = waiter.owner;
-        oldestAge = waiter.effectiveAge;
-      }
-    }
+    waitersByAge = lock.listWaiters(waiter -> waiter.serial <= maxSerial, Integer.MAX_VALUE);
+    waitersByAge.sort(Comparator.comparingLong(waiter -> waiter.effectiveAge));
   }
 
-  /** A holder inherits nothing from its own upgrade, or its age would fall in every period. */
-  public long getInheritedAge(Hold hold) {
-    if (hold.serial > maxSerial) {
-      return Long.MAX_VALUE;
+  public InheritedAge getInheritedAge(Hold hold) {
+    if (hold.serial <= maxSerial) {
+      for (Waiter waiter : waitersByAge) {
+        if (waiter.owner != hold.owner) {
+          return waiter.inheritedAge.extendChain(
+              waiter.owner.getTxnId(), waiter.owner.getAge(), hold.owner.getTxnId());
+        }
+      }
     }
-    return (hold.owner == oldestOwner ? otherAge : oldestAge) - 1;
+    return InheritedAge.NONE;
   }
 }

@@ -53,6 +53,13 @@ final class GrantPolicy {
   private static final int MAX_PASSING_HANDOVERS = 16;
   private static final int MAX_URGENT_PASSES = 8;
 
+  /**
+   * Readers form no convoy past more exclusive requests than this. Unlike adds, they go on to wait
+   * for other locks, where they would pass the older transactions too, and deadlock with each
+   * other.
+   */
+  private static final int MAX_PASSED_WRITERS = 1;
+
   private static final int BLOCKER_URGENCY = 1 << 30;
 
   private final Loop loop;
@@ -231,7 +238,9 @@ final class GrantPolicy {
     return head != null
         && !head.isUpgrade()
         && oldestHold != null
-        && oldestHold.mode != LockMode.EXCLUSIVE
+        && (oldestHold.mode == LockMode.ADD
+            || (oldestHold.mode == LockMode.SHARED
+                && lock.requireQueue().getExclusiveCount() <= MAX_PASSED_WRITERS))
         && oldestHold.serial <= getState(head).sinceSerial
         && loop.getMonotonicMs() - getState(head).sinceMs >= LockTable.CONVOY_DELAY_MS;
   }

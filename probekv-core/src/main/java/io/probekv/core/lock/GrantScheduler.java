@@ -4,6 +4,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.InheritedAge;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -78,9 +79,19 @@ final class GrantScheduler {
     return hasEnded;
   }
 
-  void inheritAge(Waiter waiter, long age) {
+  void inheritAge(Waiter waiter, InheritedAge inheritedAge) {
     WaitQueue queue = waiter.lock.queue;
-    long effectiveAge = Math.min(age, waiter.owner.getAge());
+    long effectiveAge = Math.min(inheritedAge.age(), waiter.owner.getAge());
+    // A donor's age may have fallen since it was passed on.
+    for (TxnId donorId : inheritedAge.donors()) {
+      LockOwner donor = waitingOwners.get(donorId);
+      Waiter donorWaiter =
+          donor == null || donor == waiter.owner ? null : waiter.lock.findWaiter(donor);
+      if (donorWaiter != null) {
+        effectiveAge = Math.min(effectiveAge, donorWaiter.effectiveAge - 1);
+      }
+    }
+    waiter.inheritedAge = inheritedAge;
     waiter.inheritedAtMs = loop.getMonotonicMs();
     if (effectiveAge != waiter.effectiveAge && queue != null && queue.containsWaiter(waiter)) {
       queue.moveWaiter(waiter, waiter.priority, effectiveAge);
@@ -94,7 +105,7 @@ final class GrantScheduler {
         .flatMap(lock -> lock.getWaiters().stream())
         .filter(waiter -> waiter.hasInheritedAge() && waiter.inheritedAtMs < minTimeMs)
         .toList()
-        .forEach(waiter -> inheritAge(waiter, Long.MAX_VALUE));
+        .forEach(waiter -> inheritAge(waiter, InheritedAge.NONE));
   }
 
   private void releaseHold(Hold hold) {

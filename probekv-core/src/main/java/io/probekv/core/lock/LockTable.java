@@ -5,6 +5,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.InheritedAge;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.OptionalLong;
@@ -140,7 +141,7 @@ public final class LockTable<O extends LockOwner> {
    * Sets the effective age of {@code waiter} to {@code age} or its own lower one, which can end its
    * wait. It does nothing if the wait has ended.
    */
-  public void inheritAge(Waiter waiter, long age) {
+  public void inheritAge(Waiter waiter, InheritedAge age) {
     scheduler.inheritAge(waiter, age);
   }
 

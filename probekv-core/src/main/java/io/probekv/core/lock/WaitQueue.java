@@ -82,6 +82,10 @@ final class WaitQueue {
     updateUrgency(waiter);
   }
 
+  int getExclusiveCount() {
+    return exclusiveCount;
+  }
+
   int getAddCount() {
     return addCount;
   }

@@ -1,6 +1,7 @@
 package io.probekv.core.lock;
 
 import io.probekv.protocol.LockMode;
+import io.probekv.protocol.peer.InheritedAge;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class Waiter {
   /** Its owner's age, or a lower one that it has {@linkplain AgeInheritance inherited}. */
   long effectiveAge;
 
+  InheritedAge inheritedAge = InheritedAge.NONE;
   long inheritedAtMs;
 
   /** How often a more urgent waiter got the lock while this one was the head. */

@@ -58,10 +58,10 @@ public sealed interface DetectorMessage extends PeerMessage {
    * A stalled hold on {@code lock}.
    *
    * @param lock null if no waiter of the lock can block another, so that it cannot be on a cycle
-   * @param inheritedAge less than the effective age of every waiter that the hold blocks
+   * @param inheritedAge comes from the effectively oldest waiter that the hold has blocked for long
    */
   record BlockingHold(
-      Shortcut.StalledHold hold, Shortcut.@Nullable LockId lock, @Fixed long inheritedAge) {}
+      Shortcut.StalledHold hold, Shortcut.@Nullable LockId lock, InheritedAge inheritedAge) {}
 
   /** One period's stalled holds on one shard, whose transactions have one coordinator. */
   @Tag(124)
@@ -75,10 +75,10 @@ public sealed interface DetectorMessage extends PeerMessage {
   /**
    * The call {@code waitId} of a transaction that has {@code holds} and blocks others.
    *
-   * @param effectiveAge the least of its own age and the ages that it has inherited
+   * @param inheritedAge the least age that its holds have recently inherited
    */
   record BlockingWait(
-      TxnId txnId, int waitId, @Fixed long effectiveAge, List<BlockingHold> holds) {}
+      TxnId txnId, int waitId, InheritedAge inheritedAge, List<BlockingHold> holds) {}
 
   /** Forwards {@link BlockingHolds} to a shard on which their transactions wait. */
   @Tag(126)
