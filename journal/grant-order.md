@@ -165,3 +165,37 @@ lasts 2,300 ms: its members' ages fell by 2 every 400 ms and stayed equal, presu
 
 An inherited age now proves a lasting wait. So a compatible head with such an age gets the same rule as a waiter in a cycle: it joins the holders, or
 beyond the second generation is refused. That replaces its wait for the handover, with which readers could pass a writer 18 times instead of 2.
+
+## Donors
+
+In `--wide` 41891 the waiter's age fell by one in each period, and the holder, which inherits it one period late, only ever tied with it.
+`OracleRegressionTest` scripts that with a waiter on another cycle. It fails when ages fall around the cycle, and passes with only that removed.
+So an age now lists its donors, as a path-vector route does.
+
+These are the first 60 `--wide` seeds from 50,000 with 50 ms links, 32 or 48 clients, 30% wide transactions and shared locks. All rows but the first
+also limit reader convoys to 8 writers.
+
+| Variant | Failed | p90 and longest, ms | Attempts |
+|---|---|---|---|
+| `f4baf18` | 1 | 1,540 and 2,220 | 31,856 |
+| A donor inherits nothing from its own chain | 1 | 1,520 and 2,520 | 32,666 |
+| The same, with a threshold of 200 ms instead of 400 | 0 | 1,480 and 1,780 | 34,612 |
+| A donor inherits the same age, and a waiter precedes its donors in a queue (kept) | 1 | 1,540 and 2,080 | 32,225 |
+
+The second row's failure, 53126, was its own: the holder kept its age while its waiter's went on falling. The last row's, 50442, was not traced.
+The scripted case is fixed, but 60 seeds show no change in the failure rate. The lower threshold was not run with the kept variant.
+
+## Reader convoys past many writers
+
+`--large` 42176, 32078 and 32127 break every cycle within 1,300 ms, so they keep promise 3. The lock tables of 32078 show starvation by priority inversion. Dozens of young
+readers hold one key of their first request and wait for another. They inherit an old age, pass the old transactions in every queue, and then deadlock
+with each other. The oldest waiter was passed for the whole 5 s of the trace. Convoys had admitted them. All rows but the first have the second variant above.
+
+| Readers pass, in a convoy | Victims in the three seeds | Last client finishes, s |
+|---|---|---|
+| Any number of writers (`f4baf18`) | 3,595, 2,331, 2,696 | Failed, failed, passed |
+| 8 | 440, 266, 3,328 | 154, 133, failed |
+| 1 (kept) | Not run, not run, 1,697 | 254 in the third |
+| None | 416, 255, 1,246 | 151, 133, 209 |
+
+One is kept, so that a single writer behind a slow reader does not stop all other readers. Two now do. `GrantPolicyMeasurements` was not rerun.
