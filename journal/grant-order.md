@@ -198,4 +198,6 @@ with each other. The oldest waiter was passed for the whole 5 s of the trace. Co
 | 1 (kept) | Not run, not run, 1,697 | 254 in the third |
 | None | 416, 255, 1,246 | 151, 133, 209 |
 
+On the final code, 42176 and 32078 pass with 416 and 257 victims. 32127 is unfinished with 1,792, and its cycles last up to 1,100 ms; it was not traced.
+
 One is kept, so that a single writer behind a slow reader does not stop all other readers. Two now do. `GrantPolicyMeasurements` was not rerun.
