@@ -11,6 +11,7 @@ import io.probekv.protocol.LockMode;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -85,16 +86,23 @@ final class InDoubtResolver {
   }
 
   private void sendQuery(ShardTransaction transaction, int shardId) {
-    if (transaction.prepare == null) {
-      // Its coordinator has returned, and has withdrawn the attempt.
+    if (!needsVote(transaction, shardId)) {
       return;
     }
     queries.sendQuery(
         new ShardMessage.QueryVote(
-            shardId,
-            leadership.shardId,
-            transaction.getTxnId(),
-            transaction.prepare.startTimestamp()));
+            shardId, leadership.shardId, transaction.getTxnId(), transaction.getStartTimestamp()));
+  }
+
+  /**
+   * Returns whether the current attempt of {@code transaction} depends on the vote of {@code
+   * shardId}. Attempts may have different participants, and a shard refuses every attempt that it
+   * is no part of.
+   */
+  private static boolean needsVote(ShardTransaction transaction, int shardId) {
+    return transaction.phase == ShardTransaction.Phase.PREPARED
+        && IntArrayList.wrap(Objects.requireNonNull(transaction.prepare).participants())
+            .contains(shardId);
   }
 
   /** Takes note of all transactions whose coordinator is currently gone. */
@@ -196,7 +204,7 @@ final class InDoubtResolver {
     }
     ShardTransaction transaction = locks.findTransaction(report.txnId());
     if (transaction == null
-        || transaction.phase != ShardTransaction.Phase.PREPARED
+        || !needsVote(transaction, report.senderShardId())
         || transaction.getStartTimestamp() != report.startTimestamp()) {
       return;
     }
