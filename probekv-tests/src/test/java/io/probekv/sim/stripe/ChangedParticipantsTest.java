@@ -60,8 +60,10 @@ final class ChangedParticipantsTest extends StripeFixture {
         network.withholdMessages(
             new ArrayList<>(), envelope -> envelope.message() instanceof ShardMessage.Decide);
     resumeWithdrawals.run();
+    withdrawals.forEach(network::deliverMessage);
     assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
     resumeReports.run();
+    reports.forEach(network::deliverMessage);
     simulator.runForMs(50);
     resumeDecisions.run();
     resumeOwnerChecks.run();
