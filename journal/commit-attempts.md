@@ -73,3 +73,33 @@ queue. With 60 merchants, a convoy delay of 300 ms instead of 25 was worse (4.0 
 
 400 servers from idle to 150,000/s in 5 s, ten seeds: no payment failed. p99 was 61 to 81 ms in the ramp, 66 to 93 ms in the next 5 s, and 62 to
 130 ms in the 3 s after those. `c272b4d` had 6.8 s, and 6.3% failed. Nine audits passed; I did not see the tenth's result.
+
+## A partial commit through a former participant
+
+Two of 14 spike runs on nine servers failed their audit (seeds 767326759 and 682730018). Each time one acknowledged checkout had
+credited its merchant, but lacked its debit and its fee. The second run kept its Raft logs, and decoding them gave the sequence:
+
+| Attempt | Customer's shard | Merchant's side |
+|---|---|---|
+| 1 and 2 | Prepare, then abort | Fence: withdrawn |
+| 3 | Prepare, then **abort** | One shard: prepare, then **commit**. Another: a fence, "had not prepared the transaction when another participant began recovery". |
+
+The overloaded coordinator had missed its owner checks, so `InDoubtResolver` listed the transaction under the shards whose votes it
+lacked. That list lives until the next owner check. Meanwhile the commit was planned again, onto another stripe. When a listed shard
+next answered, the resolver sent it the withheld queries, each with its transaction's *current* start timestamp. A shard cannot know
+that it is no participant, so it logged a fence and refused, and the resolver took that for a vote.
+
+The missing rule: a vote counts only if its sender is a participant of that attempt. Before attempts existed, a transaction had one
+set of participants, and nothing had to check it. `needsVote` now guards both the query and the report. `ChangedParticipantsTest` scripts
+the sequence with a stale stripe hint. It loses the payer's write with only that guard removed.
+
+Clearing the list at a withdrawal would have fixed this path alone. The guard holds however a query comes to be sent.
+
+Wrong guesses, all from reading the code:
+
+- An outcome forgotten too early, because some payments took 30 s.
+- Two coordinators with the same incarnation and start timestamp.
+- A stale read in the audit, because the first customer's id was low. The second one's was not.
+- A replica that diverged in a move, with settlements hiding the merchant's part. The customer's shard had neither moved nor changed its leader.
+
+Decoding the logs took minutes, and the guesses far longer. Run an overload with `--dir`, so that a failed audit keeps its logs.

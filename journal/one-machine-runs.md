@@ -347,6 +347,7 @@ was applied. The cause is not known, and the servers' logs were not kept.
 The numbers also fit a refund that was reported as failed, but applied everywhere except on the merchant's shard. Either way, the two shards that
 agree are those that get `Withdraw` when the merchant's shard withdraws an attempt. A short reading of `Voter`, `WriteCommit`, `InDoubtResolver` and
 `OutcomeLedger` found no such path. `Outcome` records and an aborting `Decide` are applied by transaction id, whatever the attempt.
+The first reading was right: [commit-attempts.md](commit-attempts.md#a-partial-commit-through-a-former-participant) has the cause.
 
 With `--shares settlement=0,refund=0 --warmup-seconds 25 --rate 30000:3,150000:10` and 2,000 merchants, both builds ran at the same time
 on the machine of series A. So the lower throughput needs neither settlements nor refunds. Its cause was not isolated.
