@@ -66,7 +66,7 @@ final class ContentionSampler {
     }
     Map<Key, Backlog> backlogsByKey = new LinkedHashMap<>();
     for (Lock lock : locks.getTable().getContendedLocks()) {
-      long sinceMs = Objects.requireNonNull(lock.getHead()).getQueuedAtMs();
+      long sinceMs = WithdrawnWaits.getWaitStartMs(Objects.requireNonNull(lock.getHead()));
       backlogsByKey.put(lock.getKey(), new Backlog(lock.getKey(), lock.getWaiterCount(), sinceMs));
     }
     locks

@@ -63,6 +63,7 @@ final class LockService
   private final WaitDepthLimiter depthLimiter;
   private final DirectWaits directWaits;
   private final StripeGuard stripes;
+  private final WithdrawnWaits withdrawnWaits = new WithdrawnWaits();
   private final HotKeySampler hotKeys = new HotKeySampler();
   private final Map<TxnId, ShardTransaction> transactions = new LinkedHashMap<>();
   private final TreeSet<ShardTransaction.Wait> waitsByDeadline =
@@ -265,6 +266,7 @@ final class LockService
     ShardTransaction.Wait wait =
         new ShardTransaction.Wait(
             transaction, call, leadership.loop.getMonotonicMs() + call.options().timeoutMs());
+    wait.withdrawnWait = withdrawnWaits.removeEntry(call.txnId());
     transaction.waits.add(wait);
     waitsByDeadline.add(wait);
     return wait;
@@ -534,6 +536,7 @@ final class LockService
   void tick() {
     long nowMs = leadership.loop.getMonotonicMs();
     hotKeys.tick(nowMs);
+    withdrawnWaits.removeExpiredEntries(nowMs);
     detector.tick();
     processEndedWaits();
     admission.tick();
@@ -561,6 +564,7 @@ final class LockService
       waitsByDeadline.add(wait);
       return;
     }
+    withdrawnWaits.addEntry(waiters.get(0));
     listener.onPrepareBlocked(
         wait.transaction,
         (ShardMessage.Prepare) wait.call,

@@ -54,6 +54,9 @@ final class ShardTransaction extends LockOwner {
     /** Whether its deadline withdraws the attempt, instead of failing the transaction. */
     boolean isWithdrawable;
 
+    /** The wait of the previous attempt, which this call may continue. */
+    WithdrawnWaits.@Nullable Entry withdrawnWait;
+
     Wait(ShardTransaction transaction, ShardMessage.LockingCall call, long deadlineMs) {
       this.transaction = transaction;
       this.call = call;

@@ -30,8 +30,7 @@ final class ContentionReportTest extends StripeFixture {
     ContentionReport report = listReports().get(0);
     assertThat(report.key()).isEqualTo(counter);
     assertThat(report.waitMs()).isBetween(3800L, 4200L);
-    // A credit is withdrawn after up to 45 ms, and then starts another wait.
-    assertThat(report.maxWaitMs()).isBetween(905L, 1050L);
+    assertThat(report.maxWaitMs()).isBetween(950L, 1050L);
     assertThat(report.maxWaiterCount()).isEqualTo(4);
     assertThat(report.lastAtMs() - report.firstAtMs()).isBetween(900L, 1050L);
     assertThat(report.blockers().get(0).label()).isEqualTo("settlement");
