@@ -45,7 +45,7 @@ for three seeds, at 1,200 payments/s on 6 servers unless stated. The normal p99 
 |---|---|---|---|
 | Cache misses as a signal | Reads take 40 ms longer; 10 to 15 s later | 69, 68, 67 | 45, 36, 37 |
 | Steal time as a signal | 35% steal; 10 to 15 s later | 33, 34, 43 | 33, 35, 43 |
-| Write stalls as a signal (removed) | The store stops writing; 10 to 15 s later | 38, 38, 38 | 38, 37, 40 |
+| Write stalls as a signal | The store stops writing; 10 to 15 s later | 38, 38, 38 | 38, 37, 40 |
 | A shard with two slow replicas replaces one | Two servers of one triple are delayed, of 24; 10 to 15 s later | 69, 68, 69 | 41, 35, 37 |
 | A loop that alone is saturated keeps one leadership | A loop ten times slower; 2 to 6 s later | 86, 79, 79 | 39, 40, 44 |
 | A dominant shard has its loop to itself | 18 servers, 5,000/s on one unstriped fee account | 45, 41, 41 | 41, 39, 40 |
@@ -55,6 +55,8 @@ for three seeds, at 1,200 payments/s on 6 servers unless stated. The normal p99 
   enough to raise the appends' limit. Of 400 servers it named one, with 23% steal on average, after the load had ended.
 - **Write stalls duplicated a rule of replication**: a replica whose checkpoint is 3 s behind gives up its leadership. Removing the
   signal also removed a wrapper around the store. A compaction that only slows the disk shows in appends and cache misses.
+  That removal was wrong: without a verdict, `status` did not name the server, and balancing could choose it as a receiver. The signal
+  is back, as the age that `Checkpointer` already tracks, so it needs no wrapper. The row above measured the first version.
 - **The rule for dominant shards has no measurable gain** at this load. It is back because `SheddingTest` requires it.
 - `EvacuationPlanner` holds every action that ignores the balancer's margins. It replaces that part of `LoadPlanner`.
 

@@ -90,8 +90,13 @@ final class LoopMeter {
     windowStartBusyMs = loop.getBusyMs();
   }
 
-  /** Returns the measurements of the last complete window. */
-  LoopReport createReport(List<GroupReport> ledGroups) {
-    return new LoopReport(busyPercent, isSaturated, waits, latencies, ledGroups);
+  /** Returns the measurements of the last complete window, with {@code writeStallMs}. */
+  LoopReport createReport(List<GroupReport> ledGroups, long writeStallMs) {
+    return new LoopReport(
+        busyPercent,
+        isSaturated,
+        waits.withWriteStallMicros(1000 * writeStallMs),
+        latencies,
+        ledGroups);
   }
 }

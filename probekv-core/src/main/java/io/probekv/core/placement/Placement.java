@@ -206,7 +206,8 @@ public final class Placement implements ReplicaListener {
       agent.removeIfOrphaned(status);
     }
     int loopIndex = loop.getLoopIndex();
-    PlacementMessage.LoopReport loopReport = meter.createReport(ledGroups);
+    PlacementMessage.LoopReport loopReport =
+        meter.createReport(ledGroups, replicas.getCheckpointWriteAgeMs());
     runOnFirstLoop(first -> first.recordLocalGroups(loopIndex, observations, loopReport));
   }
 

@@ -70,6 +70,7 @@ public record PlacementSettings(
    * @param minDelayMs a constant delay up to this is harmless, however fast the peers are
    * @param minStealPercent the same for steal time
    * @param minCacheMissMs the same for the load of one key from the store
+   * @param minWriteStallMs the same for the age of an unfinished checkpoint write
    * @param queueingAverageMs the time constant of the average from which a rise in the cluster's
    *     queueing is measured. It should exceed the duration of a spike.
    * @param detectionMs how long a suspect has before it counts as slow. A single pause affects the
@@ -85,11 +86,12 @@ public record PlacementSettings(
       long minDelayMs,
       int minStealPercent,
       long minCacheMissMs,
+      long minWriteStallMs,
       long queueingAverageMs,
       long detectionMs,
       long maxProbationMs) {
     public static final Detection DEFAULT =
-        new Detection(2.5, 1.75, 8, 0.1, 5, 20, 10, 30_000, 3_000, 600_000);
+        new Detection(2.5, 1.75, 8, 0.1, 5, 20, 10, 2_000, 30_000, 3_000, 600_000);
   }
 
   public PlacementSettings {

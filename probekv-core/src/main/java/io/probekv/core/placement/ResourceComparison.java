@@ -34,7 +34,7 @@ final class ResourceComparison {
                 reports.getLoopReports(server.id()).stream()
                     .mapToLong(report -> getValue.applyAsLong(report.waits()))
                     .filter(value -> value != ResourceWaits.UNKNOWN)
-                    .findFirst()
+                    .max()
                     .ifPresent(value -> valuesByServer.put(server.id(), (double) value)));
     double[] values = valuesByServer.values().stream().mapToDouble(value -> value).toArray();
     median = Statistics.computeMedian(Arrays.stream(values));

@@ -37,6 +37,7 @@ final class ResourceMeter {
         Math.max(0, end.stealMs() - start.stealMs()) * 1_000_000 / (end.timeMs() - start.timeMs()),
         missCount < LoopMeter.MIN_SAMPLE_COUNT
             ? ResourceWaits.UNKNOWN
-            : (end.missMicros() - start.missMicros()) / missCount);
+            : (end.missMicros() - start.missMicros()) / missCount,
+        ResourceWaits.UNKNOWN);
   }
 }

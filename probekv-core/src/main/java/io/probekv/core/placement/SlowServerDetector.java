@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the servers that stay much slower than their peers, by the worst of their appends, steal
- * time and cache misses. Every limit rises with the slowest healthy servers' figure, so a condition
- * that many servers share makes none of them slow.
+ * time, cache misses and write stalls. Every limit rises with the slowest healthy servers' figure,
+ * so a condition that many servers share makes none of them slow.
  */
 final class SlowServerDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlowServerDetector.class);
@@ -147,6 +147,13 @@ final class SlowServerDetector {
             "cache misses",
             ResourceWaits::cacheMissMicros,
             1000.0 * settings.minCacheMissMs(),
+            map,
+            reports,
+            settings),
+        new ResourceComparison(
+            "write stall",
+            ResourceWaits::writeStallMicros,
+            1000.0 * settings.minWriteStallMs(),
             map,
             reports,
             settings));

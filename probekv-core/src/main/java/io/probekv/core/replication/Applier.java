@@ -68,6 +68,10 @@ final class Applier implements ReplicatedLog {
     return checkpointer.isStalled();
   }
 
+  long getCheckpointWriteAgeMs() {
+    return checkpointer.getWriteAgeMs();
+  }
+
   boolean isClosed() {
     return isClosed;
   }

@@ -59,7 +59,11 @@ final class Checkpointer {
   }
 
   boolean isStalled() {
-    return isWriting && context.nowMs - writeStartMs > STALLED_WRITE_MS;
+    return getWriteAgeMs() > STALLED_WRITE_MS;
+  }
+
+  long getWriteAgeMs() {
+    return isWriting ? context.nowMs - writeStartMs : 0;
   }
 
   void requestCheckpoint() {

@@ -453,6 +453,16 @@ public final class ReplicaHost {
     return replica == null ? 0 : replica.getLeaderId();
   }
 
+  /** Returns the age of the oldest unfinished checkpoint write, or 0 without one. */
+  public long getCheckpointWriteAgeMs() {
+    return replicas.values().stream()
+        .map(replica -> replica.state.getApplier())
+        .filter(Objects::nonNull)
+        .mapToLong(Applier::getCheckpointWriteAgeMs)
+        .max()
+        .orElse(0);
+  }
+
   public int getLeadershipCount() {
     return (int)
         replicas.values().stream().filter(replica -> replica.getLeadership() != null).count();

@@ -108,11 +108,13 @@ class SlowServerPlanningTest {
   }
 
   @Test
-  void stealAndCacheMissesThatAThirdOfTheServersShareEvacuateNone() {
+  void stealMissesAndWriteStallsThatAThirdOfTheServersShareEvacuateNone() {
     PlannerFixture fixture = startFixture(48);
     fixture.waitsByServer =
         serverId ->
-            serverId % 3 == 0 ? new ResourceWaits(400_000, 80_000) : new ResourceWaits(30_000, 500);
+            serverId % 3 == 0
+                ? new ResourceWaits(400_000, 80_000, 9_000_000)
+                : new ResourceWaits(30_000, 500, 0);
     fixture.runForSeconds(60);
     assertThat(fixture.listSlowServerIds()).isEmpty();
     assertThat(fixture.directives).isEmpty();
@@ -126,8 +128,8 @@ class SlowServerPlanningTest {
     fixture.waitsByServer =
         serverId ->
             serverId == 2
-                ? new ResourceWaits(stealMicrosPerSecond, cacheMissMicros)
-                : new ResourceWaits(30_000, 2_000);
+                ? new ResourceWaits(stealMicrosPerSecond, cacheMissMicros, 0)
+                : new ResourceWaits(30_000, 2_000, 0);
     fixture.runForSeconds(4);
     assertThat(fixture.listSlowServerIds()).containsExactly(2);
     assertThat(fixture.listLedShards(2)).isEmpty();

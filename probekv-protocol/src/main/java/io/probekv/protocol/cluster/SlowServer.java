@@ -5,8 +5,8 @@ import java.util.Locale;
 /**
  * A server that placement keeps free of leaderships.
  *
- * @param latencyMicros its recent append latency, steal time per second or cache miss, whichever is
- *     most unusual
+ * @param latencyMicros its recent append latency, steal time per second, cache miss or write stall,
+ *     whichever is most unusual
  * @param referenceMicros the same for a typical server
  */
 public record SlowServer(int serverId, long latencyMicros, long referenceMicros) {

@@ -55,10 +55,15 @@ public sealed interface PlacementMessage extends PeerMessage {
    *
    * @param stealMicrosPerSecond how long the hypervisor withheld the processors
    * @param cacheMissMicros the mean time to load a key from the store
+   * @param writeStallMicros the age of the loop's oldest unfinished checkpoint write
    */
-  record ResourceWaits(long stealMicrosPerSecond, long cacheMissMicros) {
+  record ResourceWaits(long stealMicrosPerSecond, long cacheMissMicros, long writeStallMicros) {
     public static final long UNKNOWN = -1;
-    public static final ResourceWaits NONE = new ResourceWaits(UNKNOWN, UNKNOWN);
+    public static final ResourceWaits NONE = new ResourceWaits(UNKNOWN, UNKNOWN, UNKNOWN);
+
+    public ResourceWaits withWriteStallMicros(long micros) {
+      return new ResourceWaits(stealMicrosPerSecond, cacheMissMicros, micros);
+    }
   }
 
   /**
@@ -66,7 +71,7 @@ public sealed interface PlacementMessage extends PeerMessage {
    * leads.
    *
    * @param isSaturated whether the loop is saturated now, whereas the other figures cover a second
-   * @param waits the whole server's, which only the first loop reports
+   * @param waits only the first loop reports the server's steal time and cache misses
    */
   record LoopReport(
       int busyPercent,

@@ -93,9 +93,7 @@ class SlowServerTest {
     List<FleetServer> targets = List.of(fleet.getServer(2));
     fault.applyTo(fleet, targets);
     fleet.runForMs(10_000);
-    // A replica whose checkpoint is late gives up its leadership without a verdict.
-    assertThat(listSlowServerIds(fleet))
-        .isEqualTo(fault == FleetFault.WRITE_STALL ? List.of() : List.of(2));
+    assertThat(listSlowServerIds(fleet)).containsExactly(2);
     assertThat(fleet.countLeaderships()).containsExactly(6, 0, 6);
     FleetFault.RECOVER.applyTo(fleet, targets);
     FleetAudit.stopAndAudit(fleet);
