@@ -42,9 +42,13 @@ a snapshot. Seeds without an accepted loss still fail if a replica does so.
 
 ## Limits
 
-With stripes off until the loss is accepted, 1,500 of 1,500 seeds pass.
+With stripes off until the loss is accepted, 1,495 of 1,500 seeds pass every check. The other 5 end early, in
+`AcceptLossScenario.hasLostLastCopy`, without the transfer check, the later faults or the history check.
 
-- In 5 of them a child has no copy left: the survivor got the parent by snapshot, which deleted the child's keys. It stays down.
+- In those 5 a child has no copy left: the survivor got the parent by snapshot, which deleted the child's keys. It stays down.
+  No server creates a replica of it, so none reports a possible loss, and `accept-loss` cannot list it. A fix is not built. It would
+  create missing replicas from the map, and report a total loss only if no member has state and no local parent claims the range.
+  After an explicit acceptance, one voter would install an empty state in the new epoch.
 - A child that has a voter outside its parent's is not forked again, because it may be alive. Parent and child then claim one range on the
   servers that they share, and one of them stays down. No seed has reached this; it is from reading the code.
 - A server that joined just before the loss, is in no other server's map, and is down for the 10 s, is forgotten.

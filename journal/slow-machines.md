@@ -99,6 +99,11 @@ It is `eea03ff`'s again, with its seed and its limits of 2 s. A loop ten times s
 
 - With one leadership, that server's appends are at the limit of a slow one (0.7 to 1.2 times it, with the test's seed). The test first
   required the verdict within 14 s. That held in 3 of 12 seeds when it was written, and in 3, 6 and 5 on later builds, and a change
-  elsewhere made its seed fail. It now accepts either verdict there, with exactly one transfer for each lost leadership. A second case, 13
+  elsewhere made its seed fail. It then accepted either verdict there, with exactly one transfer for each lost leadership. A second case, 13
   times slower, requires the verdict and four transfers, which held in 12 of 12 seeds.
-- The dominant shard's test disables stripes, which `eea03ff` did not have.
+- Accepting either verdict was weaker than `eea03ff`'s three transfers, so that assertion is back. It passes with its seed, but the
+  detector is unchanged: seeds 1 to 6 have three transfers in 3 cases at a slowdown of 10, and in all 6 at 9. Suppressing the verdict
+  was not built, because it helps. In the last 2 s, p99 was 31 to 34 ms with it, and 38 to 53 ms without.
+- The dominant shard's test disables stripes, which `eea03ff` did not have. With them no shard is dominant: the busiest loop is 17% busy
+  instead of 34 to 37%, and the successor leads 7 shards after 2 s. In the next three seconds p99 is 39, 39 and 38 ms, against 39, 52 and 48
+  without stripes (one seed). So the striped case bounds p99 instead of the leaderships.

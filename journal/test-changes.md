@@ -1,12 +1,12 @@
 # Changed and deleted tests
 
 A fault test may only be replaced by one as strict. The verdicts below are model-labelled, by a model that wrote none
-of the changes under review. Where a verdict was in doubt, the old assertion was run against the new code. Changes that
+of the changes under review, other than the restorations. Where a verdict was in doubt, the old assertion was run against the new code. Changes that
 only follow a signature are left out.
 
 ## Since `c272b4d`
 
-The review read the removed and changed lines of the tests, `checks/` and `.ci` up to `a697672`. It did not review the
+The review read the removed and changed lines of the tests, `checks/` and `.ci` up to `2294d84`. It did not review the
 simulated fleet's new cost model, or rerun the process-level tests and `checks/`.
 
 ### Weaker, because the code fails the old test
@@ -14,17 +14,19 @@ simulated fleet's new cost model, or rerun the process-level tests and `checks/`
 | Test | Old limit | Now |
 |---|---|---|
 | `settlementBehindStalledAddReleasesTheOtherStripes` | While a locking read waits for one stripe, a credit to another commits within 350 ms | The read's limit of 250 ms was removed. The old scenario is faster, under 100 ms, because its stalled add is withdrawn. But behind an undecided add the credit took 1,449 ms, which a new test bounds at 1,500 ms. Behind an add that is not withdrawn (measured with `addWaitMs` at its maximum), it got `LOCK_TIMEOUT` after 10 s. |
-| `successorOfADominantLeader...` | The default settings | Restored from `eea03ff` with striping disabled. By its author's run, it fails with stripes. |
-| `serverThatWaitsForItsOwnMachineIsEvacuated`, new in this period | A server whose writes stall is reported as slow | It loses its leaderships, but is not reported. That signal was removed. |
-| `standingQueueIsStillReported...`, new in this period | 220 ms of a standing 300 ms queue are reported after 10 s | 172 ms. A longer route becomes the baseline after 4.5 s instead of 5 s. |
-| `ContentionReportTest`, new in this period | The longest wait is at least 950 ms of 1 s | 905 ms, because a withdrawal restarts the wait. The sum's bounds are unchanged. |
+| `successorOfADominantLeader...` | The default settings | Restored from `eea03ff` with striping disabled. With stripes the successor leads 7 shards instead of 1, because none is dominant. A [striped case](slow-machines.md#sheddingtest) bounds p99 instead. |
+| `standingQueueIsStillReported...`, new in this period | 220 ms of a standing 300 ms queue are reported after 10 s | 172 ms. A longer route becomes the baseline after 4.5 s instead of 5 s. The old rate of rise [cost packets or throughput](congestion.md), so it was not restored. |
+| `RecoveryRun` | A fixed list of reasons for an abort | Since `12f9464` it also accepts "while it blocked another lock holder". The old list was not run again. |
+| `addsPassTheNextReader...` | Adds pass a reader for twice as long as the last one blocked them | Three times as long, on purpose, since `9582fb2`. The assertion is still exact. |
 
 ### Weaker, and restored
 
 | Test | What was lost |
 |---|---|
 | Every simulated cluster | Two outcomes of one transaction threw an exception. Then they only raised a counter, which scripted tests and the oracle ignored. `SimCluster` now fails on it, until a test accepts a loss. |
-| `serverThatWaitsForItsOwnMachineIsEvacuated` | The verdict, the exact leaderships, and its rate of 300 payments a second |
+| `serverThatWaitsForItsOwnMachineIsEvacuated` | The verdict, the exact leaderships, and its rate of 300 payments a second. A write stall had no verdict, until its signal was restored. |
+| `ContentionReportTest` | The longest wait of 950 ms had become 905 ms, because a withdrawal restarted it. The report now includes the withdrawn wait. |
+| `SheddingTest` at a slowdown of 10 | Exactly three transfers had become four, and then three or four. The old assertion passes with its seed, [but in only 3 of 6 seeds](slow-machines.md#sheddingtest). |
 | `PeerHealthTest` | The timeout of exactly 2,000 ms. With a congestion allowance of 100 ms it is now 2,100 ms, and a second test has none. |
 
 ### As strict or stricter
@@ -39,7 +41,10 @@ simulated fleet's new cost model, or rerun the process-level tests and `checks/`
 | `prepareThatIsQueuedOnAnotherShardIsAborted` | Two puts instead of two adds, which would be withdrawn before the split aborts them |
 | `LockTableTest`, `StalledCounter` | No add passes a settlement after its convoy. |
 | `StarvationTest`, `LockTableInvariantTest`, `KnotFailoverTest`, `ExecutionTest`, `ContentionAdmissionTest`, the oracle | Restored to the limits of `eea03ff`. Only a victim's own retry is kept from the readers, where any next reader was. The oracle's [restored checks](deadlock-oracle.md#restored-checks) still fail some seeds. |
-| `SheddingTest`, two rows of `SlowServerTest` | 2 s instead of 7 s. A fourth transfer, of the last leadership, is [required at a slowdown of 13, and allowed at 10](slow-machines.md#sheddingtest). |
+| Two rows of `SlowServerTest` | Moved to `SheddingTest`, with 2 s instead of 7 s |
+| `ResumableScanTest` | It became `ScanRestartProcessTest`, which also requires one snapshot. |
+| `DataDirectoryTest`, `FormatVersionTest`, `ServerStorageTest`, `CodecFuzzTest` | New version numbers. The older formats are still covered. |
+| `PointInTimeProcessTest`, `FeedLoad`, `checks/faults` | An outage, slow scans and settlements were added. |
 | `VoteChecker` | It compares the votes of one attempt, which is what a vote refers to. |
 | `StripeChurn` | It requests fewer merges, but 64 seeds still committed 3,328 removals of stripes. |
 | `RaftMessageInvariants` | It forgets commits only where a test accepts their loss. A seed of that kind ends early if a slot has no copy. |

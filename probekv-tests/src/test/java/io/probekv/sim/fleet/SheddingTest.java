@@ -34,14 +34,28 @@ class SheddingTest {
     FleetAudit.stopAndAudit(fleet);
   }
 
+  /** With stripes no shard is dominant, so this checks the latency that shedding would protect. */
+  @Test
+  void tailLatencyRecoversTwoSecondsAfterAStripedAccountLosesItsLeader() {
+    SimFleet fleet = startFleet(18, ONE_FEE_ACCOUNT, 1800);
+    fleet.runForMs(5_000);
+    double normalMs = fleet.runForMs(3_000).getPercentileMs(ClientResults.PAYMENT, 99);
+    FleetFault.POWER_LOSS.applyTo(fleet);
+    fleet.runForMs(2_000);
+    assertThat(fleet.runForMs(3_000).getPercentileMs(ClientResults.PAYMENT, 99))
+        .isPositive()
+        .isLessThan(1.25 * normalMs);
+    FleetAudit.stopAndAudit(fleet);
+  }
+
   /**
-   * With one leadership, a slowdown of 10 is at the limit of a slow server, so either verdict is
-   * right. A slowdown of 13 is beyond it.
+   * With one leadership, a slowdown of 10 is at the limit of a slow server, and 13 is beyond it.
+   * See journal/slow-machines.md.
    */
   @ParameterizedTest
-  @CsvSource({"10, 1", "13, 0"})
+  @CsvSource({"10, 3", "13, 4"})
   void saturatedStragglerShedsLeadershipsInTwoSecondsAndDoesNotRegainThem(
-      int loopSlowdown, int maxFinalLeadershipCount) {
+      int loopSlowdown, int expectedTransferCount) {
     SimFleet fleet = startFleet(6, UNIFORM_ACCOUNTS, 1200);
     fleet.runForMs(3_000);
     FleetServer straggler = fleet.getServer(2);
@@ -49,10 +63,8 @@ class SheddingTest {
     fleet.runForMs(2_000);
     assertThat(straggler.countLeaderships()).isOne();
     fleet.runForMs(12_000);
-    assertThat(straggler.countLeaderships()).isLessThanOrEqualTo(maxFinalLeadershipCount);
-    assertThat(countTransfers(fleet))
-        .as("one transfer for each of its 4 leaderships that left, and no other")
-        .isEqualTo(4 - straggler.countLeaderships());
+    assertThat(straggler.countLeaderships()).isEqualTo(4 - expectedTransferCount);
+    assertThat(countTransfers(fleet)).isEqualTo(expectedTransferCount);
     FleetAudit.stopAndAudit(fleet);
   }
 
