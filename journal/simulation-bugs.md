@@ -34,3 +34,20 @@ Seed 7300142, while the wall clock guard was being added: the final read got `LO
 the pool's shard sent its permit requests to the leader that its router presumed, a server that no longer had a replica.
 Only a coordinator's search or a map change corrects that presumption, and the fallback to a shard's own pool excluded
 the pool's shard. A leader now addresses its own shard directly. `ContentionAdmissionTest` scripts it.
+
+## Random seeds missed a partial commit
+
+The partial commit in [commit-attempts.md](commit-attempts.md) needs a withdrawal that stays unanswered for over a second,
+and a next attempt with other participants. Stronger checks alone did not find it. `VoteChecker` now requires that a vote
+query goes to a participant of its attempt, and that no attempt is both refused and committed.
+`SlowCoordinatorFaults` adds the delays and the load.
+
+With `InDoubtResolver` from `f4baf18` on `2294d84`:
+
+| Seeds | Checks | Failed |
+|---|---|---|
+| 500 from 250,000, without the new faults | All | 0 |
+| 100 from 10¹¹ | All | 33, two of them among the 8 that run with the tests |
+| 200 from 10¹¹ | Without `VoteChecker` | 29: missing receipts, unbalanced snapshots, a lost write and a stale read |
+
+The event digests of 56 seeds from seven earlier ranges did not change.

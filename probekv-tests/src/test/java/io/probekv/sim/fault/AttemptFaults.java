@@ -51,7 +51,6 @@ final class AttemptFaults {
   }
 
   void start() {
-    cluster.getNetwork().addFilter(new VoteChecker());
     cluster.getNetwork().addFilter(this::observeMessage);
   }
 

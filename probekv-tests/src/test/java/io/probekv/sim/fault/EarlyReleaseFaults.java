@@ -42,7 +42,6 @@ final class EarlyReleaseFaults {
   }
 
   void start() {
-    network.addFilter(new VoteChecker());
     network.addFilter(this::observeMessage);
   }
 

@@ -41,6 +41,10 @@ final class FaultSimulation {
         .forEach(server -> server.setClockSkewMs(simulator.getRandom().nextLong(maxSkewMs + 1)));
     cluster.waitUntilHealthy();
 
+    // An accepted loss of data loses votes.
+    if (!AcceptLossScenario.isSelectedBy(simulator.getSeed())) {
+      cluster.getNetwork().addFilter(new VoteChecker());
+    }
     Runnable checkTransfers =
         AcceptLossScenario.isSelectedBy(simulator.getSeed())
             ? AcceptLossScenario.runScenario(cluster, coverage)
@@ -59,7 +63,14 @@ final class FaultSimulation {
         TimestampLoad.isSelectedBy(simulator.getSeed())
             ? new TimestampLoad(cluster, coverage)
             : null;
+    SlowCoordinatorFaults slowCoordinators =
+        SlowCoordinatorFaults.isSelectedBy(simulator.getSeed())
+            ? new SlowCoordinatorFaults(cluster, coverage)
+            : null;
     schedule.runFaults();
+    if (slowCoordinators != null) {
+      slowCoordinators.stopFaults();
+    }
     if (timestampLoad != null) {
       timestampLoad.stop();
     }
@@ -67,6 +78,9 @@ final class FaultSimulation {
       churn.stop();
     }
     cluster.waitUntilHealthy();
+    if (slowCoordinators != null) {
+      slowCoordinators.checkTransfers();
+    }
     Attempt finalRead = load.checkHistory();
     if (feed != null) {
       feed.checkFeed(load.getHistory(), finalRead, coverage);
@@ -123,9 +137,13 @@ final class FaultSimulation {
     if (overload != null) {
       node = node.withFlow(overload.drawSettings());
     }
+    int minShardCount =
+        SlowCoordinatorFaults.isSelectedBy(simulator.getSeed())
+            ? SlowCoordinatorFaults.MIN_SHARD_COUNT
+            : 1;
     return new SimCluster.Settings(
         simulator.drawElement(List.of(3, 3, 3, 4, 5, 6)),
-        random.nextInt(1, 6),
+        random.nextInt(minShardCount, minShardCount + 5),
         simulator.drawElement(List.of(1, 1, 2)),
         node.withPlacement(placement).withCacheBytes(cacheBytes));
   }

@@ -31,8 +31,18 @@ final class FaultSimulationTest {
     return LongStream.range(AttemptFaults.FIRST_SEED + 4, AttemptFaults.FIRST_SEED + 16);
   }
 
+  static LongStream listSlowCoordinatorSeeds() {
+    return LongStream.range(SlowCoordinatorFaults.FIRST_SEED, SlowCoordinatorFaults.FIRST_SEED + 8);
+  }
+
   @ParameterizedTest(name = "seed {0}")
-  @MethodSource({"listBatchSeeds", "listFeedSeeds", "listTimestampSeeds", "listAttemptSeeds"})
+  @MethodSource({
+    "listBatchSeeds",
+    "listFeedSeeds",
+    "listTimestampSeeds",
+    "listAttemptSeeds",
+    "listSlowCoordinatorSeeds"
+  })
   @CsvFileSource(resources = "/failed-seeds.csv")
   void keepsGuaranteesUnderFaults(long seed) {
     assertThatCode(() -> FaultSimulation.runSeed(new Simulator(seed), new Coverage()))

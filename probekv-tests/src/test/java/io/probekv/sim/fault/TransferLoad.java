@@ -18,6 +18,7 @@ import io.probekv.sim.Simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -48,6 +49,7 @@ final class TransferLoad {
   private int activeClientCount = CLIENT_COUNT;
   private int acknowledgedCount;
   private boolean isChecking;
+  private boolean locksReceipts;
   private boolean isStopped;
 
   TransferLoad(SimCluster cluster) {
@@ -69,6 +71,11 @@ final class TransferLoad {
   /** Checks every transfer that starts from now on. */
   void startChecking() {
     isChecking = true;
+  }
+
+  /** Makes most checked transfers hold an uncontended read lock when they commit their adds. */
+  void startLockingReceipts() {
+    locksReceipts = true;
   }
 
   /** Runs until {@code count} more checked transfers are acknowledged, and then stops the load. */
@@ -181,22 +188,38 @@ final class TransferLoad {
     long credit = isChecking ? transfer.amount << CHECKED_SHIFT : 1;
     long debit = isChecking ? -credit : 1;
     writes.add(new Write.Add(accounts.get(transfer.payeeIndex), credit, Write.NO_FLOOR));
-    if (simulator.drawBoolean(0.3)) {
-      commitAfterRead(connection, payer, debit, writes, onReply);
+    if (isChecking && locksReceipts && simulator.drawBoolean(0.9)) {
+      commitAfterRead(
+          connection,
+          transfer.receipt,
+          unused -> new Write.Add(payer, debit, Write.NO_FLOOR),
+          writes,
+          onReply);
+    } else if (simulator.drawBoolean(0.3)) {
+      commitAfterRead(
+          connection, payer, value -> createSumPut(payer, value, debit), writes, onReply);
     } else {
       writes.add(new Write.Add(payer, debit, simulator.drawBoolean(0.3) ? FLOOR : Write.NO_FLOOR));
       connection.sendRequest(new TxnRequest.Commit(1, TxnOptions.DEFAULT, writes), onReply);
     }
   }
 
+  private static Write createSumPut(Key key, byte[] value, long delta) {
+    return new Write.Put(
+        key, Decimals.formatLong(Decimals.parseLong(value).orElseThrow() + delta), 0);
+  }
+
   private static void commitAfterRead(
-      SimConnection connection, Key key, long delta, List<Write> writes, Consumer<Reply> onReply) {
+      SimConnection connection,
+      Key key,
+      Function<byte[], Write> createWrite,
+      List<Write> writes,
+      Consumer<Reply> onReply) {
     connection.sendRequest(
         new TxnRequest.Read(1, TxnOptions.DEFAULT, true, List.of(key)),
         reply -> {
           if (reply instanceof TxnReply.Values read) {
-            long value = Decimals.parseLong(read.values().get(0)).orElseThrow();
-            writes.add(new Write.Put(key, Decimals.formatLong(value + delta), 0));
+            writes.add(createWrite.apply(read.values().get(0)));
             connection.sendRequest(new TxnRequest.Commit(1, null, writes), onReply);
           } else {
             onReply.accept(reply);
