@@ -201,3 +201,38 @@ with each other. The oldest waiter was passed for the whole 5 s of the trace. Co
 On the final code, 42176 and 32078 pass with 416 and 257 victims. 32127 is unfinished with 1,792, and its cycles last up to 1,100 ms; it was not traced.
 
 One is kept, so that a single writer behind a slow reader does not stop all other readers. Two now do. `GrantPolicyMeasurements` was not rerun.
+
+## Inheritance without a threshold
+
+The threshold of 400 ms protected against falling ages, and stayed when donors were added. Two traces show its cost.
+
+`--wide` 50442 fails only with the convoy limit of 8; with the limit of 1 its longest cycle is 1,460 ms. A reader held one key and was queued behind its own waiter
+on another. It inherited nothing for about 600 ms, by when the waiter had that lock too. The resulting cycle of holders lasted 1,480 ms, during which
+some of their locks vanished, presumably in a leader change. In `--large` 32127 the oldest transaction waits at each step for young readers, which stay at the
+back of other queues until the threshold has passed.
+
+Now every stalled hold inherits. Each row changes only the threshold. The wide seeds are the 60 above.
+
+| Threshold | Wide: median, p90 and longest cycle, ms | Wide: victims, attempts, sum of seconds | 32127 | 2 of 100 | Zipf | Groups | 500 upgraders |
+|---|---|---|---|---|---|---|---|
+| 400 ms | 1,240, 1,500, 1,700 | 19,131, 29,464, 2,628 | Unfinished at 254 s | 2,855 | 262 | 2,016 | 160 |
+| 200 ms | 1,140, 1,380, 1,640 | 18,615, 30,877, 2,818 | 249 s | Not run | Not run | Not run | Not run |
+| None (kept) | 1,100, 1,380, 1,860 | 16,548, 33,917, 2,755 | 190 s | 2,825 | 270 | 1,952 | 162 |
+
+The other workloads of `GrantPolicyMeasurements` change by at most one commit a second. Typical cycles are shorter, but the longest is not, and the wide seeds take
+15% more attempts. `--large --wide` 7055 passes either way: with 7,982 victims and 1,080 ms instead of 29,828 and 1,340 ms.
+
+**The convoy limit, on new seeds.** These are the first 20 `--large` seeds from 61,000 with 50 ms links, shared locks and at most 40 keys, without a threshold.
+
+| Readers pass | Failed | Commits | Victims | Lock timeouts | Sum of the simulated seconds |
+|---|---|---|---|---|---|
+| Any number of writers | 1 (61292) | 3,585 | 54,273 | 950 | 2,081 |
+| 1 (kept) | 0 | 3,614 | 44,330 | 1,262 | 1,839 |
+
+The limit gives fewer victims in 14 seeds and more in 4. With the threshold of 400 ms, it changes only one workload of `GrantPolicyMeasurements`: 500 upgraders
+commit 160 a second instead of 164.
+
+**What remains.** `--large` 72007 is unfinished with and without the threshold. It has 100 clients that read 10 keys in shared mode and upgrade, on 50 ms links.
+Without the threshold, inherited ages there reach -44 while the oldest transaction's is 44. So ages still fall: presumably one outlives its origin, and each retry
+is a new donor. The wrong guess was that bounding a chain would finish the seed. It still fails if a chain restarts from the waiter's own age at a donor,
+and after 8 or 32 edges.

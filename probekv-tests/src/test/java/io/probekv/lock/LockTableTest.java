@@ -235,20 +235,19 @@ class LockTableTest {
   }
 
   @Test
-  void holderInheritsOnlyFromLastingWaitersOfOtherTransactions() {
+  void holderInheritsFromTheOldestWaiterOfAnotherTransaction() {
     LockOwner upgrader = requestLock("upgrader", SHARED, GRANTED);
     requestLock("reader", SHARED, GRANTED);
     LockOwner older = fixture.createOwner("older");
     table.acquire(upgrader, 2, KEY, EXCLUSIVE);
-    LockOwner younger = requestLock("younger", EXCLUSIVE, QUEUED);
-    long lastingSerial = table.getLastSerial();
+    requestLock("younger", EXCLUSIVE, QUEUED);
     table.acquire(older, 1, KEY, EXCLUSIVE);
 
-    AgeInheritance inheritance = new AgeInheritance(table.findLock(KEY), lastingSerial);
+    AgeInheritance inheritance = new AgeInheritance(table.findLock(KEY));
 
     assertThat(table.findLock(KEY).listHolds())
         .map(hold -> inheritance.getInheritedAge(hold).age())
-        .containsExactly(younger.getAge() - 1, upgrader.getAge() - 1);
+        .containsExactly(older.getAge() - 1, upgrader.getAge() - 1);
   }
 
   @Test

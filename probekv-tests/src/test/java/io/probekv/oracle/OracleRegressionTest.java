@@ -195,6 +195,26 @@ final class OracleRegressionTest {
     assertThat(reads).noneMatch(CompletableFuture::isDone);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 100, 150})
+  void holderPassesItsWaiterInTheFirstPeriodAfterItStalls(int periodOffsetMs) {
+    simulator.runForMs(periodOffsetMs);
+    cluster.awaitReply(beginTransaction(1, 1).readForUpdate(firstKey));
+    SimTransaction holder = beginTransaction(2, 900);
+    Key heldKey = cluster.findKey(1, "held");
+    cluster.awaitReply(holder.readKeys(heldKey));
+    List<CompletableFuture<Reply>> reads =
+        List.of(
+            beginTransaction(3, 100).readForUpdate(firstKey, heldKey), holder.readKeys(firstKey));
+
+    // A hold stalls within 100 ms, and the next period starts within 200 ms.
+    simulator.runForMs(320);
+
+    Lock lock = observer.listTables().get(0).locks().findLock(firstKey);
+    assertThat(lock.getHead().getOwner().getAge()).isEqualTo(900);
+    assertThat(reads).noneMatch(CompletableFuture::isDone);
+  }
+
   private List<Object> findQueueOrderCycle() {
     QueueDependencies dependencies = new QueueDependencies();
     dependencies.sampleEdges(

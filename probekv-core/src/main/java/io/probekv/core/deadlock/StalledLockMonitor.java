@@ -12,7 +12,6 @@ import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.DetectorMessage.BlockingHold;
 import io.probekv.protocol.peer.Shortcut;
 import io.probekv.protocol.peer.Shortcut.LockId;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,17 +31,11 @@ final class StalledLockMonitor {
 
   private static final long MAX_STALL_INTERVAL_MS = 250;
 
-  /** The periods after which an edge passes an age on. Most deadlocks are broken sooner. */
-  private static final int LASTING_REFRESH_COUNT = 2;
-
   private final Loop loop;
   private final LockTable<?> table;
   private final LocalWaitGraph graph;
   private final Counter shortcutCounter;
   private final ShortcutJoiner joiner;
-
-  /** The table's last serial at each of the latest refreshes. */
-  private final ArrayDeque<Long> refreshSerials = new ArrayDeque<>();
 
   // Holds up to stalledSerial are stalled, and those up to sampledSerial will be at nextSampleMs.
   private long stalledSerial;
@@ -76,12 +69,11 @@ final class StalledLockMonitor {
           Math.max(
               round + 1, loop.getWallClockMicros() / 1000 / DetectorLimits.REFRESH_INTERVAL_MS);
       table.expireInheritedAges(DetectorLimits.SHORTCUT_TTL_MS);
-      refreshSerials.add(table.getLastSerial());
-      sendStalledHolds(refreshSerials.size() > LASTING_REFRESH_COUNT ? refreshSerials.remove() : 0);
+      sendStalledHolds();
     }
   }
 
-  private void sendStalledHolds(long lastingSerial) {
+  private void sendStalledHolds() {
     Map<Long, List<BlockingHold>> holdsByCoordinator = new LinkedHashMap<>();
     for (Lock lock : table.getContendedLocks()) {
       if (!lock.isHeldSince(stalledSerial)) {
@@ -93,7 +85,7 @@ final class StalledLockMonitor {
       boolean mayBeOnCycle =
           lock.getWaiters().stream().anyMatch(next -> next.getOwner().mayBlockOthers());
       LockId lockId = mayBeOnCycle ? graph.getLockId(lock) : null;
-      AgeInheritance inheritance = new AgeInheritance(lock, lastingSerial);
+      AgeInheritance inheritance = new AgeInheritance(lock);
       for (Hold hold : lock.listHolds()) {
         if (hold.getSerial() <= stalledSerial) {
           var stalled =

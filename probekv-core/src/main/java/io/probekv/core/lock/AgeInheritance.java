@@ -13,25 +13,20 @@ import java.util.List;
  * fall in each period, and no holder downstream would ever get ahead of its waiter.
  */
 public final class AgeInheritance {
-  private final long maxSerial;
   private final List<Waiter> waitersByAge;
 
-  /**
-   * Considers the waiters and holds of {@code lock} whose serials are at most {@code maxSerial}.
-   */
-  public AgeInheritance(Lock lock, long maxSerial) {
-    this.maxSerial = maxSerial;
-    waitersByAge = lock.listWaiters(waiter -> waiter.serial <= maxSerial, Integer.MAX_VALUE);
-    waitersByAge.sort(Comparator.comparingLong(waiter -> waiter.effectiveAge));
+  public AgeInheritance(Lock lock) {
+    waitersByAge =
+        lock.getWaiters().stream()
+            .sorted(Comparator.comparingLong(waiter -> waiter.effectiveAge))
+            .toList();
   }
 
   public InheritedAge getInheritedAge(Hold hold) {
-    if (hold.serial <= maxSerial) {
-      for (Waiter waiter : waitersByAge) {
-        if (waiter.owner != hold.owner) {
-          return waiter.inheritedAge.extendChain(
-              waiter.owner.getTxnId(), waiter.owner.getAge(), hold.owner.getTxnId());
-        }
+    for (Waiter waiter : waitersByAge) {
+      if (waiter.owner != hold.owner) {
+        return waiter.inheritedAge.extendChain(
+            waiter.owner.getTxnId(), waiter.owner.getAge(), hold.owner.getTxnId());
       }
     }
     return InheritedAge.NONE;
