@@ -48,8 +48,8 @@ public final class FeedLog {
   private final Set<TxnId> earlierPrepares = new LinkedHashSet<>();
 
   private final Map<TxnId, LogicalWrites> logicalWritesByPrepare = new LinkedHashMap<>();
-  private List<FeedEntry> dirtyEntries = new ArrayList<>();
-  private List<FeedEntry> checkpointEntries = List.of();
+  private UnstoredEntries dirtyEntries = new UnstoredEntries();
+  private UnstoredEntries checkpointEntries = new UnstoredEntries();
   private long retentionMs;
   private long startTimestamp;
   private long lastLoggedTimestamp;
@@ -120,7 +120,7 @@ public final class FeedLog {
       dropEntries(Long.MAX_VALUE, 0);
       earlierPrepares.clear();
       logicalWritesByPrepare.clear();
-      dirtyEntries.clear();
+      dirtyEntries = new UnstoredEntries();
     } else if (!wasRecording) {
       startTimestamp = timestamp;
       earlierPrepares.addAll(undecidedPrepares);
@@ -165,7 +165,7 @@ public final class FeedLog {
 
   /** The retention of {@code entry} counts from {@code timestamp}. */
   private void addEntry(FeedEntry entry, long timestamp) {
-    dirtyEntries.add(entry);
+    dirtyEntries.addEntry(entry);
     segments.addEntry(timestamp, entry.getSizeBytes(), getEffectiveRetentionMicros());
   }
 
@@ -202,14 +202,8 @@ public final class FeedLog {
       FeedRequest.Read read, long resolvedTimestamp, Consumer<FeedReply.Page> onPage) {
     FeedPageBuilder builder = new FeedPageBuilder(read, resolvedTimestamp);
     List<FeedEntry> unstoredEntries = new ArrayList<>();
-    for (List<FeedEntry> entries : List.of(checkpointEntries, dirtyEntries)) {
-      for (FeedEntry entry : entries) {
-        if (entry.timestamp() >= read.after().timestamp()
-            && entry.timestamp() <= resolvedTimestamp) {
-          unstoredEntries.add(entry);
-        }
-      }
-    }
+    checkpointEntries.collectEntries(read.after().timestamp(), resolvedTimestamp, unstoredEntries);
+    dirtyEntries.collectEntries(read.after().timestamp(), resolvedTimestamp, unstoredEntries);
     if (maxStoredTimestamp > read.after().getCompleteTimestamp()) {
       // Opened now, before a later checkpoint can delete chunks.
       StoreView view = store.openView();
@@ -259,10 +253,10 @@ public final class FeedLog {
                     .map(entry -> new FeedMetadata.Description(entry.getKey(), entry.getValue()))
                     .toList());
     byte[] clock = encodeClock();
-    List<FeedEntry> entries = dirtyEntries;
+    List<FeedEntry> entries = dirtyEntries.getEntries();
     long deletedTimestamp = isRecording() ? droppedTimestamp : Long.MAX_VALUE - 1;
-    checkpointEntries = entries;
-    dirtyEntries = new ArrayList<>();
+    checkpointEntries = dirtyEntries;
+    dirtyEntries = new UnstoredEntries();
     maxCheckpointTimestamp = segments.findMaxTimestamp();
     droppedTimestamp = 0;
     return writer -> {
@@ -281,7 +275,7 @@ public final class FeedLog {
   }
 
   public void onCheckpointWritten() {
-    checkpointEntries = List.of();
+    checkpointEntries = new UnstoredEntries();
     maxStoredTimestamp = Math.max(maxStoredTimestamp, maxCheckpointTimestamp);
   }
 

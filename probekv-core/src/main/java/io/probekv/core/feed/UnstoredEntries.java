@@ -1,0 +1,38 @@
+package io.probekv.core.feed;
+
+import io.probekv.protocol.feed.FeedEntry;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Feed entries in the order of their application, which is only roughly that of their timestamps.
+ */
+final class UnstoredEntries {
+  private final List<FeedEntry> entries = new ArrayList<>();
+
+  /** The highest timestamp up to each index, so that a reader visits only the newest entries. */
+  private final LongArrayList maxTimestamps = new LongArrayList();
+
+  private long maxTimestamp;
+
+  List<FeedEntry> getEntries() {
+    return entries;
+  }
+
+  void addEntry(FeedEntry entry) {
+    maxTimestamp = Math.max(maxTimestamp, entry.timestamp());
+    entries.add(entry);
+    maxTimestamps.add(maxTimestamp);
+  }
+
+  /** Adds the entries from {@code firstTimestamp} to {@code lastTimestamp} to {@code output}. */
+  void collectEntries(long firstTimestamp, long lastTimestamp, List<FeedEntry> output) {
+    for (int i = entries.size() - 1; i >= 0 && maxTimestamps.getLong(i) >= firstTimestamp; i--) {
+      FeedEntry entry = entries.get(i);
+      if (entry.timestamp() >= firstTimestamp && entry.timestamp() <= lastTimestamp) {
+        output.add(entry);
+      }
+    }
+  }
+}
