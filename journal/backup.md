@@ -42,6 +42,15 @@ Measurements, with docs/backup.md's method:
 The restore's goal was 15.5 s, and is missed. The servers spend about 250 CPU-seconds on three copies either way, which is 16 s of 16 CPUs. Less
 needs a path around transactions and the log, such as ingesting files.
 
+`bin/bench-backup restore` on a quiet machine then compared two ways to write only absent keys, in alternating runs:
+
+| Batch | Restore, s | One server's CPU-seconds |
+|---|---|---|
+| Lock and read the keys, then commit (kept) | 29.9, 27.6, 31.5 | 81, 87, 87 |
+| One commit with a condition for each key ([patch](backup-conditions.patch)) | 30.5, 29.9, 29.2 | 79, 84, 78 |
+
+The guess that the extra round mattered was wrong. The backups before those six restores took 13.2 to 17.8 s.
+
 ## TTLs after a jump of the cluster's time
 
 A restore subtracted elapsed timestamps from each TTL. A cluster that restarted with its clocks 30 minutes ahead kept its 10-minute records,

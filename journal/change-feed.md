@@ -70,3 +70,18 @@ run, by thread and in µs a payment:
 
 The guess that the feed's compactions were the main cost is not supported: they continue when it is off. About 5 µs is attributable, to flushes,
 reads and GC; the loops' share is within the noise. Nothing was tuned.
+
+### At saturation
+
+`bin/bench-backup` runs 1,500 closed-loop clients against three servers on 12 CPUs of a quiet machine. Its first form counted the warm-up,
+which overlapped the backup's snapshot. In 35 s, alternating runs made 3.76, 4.05 and 4.20 million payments without readers, and 2.72, 2.92
+and 3.29 million with both: 28, 28 and 22% fewer. That is far more than the CPU figures at half load had suggested.
+
+One pair of profiles, with everything on four busy CPUs, showed no single cause. In µs of one server per payment:
+
+| Feed | Loop | Store writer | Flushes | Compactions | Store reads | Four GC pauses, ms |
+|---|---|---|---|---|---|---|
+| Off | 22 | 4.8 | 0.8 | 0 | 0 | 35 |
+| On, with both readers | 28 | 6.1 | 2.8 | 1.2 | 0.8 | 91 |
+
+Of the loop's samples in feed code, a third were reads that walked all unstored entries. They now stop at the reader's position.

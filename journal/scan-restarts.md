@@ -24,3 +24,9 @@ the scan started again. The missing rule: state that must outlive a process is r
 - A split copies the child's values in the fork's batch. Keys ordered by slot would need no copy, but 65,536 range deletions for each scan.
 - Retention starts only when a page has a successor, so a scan of one page logs nothing.
 - RESP's `TXN.SCAN` is not covered: its token names one coordinator.
+
+## Results
+
+- In 40 seeds of the fault simulation, 201 slow scans equalled the feed's replay. Three failed, because a leader's cache lacked the snapshot when the
+  retention began; for two of them the leader had just changed.
+- On three idle servers, a scan of 2.1 million keys took 4.3 s. With `kill -9` of a server it took 4.2 s, and paused for 166 ms.
