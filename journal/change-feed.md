@@ -85,3 +85,7 @@ One pair of profiles, with everything on four busy CPUs, showed no single cause.
 | On, with both readers | 28 | 6.1 | 2.8 | 1.2 | 0.8 | 91 |
 
 Of the loop's samples in feed code, a third were reads that walked all unstored entries. They now stop at the reader's position.
+
+The gain of that change is not known. Three more pairs, which counted 25 s after the warm-up and the snapshot, ran while the host withheld
+250 to 470 CPU-seconds a run. They made 392,334, 399,632 and 359,865 payments without readers, and 449,702, 482,921 and 876,147 with them: a
+fraction of the earlier rate, so they measure the host. Every audit passed.
