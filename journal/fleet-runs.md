@@ -406,3 +406,34 @@ I applied the power loss and the zone cut too late, during the audit, so this ru
 | 13 | 150,000 | 25 | 150,082 | 16.2 | 57.1 | 294.2 | 0 (0.0000%) | never | 4 |
 | 14 | 450,000 | 10 | 338,931 | 371.0 | 2,341.1 | 4,041.0 | 1,018,032 (22.3886%) | never | never |
 | 15 | 150,000 | 15 | 159,337 | 19.6 | 495.7 | 943.4 | 3,926 (0.1742%) | never | 6 |
+
+## Fifth series
+
+One cluster of 48 two-core servers and 20 two-core generators, for 22 core-hours. The build was `2294d84` with
+[stripe-release.patch](stripe-release.patch), which was [rejected afterwards](striped-counters.md#a-locking-read-that-releases-its-stripes).
+It acts only when a locking read waits 200 ms for a stripe. All three audits passed.
+
+### Run 25: faults
+
+```sh
+probekv bench --connect db1:7400 --machines 20 --machine-index $I --run-id run-1 --client-threads 1 --customers 4800000 \
+  --fee-accounts 8 --merchants 1200 --wallets 240 --cycle-rate 12 --hot-key-waiters 60 --warmup-seconds 20 \
+  --rate 18000:30,18000:20,22500:12,27000:12,18000:10,18000:15,18000:10,18000:15,18000:10,18000:15,18000:20,18000:8,18000:52,18000:20
+```
+
+Counting the warm-up, the delay lasted from second 94 to 119, the kill from 130 to 140, the power loss from 150 to 165, and the zone cut from
+185 to 245. [Performance](../docs/performance.md#faults-on-48-servers) has the figures. The power loss had a fixed target, so the top merchant's
+leader got only SIGKILL. The zone cut failed no payment, so the failures of run 23 remain unexplained.
+
+### Runs 26 and 27: spikes
+
+3 ms of delay and 12 ms of jitter, with `--wallets 20000 --warmup-seconds 10 --rate 50000:10,50000:15,150000:10,50000:5,50000:20` and no
+cycles or hot key. Cells are p99 in ms, with failed payments in parentheses. All but 19 failures were `OVERLOADED`.
+
+| Merchants | First step | Before | Spike | Next 5 s | Next 20 s | Committed/s in the spike | Settlements' p99 |
+|---|---|---|---|---|---|---|---|
+| 1,200 | 614 (1) | 1,332 (2,412) | 5,264 (295,770) | 2,112 (624) | 1,134 (0) | 115,110 | 16.9 s |
+| 3,300 | 415 (0) | 395 (0) | 2,902 (120,177) | 1,496 (4,023) | 754 (1,792) | 131,972 | 4.8 s |
+
+Neither collapsed, but both are worse than the [earlier runs](commit-attempts.md#runs-on-48-real-servers). The patch has such an effect in simulation.
+The hosts also stole 4 to 9% of the median server's time, and 30 to 57% of the worst one's. These two causes were not separated.

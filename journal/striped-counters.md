@@ -130,5 +130,21 @@ On 48 real servers, an idle merchant that got 20,000 checkouts a second had p99 
 ## A locking read that releases its stripes
 
 [stripe-release.patch](stripe-release.patch) lets a blocked locking read release its other stripes after 200 ms and repeat, and restores the test's 350 ms limit.
-It passed 476 related tests and 300 fault seeds. It is not applied, because the deadlock oracle has not run on it: a release during a validation
-could abort the victim of a cycle that has just dissolved.
+It passed 476 related tests, 300 fault seeds, and the oracle's `--large` seeds 42000 to 42099. **It is rejected, because it slows payments in and after a spike.**
+
+The table has the [30-merchant command](withdrawal-trigger.md#method) on `2294d84`. Cells are the p99 of seeds 1, 2 and 3, in seconds. The last three
+rows have the patch too, and change one constant of `ReaderWindow`. Every audit passed.
+
+| Build | Before | Spike | Next 5 s | Last 8 s | Settlements that ended in the last 8 s |
+|---|---|---|---|---|---|
+| **Without the release** | 1.1, 0.6, 0.6 | 2.4, 2.8, 2.1 | 1.3, 1.2, 1.3 | 1.0, 1.2, 0.9 | 14, 15, 14 |
+| With it | 1.3, 0.8, 1.0 | 4.8, 3.2, 3.9 | 1.7, 1.6, 1.5 | 1.7, 1.2, 1.7 | 17, 16, 15 |
+| One more reader for 6 waiters, not 32 | 1.3, 0.8, 1.0 | 10.1, 6.0, 7.5 | 4.4, 2.7, 2.2 | 2.0, 1.7, 2.9 | 17, 15, 15 |
+| One more for 2 | 0.9, 0.8, 0.8 | 15.3, 11.6, 13.6 | 8.4, 6.7, 9.0 | 3.5, 3.2, 4.5 | 17, 14, 15 |
+| Open factor 1, not 3 | 1.0, 1.1, 0.8 | 5.2, 4.6, 5.5 | 2.9, 2.2, 2.9 | 2.2, 2.4, 2.1 | 16, 16, 17 |
+
+Probably the timeout expires in ordinary waits on slow links, and the repeated round keeps the home key locked for longer.
+
+**Wrong guess: the windows starve the settlements.** Giving readers more of a counter's time slowed payments and left the settlements' p99 as it was.
+The remaining hypothesis is that the spike offers a merchant more settlements, 1.5 a second, than one exclusive lock can serve on these links.
+Then only a shorter hold would help. That was not tested.
