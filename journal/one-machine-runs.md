@@ -357,6 +357,25 @@ on the machine of series A. So the lower throughput needs neither settlements no
 | `c272b4d` | 42,240, 51,673, 75,374 | 170, 150, 117 | 2.6, 2.4, 2.0 | 854, 794, 258 |
 | `e468f3f` | 33,481, 34,095, 46,685 | 212, 214, 199 | 2.1, 2.3, 2.1 | 176, 164, 234 |
 
+### Spikes on an otherwise idle set of CPUs
+
+One run each, with 650 merchants. The last three rows have 3 s steps before and after the spike, so their recovery is not comparable.
+
+| Build | Spike: committed/s | Server CPU, µs | Failed calls: p99 ms | p99 before, and from 5 s after, ms | Failed from 5 s after |
+|---|---|---|---|---|---|
+| `c272b4d` | 30,846 | 296 | 4,272 | 9,200, 10,658 | 811 |
+| `f4baf18` (the second failed audit) | 23,704 | 427 | 5,370 | 732, 753 | 640 |
+| With [a limit on the client's backlog](call-backlog.patch) | 30,984 | 344 | 4,065 | 511, 790 | 0 |
+| That, without the prepare limit | 30,104 | 370 | 3,562 | 503, 815 | 0 |
+| That, with four times the start rate | 21,225 | 456 | 5,468 | 557, 885 | 1,475 |
+
+In the spike of `f4baf18`, the generator's garbage collector took 3 to 4.7 of the 16 CPUs, and the servers' JIT compilers 1.6 to 2.7.
+The servers' loops fell from 6.5 CPUs to between 4.4 and 5.5. The generator reached its 250,000 calls in flight with both builds. So this
+command probably measures the generator's overload as much as the servers'; it should be repeated with separate CPUs (`--cpus`).
+
+The patch refuses calls on the caller's thread once a client loop is 1,024 calls and 100 ms behind. It is not adopted: one run cannot
+tell its gain from noise, and its test has never been run.
+
 ### Refunds
 
 p99 in ms of the two steps of each run of `e468f3f`, at a load average of 30 to 60:
