@@ -51,3 +51,9 @@ With `InDoubtResolver` from `f4baf18` on `2294d84`:
 | 200 from 10¹¹ | Without `VoteChecker` | 29: missing receipts, unbalanced snapshots, a lost write and a stale read |
 
 The event digests of 56 seeds from seven earlier ranges did not change.
+
+## Open: a duplicate reservation stops a server
+
+Seed 100000250687, one of about 3,500, throws "is prepared, so only its outcome may release it". A prepare drops the wait of a
+resent reservation but leaves its waiter in the lock table, and `abortBlockingWaiters` then tries to release the prepared transaction.
+[A draft fix](duplicate-reservation.patch) has not been verified.
