@@ -54,6 +54,7 @@ The event digests of 56 seeds from seven earlier ranges did not change.
 
 ## Open: a duplicate reservation stops a server
 
-Seed 100000250687, one of about 3,500, throws "is prepared, so only its outcome may release it". A prepare drops the wait of a
+Seed 100000250687, one of 5,200, throws "is prepared, so only its outcome may release it". A prepare drops the wait of a
 resent reservation but leaves its waiter in the lock table, and `abortBlockingWaiters` then tries to release the prepared transaction.
-[A draft fix](duplicate-reservation.patch) has not been verified.
+[The fix](duplicate-reservation.patch) is not applied yet. Its new test throws the same exception without it. With it, that test, the seed,
+300 other seeds and the process-level promise check pass. The linters and the whole suite have not run on it.

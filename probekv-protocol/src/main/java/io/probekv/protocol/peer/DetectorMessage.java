@@ -58,7 +58,7 @@ public sealed interface DetectorMessage extends PeerMessage {
    * A stalled hold on {@code lock}.
    *
    * @param lock null if no waiter of the lock can block another, so that it cannot be on a cycle
-   * @param inheritedAge comes from the effectively oldest waiter that the hold has blocked for long
+   * @param inheritedAge comes from the effectively oldest waiter that the hold blocks
    */
   record BlockingHold(
       Shortcut.StalledHold hold, Shortcut.@Nullable LockId lock, InheritedAge inheritedAge) {}
