@@ -52,9 +52,9 @@ With `InDoubtResolver` from `f4baf18` on `2294d84`:
 
 The event digests of 56 seeds from seven earlier ranges did not change.
 
-## Open: a duplicate reservation stops a server
+## A duplicate reservation stopped a server
 
-Seed 100000250687, one of 5,200, throws "is prepared, so only its outcome may release it". A prepare drops the wait of a
-resent reservation but leaves its waiter in the lock table, and `abortBlockingWaiters` then tries to release the prepared transaction.
-[The fix](duplicate-reservation.patch) is not applied yet. Its new test throws the same exception without it. With it, that test, the seed,
-300 other seeds and the process-level promise check pass. The linters and the whole suite have not run on it.
+Seed 100000250687, one of 5,200, threw "is prepared, so only its outcome may release it". A prepare dropped the wait of a
+resent reservation but left its waiter in the lock table, and `abortBlockingWaiters` then tried to release the prepared transaction.
+The prepare now cancels that waiter too. A case of `InDoubtWaiterTest` throws the same exception without the fix. With it, that test, the seed,
+300 other seeds and the process-level promise check pass.

@@ -231,10 +231,11 @@ final class LockService
         Math.min(transaction.charge.getBytes(), Costs.MAX_LOCK_BYTES)
             + Costs.estimateMessage(call));
     transaction.setFirstRequest(call.options().first());
-    if (call instanceof ShardMessage.Prepare) {
-      // Every read is answered by now, so a waiting one is a resent copy. Its timeout would release
-      // the prepared transaction.
+    if (call instanceof ShardMessage.Prepare && !transaction.waits.isEmpty()) {
+      // Every read and reservation is answered by now, so a waiting one is a resent copy. Its
+      // timeout, or an abort of its waiter, would release the prepared transaction.
       removeWaits(transaction);
+      table.releaseAfter(transaction, table.getLastSerial());
     }
     if (call instanceof ShardMessage.Acquire acquire
         && acquire.reservedAdd() == null
