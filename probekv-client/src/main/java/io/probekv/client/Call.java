@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The retry loop: runs a function until an attempt commits, declines or cannot be retried. The
  * state changes only on the call's loop. Only the function may run elsewhere.
  */
-final class Call<T extends @Nullable Object> {
+final class Call<T extends @Nullable Object> implements CallQueue.Entry {
   private static final Reply.Failure CANCELLED =
       Reply.Failure.of(ErrorCode.ERR, "the call was cancelled");
 
@@ -25,6 +25,7 @@ final class Call<T extends @Nullable Object> {
   private final Function<AsyncTransaction, CompletableFuture<T>> function;
   private final Executor functionExecutor;
   private final Runnable onEnded;
+  private final long submittedMicros;
   private final RetryPolicy retries;
   private final CompletableFuture<T> result = new CompletableFuture<>();
 
@@ -52,7 +53,8 @@ final class Call<T extends @Nullable Object> {
     this.function = function;
     this.functionExecutor = functionExecutor;
     this.onEnded = onEnded;
-    this.retries = options.createRetryPolicy(loop.getNowMicros(), budget);
+    this.submittedMicros = loop.getNowMicros();
+    this.retries = options.createRetryPolicy(submittedMicros, budget);
     this.transaction = AsyncTransaction.beginManaged(loop, options, retries);
   }
 
@@ -65,9 +67,18 @@ final class Call<T extends @Nullable Object> {
       TransactionOptions options,
       Function<AsyncTransaction, CompletableFuture<T>> function,
       Runnable onEnded) {
+    boolean isQueued = !loop.getRuntime().isOnLoop();
+    if (isQueued && loop.getCallQueue().refusesArrival()) {
+      onEnded.run();
+      return CompletableFuture.failedFuture(new ProbeKvException(CallQueue.REFUSAL));
+    }
     Call<T> call = new Call<>(loop, options, function, loop, loop.getRetryBudget(), onEnded);
     ClientThreads.runOnCompletion(call.result, (value, failure) -> call.stop(CANCELLED));
-    call.start();
+    if (isQueued) {
+      loop.getCallQueue().addEntry(call);
+    } else {
+      call.start();
+    }
     return call.result;
   }
 
@@ -100,7 +111,21 @@ final class Call<T extends @Nullable Object> {
     return call.result.join();
   }
 
-  private void start() {
+  @Override
+  public long getSubmittedMicros() {
+    return submittedMicros;
+  }
+
+  @Override
+  public void refuse(Reply.Failure cause) {
+    failCall(cause, null);
+  }
+
+  @Override
+  public void start() {
+    if (result.isDone()) {
+      return;
+    }
     if (options.hasTimeout()) {
       runOnLoop(() -> cancelTimer = loop.startDeadlineTimer(retries, guardTask(this::expire)));
     }
@@ -261,6 +286,9 @@ final class Call<T extends @Nullable Object> {
 
   /** Fails the call with {@code failure}, unless an earlier attempt may have committed. */
   private void failCall(Reply.Failure failure, @Nullable Throwable cause) {
+    if (failure.isStartRefusal()) {
+      loop.getCallQueue().recordOverload();
+    }
     Reply.Failure reported = retries.getFinalFailure(failure, loop.getNowMicros());
     boolean isCause = cause instanceof ProbeKvException last && reported.equals(last.toFailure());
     ProbeKvException error = new ProbeKvException(reported, isCause ? null : cause, false);

@@ -38,6 +38,7 @@ final class ClientLoop implements Executor {
   private final RetryBudget retryBudget = new RetryBudget();
   private final UpgradeStatistics upgradeStatistics = new UpgradeStatistics(this::getNowMicros);
   private final ContendedKeys contendedKeys = new ContendedKeys();
+  private final CallQueue callQueue = new CallQueue(this);
   private volatile RoutingTable routingTable;
   private long elapsedMs;
   private long refreshedAtMs;
@@ -135,6 +136,10 @@ final class ClientLoop implements Executor {
 
   ContendedKeys getContendedKeys() {
     return contendedKeys;
+  }
+
+  CallQueue getCallQueue() {
+    return callQueue;
   }
 
   RetryBudget getRetryBudget() {

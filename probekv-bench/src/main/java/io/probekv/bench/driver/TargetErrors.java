@@ -18,7 +18,21 @@ public final class TargetErrors {
   }
 
   public static CompletionException wrapError(Throwable error) {
-    return error instanceof CompletionException wrapped ? wrapped : new CompletionException(error);
+    return error instanceof CompletionException wrapped ? wrapped : new WrappedError(error);
+  }
+
+  /** Has no stack trace, which in overload would cost more than the refused call. */
+  private static final class WrappedError extends CompletionException {
+    private static final long serialVersionUID = 1L;
+
+    WrappedError(Throwable cause) {
+      super(cause.getMessage(), cause);
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
   }
 
   /** Returns the code that starts the RESP error {@code reply}, or {@code ERR} if there is none. */
