@@ -4,6 +4,7 @@ import math
 import re
 
 from .history import DISCONNECTED, UNKNOWN_CODES, Attempt, Step
+from .plain_timeouts import PLAIN_LOCK_TIMEOUT_MS
 from .report import Report, Rule
 
 ACYCLIC_KINDS = ("ordered", "chain", "outsider")
@@ -37,6 +38,7 @@ def check_errors(history: list[Attempt], report: Report) -> None:
         for attempt in history
         if attempt.steps[0].name == "TXN.ROLLBACK"
     }
+    executions = [step for attempt in history for step in attempt.steps if step.name == "TXN.EXEC"]
     for attempt in history:
         if attempt.kind in ACYCLIC_KINDS:
             report.add_case(Rule.NO_FALSE_DEADLOCK, attempt.code != "DEADLOCK", attempt.label)
@@ -48,7 +50,7 @@ def check_errors(history: list[Attempt], report: Report) -> None:
             # These commands fail independently, and their cycles name no attempt.
             for command in attempt.steps:
                 if command.error:
-                    check_error(attempt, command, [], report)
+                    check_error(attempt, command, [], executions, report)
             continue
         step = attempt.failed_step
         if not step:
@@ -57,7 +59,8 @@ def check_errors(history: list[Attempt], report: Report) -> None:
         if step.name == "TXN.COMMIT" and step.code == "ERR" and "rolled back" in step.error:
             if rollback_times_s.get(step.command[1], math.inf) < step.received_s:
                 continue
-        check_error(attempt, step, attempt.steps[attempt.steps.index(step) + 1 :], report)
+        later_steps = attempt.steps[attempt.steps.index(step) + 1 :]
+        check_error(attempt, step, later_steps, executions, report)
         # A cycle through a key of another application has members that are not in the history.
         if step.code == "DEADLOCK" and not attempt.parameters.get("is_shared_key"):
             is_true = is_true_cycle(attempt, step, attempts_by_label)
@@ -68,7 +71,9 @@ def describe_error(attempt: Attempt, step: Step) -> str:
     return f"{attempt.label} at {step.sent_s} s: {step.name}: {step.error[:600]}"
 
 
-def check_error(attempt: Attempt, step: Step, later_steps: list[Step], report: Report) -> None:
+def check_error(
+    attempt: Attempt, step: Step, later_steps: list[Step], executions: list[Step], report: Report
+) -> None:
     """Checks the code of `step`, after which `later_steps` must fail too."""
     description = describe_error(attempt, step)
     documented_codes = GENERAL_CODES + COMMAND_CODES.get(step.name, ())
@@ -84,11 +89,22 @@ def check_error(attempt: Attempt, step: Step, later_steps: list[Step], report: R
     )
     report.add_case(Rule.ERROR_CODE, step.code in documented_codes and has_ended, description)
     if step.code == "LOCK_TIMEOUT":
-        # Only plain_timeouts.py holds a lock for long enough to excuse a plain command's timeout.
+        # A plain command's shorter limit applies only behind a recorded holder of its key.
         limit_ms = attempt.parameters.get("lock_timeout_ms", DEFAULT_LOCK_TIMEOUT_MS)
+        if any(is_blocked_by(step, execution) for execution in executions):
+            limit_ms = PLAIN_LOCK_TIMEOUT_MS
         waited_ms = (step.received_s - step.sent_s) * 1000
         is_due = waited_ms >= limit_ms - TIMER_RESOLUTION_MS
         report.add_case(Rule.LOCK_TIMEOUT, is_due, f"{description} after {waited_ms:.0f} ms")
+
+
+def is_blocked_by(step: Step, execution: Step) -> bool:
+    """Returns whether the TXN.EXEC `execution` can have outlasted the plain write `step`'s wait."""
+    if step.name not in ("SET", "DEL") or step.command[1] not in execution.command:
+        return False
+    release_s = math.inf if execution.code in UNKNOWN_CODES else execution.received_s
+    overlap_s = min(release_s, step.received_s) - max(execution.sent_s, step.sent_s)
+    return overlap_s * 1000 >= PLAIN_LOCK_TIMEOUT_MS - TIMER_RESOLUTION_MS
 
 
 def list_lock_steps(attempt: Attempt, key: str, mode: str) -> list[Step]:
