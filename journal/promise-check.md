@@ -639,7 +639,7 @@ In the last, 22,038 did, and so did 4 of the 13 commits behind them. The prepare
 
 ### Nine machines: `b3a3741`
 
-The run was made once, with a schedule that was fixed beforehand. docs/testing.md has the counts. Servers 1 to 3 are zone a, 4 to 6 zone b, and 7 to 9 zone c. They have default options and no supervisor, and the sync counter is deleted after every power loss.
+The run was made once, with a schedule that was fixed beforehand. docs/testing.md of `f4813b2` has the counts. Servers 1 to 3 are zone a, 4 to 6 zone b, and 7 to 9 zone c. They have default options and no supervisor, and the sync counter is deleted after every power loss.
 
 | Fault | Seconds, and server ids or zones |
 |---|---|
@@ -670,3 +670,55 @@ probekv bench --connect $ALL --customers 50000 --workload payments --rate 3000 -
 - One resumed `probekv changes` exited with `UNAVAILABLE` because it started while all servers were down or starting. The next one continued from the same cursor.
 - Restripes and withdrawals were not counted, so only the local runs show that these workloads cause them.
 - Unlike the earlier runs on nine machines, this one had no drain, damaged disk or `payments-locking`.
+
+## Nine machines with overload: `6757dbb`
+
+A model that wrote none of the product ran this once, with a schedule that was fixed beforehand, for 6.3 core-hours. docs/testing.md has the counts. Zones, options and the sync counter are as in the previous run. The load generator had a patch that counts error messages; the servers had none. The hosts stole 2.3 to 4.9% of each server's time.
+
+| Fault | Seconds in the Java half | In the RESP half |
+|---|---|---|
+| Spike to 40,000/s | 60-75, 110-125 | 260-275, 310-325 |
+| 3 ms of delay and 12 ms of jitter on all servers | 103-134 | 298-329 |
+| Power loss | 20-25 (1), 91-98 (c), 121-126 (6), 164-169 (all) | 215-220 (2), 286-293 (b), 316-321 (8), 359-364 (all) |
+| SIGKILL | 32-36 (4), 65-69 (8) | 227-231 (7), 260-264 (3) |
+| Pause | 41-46 (5), 113-117 (3) | 236-241 (9), 308-312 (4) |
+| One-way partition | 49-55 (c) | 244-250 (a) |
+| Full partition | 78-86 (a; clients reach it) | 273-281 (b; clients do not) |
+| Two-server partition | 136-143 (1, 4) | 331-338 (6, 7) |
+| Power loss, then another disk | 146-150 (1; copied and synced at second 25) | 341-345 (2; empty) |
+| Split | 57, 107 | 252, 302 |
+| Clock step | | 300 (1: +300 s, 5: -600 s, 7: +3 s) |
+
+The three checks ran as before, with `--seconds 385`. Their second 0 is second 3 or 4 of this table. The second benchmark had `--seed 2 --target resp`.
+
+```sh
+probekv bench --connect $ALL --customers 50000 --merchants 200 --wallets 5000 --fee-accounts 2 --skip-load --warmup-seconds 0 \
+  --rate 3000:45,40000:15,3000:35,40000:15,3000:55 --seed 1
+```
+
+**The independent check's verdict was `FAIL`,** with four `LOCK_TIMEOUT` violations in 89,468 attempts. The other checks and both audits passed. The servers counted at least 109 restripes and 152,738 withdrawals.
+
+### The violations
+
+| Second of the record | Command | Waited | A `TXN.EXEC` with a condition on its key |
+|---|---|---|---|
+| 179.27 | `DEL` | 1,774 ms | Had just got `OUTCOME_UNKNOWN`, after the power loss of all servers |
+| 240.79 | `SET` | 1,737 ms | Ran from 240.80 to 242.47, into a one-way partition |
+| 240.96 | `SET` | 1,698 ms | Ran from 240.96 to 242.86, into the same partition |
+| 269.41 | `SET` | 1,760 ms | Ran from 269.41 to 272.06, into a full partition |
+
+The rule was wrong. A plain command waits 1.3 s, and the rule accepted that only in the workload that holds a key on purpose. It now also accepts it for a `SET` or `DEL` if a recorded `TXN.EXEC` on its key was unanswered, or had an unknown outcome, for 1.3 s of that wait. The same record then passes. All four violations return if those requests are removed from the record, or if the replies are moved to 1.2 s. The run was not repeated.
+
+### Overload
+
+None of this breaks a promise. Faults overlap every step, so no cause was isolated.
+
+| | Java | RESP |
+|---|---|---|
+| Committed/s in the spikes | 14,356, 13,368 | 4,760, 5,816 |
+| Failed, of 1.6 million | 803,768 | 1,027,784 |
+| Failed with `ABORTED` | 1 | 25,381 |
+
+- Of the RESP `ABORTED` failures, 25,209 say that a lock wait delayed the other commands of the connection. 451,484 other failures were the generator's own limit on unfinished payments.
+- After the second Java spike, each second's p99 was 10 to 29 s for 19 s, although p50 was under 200 ms after 6 s.
+- **A Java backlog drained slowly after the restart of all servers.** With no new arrivals, commits fell from 5,613 to 153 a second, and 5,963 payments failed as "too busy". Four servers were then under 60% busy, and three over 80%. The other checks were still running.
