@@ -721,4 +721,4 @@ None of this breaks a promise. Faults overlap every step, so no cause was isolat
 
 - Of the RESP `ABORTED` failures, 25,209 say that a lock wait delayed the other commands of the connection. 451,484 other failures were the generator's own limit on unfinished payments.
 - After the second Java spike, each second's p99 was 10 to 29 s for 19 s, although p50 was under 200 ms after 6 s.
-- **A Java backlog drained slowly after the restart of all servers.** With no new arrivals, commits fell from 5,613 to 153 a second, and 5,963 payments failed as "too busy". Four servers were then under 60% busy, and three over 80%. The other checks were still running.
+- **A Java backlog drained slowly after the restart of all servers.** With no new arrivals, commits fell from 5,613 to 153 a second, and 5,963 payments failed as "too busy". Five servers were then under 60% busy, and two over 80%. The other checks were still running.
