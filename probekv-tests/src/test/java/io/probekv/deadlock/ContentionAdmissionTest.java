@@ -164,6 +164,38 @@ class ContentionAdmissionTest extends FullPoolFixture {
     assertThat(deferredRead).isNotDone();
   }
 
+  @Test
+  void readerOfACongestedKeyIsNotDeferred() {
+    assertThat(fixture.awaitFirstGrant(List.of(beginTransaction().lockShared(keys.get(5)))))
+        .isLessThan(10);
+  }
+
+  @Test
+  void firstRequestOnSeveralShardsAwaitsOnePermitOnAllOfThem() {
+    Key otherKey = fixture.cluster.findKey(4, "wallet");
+    ScriptedTransaction deep = fixture.beginHolder(Key.of("first"));
+    fixture.awaitGrant(deep.lockExclusive(Key.of("second")));
+    fixture.awaitGrant(deep.lockExclusive(otherKey));
+    deep.rollBack();
+    deferred.rollBack();
+    // Shard 4 learns from its first request that the pool is full.
+    ScriptedTransaction presumed = fixture.beginHolder(otherKey);
+    fixture.simulator.runForMs(600);
+    presumed.rollBack();
+    fixture.simulator.runForMs(10);
+
+    CompletableFuture<Reply> read = beginTransaction().lockExclusive(keys.get(4), otherKey);
+    fixture.simulator.runForMs(100);
+
+    for (Key key : List.of(keys.get(4), otherKey)) {
+      int shardId = fixture.cluster.getMap().findShard(key.getSlot()).id();
+      SimServer leader = fixture.cluster.getServer(fixture.cluster.getLeaderId(shardId));
+      assertThat(leader.findShard(shardId).getLockTable().findLock(key)).isNull();
+    }
+    holders.get(0).rollBack();
+    assertThat(fixture.awaitFirstGrant(List.of(read))).isLessThan(20);
+  }
+
   private void assertGrantWithin(double limitMs) {
     assertThat(fixture.awaitFirstGrant(List.of(deferredRead))).isLessThan(limitMs);
   }

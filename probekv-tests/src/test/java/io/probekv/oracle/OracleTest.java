@@ -50,6 +50,11 @@ final class OracleTest {
   }
 
   @Test
+  void hundredUpgradersOfTenKeysOnSlowLinksFinish() {
+    assertNoViolation(new OracleSimulation(72007, true));
+  }
+
+  @Test
   void wideTransactionsLeaveNoLongCycle() {
     Findings total = new Findings();
     for (long seed = 0; seed < 3; seed++) {

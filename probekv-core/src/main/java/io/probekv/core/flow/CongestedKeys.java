@@ -10,8 +10,7 @@ import java.util.Set;
 /** The keys of one shard on which locking may thrash. */
 public final class CongestedKeys {
   static final long TTL_MS = 30_000;
-
-  private static final int MAX_KEY_COUNT = 2048;
+  static final int MAX_KEY_COUNT = 2048;
 
   /**
    * Above this share of queued late requests, each marks its key. Thrashing starts before every key
@@ -75,7 +74,7 @@ public final class CongestedKeys {
     }
   }
 
-  private void markKey(Key key, long nowMs) {
+  public void markKey(Key key, long nowMs) {
     if (expiryMsByKey.size() < MAX_KEY_COUNT || containsKey(key)) {
       expiryMsByKey.put(key, nowMs + TTL_MS);
     }

@@ -4,8 +4,10 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.ShardMessage.PermitMessage;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +26,27 @@ public final class PermitPool {
 
   private static final double ADAPTATION_GAIN = 0.002;
 
-  /** A retry that passes the backlog takes {@code firstSeenMs} and {@code age} from its head. */
+  /**
+   * A retry that passes the backlog takes {@code firstSeenMs} and {@code age} from its head.
+   *
+   * @param otherCalls the transaction's queued requests from other shards, which share the permit
+   */
   private record Entry(
       int serverId,
       PermitMessage.RequestPermit request,
       long firstSeenMs,
       long age,
-      long lastSeenMs) {}
+      long lastSeenMs,
+      List<Entry> otherCalls) {
+
+    /** Returns this entry and {@code otherCalls}, without the call of {@code shardId}. */
+    List<Entry> listCallsExcept(int shardId) {
+      Entry ownCall = new Entry(serverId, request, firstSeenMs, age, lastSeenMs, List.of());
+      return Stream.concat(Stream.of(ownCall), otherCalls.stream())
+          .filter(call -> call.request().senderShardId() != shardId)
+          .toList();
+    }
+  }
 
   private final FlowSettings settings;
   private final int shardId;
@@ -69,9 +85,13 @@ public final class PermitPool {
     boolean passesHead = queued == null && head != null && request.age() < head.age();
     Entry position = passesHead ? head : queued;
     Entry entry =
-        position == null
-            ? new Entry(senderId, request, nowMs, request.age(), nowMs)
-            : new Entry(senderId, request, position.firstSeenMs(), position.age(), nowMs);
+        new Entry(
+            senderId,
+            request,
+            position == null ? nowMs : position.firstSeenMs(),
+            position == null ? request.age() : position.age(),
+            nowMs,
+            queued == null ? List.of() : queued.listCallsExcept(request.senderShardId()));
     Entry previous = lastRequestByShard.put(request.senderShardId(), entry);
     congestedKeyCount +=
         request.congestedKeyCount()
@@ -80,6 +100,7 @@ public final class PermitPool {
       backlog.remove(request.txnId());
       adaptLimit(request.conflictSample());
       permits.put(request.txnId(), entry);
+      entry.otherCalls().forEach(call -> sendReply(call, PermitMessage.Status.GRANTED));
     } else if (permits.containsKey(request.txnId())) {
       sendReply(entry, PermitMessage.Status.GRANTED);
     } else if (queued != null) {
@@ -186,5 +207,8 @@ public final class PermitPool {
         new PermitMessage.PermitReply(
             request.senderShardId(), shardId, request.txnId(), status, !backlog.isEmpty()),
         entry.serverId());
+    if (status != PermitMessage.Status.QUEUED) {
+      entry.otherCalls().forEach(call -> sendReply(call, status));
+    }
   }
 }

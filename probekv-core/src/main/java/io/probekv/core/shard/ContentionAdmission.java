@@ -3,6 +3,7 @@ package io.probekv.core.shard;
 import io.probekv.core.flow.CongestedKeys;
 import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.flow.PermitPool;
+import io.probekv.core.flow.UpgradeStorms;
 import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockTable;
@@ -18,6 +19,7 @@ import io.probekv.protocol.peer.ShardMessage.PermitMessage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -96,10 +98,11 @@ final class ContentionAdmission {
   private final Leadership leadership;
   private final Loop loop;
   private final FlowSettings settings;
-  private final LockTable<?> table;
+  private final LockTable<ShardTransaction> table;
   private final Listener listener;
   private final PermitPool ownPool;
   private final CongestedKeys congestedKeys = new CongestedKeys();
+  private final UpgradeStorms upgradeStorms = new UpgradeStorms();
   private final Interval resendInterval = new Interval(RESEND_INTERVAL_MS);
   private final Map<TxnId, Requester> deferred = new LinkedHashMap<>();
   private final Map<TxnId, Requester> admitted = new LinkedHashMap<>();
@@ -110,7 +113,7 @@ final class ContentionAdmission {
   private long longBacklogUntilMs = Long.MIN_VALUE;
   private long overloadedUntilMs = Long.MIN_VALUE;
 
-  ContentionAdmission(Leadership leadership, LockTable<?> table, Listener listener) {
+  ContentionAdmission(Leadership leadership, LockTable<ShardTransaction> table, Listener listener) {
     this.leadership = leadership;
     this.loop = leadership.loop;
     this.settings = leadership.environment.flow;
@@ -133,15 +136,16 @@ final class ContentionAdmission {
    * Returns whether {@code call} must wait for the {@link Listener} before it requests its locks.
    */
   boolean deferCall(ShardTransaction transaction, ShardMessage.Acquire call) {
-    if (call.waitId() != 1
-        || call.mode() != LockMode.EXCLUSIVE
-        || call.options().timeoutMs() < MIN_LOCK_TIMEOUT_MS) {
+    if (!isFirstLock(call) || call.options().timeoutMs() < MIN_LOCK_TIMEOUT_MS) {
       return false;
     }
     for (Key key : call.keys()) {
+      boolean isExclusive = call.mode() == LockMode.EXCLUSIVE;
+      boolean isStalled = isExclusive && isStalled(key);
+      boolean isCongested =
+          isExclusive ? congestedKeys.containsKey(key) : upgradeStorms.containsKey(key);
       // A repeated call may have its locks already.
-      boolean isStalled = isStalled(key);
-      if ((isStalled || congestedKeys.containsKey(key)) && !transaction.hasHolds()) {
+      if ((isStalled || isCongested) && !transaction.hasHolds()) {
         Requester requester = new Requester(transaction, call, key, findPoolShardId());
         congestedKeys.recordFirstLock(key);
         if (!isStalled && presumesFreePermit()) {
@@ -154,6 +158,28 @@ final class ContentionAdmission {
       }
     }
     return false;
+  }
+
+  /**
+   * A first request for keys on several shards has a call on each, and all await one permit. With
+   * several pools only its first call does, because waits for two permits could form a cycle.
+   */
+  private boolean isFirstLock(ShardMessage.Acquire call) {
+    return call.waitId() == 1 || (call.options().first() && getPoolCount() == 1);
+  }
+
+  /** Takes each request for a lock, before the lock table does. */
+  void recordAccess(ShardTransaction transaction, Key key, LockMode mode) {
+    if (mode == LockMode.SHARED) {
+      upgradeStorms.recordRead(key);
+    } else if (transaction.hasHolds() && table.getHeldMode(transaction, key) == LockMode.SHARED) {
+      Waiter head = Objects.requireNonNull(table.findLock(key)).getHead();
+      boolean isDeadlocked = head != null && head.isUpgrade() && head.getOwner() != transaction;
+      upgradeStorms.recordUpgrade(key, isDeadlocked, loop.getMonotonicMs());
+      if (upgradeStorms.containsKey(key)) {
+        congestedKeys.markKey(key, loop.getMonotonicMs());
+      }
+    }
   }
 
   /** Returns whether {@code key} is congested, and its pool has recently had a backlog. */
@@ -227,6 +253,7 @@ final class ContentionAdmission {
       return;
     }
     congestedKeys.removeExpiredKeys(nowMs);
+    upgradeStorms.removeExpiredKeys(nowMs);
     if (nowMs < overloadedUntilMs) {
       congestedKeys.listFirstLockKeys().forEach(key -> cancelBlockedHolders(key, nowMs));
     }
@@ -335,8 +362,7 @@ final class ContentionAdmission {
 
   /** Counts {@code requester} against the pool's limit without waiting for its reply. */
   private void takePermit(Requester requester) {
-    Lock lock = table.findLock(requester.key);
-    if (lock == null || lock.getWaiterCount() < MAX_QUEUE_LENGTH_WITH_PERMIT) {
+    if (countSerialWaiters(requester) < MAX_QUEUE_LENGTH_WITH_PERMIT) {
       admitted.put(requester.call.txnId(), requester);
       sendToPool(createRequest(requester, true));
     }
@@ -349,7 +375,7 @@ final class ContentionAdmission {
     admitted.put(txnId, requester);
     listener.onCallAdmitted(requester.transaction, requester.call);
     Lock lock = table.findLock(requester.key);
-    if (lock != null && lock.getWaiterCount() > MAX_QUEUE_LENGTH_WITH_PERMIT) {
+    if (countSerialWaiters(requester) > MAX_QUEUE_LENGTH_WITH_PERMIT) {
       releasePermit(txnId);
     } else {
       requester.conflictSample =
@@ -358,6 +384,12 @@ final class ContentionAdmission {
               : lock.listWaiters(waiter -> waiter.getOwner().mayBlockOthers(), MAX_CONFLICT_SAMPLE)
                   .size();
     }
+  }
+
+  /** Returns the length of the requester's queue, or 0 for readers, which it grants together. */
+  private int countSerialWaiters(Requester requester) {
+    Lock lock = table.findLock(requester.key);
+    return lock == null || requester.call.mode() == LockMode.SHARED ? 0 : lock.getWaiterCount();
   }
 
   private void sendRequest(Requester requester) {
@@ -395,8 +427,12 @@ final class ContentionAdmission {
    */
   private int findPoolShardId() {
     ClusterMap map = leadership.environment.router.getClusterMap();
-    int rangeSlotCount =
-        Key.SLOT_COUNT / Math.max(1, Integer.highestOneBit(map.shards().size() / SHARDS_PER_POOL));
+    int rangeSlotCount = Key.SLOT_COUNT / getPoolCount();
     return map.findShard((leadership.endSlot - 1) / rangeSlotCount * rangeSlotCount).id();
+  }
+
+  private int getPoolCount() {
+    int shardCount = leadership.environment.router.getClusterMap().shards().size();
+    return Math.max(1, Integer.highestOneBit(shardCount / SHARDS_PER_POOL));
   }
 }

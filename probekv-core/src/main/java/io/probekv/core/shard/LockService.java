@@ -354,6 +354,7 @@ final class LockService
           earlyRelease.releaseRequestedLock(key);
         }
         LockMode mode = leadership.expiry.chooseLockMode(call.txnId(), key, acquire.mode());
+        admission.recordAccess(transaction, key, mode);
         boolean isQueued =
             table.acquire(transaction, call.waitId(), key, mode) == AcquireResult.QUEUED;
         queuedKeyCount += isQueued ? 1 : 0;
@@ -374,6 +375,7 @@ final class LockService
         } else if (isClientCall && prepare.lockToken() == 0) {
           stripes.getPlanner().recordLock(write.key());
         }
+        admission.recordAccess(transaction, write.key(), LockMode.EXCLUSIVE);
         boolean hasCondition = !conditionKeys.isEmpty() && conditionKeys.remove(write.key());
         AcquireResult result =
             add != null && !hasCondition
