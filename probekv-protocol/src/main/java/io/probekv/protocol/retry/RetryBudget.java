@@ -15,12 +15,17 @@ public final class RetryBudget {
   private static final double TOKENS_PER_COMMIT = 0.1;
   private static final double TOKENS_PER_MICROSECOND = 10e-6;
   private static final long CREDIT_LIFETIME_MICROS = 5_000_000;
+  private static final double START_REFUSALS_PER_COMMIT = 0.5;
+  private static final long EXCESS_LIFETIME_MICROS = 500_000;
   private static final int MAX_LABELS = 1_024;
 
   private static final class Bucket {
     double tokens = CAPACITY;
     long refilledAtMicros;
     double outageCredits;
+
+    /** The refused starts beyond {@link #START_REFUSALS_PER_COMMIT}, with exponential decay. */
+    double excessRefusalCount;
   }
 
   /** The labels that have failed, least recently used first. Any other has a full bucket. */
@@ -30,6 +35,8 @@ public final class RetryBudget {
     Bucket bucket = bucketsByLabel.get(label);
     if (bucket != null) {
       bucket.tokens = Math.min(CAPACITY, bucket.tokens + TOKENS_PER_COMMIT);
+      bucket.excessRefusalCount =
+          Math.max(0, bucket.excessRefusalCount - START_REFUSALS_PER_COMMIT);
     }
   }
 
@@ -42,6 +49,17 @@ public final class RetryBudget {
     boolean available = bucket.tokens >= 1;
     bucket.tokens -= available ? 1 : 0;
     return available;
+  }
+
+  /**
+   * Like {@link #tryAcquireToken}, for a call whose start was refused. It gets no token while the
+   * load is over 1.5 times the capacity: its retry could only displace a new call, and would most
+   * likely fail late. See journal/call-queue.md.
+   */
+  boolean tryAcquireStartToken(String label, long nowMicros) {
+    Bucket bucket = refillBucket(label, nowMicros);
+    bucket.excessRefusalCount++;
+    return bucket.excessRefusalCount <= CAPACITY && tryAcquireToken(label, nowMicros);
   }
 
   boolean tryAcquireOutageCredit(String label, long nowMicros) {
@@ -63,6 +81,7 @@ public final class RetryBudget {
       double elapsedMicros = (double) (nowMicros - bucket.refilledAtMicros);
       bucket.tokens = Math.min(CAPACITY, bucket.tokens + TOKENS_PER_MICROSECOND * elapsedMicros);
       bucket.outageCredits *= Math.exp(-elapsedMicros / CREDIT_LIFETIME_MICROS);
+      bucket.excessRefusalCount *= StrictMath.exp(-elapsedMicros / EXCESS_LIFETIME_MICROS);
     }
     bucket.refilledAtMicros = nowMicros;
     return bucket;

@@ -126,7 +126,7 @@ public final class RetryPolicy {
     long delayMicros =
         switch (code) {
           case UNAVAILABLE, OUTCOME_UNKNOWN, OVERLOADED ->
-              drawRefusalDelay(code, nowMicros, random);
+              drawRefusalDelay(failure, nowMicros, random);
           default ->
               drawBackoff(
                   MIN_CONTENTION_BACKOFF_MICROS,
@@ -163,9 +163,9 @@ public final class RetryPolicy {
     return "the timeout of " + timeoutMs + " ms has passed";
   }
 
-  private long drawRefusalDelay(ErrorCode code, long nowMicros, RandomGenerator random) {
+  private long drawRefusalDelay(Reply.Failure failure, long nowMicros, RandomGenerator random) {
     long elapsedMicros = nowMicros - startMicros;
-    boolean isOutage = code != ErrorCode.OVERLOADED;
+    boolean isOutage = failure.code() != ErrorCode.OVERLOADED;
     int retryIndex = refusalCount++;
     if (budget != null && isOutage && !affectedByOutage) {
       budget.recordOutage(settings.label, nowMicros);
@@ -176,7 +176,9 @@ public final class RetryPolicy {
     }
     if (budget == null
         || (isOutage && retryIndex < FREE_OUTAGE_RETRIES)
-        || budget.tryAcquireToken(settings.label, nowMicros)) {
+        || ((failure.isStartRefusal() && !affectedByOutage)
+            ? budget.tryAcquireStartToken(settings.label, nowMicros)
+            : budget.tryAcquireToken(settings.label, nowMicros))) {
       // In a long outage, frequent retries only multiply the load.
       long maxMicros = Math.max(MAX_BACKOFF_MICROS, elapsedMicros / 8);
       return drawBackoff(MIN_BACKOFF_MICROS, maxMicros, retryIndex, random);

@@ -61,6 +61,31 @@ class RetryPolicyTest {
   }
 
   @Test
+  void refusedStartsAreRetriedOnlyWhileTheyAreFewerThanHalfTheCommits() {
+    assertThat(countStartRetries("a", 1_000)).isEqualTo(200);
+    for (int i = 0; i < 20; i++) {
+      advanceWithCommits("a");
+      assertThat(countStartRetries("a", 1_000)).isZero();
+    }
+    assertThat(countStartRetries("b", 50)).isEqualTo(50);
+
+    nowMicros += 2_000_000;
+    for (int i = 0; i < 20; i++) {
+      advanceWithCommits("a");
+      assertThat(countStartRetries("a", 150)).isGreaterThanOrEqualTo(100);
+    }
+  }
+
+  @Test
+  void outageCreditsApplyWhileRefusedStartsExceedTheBudget() {
+    countStartRetries("a", 1_000);
+    for (int i = 0; i < 500; i++) {
+      failAttempts(startCall("a", 0), ErrorCode.UNAVAILABLE, 1);
+    }
+    assertThat(countStartRetries("a", 1_000)).isEqualTo(500);
+  }
+
+  @Test
   void contentionNeedsNoBudget() {
     countOverloadRetries("a", 200);
     assertThat(failAttempts(startCall("a", 0), ErrorCode.ABORTED, 50)).isBetween(2_500L, 5_000L);
@@ -101,6 +126,19 @@ class RetryPolicyTest {
     return IntStream.range(0, callCount)
         .filter(i -> failAttempts(startCall(label, 0), ErrorCode.OVERLOADED, 1) != NO_RETRY)
         .count();
+  }
+
+  private long countStartRetries(String label, int callCount) {
+    Reply.Failure refusal = Reply.Failure.ofOverload(Reply.Failure.TOO_BUSY, 0, 20);
+    return IntStream.range(0, callCount)
+        .filter(i -> startCall(label, 0).recordFailure(refusal, nowMicros, random) != NO_RETRY)
+        .count();
+  }
+
+  /** Advances the clock by 100 ms, with commits that earn 100 tokens. */
+  private void advanceWithCommits(String label) {
+    nowMicros += 100_000;
+    IntStream.range(0, 1_000).forEach(i -> startCall(label, 0).recordCommit());
   }
 
   /** Returns the delay after the last of {@code count} failures. */
