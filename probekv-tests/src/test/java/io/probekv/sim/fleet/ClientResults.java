@@ -36,11 +36,13 @@ final class ClientResults {
   }
 
   /** Records an attempt that ended with {@code failure}, whether or not it is retried. */
-  void recordAbort(ProbeKvException failure) {
+  void recordAbort(String label, ProbeKvException failure) {
     countEvent(failure.getCode().name());
     if (failure.getCode() == ErrorCode.ABORTED) {
       abortedCountsByReason.merge(
-          VARIABLE_WORD.matcher(failure.getMessage()).replaceAll("_"), 1L, Long::sum);
+          VARIABLE_WORD.matcher(failure.getMessage()).replaceAll("_") + " (" + label + ")",
+          1L,
+          Long::sum);
     }
   }
 
@@ -61,7 +63,7 @@ final class ClientResults {
     return getLatencies(PAYMENT).getTotalCount();
   }
 
-  /** Returns the number of {@code ABORTED} attempts by message, without keys and numbers. */
+  /** Returns the number of {@code ABORTED} attempts by message and label, without numbers. */
   Map<String, Long> getAbortedCountsByReason() {
     return abortedCountsByReason;
   }

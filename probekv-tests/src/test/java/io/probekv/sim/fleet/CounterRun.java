@@ -121,7 +121,7 @@ final class CounterRun {
         TransactionOptions.DEFAULT
             .withIdempotent(true)
             .withLabel(type.name())
-            .withAbortListener(startResults::recordAbort);
+            .withAbortListener(failure -> startResults.recordAbort(type.name(), failure));
     CompletableFuture<?> operation =
         type == Operation.SNAPSHOT_READ
             ? readSnapshot(counter)

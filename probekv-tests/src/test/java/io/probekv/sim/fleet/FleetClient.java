@@ -125,8 +125,8 @@ final class FleetClient implements Target {
             options.withAbortListener(
                 options
                     .abortListener()
-                    .andThen(failure -> results.recordAbort(failure))
-                    .andThen(startPeriodResults::recordAbort)),
+                    .andThen(failure -> results.recordAbort(options.label(), failure))
+                    .andThen(failure -> startPeriodResults.recordAbort(options.label(), failure))),
             body)
         .whenComplete(
             (value, error) -> {
