@@ -3,8 +3,10 @@ package io.probekv.deadlock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
+import io.probekv.sim.SimTransaction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -79,6 +81,25 @@ class WaitDepthTest extends FullPoolFixture {
     fixture.simulator.runForMs(500);
 
     assertThat(holders).noneMatch(ScriptedTransaction::hasEnded);
+  }
+
+  @Test
+  void refusingPoolEndsTheLongWaitOfAReadButNotThatOfAnAdd() {
+    lengthenBacklog();
+    ScriptedTransaction reader = fixture.beginHolder(plainKey);
+    reader.lockExclusive(keys.get(0));
+    SimTransaction payment = fixture.cluster.openConnection(1).beginTransaction();
+    fixture.cluster.awaitReply(payment.readForUpdate(fixture.cluster.findKey(3, "payer")));
+    CompletableFuture<Reply> commit =
+        payment.commit(
+            new Write.Add(keys.get(0), 1, Write.NO_FLOOR),
+            new Write.Add(fixture.cluster.findKey(1, "fee"), 1, Write.NO_FLOOR));
+    fixture.simulator.runForMs(3000);
+    assertThat(reader.getErrorCode()).isEqualTo(ErrorCode.ABORTED);
+
+    holders.get(0).rollBack();
+
+    assertThat(fixture.cluster.awaitReply(commit)).isEqualTo(new Reply.Ok());
   }
 
   @ParameterizedTest

@@ -276,7 +276,8 @@ final class ContentionAdmission {
 
   /**
    * Transactions that began before their keys were marked can hold most keys, and would thrash
-   * until their lock timeouts. Their retries need a permit.
+   * until their lock timeouts. Their retries need a permit. A commit's add is exempt, because it is
+   * granted together with the other adds and holds the key for no client's round trip.
    */
   private void cancelBlockedHolders(Key key, long nowMs) {
     Lock lock = table.findLock(key);
@@ -289,6 +290,7 @@ final class ContentionAdmission {
       if (wait != null
           && wait.call instanceof ShardMessage.Acquire call
           && !call.options().first()
+          && call.reservedAdd() == null
           && nowMs - (wait.deadlineMs - call.options().timeoutMs()) >= MAX_HOLDER_WAIT_MS) {
         listener.onWaitCancelled(transaction, key);
       }
