@@ -11,9 +11,11 @@ import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,9 @@ final class Voter {
   private static final Vote.Withdrawn REPEATED_WITHDRAWAL = new Vote.Withdrawn(null, List.of());
   private static final int MAX_UNAPPLIED_FENCES = 10_000;
 
+  /** Further listeners are dropped; their senders ask again. */
+  private static final int MAX_FENCE_LISTENERS = 4;
+
   private record AttemptId(TxnId txnId, long startTimestamp) {}
 
   private record DependencyOutcome(
@@ -52,7 +57,9 @@ final class Voter {
   private final LockService locks;
   private final EarlyRelease earlyRelease;
   private final Counter dependencyAbortCounter;
-  private final Set<AttemptId> unappliedFences = new HashSet<>();
+
+  /** The fences that are in the log and not yet applied, each with the listeners for its vote. */
+  private final Map<AttemptId, List<Consumer<Vote>>> unappliedFences = new HashMap<>();
 
   /** A work queue, because a chain of dependencies can be too long for recursion. */
   private final ArrayDeque<DependencyOutcome> dependencyOutcomes = new ArrayDeque<>();
@@ -209,7 +216,7 @@ final class Voter {
       @Nullable ShardTransaction transaction, ShardMessage.Prepare request) {
     if ((transaction != null && transaction.getStartTimestamp() > request.startTimestamp())
         || (!unappliedFences.isEmpty()
-            && unappliedFences.contains(
+            && unappliedFences.containsKey(
                 new AttemptId(request.txnId(), request.startTimestamp())))) {
       return true;
     }
@@ -253,15 +260,17 @@ final class Voter {
       return;
     }
     AttemptId attemptId = new AttemptId(fence.txnId(), fence.startTimestamp());
-    if (unappliedFences.size() >= MAX_UNAPPLIED_FENCES || !unappliedFences.add(attemptId)) {
-      return;
+    List<Consumer<Vote>> listeners = unappliedFences.get(attemptId);
+    if (listeners != null && listeners.size() < MAX_FENCE_LISTENERS) {
+      listeners.add(onVote);
+    } else if (listeners == null && unappliedFences.size() < MAX_UNAPPLIED_FENCES) {
+      unappliedFences.put(attemptId, new ArrayList<>(List.of(onVote)));
+      leadership.log.appendCommand(
+          fence,
+          () ->
+              Objects.requireNonNull(unappliedFences.remove(attemptId))
+                  .forEach(listener -> listener.accept(fence.vote())));
     }
-    leadership.log.appendCommand(
-        fence,
-        () -> {
-          unappliedFences.remove(attemptId);
-          onVote.accept(fence.vote());
-        });
   }
 
   /**

@@ -72,6 +72,29 @@ final class CommitAttemptTest extends TwoShardFixture {
   }
 
   @Test
+  void attemptThatTwoShardsWithdrawIsRepeatedWithoutAResend() {
+    SimTransaction settlement = lockKey(firstKey);
+    awaitValues(settlement.readForUpdate(secondKey));
+    List<?> withdrawals =
+        network.recordMessages(envelope -> envelope.message() instanceof ShardMessage.Withdraw);
+    // The Withdraw reaches shard 2 while the fence of its own withdrawal is not yet applied.
+    Runnable resumeReplication =
+        holdMessages(message -> message instanceof RaftMessage raft && raft.getRoutingKey() == 2);
+    CompletableFuture<Reply> commit = startCommit();
+    simulator.runForMs(WITHDRAWAL_MS);
+    assertThat(withdrawals).hasSize(1);
+    resumeReplication.run();
+    heldMessages.forEach(network::deliverMessage);
+
+    assertThat(cluster.awaitReply(settlement.commit())).isEqualTo(OK);
+
+    simulator.runUntil("the repeated commit", WITHDRAWAL_MS, commit::isDone);
+    assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
+    assertThat(withdrawals).hasSize(1);
+    assertThat(readBothKeys()).containsExactly("1", "1");
+  }
+
+  @Test
   void declineThatAWithdrawalOvertakesIsReportedByTheNextAttempt() {
     SimTransaction settlement = lockKey(secondKey);
     SimTransaction payment = lockKey(firstKey);
