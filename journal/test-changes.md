@@ -13,7 +13,6 @@ simulated fleet's new cost model, or rerun the process-level tests and `checks/`
 
 | Test | Old limit | Now |
 |---|---|---|
-| `settlementBehindStalledAddReleasesTheOtherStripes` | While a locking read waits for one stripe, a credit to another commits within 350 ms | The read's limit of 250 ms was removed. The old scenario is faster, under 100 ms, because its stalled add is withdrawn. But behind an undecided add the credit took 1,449 ms, which a new test bounds at 1,500 ms. Behind an add that is not withdrawn (measured with `addWaitMs` at its maximum), it got `LOCK_TIMEOUT` after 10 s. |
 | `successorOfADominantLeader...` | The default settings | Restored from `eea03ff` with striping disabled. With stripes the successor leads 7 shards instead of 1, because none is dominant. A [striped case](slow-machines.md#sheddingtest) bounds p99 instead. |
 | `standingQueueIsStillReported...`, new in this period | 220 ms of a standing 300 ms queue are reported after 10 s | 172 ms. A longer route becomes the baseline after 4.5 s instead of 5 s. The old rate of rise [cost packets or throughput](congestion.md), so it was not restored. |
 | `RecoveryRun` | A fixed list of reasons for an abort | Since `12f9464` it also accepts "while it blocked another lock holder". The old list was not run again. |
@@ -23,6 +22,7 @@ simulated fleet's new cost model, or rerun the process-level tests and `checks/`
 
 | Test | What was lost |
 |---|---|
+| `settlementBehindStalledAddReleasesTheOtherStripes` | While a locking read waits for one stripe, a credit to another commits within 350 ms. Behind an undecided add it took 1,449 ms, and the read was aborted. `settlementBehindAnUndecidedAddReleasesTheOtherStripes` has the 350 ms again, and requires that the read succeeds. [On slow links the timeout is longer](striped-counters.md#a-locking-read-that-releases-its-stripes). |
 | Every simulated cluster | Two outcomes of one transaction threw an exception. Then they only raised a counter, which scripted tests and the oracle ignored. `SimCluster` now fails on it, until a test accepts a loss. |
 | `serverThatWaitsForItsOwnMachineIsEvacuated` | The verdict, the exact leaderships, and its rate of 300 payments a second. A write stall had no verdict, until its signal was restored. |
 | `ContentionReportTest` | The longest wait of 950 ms had become 905 ms, because a withdrawal restarted it. The report now includes the withdrawn wait. |

@@ -50,6 +50,10 @@ final class ClusterObserver {
   private final Map<String, TxnId> txnIdsByLabel = new HashMap<>();
   private final Set<TxnId> startedTransactions = new HashSet<>();
   private final Map<TxnId, ActiveTransaction> activeTransactions = new HashMap<>();
+
+  /** The senders of a release, which ends them unless it is only a locking read's, of stripes. */
+  private final Set<TxnId> releasingTransactions = new HashSet<>();
+
   private DeliveryInterceptor interceptor = (receiver, message, delivery) -> delivery.run();
 
   /** Every attempt of a client of {@code cluster} must have a label of its own. */
@@ -171,7 +175,20 @@ final class ClusterObserver {
 
   private boolean isActive(TxnId txnId) {
     ActiveTransaction transaction = activeTransactions.get(txnId);
-    return transaction != null && transaction.coordinator().isRunning();
+    if (transaction == null || !transaction.coordinator().isRunning()) {
+      return false;
+    }
+    if (releasingTransactions.contains(txnId) && !isOpen(txnId)) {
+      activeTransactions.remove(txnId);
+      return false;
+    }
+    return true;
+  }
+
+  private boolean isOpen(TxnId txnId) {
+    Node node = cluster.getServer(txnId.serverId()).getNodes().get(txnId.loopIndex());
+    return node.getCoordinator().listOldestTransactions(Integer.MAX_VALUE).stream()
+        .anyMatch(report -> report.txnId().equals(txnId));
   }
 
   private boolean isAwaited(Waiter waiter) {
@@ -190,7 +207,7 @@ final class ClusterObserver {
             new ActiveTransaction(cluster.getServer(envelope.from()).getProcess(), new BitSet()));
       }
     } else if (message instanceof ShardMessage.Release release) {
-      activeTransactions.remove(release.txnId());
+      releasingTransactions.add(release.txnId());
     } else if (message instanceof ShardMessage.Cancel cancel) {
       activeTransactions.remove(cancel.txnId());
     } else if (message instanceof ShardMessage.Decide decide) {

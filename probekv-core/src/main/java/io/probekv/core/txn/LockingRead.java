@@ -9,12 +9,16 @@ import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Locks and reads keys. */
 final class LockingRead extends KeyRead {
   private final LockMode mode;
   private final boolean readsUncommitted;
   private final BiConsumer<Operation, Reply> onValues;
+
+  /** Null before the first round of stripes. */
+  private @Nullable StripeLocks stripeLocks;
 
   LockingRead(
       Transaction transaction,
@@ -71,7 +75,15 @@ final class LockingRead extends KeyRead {
         return;
       }
     }
-    run();
+    stripeLocks = stripeLocks == null ? new StripeLocks(transaction) : stripeLocks;
+    stripeLocks.runRound(this::run);
+  }
+
+  @Override
+  void checkProgress() {
+    if (stripeLocks != null) {
+      stripeLocks.releaseIfDue();
+    }
   }
 
   @Override
@@ -83,6 +95,9 @@ final class LockingRead extends KeyRead {
     if (loss != null) {
       transaction.abort(loss);
     } else {
+      if (stripeLocks != null) {
+        stripeLocks.recordGrant(call.shardId);
+      }
       storeAttributes(call, granted.kinds(), granted.ttlsMs());
       storeValues(call, senderId, granted.values());
     }
@@ -90,6 +105,10 @@ final class LockingRead extends KeyRead {
 
   @Override
   void onRoundCompleted() {
+    if (stripeLocks != null && stripeLocks.hasReleasedLocks()) {
+      lockStripes();
+      return;
+    }
     if (isReadingStripes()) {
       transaction.addGatheredCounters(sumStripes());
     } else {

@@ -72,7 +72,7 @@ abstract class Operation {
   /** Every call sent so far is answered. */
   abstract void onRoundCompleted();
 
-  /** Called periodically on a commit. */
+  /** Called periodically on a transaction's oldest operation. */
   void checkProgress() {}
 
   private ShardCall startCall(ShardCall call) {

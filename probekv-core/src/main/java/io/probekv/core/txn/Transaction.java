@@ -223,6 +223,10 @@ final class Transaction extends TrackedTransaction {
         List.copyOf(keys.subList(0, Math.min(keys.size(), MAX_REPORTED_KEYS))));
   }
 
+  int getNextWaitId() {
+    return nextWaitId;
+  }
+
   int allocateWaitId() {
     return nextWaitId++;
   }
@@ -414,6 +418,8 @@ final class Transaction extends TrackedTransaction {
       abort(
           ErrorCode.TXN_TIMEOUT,
           "the transaction was open for " + settings.maxDurationMs() + " ms");
+    } else if (!operations.isEmpty()) {
+      operations.get(0).checkProgress();
     }
   }
 

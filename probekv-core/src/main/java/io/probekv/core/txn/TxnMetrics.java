@@ -15,6 +15,7 @@ final class TxnMetrics {
   private final Map<ErrorCode, Counter> failureCounters = new EnumMap<>(ErrorCode.class);
   private final Timer latency;
   private final Counter withdrawalCounter;
+  private final Counter stripeReleaseCounter;
 
   TxnMetrics(MeterRegistry meters) {
     for (ErrorCode code : ErrorCode.values()) {
@@ -22,6 +23,7 @@ final class TxnMetrics {
           code, meters.counter("probekv.transactions.aborted", "code", code.name()));
     }
     withdrawalCounter = meters.counter("probekv.commits.withdrawn");
+    stripeReleaseCounter = meters.counter("probekv.counters.stripe.releases");
     latency = LatencyTimers.getTransactionTimer(meters);
   }
 
@@ -31,6 +33,10 @@ final class TxnMetrics {
 
   void recordWithdrawal() {
     withdrawalCounter.increment();
+  }
+
+  void recordStripeRelease() {
+    stripeReleaseCounter.increment();
   }
 
   void recordFailure(ErrorCode code) {

@@ -124,7 +124,10 @@ public sealed interface ShardMessage extends PeerMessage {
   record Decide(int shardId, TxnId txnId, @Fixed long startTimestamp, @Fixed long commitTimestamp)
       implements ShardMessage {}
 
-  /** Releases the locks or the pinned snapshots of a transaction that sent no prepare. */
+  /**
+   * Releases the locks or the pinned snapshots of a transaction that sent no prepare. It has ended,
+   * or has discarded what it read under those locks.
+   */
   @Tag(40)
   record Release(int shardId, TxnId txnId) implements ShardMessage {}
 

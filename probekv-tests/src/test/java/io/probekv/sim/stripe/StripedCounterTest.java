@@ -341,18 +341,92 @@ final class StripedCounterTest extends StripeFixture {
 
   @Test
   void settlementBehindAnUndecidedAddReleasesTheOtherStripes() {
-    Write[] stalledPayment = {createPayment(1, 1)[0], createPayment(3, 1)[0], createAdd(1)};
-    Runnable resume = withholdOutcomes(getShardId(counter.getStripe(1)));
-    assertThat(commit(stalledPayment)).isEqualTo(OK);
-    CompletableFuture<Reply> settlement = beginTransaction().readForUpdate(counter);
+    Runnable resume = commitUndecidedAdd();
+    SimTransaction settlement = beginTransaction();
+    CompletableFuture<Reply> read = settlement.readForUpdate(counter);
     simulator.runForMs(20);
     long startMs = simulator.getNowMs();
     assertThat(commit(createPayment(2, 5))).isEqualTo(OK);
 
-    assertThat(simulator.getNowMs() - startMs).isLessThan(1500);
-    assertThat(getErrorCode(cluster.awaitReply(settlement))).isEqualTo(ErrorCode.ABORTED);
+    assertThat(simulator.getNowMs() - startMs).isLessThan(350);
     resume.run();
+    assertThat(SimTransaction.decodeValues(cluster.awaitReply(read))).containsExactly("116");
+    assertThat(cluster.awaitReply(settlement.commit(createPut(counter, "0")))).isEqualTo(OK);
+    assertThat(readCounter()).isEqualTo("0");
+  }
+
+  @Test
+  void settlementOnSlowLinksKeepsItsStripesForSeveralRoundTrips() {
+    Runnable resume = commitUndecidedAdd();
+    List<Envelope> stripeRequests = new ArrayList<>();
+    Runnable resumeRequests =
+        cluster
+            .getNetwork()
+            .withholdMessages(
+                stripeRequests,
+                envelope ->
+                    envelope.message() instanceof ShardMessage.Acquire acquire
+                        && acquire.keys().get(0).isStripe());
+    List<?> releases =
+        cluster
+            .getNetwork()
+            .recordMessages(envelope -> envelope.message() instanceof ShardMessage.Release);
+    CompletableFuture<Reply> read = beginTransaction().readForUpdate(counter);
+    simulator.runForMs(60);
+    resumeRequests.run();
+    assertThat(stripeRequests).hasSize(3);
+    stripeRequests.forEach(cluster.getNetwork()::deliverMessage);
+
+    simulator.runForMs(600);
+    assertThat(releases).isEmpty();
+    simulator.runForMs(200);
+    assertThat(releases).hasSize(2);
+    resume.run();
+    assertThat(SimTransaction.decodeValues(cluster.awaitReply(read))).containsExactly("111");
+  }
+
+  @Test
+  void blockedSettlementKeepsTheLocksOfItsEarlierReads() {
+    Runnable resume = commitUndecidedAdd();
+    Key earlierKey = cluster.findKey(getShardId(counter.getStripe(2)), "earlier");
+    SimTransaction settlement = beginTransaction();
+    cluster.awaitReply(settlement.readForUpdate(earlierKey));
+    CompletableFuture<Reply> read = settlement.readForUpdate(counter);
+    CompletableFuture<Reply> write = beginTransaction().commit(createPut(earlierKey, "other"));
+    simulator.runForMs(300);
+
+    assertThat(write).isNotDone();
+    resume.run();
+    assertThat(SimTransaction.decodeValues(cluster.awaitReply(read))).containsExactly("111");
+  }
+
+  @Test
+  void lateReleaseOfStripesFailsTheSettlementAndLosesNoCredit() {
+    Runnable resume = commitUndecidedAdd();
+    List<Envelope> held = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .withholdMessages(held, envelope -> envelope.message() instanceof ShardMessage.Release);
+    SimTransaction settlement = beginTransaction();
+    CompletableFuture<Reply> read = settlement.readForUpdate(counter);
+    simulator.runForMs(300);
+    resume.run();
+    assertThat(SimTransaction.decodeValues(cluster.awaitReply(read))).containsExactly("111");
+    assertThat(held).isNotEmpty();
+
+    List.copyOf(held).forEach(cluster.getNetwork()::deliverMessage);
+    assertThat(commit(createPayment(2, 5))).isEqualTo(OK);
+
+    assertThat(getErrorCode(cluster.awaitReply(settlement.commit(createPut(counter, "0")))))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(readCounter()).isEqualTo("116");
+  }
+
+  /** Commits an add of 1 to stripe 1, whose shard learns the outcome once the result is run. */
+  private Runnable commitUndecidedAdd() {
+    Runnable resume = withholdOutcomes(getShardId(counter.getStripe(1)));
+    assertThat(commit(createPayment(1, 1)[0], createPayment(3, 1)[0], createAdd(1))).isEqualTo(OK);
+    return resume;
   }
 
   /** Keeps {@code shardId} from learning outcomes, from coordinators or by recovery. */
