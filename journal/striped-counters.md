@@ -129,8 +129,8 @@ On 48 real servers, an idle merchant that got 20,000 checkouts a second had p99 
 
 ## A locking read that releases its stripes
 
-[stripe-release.patch](stripe-release.patch) lets a blocked locking read release its other stripes after 200 ms and repeat, and restores the test's 350 ms limit.
-It passed 476 related tests, 300 fault seeds, and the oracle's `--large` seeds 42000 to 42099. **It is rejected, because it slows payments in and after a spike.**
+A blocked locking read releases its other stripes and repeats, which restores the test's 350 ms limit. The first version,
+[stripe-release.patch](stripe-release.patch), did so after a fixed 200 ms. **It was rejected, because it slows payments in and after a spike.**
 
 The table has the [30-merchant command](withdrawal-trigger.md#method) on `2294d84`. Cells are the p99 of seeds 1, 2 and 3, in seconds. The last three
 rows have the patch too, and change one constant of `ReaderWindow`. Every audit passed.
@@ -143,8 +143,12 @@ rows have the patch too, and change one constant of `ReaderWindow`. Every audit 
 | One more for 2 | 0.9, 0.8, 0.8 | 15.3, 11.6, 13.6 | 8.4, 6.7, 9.0 | 3.5, 3.2, 4.5 | 17, 14, 15 |
 | Open factor 1, not 3 | 1.0, 1.1, 0.8 | 5.2, 4.6, 5.5 | 2.9, 2.2, 2.9 | 2.2, 2.4, 2.1 | 16, 16, 17 |
 
-Probably the timeout expires in ordinary waits on slow links, and the repeated round keeps the home key locked for longer.
+A trace showed that the slowest stripe's grant ordinarily takes 200 to 600 ms on these links, so the timeout expired in ordinary waits.
+
+**Kept: 200 ms plus eight times the round's median time to a grant.** In those three seeds, and in one on [nine servers](settlements.md#method),
+every reported percentile and count equals that without the release. No other factor was tried. The cost is that on slow links a
+credit waits longer than 350 ms behind a stalled stripe: about 700 ms with round trips of 60 ms. The ordinary `Release` replaces the patch's new message,
+so the peer protocol is unchanged. The lock token makes a late copy fail the commit.
 
 **Wrong guess: the windows starve the settlements.** Giving readers more of a counter's time slowed payments and left the settlements' p99 as it was.
-The remaining hypothesis is that the spike offers a merchant more settlements, 1.5 a second, than one exclusive lock can serve on these links.
-Then only a shorter hold would help. That was not tested.
+The spike offers a merchant more settlements than any of these variants serves; see [settlements.md](settlements.md).
