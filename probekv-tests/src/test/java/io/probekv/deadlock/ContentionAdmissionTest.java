@@ -10,6 +10,8 @@ import io.probekv.sim.SimServer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("FutureReturnValueIgnored") // ScriptedTransaction records every reply.
 class ContentionAdmissionTest extends FullPoolFixture {
@@ -194,6 +196,20 @@ class ContentionAdmissionTest extends FullPoolFixture {
     }
     holders.get(0).rollBack();
     assertThat(fixture.awaitFirstGrant(List.of(read))).isLessThan(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cycleThroughADeferredCallOfARequestOnSeveralShardsIsBroken(boolean isFirstCall) {
+    Key heldKey = fixture.cluster.findKey(isFirstCall ? 3 : 1, "plain");
+    ScriptedTransaction victim = beginTransaction();
+    victim.lockExclusive(
+        isFirstCall ? new Key[] {keys.get(0), heldKey} : new Key[] {heldKey, keys.get(0)});
+    fixture.simulator.runForMs(100);
+
+    assertThat(fixture.awaitFirstGrant(List.of(holders.get(0).lockExclusive(heldKey))))
+        .isLessThan(50);
+    assertThat(fixture.awaitErrorCodes(List.of(victim))).containsExactly(ErrorCode.DEADLOCK);
   }
 
   private void assertGrantWithin(double limitMs) {

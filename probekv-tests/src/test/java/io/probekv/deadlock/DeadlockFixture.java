@@ -40,7 +40,9 @@ final class DeadlockFixture {
   private final Map<Integer, Integer> initialLeaderIds = new HashMap<>();
   private long detectorMessageCount;
   private long lastAge;
-  private boolean usesClientDefaults;
+
+  /** Whether the transactions that begin from now on have the Java client's options. */
+  boolean usesClientDefaults;
 
   /** The lock timeout of the transactions that begin from now on. */
   int lockTimeoutMs = LOCK_TIMEOUT_MS;

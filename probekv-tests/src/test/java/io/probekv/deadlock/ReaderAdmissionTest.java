@@ -65,6 +65,21 @@ class ReaderAdmissionTest {
     assertThat(countConcurrentReaders()).isEqualTo(READER_COUNT);
   }
 
+  @Test
+  void retryingCallsOfTheJavaClientStartNoStorm() {
+    fixture.usesClientDefaults = true;
+    runUpgraders(12);
+    fixture.usesClientDefaults = false;
+    assertThat(countConcurrentReaders()).isEqualTo(READER_COUNT);
+  }
+
+  @Test
+  void retryingCallsOfTheJavaClientNeedNoPermitToRead() {
+    runUpgraders(12);
+    fixture.usesClientDefaults = true;
+    assertThat(countConcurrentReaders()).isEqualTo(READER_COUNT);
+  }
+
   /** Lets {@code count} transactions read the key together, and then write it. */
   private void runUpgraders(int count) {
     List<ScriptedTransaction> upgraders =

@@ -143,7 +143,9 @@ final class ContentionAdmission {
       boolean isExclusive = call.mode() == LockMode.EXCLUSIVE;
       boolean isStalled = isExclusive && isStalled(key);
       boolean isCongested =
-          isExclusive ? congestedKeys.containsKey(key) : upgradeStorms.containsKey(key);
+          isExclusive
+              ? congestedKeys.containsKey(key)
+              : !call.readsUncommitted() && upgradeStorms.containsKey(key);
       // A repeated call may have its locks already.
       if ((isStalled || isCongested) && !transaction.hasHolds()) {
         Requester requester = new Requester(transaction, call, key, findPoolShardId());
@@ -168,11 +170,17 @@ final class ContentionAdmission {
     return call.waitId() == 1 || (call.options().first() && getPoolCount() == 1);
   }
 
-  /** Takes each request for a lock, before the lock table does. */
+  /**
+   * Takes each request for a lock, before the lock table does. Only the Java client's retrying
+   * calls read uncommitted values. They end a storm by themselves, with exclusive locks in key
+   * order, so their upgrades do not count and their reads need no permit.
+   */
   void recordAccess(ShardTransaction transaction, Key key, LockMode mode) {
     if (mode == LockMode.SHARED) {
       upgradeStorms.recordRead(key);
-    } else if (transaction.hasHolds() && table.getHeldMode(transaction, key) == LockMode.SHARED) {
+    } else if (transaction.hasHolds()
+        && !transaction.readsUncommitted
+        && table.getHeldMode(transaction, key) == LockMode.SHARED) {
       Waiter head = Objects.requireNonNull(table.findLock(key)).getHead();
       boolean isDeadlocked = head != null && head.isUpgrade() && head.getOwner() != transaction;
       upgradeStorms.recordUpgrade(key, isDeadlocked, loop.getMonotonicMs());
