@@ -98,3 +98,12 @@ The missing rule: **whoever can count a server as a voter knows the incarnation 
 | **The leader commits the claim as an entry before it confirms the learner** | Chosen. Every later leader has it, and so has every log with the promotion. Snapshot offers carry the records. It costs one entry per learner. |
 
 A replica records the claim when it appends the entry, not when it applies it, because a membership also takes effect then.
+
+## Two claims with one number
+
+In seed 500000000096 a learner claimed 2 at the followers only, and lost its disk. Its successor claimed 2 at the leader, which logged that.
+A follower ignored the entry, because its number was not higher. The follower became leader and stopped the learner, by then a voter. Had the first
+process still run, that leader could have confirmed it too, against the rule above.
+
+A claim in a leader's log or snapshot now replaces another disk's claim of the same number. That one cannot have finished, or the leader would have it.
+A dead process's claim with a higher number can still stop its successor once.

@@ -80,7 +80,26 @@ final class Fencing {
     for (int i = 0; i < entries.size(); i++) {
       LogEntry entry = entries.get(i);
       if (entry.type() == EntryTypes.INCARNATION) {
-        mergeIncarnations(from, List.of(EntryTypes.INCARNATION_CODEC.decode(entry.payload())));
+        mergeLeaderIncarnations(
+            from, List.of(EntryTypes.INCARNATION_CODEC.decode(entry.payload())));
+      }
+    }
+  }
+
+  /**
+   * Like {@link #mergeIncarnations}, for those of a leader's log or snapshot. Each also replaces
+   * another disk's claim of the same number, which cannot have finished without that leader.
+   */
+  void mergeLeaderIncarnations(int from, List<Incarnation> incarnations) {
+    mergeIncarnations(from, incarnations);
+    for (Incarnation incarnation : incarnations) {
+      Incarnation current = replica.getHardState().findIncarnation(incarnation.serverId());
+      if (incarnation.serverId() != context.serverId
+          && current != null
+          && current.number() == incarnation.number()
+          && !current.equals(incarnation)) {
+        saveIncarnation(incarnation);
+        replica.discardResponses(incarnation.serverId(), incarnation.continuityId());
       }
     }
   }
@@ -111,7 +130,7 @@ final class Fencing {
   }
 
   private void saveIncarnation(Incarnation incarnation) {
-    replica.saveHardState(replica.getHardState().withIncarnations(List.of(incarnation)));
+    replica.saveHardState(replica.getHardState().withIncarnation(incarnation));
     pendingSyncCount++;
     context.logStore.sync(() -> pendingSyncCount--);
   }

@@ -75,8 +75,19 @@ record HardState(
 
   /** Adds those of {@code others} that have a higher number than the server's known one. */
   HardState withIncarnations(List<Incarnation> others) {
+    return withNewestIncarnations(Stream.concat(incarnations.stream(), others.stream()).toList());
+  }
+
+  /** Adds {@code incarnation}, unless the server's known one has a higher number. */
+  HardState withIncarnation(Incarnation incarnation) {
+    return withNewestIncarnations(
+        Stream.concat(Stream.of(incarnation), incarnations.stream()).toList());
+  }
+
+  /** Keeps the first of each server's {@code candidates} that has the highest number. */
+  private HardState withNewestIncarnations(List<Incarnation> candidates) {
     Map<Integer, Incarnation> newest = new TreeMap<>();
-    for (Incarnation added : Stream.concat(incarnations.stream(), others.stream()).toList()) {
+    for (Incarnation added : candidates) {
       newest.merge(
           added.serverId(),
           added,

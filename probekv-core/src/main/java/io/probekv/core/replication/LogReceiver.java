@@ -134,7 +134,7 @@ final class LogReceiver {
       snapshot.sendReply();
       return;
     }
-    replica.fencing.mergeIncarnations(senderId, offer.incarnations());
+    replica.fencing.mergeLeaderIncarnations(senderId, offer.incarnations());
     SnapshotReceiver offered = new SnapshotReceiver(replica, senderId, offer);
     if (offered.tryStart()) {
       close();

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.sim.Envelope;
 import io.probekv.sim.disk.SimDisk;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +76,38 @@ class LearnerIncarnationTest {
     deliverAllRequests.run();
     learner.startProcess();
     cluster.getServer(1).startProcess();
+    cluster.awaitConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loggedClaimReplacesAnUnfinishedClaimWithTheSameNumber(boolean needsSnapshot) {
+    RaftServer follower = cluster.getServer(3);
+    SimDisk.Image image = learner.disk.copyImage();
+    cluster.commitValue();
+    cluster.awaitConvergence();
+    deliverAllRequests.run();
+    cluster.network.blockLink(4, 1);
+    cluster.network.blockLink(4, 2);
+    List<Envelope> replies =
+        cluster.network.recordMessages(sent -> sent.message() instanceof RaftMessage.RecoveryReply);
+    learner.restartWithImage(image);
+    cluster.waitUntil("the follower's record of the claim", () -> !replies.isEmpty());
+    cluster.runForMs(10);
+    follower.killProcess();
+    learner.restartWithImage(image);
+    cluster.network.healPartitions();
+    cluster.waitUntil("the recovery", () -> learner.hasRole(Role.LEARNER));
+    if (needsSnapshot) {
+      cluster.overflowLog(0);
+    }
+    follower.startProcess();
+    cluster.awaitConvergence();
+
+    cluster.transferLeadership(3);
+    cluster.runForMs(1000);
+    assertThat(learner.replacementCount).isZero();
+    cluster.commitValue();
     cluster.awaitConvergence();
   }
 
