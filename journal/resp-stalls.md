@@ -69,7 +69,40 @@ wait extends the queue, and a wait that fills it ends.
 
 The first stall fails only writes with a common key, so that one locked key does not fail a bulk load. A second one within 1 s fails all queued
 writes, or each of 1,000 keys would cost a stall. The price is that a bulk load which meets two locked keys in a row gets up to 8 MiB of `ABORTED`.
-The time still grows with the input ahead of the commit, by one stall for each 8 MiB. This was not run on real sockets.
+The time still grew with the input ahead of the commit, by one stall for each 8 MiB. The budget below has replaced the rule for a second stall.
+
+## A budget for all stalls
+
+Every rule above bounds one wait, but the input can cause any number. The missing rule: **the lock waits that keep input unread share one budget.**
+After 600 ms of them, `StallBudget` refuses writes at parsing speed while the backlog lasts. If most commands between two waits succeed, it is renewed.
+
+| Simulated time to a commit behind 200,000 blocked writes | Before | With the reply fix below | And the budget |
+|---|---|---|---|
+| `ADD`, 1 key | 1,545 ms | 1,545 ms | 780 ms |
+| `ADD`, 1,000 keys in turn | Never | 4,264 ms | 788 ms |
+| `TXN.EXEC`, 1 key | 1,987 ms | 1,987 ms | 727 ms |
+| `TXN.EXEC`, 1,000 keys | 4,567 ms | 4,567 ms | 1,031 ms |
+| Both alternately, 1 key | 60 s | 60 s | 713 ms |
+| Both alternately, 1,000 keys | Over 60 s | Over 60 s | 1,023 ms |
+
+On real sockets, with six servers and the client on three CPUs, eight such runs took 1.1 to 1.6 s, and one with 1,000,000 writes took 3.4 s.
+
+No rule can bound this for any input. The commit is found only by parsing all that precedes it. Its reply, and any later read, also need each earlier write
+to have run, been refused, or been stored. Memory is bounded, so writes that can succeed either delay the commit or fail without cause. They delay it: with every
+second plain write blocked, 200,000 took 50 s, because the commands of a failed batch run one at a time. Aborting the holder instead is not possible in general,
+since nothing links it to this connection before its commit is read.
+
+| Variant | Result |
+|---|---|
+| Charge a stall whenever the queue has no room | Wrong: the limit shrinks between a write's attempts. A bulk load of 60,000 with 30 blocked writes lost 8,026. Only unread input counts now. |
+| Renew after 32 KiB to 1 MiB of successes | No size suits both: at 32 to 256 KiB, `TXN.EXEC` with every second one blocked never spent the budget (2,094 ms, now 726). |
+
+With the chosen rule, bulk loads in which 1 write in 10, 100 or 2,000 is blocked lose no other write.
+
+### A reply that went to the wrong command
+
+"Never" above was a separate bug. A failed batch passed its replies to its commands in order, but a refused command got its own. The next reply then went to
+that command, and the write that had produced it stayed unanswered, with everything behind it. Each command that runs alone now has its own callback.
 
 ## Rollback
 

@@ -66,14 +66,14 @@ final class AutocommitExecutor {
   /** Emits one reply per command, or else runs {@code onFailure} and has had no effect. */
   void executeBatch(List<DataCommand> batch, Runnable onFailure) {
     if (batch.size() == 1) {
-      executeAlone(batch.get(0));
+      executeAlone(batch.get(0), output);
     } else {
       runBatchAttempt(batch, createPolicy(), 1, onFailure);
     }
   }
 
-  /** Emits the reply of one command. */
-  void executeAlone(DataCommand command) {
+  /** Passes the reply of one command to {@code onReply}. A failed batch may skip commands. */
+  void executeAlone(DataCommand command, Consumer<RespValue> onReply) {
     Reply.Failure timeout =
         timeoutsByKey.isEmpty()
             ? null
@@ -84,7 +84,7 @@ final class AutocommitExecutor {
                 .findAny()
                 .orElse(null);
     if (timeout != null) {
-      output.accept(RespValue.encodeReply(timeout));
+      onReply.accept(RespValue.encodeReply(timeout));
       return;
     }
     RetryPolicy policy = startedPolicy == null ? createPolicy(List.of(command)) : startedPolicy;
@@ -92,12 +92,12 @@ final class AutocommitExecutor {
     runWithRetries(
         List.of(command),
         policy,
-        replies -> output.accept(replies.get(0)),
+        replies -> onReply.accept(replies.get(0)),
         failure -> {
           if (failure.code().isRetryable()) {
             command.streamKeys().forEach(key -> timeoutsByKey.put(key, failure));
           }
-          output.accept(RespValue.encodeReply(failure));
+          onReply.accept(RespValue.encodeReply(failure));
         });
   }
 

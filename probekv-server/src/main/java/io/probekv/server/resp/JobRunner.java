@@ -57,7 +57,8 @@ final class JobRunner {
       callback.accept(slot.refusal);
     } else if (slot.failedBatch != null) {
       slot.attachExecutor(slot.failedBatch);
-      slot.failedBatch.executeAlone(((Job.Plain) slot.job).command());
+      slot.failedBatch.executeAlone(
+          ((Job.Plain) slot.job).command(), reply -> onReply.accept(slot, reply));
     } else if (slot.job instanceof Job.Block block) {
       createExecutor(slot, block.client()).executeBlock(block.commands());
     } else if (slot.job instanceof Job.Scan scan) {

@@ -34,6 +34,9 @@ final class JobScheduler {
     /** Returns the bytes of written replies that the socket has not accepted. */
     long getUnsentBytes();
 
+    /** Returns whether input waits for room in the queue. */
+    boolean hasUnreadInput();
+
     void writeReply(RespValue reply, boolean resp3);
 
     /** Runs when nothing more can be started or written for now. */
@@ -99,7 +102,9 @@ final class JobScheduler {
     this.readWindow = new ReadWindow(service.replyBudget, this::advance);
     this.quota = new CommandQuota(service.commandPool);
     this.plainWrites = new PlainWriteMonitor(loop, runner, slots);
-    this.stallMonitor = new StallMonitor(loop, runner, slots, quota, plainWrites, this::advance);
+    this.stallMonitor =
+        new StallMonitor(
+            loop, runner, slots, quota, plainWrites, output::hasUnreadInput, this::advance);
   }
 
   /** Adds a job, which starts in a later {@link #advance}. */
@@ -108,6 +113,7 @@ final class JobScheduler {
     slots.add(slot);
     quota.addBufferedBytes(sizeBytes);
     keyQueues.addSlot(slot);
+    stallMonitor.recordArrival(slot);
     if (job instanceof Job.Immediate immediate) {
       slot.reply = immediate.reply();
     } else if (job instanceof Job.Step step) {

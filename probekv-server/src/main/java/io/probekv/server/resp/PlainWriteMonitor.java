@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A lock holder whose reply it delays is aborted instead, but only once for each key.
  *   <li>Its own pipeline does not count as delayed, only commands that arrive while it waits.
  *   <li>Once the queue is full, the holder's commit may be unread. So the queued writes that need
- *       the lock fail together, and all queued writes do if that has just proved insufficient.
+ *       the lock fail together.
  * </ul>
  *
  * <p>Plain commands run one after another, so later writes to the key must then fail sooner. See
@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class PlainWriteMonitor {
   /** A pipeline's commands arrive within this time after the first has started. */
   private static final long MAX_PIPELINE_MS = 25;
-
-  /** Two lock waits that fill the queue within this time count as one stall. */
-  private static final long REPEATED_STALL_MS = 1_000;
 
   private static final Reply.Failure HOLDER_CAUSE =
       Reply.Failure.of(
@@ -54,8 +51,6 @@ final class PlainWriteMonitor {
 
   /** Saves a search of the queue for each refusal. */
   private @Nullable ReplySlot delayedSlot;
-
-  private long repeatedStallUntilMs = Long.MIN_VALUE;
 
   PlainWriteMonitor(Loop loop, JobRunner runner, Queue<ReplySlot> slots) {
     this.loop = loop;
@@ -144,7 +139,7 @@ final class PlainWriteMonitor {
     }
   }
 
-  private void abortWrite(ReplySlot write, Set<Key> keys, boolean isQueueFull) {
+  void abortWrite(ReplySlot write, Set<Key> keys, boolean isQueueFull) {
     if (write.executor != null && write.executor.tryAbort(WAITER_CAUSE)) {
       write.refusal = WAITER_CAUSE;
       suspectKeys.addKeys(keys, loop.getMonotonicMs());
@@ -158,11 +153,8 @@ final class PlainWriteMonitor {
   }
 
   private void refuseQueuedWrites(Set<Key> keys) {
-    boolean isRepeated = loop.getMonotonicMs() < repeatedStallUntilMs;
-    repeatedStallUntilMs = loop.getMonotonicMs() + REPEATED_STALL_MS;
     for (ReplySlot slot : slots) {
-      if (slot.isPlainWrite()
-          && (isRepeated || !Collections.disjoint(keys, slot.listPlainWriteKeys()))) {
+      if (!Collections.disjoint(keys, slot.listPlainWriteKeys())) {
         slot.refusal = WAITER_CAUSE;
       }
     }

@@ -124,6 +124,11 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
+  public boolean hasUnreadInput() {
+    return !unparsedInput.isEmpty();
+  }
+
+  @Override
   public long getUnsentBytes() {
     return unsentBytes;
   }

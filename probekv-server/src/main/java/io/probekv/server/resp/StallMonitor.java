@@ -9,8 +9,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A wait is ended once it has delayed a command that could have finished, or has filled the
  * {@link CommandQuota}. Commands that would wait for the same lock do not count. A job that is only
  * slow causes no abort, which would add work to an overload. Plain writes have their own {@link
- * PlainWriteMonitor}. See journal/resp-stalls.md.
+ * PlainWriteMonitor}, and a {@link StallBudget} bounds the sum of the waits. See
+ * journal/resp-stalls.md.
  */
 final class StallMonitor {
   static final long MAX_DELAY_MS = 200;
@@ -42,9 +45,11 @@ final class StallMonitor {
   private final JobRunner runner;
   private final Queue<ReplySlot> slots;
   private final CommandQuota quota;
+  private final BooleanSupplier hasUnreadInput;
   private final Runnable onChecked;
   private final SuspectKeys suspectKeys = new SuspectKeys(1_000);
   private final PlainWriteMonitor plainWrites;
+  private final StallBudget budget = new StallBudget();
   private boolean checkScheduled;
 
   /** {@code slots} is a live view of the connection's unwritten replies, in command order. */
@@ -54,7 +59,9 @@ final class StallMonitor {
       Queue<ReplySlot> slots,
       CommandQuota quota,
       PlainWriteMonitor plainWrites,
+      BooleanSupplier hasUnreadInput,
       Runnable onChecked) {
+    this.hasUnreadInput = hasUnreadInput;
     this.plainWrites = plainWrites;
     this.loop = loop;
     this.runner = runner;
@@ -78,7 +85,20 @@ final class StallMonitor {
     }
   }
 
+  void recordArrival(ReplySlot slot) {
+    if (budget.recordArrival(slot.sizeBytes, slot.arrivedAtMs)) {
+      refuseIfLocking(slot);
+    }
+  }
+
+  private static void refuseIfLocking(ReplySlot slot) {
+    if (slot.isRefusable() || slot.isPlainWrite()) {
+      slot.refusal = WAITER_CAUSE;
+    }
+  }
+
   void recordReply(ReplySlot slot) {
+    budget.recordReply(Objects.requireNonNull(slot.reply));
     if (!suspectKeys.isEmpty() && slot.hasCommitted()) {
       suspectKeys.removeKeys(KeyQueues.listKeyUses(slot.job).keySet());
     }
@@ -94,20 +114,33 @@ final class StallMonitor {
     }
     boolean isBlocked = isBlocked(first);
     long runningMs = getRunningMs(first);
+    boolean waitsForLock = isBlocked || plainWrites.isBlocked(first, runningMs);
+    boolean isBudgetSpent =
+        waitsForLock
+            && hasUnreadInput.getAsBoolean()
+            && budget.chargeStall(runningMs, loop.getMonotonicMs());
     quota.setExtended(
-        isBlocked
-            || plainWrites.isBlocked(first, runningMs)
-            || (runningMs >= MAX_SUSPECT_DELAY_MS && runner.hasOpenTransactions()));
-    if (isBlocked) {
-      abortWaiters(isSuspect(first) ? MAX_SUSPECT_DELAY_MS : MAX_DELAY_MS);
+        waitsForLock || (runningMs >= MAX_SUSPECT_DELAY_MS && runner.hasOpenTransactions()));
+    if (isBudgetSpent) {
+      refuseBacklog(first);
+    } else if (isBlocked) {
+      abortWaiters(isSuspect(first) ? MAX_SUSPECT_DELAY_MS : MAX_DELAY_MS, !quota.hasRoom());
     } else if (first.isPlainWrite()) {
       plainWrites.checkWrite(first, runningMs, !quota.hasRoom());
     }
     onChecked.run();
   }
 
-  private void abortWaiters(long maxDelayMs) {
-    boolean isFull = !quota.hasRoom();
+  private void refuseBacklog(ReplySlot first) {
+    slots.forEach(StallMonitor::refuseIfLocking);
+    if (first.isPlainWrite()) {
+      plainWrites.abortWrite(first, first.listPlainWriteKeys(), false);
+    } else {
+      abortWaiters(0, true);
+    }
+  }
+
+  private void abortWaiters(long maxDelayMs, boolean isFull) {
     Set<Key> freeKeys = collectCommittedKeys();
     Set<Key> commonKeys = collectCommonKeys();
     commonKeys.removeAll(freeKeys);

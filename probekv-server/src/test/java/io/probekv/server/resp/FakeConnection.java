@@ -29,6 +29,11 @@ final class FakeConnection implements JobScheduler.Output {
   }
 
   @Override
+  public boolean hasUnreadInput() {
+    return false;
+  }
+
+  @Override
   public long getUnsentBytes() {
     return 0;
   }

@@ -82,10 +82,7 @@ class SharedConnectionTest {
   @CsvSource({"1, 30000", "1, 50000", "1000, 30000"})
   void commitOfAnotherConnectionsHolderBehindPlainWritesIsReadWithinTwoSeconds(
       int keyCount, int writeCount) {
-    List<String> keys =
-        IntStream.range(0, keyCount)
-            .mapToObj(index -> index == 0 ? "merchant" : "shop" + index)
-            .toList();
+    List<String> keys = listMerchantKeys(keyCount);
     String token = observer.beginTransaction("GETFORUPDATE " + String.join(" ", keys));
     sendCommands(writeCount, index -> "ADD " + keys.get(index % keyCount) + " 1");
     CompletableFuture<String> commit = sendCommit(token);
@@ -94,6 +91,49 @@ class SharedConnectionTest {
     assertThat(observer.runCommand("GET done")).isEqualTo("1");
     assertThat(resp.awaitReply(commit)).isEqualTo("+OK");
     assertThat(awaitCodes()).isSubsetOf("+OK", "-ABORTED");
+    assertBalanceCountsConfirmedCredits();
+  }
+
+  /** Each {@code @} becomes a locked key. The input is about 10 times the queue's limit. */
+  @ParameterizedTest
+  @CsvSource({
+    "ADD @ 1, ADD @ 1, 1",
+    "ADD @ 1, ADD @ 1, 1000",
+    "TXN.EXEC id# ADD @ 1, TXN.EXEC id# ADD @ 1, 1",
+    "TXN.EXEC id# ADD @ 1, TXN.EXEC id# ADD @ 1, 1000",
+    "ADD @ 1, TXN.EXEC id# ADD @ 1, 1000",
+    "TXN.EXEC id# ADD @ 1, TXN.EXEC id# ADD other# 1, 1",
+    "TXN.EXEC id# ADD @ 1, ADD @ 1, 1"
+  })
+  void commitBehindManyFullQueuesIsReadWithinTwoSeconds(
+      String evenWrite, String oddWrite, int keyCount) {
+    int writeCount = 200_000;
+    List<String> keys = listMerchantKeys(keyCount);
+    String token = observer.beginTransaction("GETFORUPDATE " + String.join(" ", keys));
+    sendCommands(
+        writeCount,
+        index ->
+            (index % 2 == 0 ? evenWrite : oddWrite)
+                .replace("@", keys.get(index / (writeCount / keyCount))));
+    CompletableFuture<String> commit = sendCommit(token);
+    resp.simulator.runForMs(1_900);
+
+    assertThat(observer.runCommand("GET done")).isEqualTo("1");
+    assertThat(resp.awaitReply(commit)).isEqualTo("+OK");
+    assertThat(awaitCodes()).isSubsetOf("+OK", "-ABORTED");
+    assertBalanceCountsConfirmedCredits();
+    assertThat(shared.runCommand("ADD merchant 1")).isEqualTo("+OK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100, 2_000})
+  void bulkLoadLosesOnlyItsWritesToOneLockedKey(int period) {
+    observer.beginTransaction("GETFORUPDATE merchant");
+    sendCommands(45_000, index -> index % period == 0 ? "ADD merchant 1" : "SET item# 1");
+
+    assertThat(awaitCodes()).contains("-ABORTED");
+    assertThat(calls)
+        .allMatch(call -> call.code.join().equals("+OK") || call.command.contains("merchant"));
     assertBalanceCountsConfirmedCredits();
   }
 
@@ -224,6 +264,16 @@ class SharedConnectionTest {
   }
 
   @Test
+  void writeBehindARefusedOneOfItsBatchGetsItsReply() {
+    observer.beginTransaction("GETFORUPDATE merchant");
+    sendCommands(3, List.of("ADD merchant 1", "ADD merchant 1", "SET other 1")::get);
+    resp.simulator.runForMs(200);
+    sendCommands(1, index -> "GET other");
+
+    assertThat(awaitCodes()).containsExactly("-ABORTED", "-ABORTED", "+OK", "1");
+  }
+
+  @Test
   void timeoutOfAnExecuteCountsFromItsArrival() {
     observer.beginTransaction("GETFORUPDATE merchant");
 
@@ -245,6 +295,12 @@ class SharedConnectionTest {
         .startsWith("-CONDITION_FAILED");
     assertThat(shared.runCommand("TXN.EXEC {m}paid TIMEOUT 50 ADD {m}balance 2"))
         .startsWith("-IDEMPOTENCY_MISMATCH");
+  }
+
+  private static List<String> listMerchantKeys(int keyCount) {
+    return IntStream.range(0, keyCount)
+        .mapToObj(index -> index == 0 ? "merchant" : "shop" + index)
+        .toList();
   }
 
   /** Sends {@code count} commands in one write. Each {@code #} becomes the command's index. */

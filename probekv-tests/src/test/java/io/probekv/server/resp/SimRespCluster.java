@@ -202,6 +202,11 @@ final class SimRespCluster {
     }
 
     @Override
+    public boolean hasUnreadInput() {
+      return !unreadCommands.isEmpty();
+    }
+
+    @Override
     public long getUnsentBytes() {
       return isReading ? 0 : writtenBytes;
     }
