@@ -40,15 +40,39 @@ participant's prepare was lost, so the successor logged an abort. With the commi
 Logging outcomes before applying them would add a replication round to every lock. Instead that replica discards its state and takes
 a snapshot. Seeds without an accepted loss still fail if a replica does so.
 
+## No copy is left
+
+In 5 of 1,500 seeds a child had no copy: the survivor got the parent by snapshot, which deleted the child's keys. No server created a replica
+of it, so none reported a loss, and the harness ended those seeds early. Later changes moved them; before this fix they were
+500000000348, 500000000979 and 500000001336.
+
+The same rule was missing: the map had published a group that nothing rolled forward. It also covers three lost disks, and a survivor whose
+snapshot was interrupted. My first version handled only shards. The scripted tests then failed on the placement group, which shared their servers.
+
+- Each server creates an empty replica of any group that the map assigns to it, once that has had no state for 1 to 2 s.
+- If no member's replica has a state, `TotalLoss` asks each server whether a parent there still covers the slots. A parent that does will repeat the split.
+- The members must agree on the slots and voters, and merge their maps until they do. So only one of them, the first voter with a lost disk, creates the state.
+- That state starts a new epoch, above every known index. Accepting an ordinary loss never accepts this one.
+
+| Option | Verdict |
+|---|---|
+| Resume empty without an operator | Reads would report missing keys as absent. |
+| Every voter creates the state, as at `init` | Different maps would give different states at one log position. |
+| A field in `RecoveryReply` | Changes the peer protocol for every recovery. `CopyQuery` is sent only once no replica has a state. An earlier build cannot decode it, so the loss is then not reported. |
+
+The first run of 1,500 seeds then failed twice:
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 500000000850 | Only two followers' maps had a lost child, so the parent's leader never repeated the split. Before, those servers would have routed its slots to no shard. | A replica without a state merges its members' maps if its own lacks the group. |
+| 500000000096 | A learner's incarnation, unrelated to the loss. | See [incarnation-fencing.md](incarnation-fencing.md#two-claims-with-one-number). |
+
+With both, 1,500 of 1,500 seeds from 500000000000 pass every check, and none ends early.
+
 ## Limits
 
-With stripes off until the loss is accepted, 1,495 of 1,500 seeds pass every check. The other 5 end early, in
-`AcceptLossScenario.hasLostLastCopy`, without the transfer check, the later faults or the history check.
-
-- In those 5 a child has no copy left: the survivor got the parent by snapshot, which deleted the child's keys. It stays down.
-  No server creates a replica of it, so none reports a possible loss, and `accept-loss` cannot list it. A fix is not built. It would
-  create missing replicas from the map, and report a total loss only if no member has state and no local parent claims the range.
-  After an explicit acceptance, one voter would install an empty state in the new epoch.
+- A lost child that is only in the map of a server outside its group is never forked again, so that server cannot reach its slots. No seed has reached this.
+- A placement group that is rebuilt from the maps can reuse the id of a removed server, if that was the highest.
 - A child that has a voter outside its parent's is not forked again, because it may be alive. Parent and child then claim one range on the
   servers that they share, and one of them stays down. No seed has reached this; it is from reading the code.
 - A server that joined just before the loss, is in no other server's map, and is down for the 10 s, is forgotten.

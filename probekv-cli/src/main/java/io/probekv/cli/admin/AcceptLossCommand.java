@@ -23,6 +23,7 @@ import picocli.CommandLine.Spec;
     name = "accept-loss",
     description = {
       "Resume shards that have lost most of their disks from the best replica that is left.",
+      "A shard of which no copy is left resumes empty.",
       "Without --shards it only lists them, with the commits that may be missing."
     })
 public final class AcceptLossCommand implements Callable<Integer> {

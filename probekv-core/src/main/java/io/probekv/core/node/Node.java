@@ -135,8 +135,7 @@ public final class Node {
 
   /** Returns whether this server is a member of {@code group}, and this loop hosts it. */
   public boolean isAssignedGroup(ShardInfo group) {
-    return group.hasMember(loop.getServerId())
-        && group.id() % loop.getLoopCount() == loop.getLoopIndex();
+    return placement.isAssignedGroup(group);
   }
 
   Loop getLoop() {

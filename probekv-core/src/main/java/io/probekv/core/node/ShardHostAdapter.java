@@ -1,8 +1,11 @@
 package io.probekv.core.node;
 
 import io.probekv.core.placement.LocalShards;
+import io.probekv.core.replication.EmptyGroup;
 import io.probekv.core.shard.Shard;
 import io.probekv.core.shard.ShardHost;
+import io.probekv.core.shard.state.ShardState;
+import io.probekv.protocol.cluster.ShardInfo;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link ShardHost} to placement, which does not depend on the shard package. */
@@ -19,6 +22,14 @@ final class ShardHostAdapter implements LocalShards {
     return shard == null
         ? null
         : new LocalShards.SlotRange(shard.getFirstSlot(), shard.getEndSlot());
+  }
+
+  @Override
+  public EmptyGroup createEmptyGroup(ShardInfo shard) {
+    return new EmptyGroup(
+        shard,
+        ShardState.getKeyRanges(shard.id(), shard.firstSlot(), shard.endSlot()),
+        ShardHost.createInitialState(shard.id(), shard.firstSlot(), shard.endSlot()));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.probekv.core.placement;
 
+import io.probekv.core.replication.EmptyGroup;
 import io.probekv.core.replication.ReplicaHost;
 import io.probekv.core.replication.ReplicaListener;
 import io.probekv.core.replication.ReplicatedLog;
@@ -22,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +65,11 @@ public final class Placement implements ReplicaListener {
 
   public static StoreBatch createInitialState(ClusterMap map) {
     return PlacementGroup.createInitialState(map);
+  }
+
+  /** Returns whether this server is a member of {@code group}, and this loop hosts it. */
+  public boolean isAssignedGroup(ShardInfo group) {
+    return ReplicaAgent.isAssignedGroup(loop, group);
   }
 
   public ShardRouter getRouter() {
@@ -145,9 +150,17 @@ public final class Placement implements ReplicaListener {
   @Override
   public List<Integer> listKnownMembers(int groupId) {
     ShardInfo group = router.findGroup(groupId);
-    return group == null
-        ? List.of()
-        : Stream.concat(group.replicas().stream(), group.learners().stream()).toList();
+    return group == null ? List.of() : group.listMembers();
+  }
+
+  @Override
+  public @Nullable EmptyGroup createEmptyGroup(int groupId) {
+    return agent == null ? null : agent.createEmptyGroup(groupId);
+  }
+
+  @Override
+  public void mergeMapOf(int serverId) {
+    loop.send(serverId, new PlacementMessage.FetchMap(0));
   }
 
   @Override
@@ -180,6 +193,9 @@ public final class Placement implements ReplicaListener {
     }
     loop.schedule(TICK_MS, () -> tick(onRemoving));
     meter.tick();
+    if (agent != null) {
+      agent.createMissingReplicas();
+    }
     scanReplicas();
     if (loop.getLoopIndex() == 0) {
       getServer().tick();

@@ -32,6 +32,8 @@ final class PlacementGroup implements StateMachine {
   private static final int SKIPPED_SHARD_ID_COUNT = 1000;
 
   private static final String DIRECTORY = "placement";
+  static final List<KeyRange> KEY_RANGES =
+      List.of(StoreKeys.getMetadataRange(PLACEMENT_GROUP_ID, DIRECTORY));
   private static final byte[] STATE_KEY =
       StoreKeys.encodeMetadataKey(PLACEMENT_GROUP_ID, DIRECTORY + "/state");
   private static final Codec<State> STATE_CODEC = Codec.of(State.class);
@@ -269,7 +271,7 @@ final class PlacementGroup implements StateMachine {
 
   @Override
   public List<KeyRange> getKeyRanges() {
-    return List.of(StoreKeys.getMetadataRange(PLACEMENT_GROUP_ID, DIRECTORY));
+    return KEY_RANGES;
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.probekv.core.placement;
 
+import io.probekv.core.replication.EmptyGroup;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.ReplicaHost;
+import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Membership;
@@ -11,8 +13,10 @@ import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,9 @@ final class ReplicaAgent {
   /** Far longer than the map takes to show that a server was added to a group. */
   private static final long ORPHAN_TIMEOUT_MS = 30_000;
 
+  /** A replica that has no state at two checks in a row is not about to be forked. */
+  private static final long MISSING_CHECK_INTERVAL_MS = 1_000;
+
   private record Target(List<Integer> replicas, long deadlineMs) {}
 
   private final Loop loop;
@@ -37,6 +44,8 @@ final class ReplicaAgent {
   private final Map<Integer, Target> targets = new TreeMap<>();
   private final Map<Integer, RateMeter> rateMeters = new HashMap<>();
   private final Map<Integer, Long> orphanedSinceMs = new HashMap<>();
+  private final Interval missingCheckInterval = new Interval(MISSING_CHECK_INTERVAL_MS);
+  private Set<Integer> missingGroupIds = Set.of();
 
   ReplicaAgent(Loop loop, ReplicaHost replicas, LocalShards shards, MapRouter router) {
     this.loop = loop;
@@ -193,6 +202,46 @@ final class ReplicaAgent {
             && status.membership().voters().containsAll(child.replicas())
         ? child
         : null;
+  }
+
+  /**
+   * Starts the recovery of each group that the map assigns to this loop, and that has no state
+   * here. Usually a member's message does that first, but no member may have a replica left.
+   */
+  void createMissingReplicas() {
+    if (!missingCheckInterval.tryStart(loop.getMonotonicMs())) {
+      return;
+    }
+    Set<Integer> previousIds = missingGroupIds;
+    missingGroupIds = new HashSet<>();
+    for (ShardInfo group : router.getClusterMap().listGroups()) {
+      if (isAssignedGroup(loop, group) && !hasState(group.id())) {
+        missingGroupIds.add(group.id());
+        if (previousIds.contains(group.id())) {
+          replicas.createReplica(group.id(), group.listMembers());
+        }
+      }
+    }
+  }
+
+  private boolean hasState(int groupId) {
+    ReplicaStatus status = replicas.findStatus(groupId);
+    return status != null && status.appliedIndex() > 0;
+  }
+
+  static boolean isAssignedGroup(Loop loop, ShardInfo group) {
+    return group.id() % loop.getLoopCount() == loop.getLoopIndex()
+        && group.hasMember(loop.getServerId());
+  }
+
+  @Nullable EmptyGroup createEmptyGroup(int groupId) {
+    if (groupId == ClusterMap.PLACEMENT_GROUP_ID) {
+      ClusterMap map = router.getClusterMap();
+      return new EmptyGroup(
+          map.placementGroup(), PlacementGroup.KEY_RANGES, PlacementGroup.createInitialState(map));
+    }
+    ShardInfo shard = router.findGroup(groupId);
+    return shard == null ? null : shards.createEmptyGroup(shard);
   }
 
   /** Removes a replica that missed its own removal and has no former peer left to tell it so. */

@@ -6,6 +6,7 @@ import io.probekv.core.storage.Store;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the replicas of one loop share. */
 final class HostContext {
@@ -65,6 +66,16 @@ final class HostContext {
   /** Returns a positive random identifier. */
   long drawNonce() {
     return loop.getRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns null if this server may have a copy of {@code groupId}: in {@code state}, or in a
+   * parent that has not forked it.
+   */
+  @Nullable EmptyGroup findMissingGroup(int groupId, @Nullable StoredState state) {
+    EmptyGroup shard =
+        state != null && state.isComplete() ? null : listener.createEmptyGroup(groupId);
+    return shard != null && localReplicas.canClaim(state, shard.ranges()) ? shard : null;
   }
 
   void notifyListener(Consumer<ReplicaListener> event) {

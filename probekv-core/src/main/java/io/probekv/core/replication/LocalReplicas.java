@@ -74,10 +74,8 @@ public final class LocalReplicas {
     claimsByOwner.remove(owner);
   }
 
-  /**
-   * Adds {@code ranges} to the claim of {@code owner}, unless they overlap another owner's claim.
-   */
-  synchronized boolean tryExtendClaim(Object owner, List<KeyRange> ranges) {
+  /** Returns whether {@code ranges} are known to overlap no claim except that of {@code owner}. */
+  synchronized boolean canClaim(@Nullable Object owner, List<KeyRange> ranges) {
     if (!areAllHostsStarted) {
       return false;
     }
@@ -85,6 +83,16 @@ public final class LocalReplicas {
       if (!claim.getKey().equals(owner) && hasOverlap(claim.getValue(), ranges)) {
         return false;
       }
+    }
+    return true;
+  }
+
+  /**
+   * Adds {@code ranges} to the claim of {@code owner}, unless they overlap another owner's claim.
+   */
+  synchronized boolean tryExtendClaim(Object owner, List<KeyRange> ranges) {
+    if (!canClaim(owner, ranges)) {
+      return false;
     }
     List<KeyRange> extended = new ArrayList<>(claimsByOwner.getOrDefault(owner, List.of()));
     extended.addAll(ranges);

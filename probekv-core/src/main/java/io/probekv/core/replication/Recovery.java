@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * with that log.
  *
  * <p>That argument needs one disk of each quorum to be intact. If a whole quorum has lost its
- * disks, the replica waits for an operator to accept the loss.
+ * disks, the replica waits for an operator to accept the loss. If no copy is left, see {@link
+ * TotalLoss}.
  */
 final class Recovery {
   /**
@@ -41,6 +42,7 @@ final class Recovery {
   private final long startedAtMs;
   private final Set<Integer> hintedServers = new TreeSet<>();
   private final Map<Integer, RecoveryReply> replies = new TreeMap<>();
+  private final TotalLoss totalLoss;
 
   /** Any complete set of replies gives a safe target, so this is the lowest one so far. */
   private @Nullable LogPosition target;
@@ -62,6 +64,7 @@ final class Recovery {
     context = replica.context;
     log = replica.log;
     startedAtMs = context.nowMs;
+    totalLoss = new TotalLoss(replica, replies);
   }
 
   /**
@@ -136,6 +139,7 @@ final class Recovery {
       return false;
     }
     isLossAccepted = true;
+    totalLoss.acceptIfDetected();
     lossResumeMs = context.nowMs + context.getLossDelayMs.getAsLong();
     replica.observeTerm(replica.getTerm() + LossEpochs.TERM_COUNT);
     return true;
@@ -167,6 +171,12 @@ final class Recovery {
 
       sendRequests(context.nowMs % POLL_MS == 0);
       requestCatchUp();
+    }
+    if (context.nowMs % POLL_MS == 0) {
+      totalLoss.sendQueries(nonce);
+    }
+    if (context.nowMs >= lossResumeMs) {
+      totalLoss.recreateIfAccepted();
     }
     updateTarget();
   }
@@ -207,6 +217,12 @@ final class Recovery {
       lowerTarget(reply.lastPosition());
     }
     updateTarget();
+  }
+
+  void handleCopyReply(int from, RaftMessage.CopyReply reply) {
+    if (reply.nonce() == nonce) {
+      totalLoss.handleReply(from, reply);
+    }
   }
 
   /** Returns the newest committed membership and every later one. */
@@ -293,6 +309,9 @@ final class Recovery {
    * null.
    */
   @Nullable String describePossibleLoss() {
+    if (totalLoss.isDetected() && getSilentMembers().isEmpty()) {
+      return totalLoss.isAccepted() ? null : TotalLoss.DESCRIPTION;
+    }
     List<Integer> lostIds = listLostQuorum();
     if (target != null || isLossAccepted || lostIds.isEmpty() || !getSilentMembers().isEmpty()) {
       return null;
@@ -346,12 +365,12 @@ final class Recovery {
   }
 
   String describeWait() {
-    if (getRequiredMembers().isEmpty()) {
-      return "recovering: no server that holds the group has answered";
-    }
     String possibleLoss = describePossibleLoss();
     if (possibleLoss != null) {
       return "stopped: " + possibleLoss + "; see 'probekv accept-loss'";
+    }
+    if (getRequiredMembers().isEmpty()) {
+      return "recovering: no server that holds the group has answered";
     }
     if (target == null) {
       return "recovering: the disk "

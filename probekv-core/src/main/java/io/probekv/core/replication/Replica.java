@@ -263,6 +263,8 @@ final class Replica {
       responder.handleRecoveryRequest(from, request);
     } else if (message instanceof RaftMessage.RecoveryReply reply && recovery != null) {
       recovery.handleReply(from, reply);
+    } else if (message instanceof RaftMessage.CopyReply reply && recovery != null) {
+      recovery.handleCopyReply(from, reply);
     } else if (message instanceof RaftMessage.CatchUpRequest request) {
       responder.handleCatchUpRequest(from, request);
     } else if (message instanceof RaftMessage.TimeoutNow request && request.term() == getTerm()) {
@@ -426,6 +428,18 @@ final class Replica {
       throw new IllegalStateException(
           "group " + groupId + " cannot discard its state during a split: " + reason);
     }
+  }
+
+  /** Starts to replace the incomplete state by {@code group}, as a snapshot would. */
+  boolean tryInstallEmptyGroup(EmptyGroup group, LogPosition position, Membership membership) {
+    if (!state.tryClearForSnapshot(group.ranges(), () -> {})) {
+      return false;
+    }
+    LOGGER.warn(
+        "Server {} recreates group {}, of which no copy is left", context.serverId, groupId);
+    receiver.close();
+    state.completeSnapshot(group.state(), position, membership, () -> {});
+    return true;
   }
 
   private void setLeaderId(int newLeaderId) {

@@ -31,9 +31,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replicas of one loop: creates, finds and removes them, and drives their timers.
  *
- * <p>Only {@link #bootstrapGroup} and a fork give a replica an initial state. Any other new replica
- * is empty and recovers from its group. The membership and transfer methods act only on a leader,
- * are safe to repeat, and return false if the change is not possible now.
+ * <p>Only {@link #bootstrapGroup}, a fork and an accepted {@link TotalLoss} give a replica an
+ * initial state. Any other new replica is empty and recovers from its group. The membership and
+ * transfer methods act only on a leader, are safe to repeat, and return false if the change is not
+ * possible now.
  */
 public final class ReplicaHost {
   private static final int GAUGE_INTERVAL_MS = 1000;
@@ -327,6 +328,13 @@ public final class ReplicaHost {
     Replica replica = replicas.get(message.groupId());
     if (message instanceof RaftMessage.Removed removal) {
       handleRemoval(removal);
+    } else if (message instanceof RaftMessage.CopyQuery query) {
+      EmptyGroup group =
+          context.findMissingGroup(query.groupId(), replica == null ? null : replica.state);
+      context.loop.send(
+          from,
+          new RaftMessage.CopyReply(
+              query.groupId(), query.nonce(), group == null ? null : group.info()));
     } else if (replica != null) {
       replica.handleMessage(from, message);
     } else if (isStarted && !busyGroups.contains(message.groupId())) {

@@ -2,6 +2,7 @@ package io.probekv.core.replication;
 
 import io.probekv.protocol.cluster.Membership;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Observes one loop's replicas. Calls come at the end of a turn, so they may use the {@link
@@ -24,6 +25,14 @@ public interface ReplicaListener {
   default List<Integer> listKnownMembers(int groupId) {
     return List.of();
   }
+
+  /** Returns null if the map lacks {@code groupId}. This call comes at once. */
+  default @Nullable EmptyGroup createEmptyGroup(int groupId) {
+    return null;
+  }
+
+  /** Fetches the map of {@code serverId}, and merges it into this server's. */
+  default void mergeMapOf(int serverId) {}
 
   /** The local replica was replaced by a tombstone. */
   default void onReplicaRemoved(int groupId) {}

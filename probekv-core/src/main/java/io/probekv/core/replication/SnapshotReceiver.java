@@ -97,15 +97,11 @@ final class SnapshotReceiver {
     if (hasEnded) {
       return;
     }
-    ReplicaRecord installed =
-        replica.state.getRecord().withCompleteState(offer.position(), offer.membership());
-    context.store.write(
-        writer -> {
-          writePairs(chunk.data(), writer);
-          installed.writeTo(writer);
-        },
-        () -> {});
-    context.store.flush(() -> finishInstallation(installed));
+    replica.state.completeSnapshot(
+        writer -> writePairs(chunk.data(), writer),
+        offer.position(),
+        offer.membership(),
+        this::finishInstallation);
   }
 
   private static void writePairs(byte[] data, StoreWriter writer) {
@@ -115,13 +111,8 @@ final class SnapshotReceiver {
     }
   }
 
-  private void finishInstallation(ReplicaRecord installed) {
-    if (hasEnded) {
-      return;
-    }
+  private void finishInstallation() {
     hasEnded = true;
-    replica.log.adoptSnapshot(offer.position(), offer.membership());
-    replica.state.adoptSnapshot(installed);
     context.metrics.installedSnapshots.increment();
     sendReply();
   }

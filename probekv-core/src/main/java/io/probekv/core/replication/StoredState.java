@@ -103,10 +103,30 @@ final class StoredState {
     return true;
   }
 
-  /** Starts running on a snapshot whose {@code installed} record is durable. */
-  void adoptSnapshot(ReplicaRecord installed) {
-    record = installed;
-    openStateMachine();
+  /**
+   * Writes the {@code lastBatch} of a snapshot, and starts running on it once it is durable, unless
+   * the state was cleared again or the replica was closed.
+   */
+  @SuppressWarnings("ReferenceEquality") // Clearing the same ranges again gives an equal record.
+  void completeSnapshot(
+      StoreBatch lastBatch, LogPosition position, Membership membership, Runnable onAdopted) {
+    ReplicaRecord partial = record;
+    ReplicaRecord installed = partial.withCompleteState(position, membership);
+    context.store.write(
+        writer -> {
+          lastBatch.writeTo(writer);
+          installed.writeTo(writer);
+        },
+        () -> {});
+    context.store.flush(
+        () -> {
+          if (record == partial && !replica.isClosed()) {
+            replica.log.adoptSnapshot(position, membership);
+            record = installed;
+            openStateMachine();
+            onAdopted.run();
+          }
+        });
   }
 
   private void writeWithRecord(StoreBatch changes, Runnable onWritten) {

@@ -1,6 +1,7 @@
 package io.probekv.protocol.cluster;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Where the slots from {@code firstSlot} (inclusive) to {@code endSlot} (exclusive) are stored.
@@ -29,6 +30,11 @@ public record ShardInfo(
   /** Returns whether {@code serverId} is a voter or a learner. */
   public boolean hasMember(int serverId) {
     return replicas.contains(serverId) || learners.contains(serverId);
+  }
+
+  /** Returns the voters, then the learners. */
+  public List<Integer> listMembers() {
+    return Stream.concat(replicas.stream(), learners.stream()).toList();
   }
 
   public int getSlotCount() {

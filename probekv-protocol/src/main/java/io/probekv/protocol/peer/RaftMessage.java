@@ -1,6 +1,7 @@
 package io.probekv.protocol.peer;
 
 import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
@@ -209,6 +210,21 @@ public sealed interface RaftMessage extends PeerMessage {
    */
   @Tag(12)
   record MembershipCheck(int groupId, long membershipIndex) implements RaftMessage, ToMember {}
+
+  /**
+   * Asks whether a server has a copy of a group, after no member's replica has reported a state.
+   */
+  @Tag(15)
+  record CopyQuery(int groupId, @Fixed long nonce) implements RaftMessage {}
+
+  /**
+   * Answers a {@link CopyQuery}.
+   *
+   * @param missingGroup the group's entry in the server's map, or null if it may have a copy
+   */
+  @Tag(16)
+  record CopyReply(int groupId, @Fixed long nonce, @Nullable ShardInfo missingGroup)
+      implements RaftMessage {}
 
   /** As of {@code commitIndex} the group has {@code membership}, which excludes the receiver. */
   @Tag(13)

@@ -3,12 +3,14 @@ package io.probekv.sim.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.SimServer;
 import java.util.List;
@@ -54,6 +56,84 @@ final class AcceptLossTest extends TwoShardFixture {
     simulator.runForMs(2000);
     assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
     assertThat(readBothKeys()).containsExactly("2", "2");
+  }
+
+  @Test
+  void childWithoutAnyCopyResumesEmptyOnlyAfterItsLossIsAccepted() {
+    Key parentKey = findKeyBefore(secondKey);
+    commitWrite(coordinator, createAdd(parentKey, 7));
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    List<SimServer> victims = stopSurvivor(2, observer);
+    splitAt(secondKey.getSlot());
+    int childId = cluster.getMap().findShard(secondKey.getSlot()).id();
+    // The survivor receives the parent by snapshot, and nothing of the child.
+    Runnable resume =
+        holdMessages(
+            message ->
+                message instanceof RaftMessage.SnapshotOffer offer && offer.groupId() == childId);
+    observer.getDisk().wipe();
+    observer.start();
+    simulator.runForMs(3000);
+    observer.kill();
+    destroyDisks(victims, observer);
+    resume.run();
+
+    checkShardWaitsForAcceptance(childId, victims);
+    acceptLosses();
+    checkSecondKeyStartsEmpty();
+    assertThat(awaitValues(beginTransaction(observer).readForUpdate(parentKey)))
+        .containsExactly("7");
+  }
+
+  @Test
+  void shardWhoseThreeDisksAreLostResumesEmptyOnceAllMembersAnswer() {
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    List<SimServer> victims = stopSurvivor(2, observer);
+    observer.getDisk().wipe();
+    network.isolateServer(observer.getId());
+    destroyDisks(victims, observer);
+    simulator.runForMs(10_000);
+    assertThat(victims).allMatch(server -> server.findStatus(2).possibleLoss() == null);
+
+    network.healPartitions();
+    checkShardWaitsForAcceptance(2, victims);
+    // The placement group was on the same servers.
+    checkShardWaitsForAcceptance(0, victims);
+    acceptLosses();
+    checkSecondKeyStartsEmpty();
+    assertThat(joinServer("a", "first:7400")).isEqualTo(7);
+  }
+
+  @Test
+  void shardWhoseSurvivorHasAPartialSnapshotResumesEmpty() {
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    List<SimServer> victims = stopSurvivor(2, observer);
+    // The log drops the entries that the survivor lacks.
+    for (int index = 0; index < 100; index++) {
+      commitWrite(coordinator, new Write.Put(findKeyBefore(secondKey), new byte[100_000], 0));
+      simulator.runForMs(200);
+    }
+    Runnable resume = holdMessages(message -> message instanceof RaftMessage.SnapshotChunk);
+    observer.start();
+    simulator.runForMs(2000);
+    assertThat(observer.findStatus(2).waitReason()).isEqualTo("waiting for a complete snapshot");
+    destroyDisks(victims, observer);
+    resume.run();
+
+    checkShardWaitsForAcceptance(2, victims);
+    acceptLosses();
+    checkSecondKeyStartsEmpty();
+  }
+
+  @Test
+  void childIsNotReportedAsLostWhileASurvivingParentHasItsKeys() {
+    List<SimServer> victims = stopSurvivor(2, observer);
+    splitAt(secondKey.getSlot());
+    int childId = cluster.getMap().findShard(secondKey.getSlot()).id();
+    destroyDisks(victims, observer);
+    simulator.runForMs(10_000);
+    assertThat(victims).allMatch(server -> server.findStatus(2).possibleLoss() != null);
+    assertThat(victims).allMatch(server -> server.findStatus(childId).possibleLoss() == null);
   }
 
   @Test
@@ -105,6 +185,33 @@ final class AcceptLossTest extends TwoShardFixture {
     newVoter.start();
     cluster.waitUntilHealthy();
     assertThat(readBothKeys()).containsExactly("1", "1");
+  }
+
+  /** Returns a key of shard 2 whose slot is below that of {@code key}. */
+  private Key findKeyBefore(Key key) {
+    return IntStream.range(0, 100_000)
+        .mapToObj(index -> cluster.findKey(2, "parent" + index))
+        .filter(candidate -> candidate.getSlot() < key.getSlot())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void checkShardWaitsForAcceptance(int shardId, List<SimServer> victims) {
+    simulator.runForMs(15_000);
+    assertThat(cluster.getLeaderId(shardId)).isZero();
+    for (SimServer victim : victims) {
+      assertThat(victim.findStatus(shardId).possibleLoss()).contains("no server has a copy");
+    }
+  }
+
+  private void checkSecondKeyStartsEmpty() {
+    cluster.waitUntilHealthy();
+    assertThat(readBothKeys()).containsExactly("1", null);
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    cluster.getServers().forEach(SimServer::cutPower);
+    cluster.getServers().forEach(SimServer::start);
+    cluster.waitUntilHealthy();
+    assertThat(readBothKeys()).containsExactly("2", "1");
   }
 
   /** Stops {@code survivor}, and returns the other voters of {@code groupId}. */

@@ -8,7 +8,6 @@ import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Destroys two disks of one group under load, while the third replica may lag, and accepts the
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class AcceptLossScenario {
   static final long FIRST_SEED = 500_000_000_000L;
 
-  private static final long REPAIR_TIMEOUT_MS = 30_000;
   private static final long RESUME_TIMEOUT_MS = 120_000;
 
   private final SimCluster cluster;
@@ -25,7 +23,6 @@ final class AcceptLossScenario {
   private final Coverage coverage;
   private final TransferLoad load;
   private final AdminOperations operations;
-  private long restartMs;
 
   private AcceptLossScenario(SimCluster cluster, Coverage coverage) {
     this.cluster = cluster;
@@ -39,18 +36,11 @@ final class AcceptLossScenario {
     return seed >= FIRST_SEED && seed < EarlyReleaseFaults.FIRST_SEED;
   }
 
-  /**
-   * Leaves {@code cluster} healthy, and returns a check to repeat after further faults. Returns
-   * null if some slot has lost its last copy, so that its shard must stay down.
-   */
-  static @Nullable Runnable runScenario(SimCluster cluster, Coverage coverage) {
+  /** Leaves {@code cluster} healthy, and returns a check to repeat after further faults. */
+  static Runnable runScenario(SimCluster cluster, Coverage coverage) {
     AcceptLossScenario scenario = new AcceptLossScenario(cluster, coverage);
     scenario.loseDisks();
     scenario.acceptLoss();
-    if (scenario.hasLostLastCopy()) {
-      coverage.addCount("shards without any copy", 1);
-      return null;
-    }
     scenario.checkTransfers();
     return scenario.load::checkBalances;
   }
@@ -98,7 +88,6 @@ final class AcceptLossScenario {
     simulator.runForMs(simulator.drawElement(List.of(0, 1000, 15_000)));
     cluster.getNetwork().healPartitions();
     voters.forEach(SimServer::start);
-    restartMs = simulator.getNowMs();
     coverage.addCount("double disk losses", 1);
   }
 
@@ -108,25 +97,10 @@ final class AcceptLossScenario {
         RESUME_TIMEOUT_MS,
         () -> {
           cluster.getServers().forEach(this::acceptReportedLoss);
-          if (hasLostLastCopy()) {
-            return null;
-          }
           return operations.getPendingJoinCount() > 0
               ? "a join is pending, and " + cluster.findHealthProblem()
               : cluster.findHealthProblem();
         });
-  }
-
-  /** A replica that receives its shard by snapshot after a split has no copy of the child. */
-  private boolean hasLostLastCopy() {
-    List<Shard> copies =
-        cluster.getServers().stream()
-            .flatMap(server -> server.getNodes().stream())
-            .flatMap(node -> node.getShardHost().getShards().stream())
-            .toList();
-    return simulator.getNowMs() > restartMs + REPAIR_TIMEOUT_MS
-        && cluster.getMap().shards().stream()
-            .anyMatch(shard -> copies.stream().noneMatch(copy -> hasSlot(copy, shard.firstSlot())));
   }
 
   private static boolean hasSlot(Shard shard, int slot) {
@@ -150,6 +124,10 @@ final class AcceptLossScenario {
       simulator.traceEvent(() -> "accept-loss of " + groupIds + " at server " + server.getId());
       coverage.addCount("accepted losses", groupIds.size());
       groupIds.forEach(this::forgetCommits);
+      if (groupIds.stream()
+          .anyMatch(id -> server.findStatus(id).possibleLoss().contains("no server has a copy"))) {
+        coverage.addCount("accepted losses of every copy", 1);
+      }
       server.openConnection(0).sendRequest(new ClusterRequest.AcceptLoss(groupIds), reply -> {});
     }
   }

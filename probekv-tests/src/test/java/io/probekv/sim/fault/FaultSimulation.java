@@ -49,9 +49,6 @@ final class FaultSimulation {
         AcceptLossScenario.isSelectedBy(simulator.getSeed())
             ? AcceptLossScenario.runScenario(cluster, coverage)
             : () -> {};
-    if (checkTransfers == null) {
-      return;
-    }
     FeedLoad feed = FeedLoad.isSelectedBy(simulator.getSeed()) ? new FeedLoad(cluster) : null;
     cluster.getNetwork().addFilter(new AttemptCoverage(coverage));
     SimLoad load = new SimLoad(cluster);

@@ -205,6 +205,10 @@ public final class ShardState {
   }
 
   public List<KeyRange> getKeyRanges() {
+    return getKeyRanges(shardId, firstSlot, endSlot);
+  }
+
+  public static List<KeyRange> getKeyRanges(int shardId, int firstSlot, int endSlot) {
     return List.of(
         StoreKeys.getMetadataRange(shardId, ShardMetadata.DIRECTORY),
         StoreKeys.getDataRange(firstSlot, endSlot));
