@@ -235,4 +235,4 @@ commit 160 a second instead of 164.
 **What remains.** `--large` 72007 is unfinished with and without the threshold. It has 100 clients that read 10 keys in shared mode and upgrade, on 50 ms links.
 Without the threshold, inherited ages there reach -44 while the oldest transaction's is 44. So ages still fall: presumably one outlives its origin, and each retry
 is a new donor. The wrong guess was that bounding a chain would finish the seed. It still fails if a chain restarts from the waiter's own age at a donor,
-and after 8 or 32 edges.
+and after 8 or 32 edges. The cause was not in the grant order: see [upgrade storms](upgrade-storm-admission.md).
