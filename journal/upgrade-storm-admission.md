@@ -9,7 +9,7 @@ No cycle lasted 2 s, but 39 clients finished in 100 s, where the check needs 48.
 
 The lock tables showed 10 to 28 readers on most keys, nearly all of them waiting elsewhere. An upgrade waited until each had run into a deadlock of its own, one step
 at a time, and their retries then joined the next key's readers. That is thrashing, which [contention admission](contention-admission.md) exists to prevent.
-But it saw only the first call of an exclusive first request. Here every first request is shared, and 60% have keys on which several shards may get a call.
+But it saw only the first call of an exclusive first request. Here every first request is shared, and 60% have several keys, mostly on different shards.
 
 ## Options
 
@@ -59,6 +59,7 @@ here, and on "Groups" (2,150 against 1,952 commits a second), but two stalled tr
 
 The cost is refusals: the other failures are presumably `OVERLOADED`, which the oracle's clients retry within 128 ms. Two of the 12 seeds need longer for their first 48 clients or
 for all (63 s instead of 51, and 264 s instead of 224). A storm also shares its pool with any other congested keys, whose transactions wait in the same backlog.
+`--large --wide` 7055 still passes, but with 19,352 victims instead of 7,982 on an earlier commit; that was not traced. The six such seeds from 60,000 have 11,206 instead of 14,814.
 
 | `GrantPolicyMeasurements` | Parallel | 4 upgraders | 500 upgraders | 64 shared retries | The other six |
 |---|---|---|---|---|---|
