@@ -101,9 +101,35 @@ It is `eea03ff`'s again, with its seed and its limits of 2 s. A loop ten times s
   required the verdict within 14 s. That held in 3 of 12 seeds when it was written, and in 3, 6 and 5 on later builds, and a change
   elsewhere made its seed fail. It then accepted either verdict there, with exactly one transfer for each lost leadership. A second case, 13
   times slower, requires the verdict and four transfers, which held in 12 of 12 seeds.
-- Accepting either verdict was weaker than `eea03ff`'s three transfers, so that assertion is back. It passes with its seed, but the
-  detector is unchanged: seeds 1 to 6 have three transfers in 3 cases at a slowdown of 10, and in all 6 at 9. Suppressing the verdict
+- Accepting either verdict was weaker than `eea03ff`'s three transfers, so that assertion is back. It passed with its seed, but
+  seeds 1 to 6 had three transfers in 3 cases at a slowdown of 10, and in all 6 at 9. [One cause is fixed](#a-fourth-transfer). Suppressing the verdict
   was not built, because it helps. In the last 2 s, p99 was 31 to 34 ms with it, and 38 to 53 ms without.
 - The dominant shard's test disables stripes, which `eea03ff` did not have. With them no shard is dominant: the busiest loop is 17% busy
   instead of 34 to 37%, and the successor leads 7 shards after 2 s. In the next three seconds p99 is 39, 39 and 38 ms, against 39, 52 and 48
   without stripes (one seed). So the striped case bounds p99 instead of the leaderships.
+
+## A fourth transfer
+
+At a slowdown of 10, 9 of seeds 1 to 24 had more than three transfers, for three reasons.
+
+| Cause | Seeds | Evidence |
+|---|---|---|
+| Stale evidence (fixed) | 4, 5, 8, 16, 23 | Up to 2.3 s of the 3 s of suspicion came from reports that still included the three leaderships that had left. |
+| The server is at the limit | 3, 9, 21 | With one leadership its appends average 1.1 times the limit, and reach 1.3 to 1.6 times for 4 s or more. That is the documented condition. A slowdown of 13 gives 1.25 to 1.8. |
+| Balancing | 14 | All three leaderships went to one server, by rates that were 4 s old. Balancing later moved one between two healthy servers. |
+
+A replica move already waits for reports without the former leaderships. The verdict now uses the same time: the suspicion so far is
+multiplied by the rate that the first such report gives, which is 1 from 1.5 times the limit.
+
+| Option | Three transfers at a slowdown of 10 | A whole machine six times slower loses its last leadership |
+|---|---|---|
+| Before | 15 of 24 | Within 6 s in 10 of 10 seeds |
+| [Halve the excess until that report](slow-machines-allowance.patch) | 20 of 24 | Up to 2 s later in 2 of 4 seeds |
+| Rescale the suspicion at that report (chosen) | 20 of 24, and 5 of the first 6 | Up to 2 s later in 1 of 10, with a p99 of 202 ms instead of 38 |
+| The second option, and 8 ms of jitter in the replication tick | 14 of 16 | Not run |
+
+The jitter tested a guess about the peaks. A slow follower is deferred, so its samples are 100 ms batches, and the peaks came while two leaders' heartbeats
+kept the same phase. Jitter shortened the peaks, but the mean stayed above the limit.
+
+**The assertion therefore does not hold in every seed.** That needs a limit fitted between slowdowns of 10 and 13, whose seconds overlap, and would withhold a verdict
+that lowers p99. At 13, all of seeds 1 to 10 evacuate the server; in one, balancing adds a fifth transfer.

@@ -100,6 +100,9 @@ final class EvacuationPlanner {
             receiverId -> {
               load.applyAction(shard, () -> actions.startTransfer(shard, receiverId, reason));
               actions.startCooldown(shard.id(), leaderId, receiverId);
+              if (reports.isSaturatedAlone(leaderId, shard)) {
+                detector.recordShedding(map, leaderId);
+              }
             });
   }
 

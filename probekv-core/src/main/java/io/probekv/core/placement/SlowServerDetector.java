@@ -31,6 +31,9 @@ final class SlowServerDetector {
     /** From then on, the load of its former leaderships explains none of its latency. */
     long evacuatedFromMs;
 
+    /** When its reports first exclude the leaderships that it shed, or {@link Long#MAX_VALUE}. */
+    long reassessAtMs = Long.MAX_VALUE;
+
     /** Rises while the server is an outlier, and otherwise falls by half of the elapsed time. */
     double suspicionMs;
 
@@ -79,6 +82,21 @@ final class SlowServerDetector {
     return server != null && server.suspicionMs > 0;
   }
 
+  /**
+   * Records that a leadership is leaving a saturated loop of {@code serverId}. That may end its
+   * latency, so its suspicion counts only as far as the first report without that load confirms it.
+   */
+  void recordShedding(ClusterMap map, int serverId) {
+    servers.computeIfAbsent(serverId, id -> new Server()).reassessAtMs = computeFreshReportMs(map);
+  }
+
+  /** Returns the time from which the current reports were measured entirely after this call. */
+  private long computeFreshReportMs(ClusterMap map) {
+    return loop.getMonotonicMs()
+        + 2 * LoopMeter.WINDOW_MS
+        + PlacementClient.getReportIntervalMs(map);
+  }
+
   /** Takes the current reports as valid for the last {@code elapsedMs}. */
   void updateVerdicts(ClusterMap map, LoadModel load, long elapsedMs) {
     servers.keySet().removeIf(id -> map.findServer(id) == null);
@@ -113,9 +131,7 @@ final class SlowServerDetector {
         server.evacuatedFromMs =
             reports.estimateQueueFactor(serverId) < BUSY_QUEUE_FACTOR
                 ? 0
-                : loop.getMonotonicMs()
-                    + 2 * LoopMeter.WINDOW_MS
-                    + PlacementClient.getReportIntervalMs(map);
+                : computeFreshReportMs(map);
       }
       if (server.isOutlier) {
         outlierIds.add(serverId);
@@ -125,6 +141,10 @@ final class SlowServerDetector {
               serverId, (long) finding.latencyMicros(), (long) finding.referenceMicros());
       // 1.5 times the limit counts in full, and a marginal excess must last much longer.
       double suspicionRate = server.isOutlier ? Math.min(1, 2 * (excess - 1)) : -0.5;
+      if (loop.getMonotonicMs() >= server.reassessAtMs) {
+        server.reassessAtMs = Long.MAX_VALUE;
+        server.suspicionMs *= server.isSlow ? 1 : Math.max(0, suspicionRate);
+      }
       updateVerdict(server, finding, suspicionRate * elapsedMs, detectionMs);
     }
     slowServers =

@@ -9,6 +9,7 @@ import io.probekv.protocol.peer.PlacementMessage.ResourceWaits;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +56,27 @@ class SlowServerPlanningTest {
     assertThat(fixture.directives)
         .hasSize(8)
         .hasOnlyElementsOfType(PlacementMessage.TransferLeader.class);
+  }
+
+  /** The limit is 12.5 ms. At 14 ms a verdict takes 12.5 s of evidence, and at 17 ms 4.2 s. */
+  @ParameterizedTest
+  @CsvSource({"14, 12, 1", "17, 8, 0", "50, 3, 0"})
+  void serverThatShedLeadershipsIsJudgedByItsLatencyWithoutThem(
+      int remainingLatencyMs, int elapsedSeconds, int expectedLeadershipCount) {
+    PlannerFixture fixture = new PlannerFixture(18);
+    fixture.busyPercentByLoop = (serverId, loopIndex) -> 20;
+    fixture.runForSeconds(15);
+    BooleanSupplier isSaturated = () -> fixture.listLedShards(2).size() > 1;
+    fixture.busyPercentByLoop =
+        (serverId, loopIndex) -> serverId != 2 ? 20 : isSaturated.getAsBoolean() ? 100 : 70;
+    fixture.latencyMsByLink =
+        (leaderId, followerId) ->
+            followerId != 2
+                ? NORMAL_LATENCY_MS
+                : isSaturated.getAsBoolean() ? 50 : remainingLatencyMs;
+    fixture.runForSeconds(elapsedSeconds);
+    assertThat(fixture.listLedShards(2)).hasSize(expectedLeadershipCount);
+    assertThat(fixture.listSlowServerIds()).hasSize(1 - expectedLeadershipCount);
   }
 
   @Test
