@@ -28,7 +28,6 @@ final class RecoveryRun {
       List.of(
           "the previous writer of a key aborted",
           "its holder is in doubt",
-          "while it blocked another lock holder",
           "cannot decline a transaction");
 
   enum Disturbance {
