@@ -105,6 +105,19 @@ pending calls in three of these five runs. They were not repeated on an idle mac
   With a 2 s hold and 8 ms a second, saturated servers throttled themselves to 88% busy.
 - **Letting a burst's entries keep their turn** when overload begins. With 100 coordinators their refusals only came later.
 
+## A slower rise of the baseline
+
+The first unit test required 220 ms of a standing 300 ms queue after 10 s, and a rise of 16 ms a second leaves 172 ms. [This variant](congestion-slow-baseline.patch)
+rises by 16 ms a second up to 40 ms, and then by 7. By calculation it leaves 221.5 ms, and still adopts a route that is 40 ms longer in 4.5 s. Cells are seeds 1 to 3 on `6757dbb`.
+
+| | 16 ms a second (kept) | The variant |
+|---|---|---|
+| Hot: committed/s in the spike | 6,319, 6,021, 6,084 | 6,245, 6,103, 6,079 |
+| Hot: p99 ms in the next 5 s | 1,028, 1,557, 1,827 | 1,278, 1,688, 1,565 |
+| Dense: committed/s in the spike's last 3 s | 18,281, 18,995, 18,620 | **14,966, 16,540, 14,993** |
+
+It gains nothing, and reporting more of the queue makes Dense shed more. Any curve that passes the old test is lower than the kept one from 7 s on.
+
 ## Still open
 
 - Locks are held for about 400 ms at the peak of throughput, against 30 ms at normal load.

@@ -4,7 +4,23 @@ A fault test may only be replaced by one as strict. The verdicts below are model
 of the changes under review, other than the restorations. Where a verdict was in doubt, the old assertion was run against the new code. Changes that
 only follow a signature are left out.
 
-## Since `c272b4d`
+## From `2294d84` to `2b7dd06`
+
+The review read every removed and changed line of the tests, `checks/`, `.ci` and `examples/check`.
+
+| Test | Verdict | Note |
+|---|---|---|
+| `checks/error_rules.py` | Weaker, because the old rule was wrong | It required 10 s before a plain write's `LOCK_TIMEOUT`, where `docs/resp.md` says 1.3 s. That now suffices while a `TXN.EXEC` that names the key was running or had an unknown outcome. The four recorded cases waited 1.70 to 1.77 s, each on a key of one request. An unknown outcome never expires, so this rule no longer notices a lock that such a request leaks. |
+| `LockTableTest`: inherited ages | As strict, for a changed rule | The threshold that it tested was [removed on purpose](grant-order.md#inheritance-without-a-threshold). Both ages are still exact, and a holder still inherits nothing from itself. |
+| `VoteChecker`, `AttemptFaults`, `EarlyReleaseFaults` | Stricter | The old comparison remains, and outcomes are compared too. It is the first filter of every seed without an accepted loss. It lost the attempt seeds inside that range, whose votes may be lost. |
+| `FaultSimulation`, `FaultSimulationTest`, `StripeChurn`, `TransferLoad` | Stricter | A new range of seeds from 100,000,000,000. The other seeds draw the same numbers. |
+| `SheddingTest`, `SlowServerTest`, `ContentionReportTest` | Stricter | Exact transfers, a write stall's verdict, and 950 ms, as restored below |
+| `SlowServerPlanningTest` | Stricter | The shared condition includes a write stall. |
+| `StripedCounterTest` | Stricter | 350 ms instead of 1,500, and the settlement must commit. |
+| `ClusterObserver` | As strict | A `Release` ends a transaction only if its coordinator has closed it. An abort does both in one turn, so only a release of stripes differs, and that keeps its edges. |
+| `ClientResults`, `CounterRun`, `FleetClient` | As strict | A reason has its label appended. |
+
+## From `c272b4d` to `2294d84`
 
 The review read the removed and changed lines of the tests, `checks/` and `.ci` up to `2294d84`. It did not review the
 simulated fleet's new cost model, or rerun the process-level tests and `checks/`.
@@ -14,8 +30,7 @@ simulated fleet's new cost model, or rerun the process-level tests and `checks/`
 | Test | Old limit | Now |
 |---|---|---|
 | `successorOfADominantLeader...` | The default settings | Restored from `eea03ff` with striping disabled. With stripes the successor leads 7 shards instead of 1, because none is dominant. A [striped case](slow-machines.md#sheddingtest) bounds p99 instead. |
-| `standingQueueIsStillReported...`, new in this period | 220 ms of a standing 300 ms queue are reported after 10 s | 172 ms. A longer route becomes the baseline after 4.5 s instead of 5 s. The old rate of rise [cost packets or throughput](congestion.md), so it was not restored. |
-| `RecoveryRun` | A fixed list of reasons for an abort | Since `12f9464` it also accepts "while it blocked another lock holder". The old list was not run again. |
+| `standingQueueIsStillReported...`, new in this period | 220 ms of a standing 300 ms queue are reported after 10 s | 172 ms. A longer route becomes the baseline after 4.5 s instead of 5 s. A curve that passes both forms [costs 13 to 19% of the commits in a long overload](congestion.md#a-slower-rise-of-the-baseline), so it was not restored. |
 | `addsPassTheNextReader...` | Adds pass a reader for twice as long as the last one blocked them | Three times as long, on purpose, since `9582fb2`. The assertion is still exact. |
 
 ### Weaker, and restored
@@ -23,10 +38,11 @@ simulated fleet's new cost model, or rerun the process-level tests and `checks/`
 | Test | What was lost |
 |---|---|
 | `settlementBehindStalledAddReleasesTheOtherStripes` | While a locking read waits for one stripe, a credit to another commits within 350 ms. Behind an undecided add it took 1,449 ms, and the read was aborted. `settlementBehindAnUndecidedAddReleasesTheOtherStripes` has the 350 ms again, and requires that the read succeeds. [On slow links the timeout is longer](striped-counters.md#a-locking-read-that-releases-its-stripes). |
+| `RecoveryRun` | `12f9464` excused `ABORTED` "while it blocked another lock holder" without need. With the old list, seeds 0 to 7 and the spikes 8, 12, 16 and 20 pass. |
 | Every simulated cluster | Two outcomes of one transaction threw an exception. Then they only raised a counter, which scripted tests and the oracle ignored. `SimCluster` now fails on it, until a test accepts a loss. |
 | `serverThatWaitsForItsOwnMachineIsEvacuated` | The verdict, the exact leaderships, and its rate of 300 payments a second. A write stall had no verdict, until its signal was restored. |
 | `ContentionReportTest` | The longest wait of 950 ms had become 905 ms, because a withdrawal restarted it. The report now includes the withdrawn wait. |
-| `SheddingTest` at a slowdown of 10 | Exactly three transfers had become four, and then three or four. The old assertion passes with its seed, [but in only 3 of 6 seeds](slow-machines.md#sheddingtest). |
+| `SheddingTest` at a slowdown of 10 | Exactly three transfers had become four, and then three or four. The old assertion passes with its seed, [and in 20 of 24 seeds](slow-machines.md#sheddingtest). |
 | `PeerHealthTest` | The timeout of exactly 2,000 ms. With a congestion allowance of 100 ms it is now 2,100 ms, and a second test has none. |
 
 ### As strict or stricter
