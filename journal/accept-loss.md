@@ -40,6 +40,12 @@ participant's prepare was lost, so the successor logged an abort. With the commi
 Logging outcomes before applying them would add a replication round to every lock. Instead that replica discards its state and takes
 a snapshot. Seeds without an accepted loss still fail if a replica does so.
 
+## A vote that replaces the lost one
+
+Seed 500000001941 stopped a server with "commits at X with vote timestamp Y". A prepare was resent to a cut-off leader, which logged it with a later timestamp
+than the real leader's vote. That log survived, and the other participant reported the commit. After an accepted loss, a leader now commits such a
+transaction at its own vote's timestamp. Aborting would be allowed too, but would leave it half applied. Without a loss the check still stops the server.
+
 ## No copy is left
 
 In 5 of 1,500 seeds a child had no copy: the survivor got the parent by snapshot, which deleted the child's keys. No server created a replica

@@ -1,6 +1,7 @@
 package io.probekv.core.shard;
 
 import io.micrometer.core.instrument.Counter;
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.protocol.ErrorCode;
@@ -288,8 +289,19 @@ final class Voter {
       // so the locks stay, and recovery learns the outcome again.
       return;
     }
-    logOutcome(transaction, commitTimestamp);
+    logOutcome(
+        transaction, committed ? raiseToVote(transaction, commitTimestamp) : commitTimestamp);
     finishTransaction(transaction, committed);
+  }
+
+  /**
+   * An accepted loss can replace the vote that decided {@code commitTimestamp} by a later one,
+   * which a deposed leader had logged for a resent prepare.
+   */
+  private long raiseToVote(ShardTransaction transaction, long commitTimestamp) {
+    return transaction.prepare != null && LossEpochs.isAfterLoss(leadership.replica.getTerm())
+        ? Math.max(commitTimestamp, transaction.prepare.timestamp())
+        : commitTimestamp;
   }
 
   /** Precedes the release, which puts the outcome ahead of every record that relies on it. */
