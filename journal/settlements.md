@@ -59,6 +59,23 @@ Cells are p99 in ms, of payments by the step in which they started, and of settl
 | 9, 1 | Before | 268 | 1,335 | 643 | 264 | 6,488 |
 | | Answered | 224 | 1,171 | 266 | 227 | 3,310 |
 
+On 48 simulated servers with 1,200 merchants and a 10 s spike from 50,000 to 150,000/s, the gain is small. One seed was stopped 7 s after the spike, before its audit.
+Of the payments that ended in the 5 s after the spike, 1,105 failed instead of 3,457, and p99 was 1.1 s in both. The settlements' p99 was 9.4 s instead of 9.6.
+
+## The windows again
+
+The resend might have been why longer windows lost, so two were repeated on `2b7dd06`. Cells are ranges of three seeds, in ms. Every audit passed.
+
+| Servers | Window | Next 5 s | Last step | Settlements in the last step | `LOCK_TIMEOUT` |
+|---|---|---|---|---|---|
+| 6 | **Open factor 3** | 864 to 950 | 745 to 803 | 15,335 to 15,729 | 95 to 129 |
+| 6 | Open factor 2 | 1,057 to 1,114 | 762 to 864 | 13,566 to 14,942 | 35 to 40 |
+| 6 | One more reader for 4 waiters | 1,376 to 1,663 | 1,004 to 1,221 | 11,993 to 14,680 | 12 to 42 |
+| 9 | **Open factor 3** | 252 to 268 | 217 to 222 | 340 to 3,375 | 0 |
+| 9 | Open factor 2 | 279 to 293 | 215 to 229 | 319 to 589 | 0 |
+
+Both help the settlements a little, and slow the payments' recovery in every seed. The factor stays 3, because the target is the payments' p99.
+
 ## Rejected
 
 | Option | Result |
@@ -79,9 +96,10 @@ The simulator now lists the reasons with the payment's label.
 | Six servers, three seeds; `recovery` seeds 4, 8, 36 and 40 without any excused reason | None | |
 | Nine servers | 1: the [depth of waits](wait-depth.md) | A group transfer |
 | Six servers with 60 merchants, `--wallets 400` and `group_transfer=2` | 36: the same | Group transfers |
-| 48 servers with 1,200 merchants, 10 s at 150,000/s | 7: the same | Not recorded |
+| 48 servers with 1,200 merchants, 10 s at 150,000/s | 7: the same, and 5 with the changes | Group transfers |
 
-Those victims wait in a locking read, and their abort is what frees their other locks. Only the client can repeat them.
+Those victims wait in a locking read, and their abort is what frees their other locks. Only the client can repeat them. That also holds for the
+two group transfers, in each of two variant runs, that had read the write of an aborted transaction.
 
 Reading the code found one abort of a commit's add, which no simulated spike showed. While a permit pool refuses requests, it ended every wait of 2 s for a
 congested key, including the reservation between two attempts. `WaitDepthTest` reproduces it, and reservations are now exempt.
