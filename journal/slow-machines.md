@@ -132,4 +132,4 @@ The jitter tested a guess about the peaks. A slow follower is deferred, so its s
 kept the same phase. Jitter shortened the peaks, but the mean stayed above the limit.
 
 **The assertion therefore does not hold in every seed.** That needs a limit fitted between slowdowns of 10 and 13, whose seconds overlap, and would withhold a verdict
-that lowers p99. At 13, all of seeds 1 to 10 evacuate the server; in one, balancing adds a fifth transfer.
+that lowers p99. At 13, all of seeds 1 to 10 evacuate the server; in seed 3, which had four before, balancing adds a fifth transfer.

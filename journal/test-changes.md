@@ -4,7 +4,7 @@ A fault test may only be replaced by one as strict. The verdicts below are model
 of the changes under review, other than the restorations. Where a verdict was in doubt, the old assertion was run against the new code. Changes that
 only follow a signature are left out.
 
-## From `2294d84` to `2b7dd06`
+## From `2294d84` to `25461fb`
 
 The review read every removed and changed line of the tests, `checks/`, `.ci` and `examples/check`.
 
@@ -19,6 +19,8 @@ The review read every removed and changed line of the tests, `checks/`, `.ci` an
 | `StripedCounterTest` | Stricter | 350 ms instead of 1,500, and the settlement must commit. |
 | `ClusterObserver` | As strict | A `Release` ends a transaction only if its coordinator has closed it. An abort does both in one turn, so only a release of stripes differs, and that keeps its edges. |
 | `ClientResults`, `CounterRun`, `FleetClient` | As strict | A reason has its label appended. |
+| `AcceptLossScenario` | Stricter | A seed no longer ends early if a slot has no copy. |
+| `SharedConnectionTest`, `DeadlockFixture` | As strict | An extracted function, and a field that tests can set |
 
 ## From `c272b4d` to `2294d84`
 
