@@ -374,7 +374,7 @@ The servers' loops fell from 6.5 CPUs to between 4.4 and 5.5. The generator reac
 command probably measures the generator's overload as much as the servers'; it should be repeated with separate CPUs (`--cpus`).
 
 The patch refuses calls on the caller's thread once a client loop is 1,024 calls and 100 ms behind. It is not adopted: one run cannot
-tell its gain from noise, and its test has never been run.
+tell its gain from noise, and its test has never been run. [The call queue](call-queue.md) replaced it.
 
 ### Refunds
 
