@@ -75,8 +75,16 @@ The first run of 1,500 seeds then failed twice:
 
 With both, 1,500 of 1,500 seeds from 500000000000 pass every check, and none ends early.
 
+## A loss that rests on old replies
+
+A review found that recovery replies never expired. A server started without its volume, reported an empty disk, and was stopped to get the volume back.
+The others still reported the loss and accepted it, so the returning copy was overwritten. That held for an ordinary loss and for a total one;
+two tests in `AcceptLossTest` lost a commit that way. A loss is now reported and accepted only while every member has replied within 3 s.
+An acceptance is not withdrawn if a member stops afterwards.
+
 ## Limits
 
+- Only members are asked for a copy. An unsplit parent on a server outside the child's group is not found. This is from reading the code.
 - A lost child that is only in the map of a server outside its group is never forked again, so that server cannot reach its slots. No seed has reached this.
 - A placement group that is rebuilt from the maps can reuse the id of a removed server, if that was the highest.
 - A child that has a voter outside its parent's is not forked again, because it may be alive. Parent and child then claim one range on the

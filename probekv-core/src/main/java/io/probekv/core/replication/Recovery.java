@@ -35,6 +35,9 @@ final class Recovery {
    */
   private static final int POLL_MS = 1000;
 
+  /** A member that has not replied for this long may have stopped, and have another disk. */
+  private static final int MAX_REPLY_AGE_MS = 3 * POLL_MS;
+
   private final Replica replica;
   private final HostContext context;
   private final RaftLog log;
@@ -42,6 +45,7 @@ final class Recovery {
   private final long startedAtMs;
   private final Set<Integer> hintedServers = new TreeSet<>();
   private final Map<Integer, RecoveryReply> replies = new TreeMap<>();
+  private final Map<Integer, Long> replyTimesMs = new TreeMap<>();
   private final TotalLoss totalLoss;
 
   /** Any complete set of replies gives a safe target, so this is the lowest one so far. */
@@ -208,6 +212,7 @@ final class Recovery {
     }
     replica.observeTerm(reply.term());
     replies.put(from, reply);
+    replyTimesMs.put(from, context.nowMs);
     if (reply.forkPoint() != null) {
       replica.setForkPoint(reply.forkPoint());
     }
@@ -221,6 +226,7 @@ final class Recovery {
 
   void handleCopyReply(int from, RaftMessage.CopyReply reply) {
     if (reply.nonce() == nonce) {
+      replyTimesMs.put(from, context.nowMs);
       totalLoss.handleReply(from, reply);
     }
   }
@@ -260,6 +266,19 @@ final class Recovery {
     return getRequiredMembers().keySet().stream()
         .filter(serverId -> serverId != context.serverId && !replies.containsKey(serverId))
         .toList();
+  }
+
+  /** Returns the members, also of the map, that have no recent reply to base a loss on. */
+  private List<Integer> listUnconfirmedMembers() {
+    Set<Integer> memberIds = new TreeSet<>(getRequiredMembers().keySet());
+    memberIds.addAll(context.listener.listKnownMembers(replica.groupId));
+    memberIds.remove(context.serverId);
+    memberIds.removeIf(
+        serverId ->
+            replies.containsKey(serverId)
+                && replyTimesMs.getOrDefault(serverId, Long.MIN_VALUE)
+                    >= context.nowMs - MAX_REPLY_AGE_MS);
+    return List.copyOf(memberIds);
   }
 
   private void updateTarget() {
@@ -309,11 +328,14 @@ final class Recovery {
    * null.
    */
   @Nullable String describePossibleLoss() {
-    if (totalLoss.isDetected() && getSilentMembers().isEmpty()) {
+    if (!listUnconfirmedMembers().isEmpty()) {
+      return null;
+    }
+    if (totalLoss.isDetected()) {
       return totalLoss.isAccepted() ? null : TotalLoss.DESCRIPTION;
     }
     List<Integer> lostIds = listLostQuorum();
-    if (target != null || isLossAccepted || lostIds.isEmpty() || !getSilentMembers().isEmpty()) {
+    if (target != null || isLossAccepted || lostIds.isEmpty()) {
       return null;
     }
     LogPosition best = getBestPosition();
@@ -376,7 +398,7 @@ final class Recovery {
       return "recovering: the disk "
           + (replica.getDiskState() == DiskState.INTACT ? "may be old" : "is empty or old")
           + ", and servers "
-          + getSilentMembers()
+          + (listLostQuorum().isEmpty() ? getSilentMembers() : listUnconfirmedMembers())
           + " have not answered";
     }
     return replica.state.isComplete()

@@ -13,6 +13,7 @@ import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.SimServer;
+import io.probekv.sim.disk.SimDisk;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,68 @@ final class AcceptLossTest extends TwoShardFixture {
     acceptLosses();
     checkSecondKeyStartsEmpty();
     assertThat(joinServer("a", "first:7400")).isEqualTo(7);
+  }
+
+  @Test
+  void shardDoesNotResumeEmptyWhileAMemberIsDownWithItsOriginalDisk() {
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    simulator.runForMs(1000);
+    List<SimServer> victims = stopSurvivor(2, observer);
+    // The survivor first starts without its volume.
+    SimDisk.Image originalImage = observer.getDisk().copyImage();
+    observer.getDisk().wipe();
+    destroyDisks(victims, observer);
+    checkShardWaitsForAcceptance(2, victims);
+    observer.cutPower();
+    observer.getDisk().restoreImage(originalImage);
+    simulator.runForMs(5000);
+
+    cluster.getRaftInvariants().forgetCommits(2);
+    victims.forEach(server -> acceptLoss(server, List.of(2)));
+    simulator.runForMs(10_000);
+    observer.start();
+    acceptLosses();
+    cluster.waitUntilHealthy();
+    assertThat(readBothKeys()).containsExactly("1", "1");
+  }
+
+  @Test
+  void lossIsNotAcceptedWhileAMemberIsDownWithTheMissingCommits() {
+    List<SimServer> victims = stopSurvivor(2, observer);
+    simulator.runForMs(2000);
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    simulator.runForMs(1000);
+    SimServer member = victims.get(0);
+    member.cutPower();
+    SimDisk.Image originalImage = member.getDisk().copyImage();
+    member.start();
+    destroyDisks(victims, observer);
+    simulator.runForMs(3000);
+    assertThat(victims).allMatch(server -> server.findStatus(2).possibleLoss() != null);
+    member.cutPower();
+    member.getDisk().restoreImage(originalImage);
+    simulator.runForMs(5000);
+
+    cluster.getRaftInvariants().forgetCommits(2);
+    acceptLoss(victims.get(1), List.of(2));
+    simulator.runForMs(10_000);
+    member.start();
+    acceptLosses();
+    cluster.waitUntilHealthy();
+    assertThat(readBothKeys()).containsExactly("1", "1");
+  }
+
+  @Test
+  void shardDoesNotResumeEmptyIfOnlyAnotherGroupIsNamed() {
+    List<SimServer> victims = stopSurvivor(2, observer);
+    observer.getDisk().wipe();
+    destroyDisks(victims, observer);
+    checkShardWaitsForAcceptance(0, victims);
+
+    cluster.getRaftInvariants().forgetCommits(0);
+    cluster.getServers().forEach(server -> acceptLoss(server, List.of(0)));
+    checkShardWaitsForAcceptance(2, victims);
+    assertThat(cluster.getLeaderId(0)).isNotZero();
   }
 
   @Test
@@ -234,11 +297,14 @@ final class AcceptLossTest extends TwoShardFixture {
     simulator.runForMs(3000);
     IntStream.rangeClosed(0, 3).forEach(cluster.getRaftInvariants()::forgetCommits);
     for (SimServer server : cluster.getServers()) {
-      List<Integer> groupIds = server.getStatuses().stream().map(ReplicaStatus::groupId).toList();
-      cluster.awaitReply(
-          server.openConnection(0).sendRequest(new ClusterRequest.AcceptLoss(groupIds)));
+      acceptLoss(server, server.getStatuses().stream().map(ReplicaStatus::groupId).toList());
     }
     simulator.runForMs(5000);
+  }
+
+  private void acceptLoss(SimServer server, List<Integer> groupIds) {
+    cluster.awaitReply(
+        server.openConnection(0).sendRequest(new ClusterRequest.AcceptLoss(groupIds)));
   }
 
   private void splitAt(int slot) {
