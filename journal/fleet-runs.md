@@ -422,8 +422,21 @@ probekv bench --connect db1:7400 --machines 20 --machine-index $I --run-id run-1
 ```
 
 Counting the warm-up, the delay lasted from second 94 to 119, the kill from 130 to 140, the power loss from 150 to 165, and the zone cut from
-185 to 245. [Performance](../docs/performance.md#faults-on-48-servers) has the figures. The power loss had a fixed target, so the top merchant's
+185 to 245. The power loss had a fixed target, so the top merchant's
 leader got only SIGKILL. The zone cut failed no payment, so the failures of run 23 remain unexplained.
+
+**None of 4.9 million payments failed in a run with all the faults below.** Without faults, p99 was 35 ms at 18,000/s, 36 ms at 22,500/s and
+55 ms at 27,000/s, in steps of 12 to 20 s. The hosts then stole about 2% of the median machine's time, and up to 37%.
+
+| Event at 18,000/s | Effect |
+|---|---|
+| Two servers get 40 ms of delay for 25 s | p99 is up to 744 ms for 9 s, and then 36 ms. |
+| The top merchant's leader gets SIGKILL | p99 is 102, 210 and 54 ms in three seconds. |
+| Another server loses power | p99 is 442 ms for one second. |
+| A zone is cut off for 60 s | 13,358/s commit in one second. p99 is about 1.1 s for 2 s, and then 47 to 59 ms by step. |
+| The zone returns | p99 is 164 and 142 ms in two seconds. |
+
+All 2,983 constructed cycles ended within 0.7 s, one of them through a lost lock.
 
 ### Runs 26 and 27: spikes
 
@@ -437,3 +450,84 @@ cycles or hot key. Cells are p99 in ms, with failed payments in parentheses. All
 
 Neither collapsed, but both are worse than the [earlier runs](commit-attempts.md#runs-on-48-real-servers). The patch has such an effect in simulation.
 The hosts also stole 4 to 9% of the median server's time, and 30 to 57% of the worst one's. These two causes were not separated.
+
+## Sixth series
+
+One cluster of 48 two-core servers with pre-touched heaps, 20 two-core generators and one machine for the operator's commands, for 28 core-hours.
+The servers ran `7afe1bf` unchanged. The generators had a [patch](failure-reasons.patch) that counts error messages. The four runs followed each other
+on the same data, once each, so only the first began with cold JVMs and without stripes. All four audits passed, and no server exited.
+[Performance](../docs/performance.md#faults-on-48-servers) has the commands.
+
+### Run 28: a spike with 3,300 merchants
+
+| Offered/s | Seconds | Committed/s | p50 ms | p99 ms | p99.9 ms | Failed | Settlements' p99 | Packets a payment | Steal %, median and highest |
+|---|---|---|---|---|---|---|---|---|---|
+| 10,000 | 10 | 9,965 | 81.1 | 138.5 | 246.4 | 0 | 193 | 7.75 | 0.4, 22.3 |
+| 50,000 | 20 | 49,594 | 119.3 | 409.5 | 626.7 | 0 | 546 | 4.38 | 5.6, 13.1 |
+| 50,000 | 20 | 50,116 | 107.1 | 307.1 | 498.3 | 0 | 361 | 4.66 | 3.4, 11.5 |
+| 150,000 | 10 | 112,627 | 371.8 | 1,782.4 | 3,308.3 | 341,192 | 6,803 | 1.80 | 10.3, 13.6 |
+| 50,000 | 5 | 59,717 | 133.6 | 679.5 | 1,534.5 | 1,228 | 3,202 | 3.96 | 6.9, 13.4 |
+| 50,000 | 10 | 50,104 | 113.9 | 377.8 | 527.1 | 0 | 468 | 4.82 | 5.2, 11.2 |
+| 50,000 | 20 | 50,063 | 109.0 | 316.8 | 475.1 | 0 | 423 | 4.85 | 3.9, 12.5 |
+
+### Run 29: a spike with 1,200 merchants
+
+| Offered/s | Seconds | Committed/s | p50 ms | p99 ms | p99.9 ms | Failed | Settlements' p99 | Packets a payment | Steal %, median and highest |
+|---|---|---|---|---|---|---|---|---|---|
+| 10,000 | 10 | 9,992 | 81.4 | 143.0 | 223.3 | 0 | 218 | 7.86 | 0.6, 14.6 |
+| 50,000 | 20 | 49,715 | 119.9 | 453.6 | 650.3 | 0 | 1,561 | 4.97 | 4.9, 11.3 |
+| 50,000 | 20 | 50,009 | 133.6 | 666.8 | 3,161.6 | 6 | 2,950 | 5.11 | 7.0, 12.5 |
+| 150,000 | 10 | 114,164 | 402.3 | 2,372.6 | 9,251.8 | 311,769 | 16,562 | 1.96 | 10.1, 13.8 |
+| 50,000 | 5 | 61,220 | 167.1 | 924.6 | 7,905.8 | 1,674 | 18,516 | 4.24 | 9.3, 13.3 |
+| 50,000 | 10 | 50,141 | 153.4 | 631.4 | 3,555.6 | 0 | 16,418 | 5.30 | 8.5, 13.5 |
+| 50,000 | 20 | 50,143 | 146.6 | 619.2 | 1,041.7 | 0 | 9,964 | 5.35 | 7.4, 13.8 |
+
+p99 was about 500 ms for the first 13 s of the step before the spike, and up to 1,157 ms in its last seconds. So the recovery is measured against a high value.
+Against the step before that one, the ratio is 1.39.
+
+### Run 30: faults
+
+| Offered/s | Seconds | Committed/s | p50 ms | p99 ms | p99.9 ms | Failed | Settlements' p99 | Packets a payment | Steal %, median and highest |
+|---|---|---|---|---|---|---|---|---|---|
+| 18,000 | 25 | 18,029 | 17.3 | 59.0 | 103.3 | 0 | 66 | 8.18 | 2.0, 20.6 |
+| 18,000 | 175 | 18,009 | 18.0 | 78.5 | 698.5 | 0 | 105 | 6.99 | 2.0, 26.8 |
+
+Counting the warm-up, the leader of the top merchant's home key was off from second 55 to 75, and its zone was cut off from 107 to 167.
+Two generators had a p99 of 111 and 86 ms in the first step. 47 attempts got `ABORTED`. Four had an undecided or aborted earlier writer. The other 43,
+all during the cut, "waited for an overloaded key while it blocked another lock holder". 12 cycles and 4 near-cycles could not be set up; none of the other 553 near-cycles had a victim.
+
+### Run 31: rising overload
+
+The slow network and 3,300 merchants, with `--warmup-seconds 8`.
+
+| Offered/s | Seconds | Committed/s | p50 ms | p99 ms | p99.9 ms | Failed | Settlements' p99 | Packets a payment | Steal %, median and highest |
+|---|---|---|---|---|---|---|---|---|---|
+| 80,000 | 8 | 79,733 | 171.6 | 654.1 | 1,265.4 | 0 | 961 | 3.61 | 10.0, 13.6 |
+| 120,000 | 8 | 116,760 | 231.6 | 1,162.1 | 2,258.2 | 713 | 4,777 | 2.28 | 10.4, 14.8 |
+| 160,000 | 8 | 136,240 | 334.6 | 1,623.7 | 3,231.5 | 185,241 | 9,126 | 1.74 | 10.3, 13.1 |
+| 320,000 | 10 | 151,987 | 469.8 | 1,749.5 | 3,836.7 | 1,766,956 | 8,235 | 1.45 | 9.6, 12.8 |
+
+One attempt got `ABORTED`, with the reason of the 43 above.
+
+### Failures by reason
+
+| Code | Reason | Run 28 | Run 29 | Run 31 |
+|---|---|---|---|---|
+| `OVERLOADED` | The servers are too busy to start the transaction | 333,512 | 283,001 | 1,815,972 |
+| `OVERLOADED` | A shard has too many unanswered commits | 8,075 | 25,733 | 42,563 |
+| `OVERLOADED` | Calls arrive faster than the client can start them | 833 | 4,697 | 94,375 |
+| `LOCK_TIMEOUT` | A shard did not grant a lock in time | 0 | 18 | 0 |
+
+### Against the targets
+
+| Target | 3,300 merchants | 1,200 merchants |
+|---|---|---|
+| p99 from 5 s after the spike is within 1.25 times its earlier value | 1.23 | 0.95 |
+| Nothing fails after that | Met | **Missed:** 18 earlier arrivals fail 25 to 32 s after the spike. They are probably settlements; failures are not recorded by type. |
+| A third of the merchants at most doubles the earlier p99 | | **Missed:** 2.17 times, with 36% of them |
+| No `ABORTED` from adds or striping | None at all | None at all |
+| At twice the capacity or more, 90% of the peak commits, with no more packets | Met at 320,000/s: the highest rate of all steps, and 1.45 packets against 1.74 | Not measured |
+| Refusals within 250 ms | **Missed:** p99 1,386 ms in the spike, and 1,157 ms at 320,000/s | **Missed:** p99 1,439 ms |
+| `status`, `locks` and `transactions` answer within 5 s | 81 calls through both runs took at most 2.5 s, with the JVM's start | |
+
+An idle counter's first 20,000 adds a second were not measured.

@@ -673,7 +673,7 @@ probekv bench --connect $ALL --customers 50000 --workload payments --rate 3000 -
 
 ## Nine machines with overload: `6757dbb`
 
-A model that wrote none of the product ran this once, with a schedule that was fixed beforehand, for 6.3 core-hours. docs/testing.md has the counts. Zones, options and the sync counter are as in the previous run. The load generator had a patch that counts error messages; the servers had none. The hosts stole 2.3 to 4.9% of each server's time.
+A model that wrote none of the product ran this once, with a schedule that was fixed beforehand, for 6.3 core-hours. docs/testing.md has the counts. Zones, options and the sync counter are as in the previous run. The load generator had an earlier form of a [patch](failure-reasons.patch) that counts error messages; the servers had none. The hosts stole 2.3 to 4.9% of each server's time.
 
 | Fault | Seconds in the Java half | In the RESP half |
 |---|---|---|
