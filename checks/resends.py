@@ -26,10 +26,12 @@ class ResendWorkload:
             await asyncio.sleep(0.05)
 
     async def read_final_state(self) -> None:
+        """Also locks the gate keys, so that a lock that a TXN.EXEC has leaked fails the check."""
         deadline_s = self._recorder.get_time_s() + FINAL_READ_TIMEOUT_S
         for start in range(0, len(self._request_ids), FINAL_READ_REQUEST_COUNT):
             request_ids = self._request_ids[start : start + FINAL_READ_REQUEST_COUNT]
             keys = [key for request_id in request_ids for key in self._list_keys(request_id)]
+            keys += map(self._get_gate_key, request_ids)
             while self._recorder.get_time_s() < deadline_s:
                 async with self._recorder.open_session("resend_final") as session:
                     await session.begin_transaction()
@@ -41,6 +43,9 @@ class ResendWorkload:
 
     def _list_keys(self, request_id: int) -> list[str]:
         return [f"{self._recorder.prefix}resend:{request_id}:{index}" for index in range(2)]
+
+    def _get_gate_key(self, request_id: int) -> str:
+        return f"{self._recorder.prefix}resend:{request_id}:gate"
 
     def _list_adds(self, request_id: int) -> list[str]:
         return [word for key in self._list_keys(request_id) for word in ("ADD", key, "1")]
@@ -65,7 +70,7 @@ class ResendWorkload:
     async def _resend_exec(self, request_id: int) -> None:
         """The condition becomes false while the copies run, and true again before the last one."""
         key = f"{self._recorder.prefix}resend:{request_id}"
-        gate = f"{key}:gate"
+        gate = self._get_gate_key(request_id)
         execute = ["TXN.EXEC", key, "IFABSENT", gate, *self._list_adds(request_id)]
         commands = [execute, execute, ["SET", gate, "closed"]]
         await asyncio.gather(*(self._send_copy(request_id, command) for command in commands))
