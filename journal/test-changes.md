@@ -4,23 +4,30 @@ A fault test may only be replaced by one as strict. The verdicts below are model
 of the changes under review, other than the restorations. Where a verdict was in doubt, the old assertion was run against the new code. Changes that
 only follow a signature are left out.
 
-## From `2294d84` to `25461fb`
+## From `2294d84` to `7651d18`
 
-The review read every removed and changed line of the tests, `checks/`, `.ci` and `examples/check`.
+The review read every removed and changed line of the tests, `checks/`, `.ci` and `examples/check`. A second model read those of the
+tests and `checks/` from `f4813b2` on.
 
 | Test | Verdict | Note |
 |---|---|---|
-| `checks/error_rules.py` | Weaker, because the old rule was wrong | It required 10 s before a plain write's `LOCK_TIMEOUT`, where `docs/resp.md` says 1.3 s. That now suffices while a `TXN.EXEC` that names the key was running or had an unknown outcome. The four recorded cases waited 1.70 to 1.77 s, each on a key of one request. An unknown outcome never expires, so this rule no longer notices a lock that such a request leaks. |
+| `checks/error_rules.py` | Weaker, because the old rule was wrong; its gap is closed | It required 10 s before a plain write's `LOCK_TIMEOUT`, where `docs/resp.md` says 1.3 s. That now suffices while a `TXN.EXEC` that names the key was running or had an unknown outcome. The four recorded cases waited 1.70 to 1.77 s, each on a key of one request. All four fail again if their wait is cut to 1.2 s, or their `TXN.EXEC` to 1 s. An unknown outcome has no time limit, so the rule cannot tell a leaked lock from one in doubt. The final read of `checks/resends.py` now locks those keys, and fails on a lock that remains. No leak was planted to show that. |
 | `LockTableTest`: inherited ages | As strict, for a changed rule | The threshold that it tested was [removed on purpose](grant-order.md#inheritance-without-a-threshold). Both ages are still exact, and a holder still inherits nothing from itself. |
 | `VoteChecker`, `AttemptFaults`, `EarlyReleaseFaults` | Stricter | The old comparison remains, and outcomes are compared too. It is the first filter of every seed without an accepted loss. It lost the attempt seeds inside that range, whose votes may be lost. |
 | `FaultSimulation`, `FaultSimulationTest`, `StripeChurn`, `TransferLoad` | Stricter | A new range of seeds from 100,000,000,000. The other seeds draw the same numbers. |
 | `SheddingTest`, `SlowServerTest`, `ContentionReportTest` | Stricter | Exact transfers, a write stall's verdict, and 950 ms, as restored below |
 | `SlowServerPlanningTest` | Stricter | The shared condition includes a write stall. |
 | `StripedCounterTest` | Stricter | 350 ms instead of 1,500, and the settlement must commit. |
-| `ClusterObserver` | As strict | A `Release` ends a transaction only if its coordinator has closed it. An abort does both in one turn, so only a release of stripes differs, and that keeps its edges. |
+| `ClusterObserver` | As strict | A `Release` ends a transaction only if its coordinator has closed it. An abort does both in one turn, so only a release of stripes differs, and that keeps its edges. They are still read from the lock tables, so a released stripe has none once the message arrives. It misses no cycle, because it only keeps more edges. The old rule would have dropped the waits of a transaction that continues. |
 | `ClientResults`, `CounterRun`, `FleetClient` | As strict | A reason has its label appended. |
 | `AcceptLossScenario` | Stricter | A seed no longer ends early if a slot has no copy. |
 | `SharedConnectionTest`, `DeadlockFixture` | As strict | An extracted function, and a field that tests can set |
+| `RecoveryRun` | Stricter | One reason for `ABORTED` is no longer excused. |
+| `AcceptLossTest` | As strict | An extracted function |
+
+The second model also read the product changes `745b52e`, `601592a`, `7afe1bf`, `18b29bc`, `5b4406c` and `fdba44e`. It found one fault, a
+[loss that was accepted on old replies](accept-loss.md#a-loss-that-rests-on-old-replies). `601592a` relaxes its timestamp check for good in a shard
+that has accepted a loss, and not only for the transactions of that time.
 
 ## From `c272b4d` to `2294d84`
 
