@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.probekv</groupId>
     <artifactId>probekv-parent</artifactId>
-    <version>0.1.0</version>
+    <version>1.0.0</version>
   </parent>
   <artifactId>probekv-cli</artifactId>
   <description>Commands, the local cluster launcher and the distribution</description>
@@ -35,16 +35,6 @@
   <build>
     <finalName>probekv-${project.version}</finalName>
     <plugins>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <archive>
-            <manifest>
-              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-            </manifest>
-          </archive>
-        </configuration>
-      </plugin>
       <!-- bin/probekv takes its class path from these copies. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

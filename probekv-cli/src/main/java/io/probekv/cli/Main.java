@@ -22,8 +22,8 @@ import io.probekv.cli.locks.LocksCommand;
 import io.probekv.cli.locks.TransactionsCommand;
 import io.probekv.cli.status.StatusCommand;
 import io.probekv.protocol.Printable;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.nio.file.FileSystemException;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -110,11 +110,7 @@ public final class Main {
   static final class VersionProvider implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {
-        "probekv "
-            + Objects.requireNonNullElse(
-                Main.class.getPackage().getImplementationVersion(), "(unpackaged)")
-      };
+      return new String[] {"probekv " + ClusterVersions.getReleaseName()};
     }
   }
 }

@@ -1,0 +1,30 @@
+package io.probekv.protocol.wire;
+
+import java.util.Objects;
+
+/**
+ * The cluster versions that this binary supports. A cluster version names the messages and stored
+ * formats that servers may write. Only {@code probekv upgrade finalize} raises it.
+ *
+ * <p>The bounds are methods, so that a test can replace this class without recompiling others.
+ */
+public final class ClusterVersions {
+  /** The version of release 1.0.0, and of all data that earlier builds stored. */
+  public static final int FIRST = 1;
+
+  private ClusterVersions() {}
+
+  public static String getReleaseName() {
+    return Objects.requireNonNullElse(
+        ClusterVersions.class.getPackage().getImplementationVersion(), "(unpackaged)");
+  }
+
+  /** Must not exceed the previous release's {@link #getNewestSupported}. */
+  public static int getOldestSupported() {
+    return FIRST;
+  }
+
+  public static int getNewestSupported() {
+    return FIRST;
+  }
+}
