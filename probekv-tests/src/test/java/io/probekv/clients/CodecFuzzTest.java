@@ -51,7 +51,7 @@ public class CodecFuzzTest {
     output.writeVarInt(99);
     assertThatThrownBy(() -> Handshake.read(new WireReader(output.toByteArray())))
         .hasMessage(
-            "protocol version 99 is not supported; expected 2 from a client or 5 from a server");
+            "protocol version 99 is not supported; expected 2 from a client or 6 from a server");
   }
 
   private static Stream<Class<?>> listRecords(Class<?> type) {

@@ -42,7 +42,7 @@ record HardState(
   static final HardState INITIAL = new HardState(VERSION, 0, 0, 0, false, 0, 0, List.of(), null);
 
   static HardState decode(byte[] bytes) {
-    return StoredFormats.readVersion(bytes) == 1
+    return StoredFormats.readVersion(CODEC, bytes) == 1
         ? Format1.decodeHardState(bytes)
         : StoredFormats.decodeVersioned(CODEC, VERSION, "hard state", bytes);
   }

@@ -75,7 +75,7 @@ record ReplicaRecord(
   }
 
   private static ReplicaRecord decode(byte[] bytes) {
-    return StoredFormats.readVersion(bytes) == 1
+    return StoredFormats.readVersion(CODEC, bytes) == 1
         ? Format1.decodeRecord(bytes)
         : StoredFormats.decodeVersioned(CODEC, VERSION, "replica record", bytes);
   }

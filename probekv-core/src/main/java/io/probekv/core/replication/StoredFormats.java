@@ -1,18 +1,17 @@
 package io.probekv.core.replication;
 
 import io.probekv.protocol.wire.Codec;
-import io.probekv.protocol.wire.WireReader;
 
 /** Decodes stored records whose first component is their format version. */
 final class StoredFormats {
   private StoredFormats() {}
 
-  static int readVersion(byte[] bytes) {
-    return new WireReader(bytes).readVarInt();
+  static int readVersion(Codec<?> codec, byte[] bytes) {
+    return codec.openBody(bytes).readVarInt();
   }
 
   static <T> T decodeVersioned(Codec<T> codec, int supportedVersion, String name, byte[] bytes) {
-    int version = readVersion(bytes);
+    int version = readVersion(codec, bytes);
     if (version != supportedVersion) {
       throw new IllegalStateException(
           "the stored "

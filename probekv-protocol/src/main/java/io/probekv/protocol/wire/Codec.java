@@ -1,23 +1,34 @@
 package io.probekv.protocol.wire;
 
+import java.util.Arrays;
+
 /**
  * The binary encoding of a record or of a sealed hierarchy of records, derived from its
  * declaration.
  *
  * <p>Components are written in declaration order without names, so reordering components or enum
- * constants changes the format. Supported types: {@code boolean}, {@code int}, {@code long} (see
- * {@link Fixed}), {@code byte[]}, {@code int[]}, {@code long[]}, {@code String}, enums, {@code
- * List}, records, sealed interfaces whose records have a {@link Tag}, {@code Key}, and any
- * reference type marked {@code @Nullable}. Types must not be recursive. Instances are thread-safe
- * and expensive to create: keep them in static fields.
+ * constants changes the format. A released type changes only by {@link Since} additions. Supported
+ * types: {@code boolean}, {@code int}, {@code long} (see {@link Fixed}), {@code byte[]}, {@code
+ * int[]}, {@code long[]}, {@code String}, enums, {@code List}, records, sealed interfaces whose
+ * records have a {@link Tag}, {@code Key}, and any reference type marked {@code @Nullable}. Types
+ * must not be recursive. Instances are thread-safe and expensive to create: keep them in static
+ * fields.
  */
 public final class Codec<T> {
+  /** Starts an envelope. No tag, boolean, enum or shortest varint starts with these bytes. */
+  private static final byte[] SHORT_MARKER = {(byte) 0xFF, 0};
+
+  /** The marker of a type that starts with a {@link Fixed} long, which can have any bytes. */
+  private static final byte[] LONG_MARKER = Arrays.copyOf(SHORT_MARKER, Long.BYTES);
+
   private final Class<T> type;
   private final TypeCodec codec;
+  private final byte[] marker;
 
   private Codec(Class<T> type) {
     this.type = type;
     this.codec = CodecCompiler.compileClass(type).eraseType();
+    this.marker = CodecCompiler.startsWithFixedLong(type) ? LONG_MARKER : SHORT_MARKER;
   }
 
   public static <T> Codec<T> of(Class<T> type) {
@@ -25,12 +36,36 @@ public final class Codec<T> {
   }
 
   public void write(WireWriter output, T value) {
-    codec.writeValue(output, value);
+    int startOffset = output.size();
+    try {
+      codec.writeValue(output, value);
+      if (output.envelope != null || output.hasBytesAt(startOffset, marker)) {
+        output.getOrCreateEnvelope().wrapBody(output, startOffset, marker);
+      }
+    } finally {
+      output.envelope = null;
+    }
   }
 
   /** Reads one value, or throws {@link MalformedMessageException}. */
   public T read(WireReader input) {
-    return type.cast(codec.readValue(input));
+    return read(input, ClusterVersions.getNewestSupported());
+  }
+
+  /** Reads one value as a build does whose newest cluster version is {@code maxVersion}. */
+  public T read(WireReader input, int maxVersion) {
+    return type.cast(
+        input.trySkipPrefix(marker)
+            ? new EnvelopeReader(input, maxVersion).readValue(codec)
+            : codec.readValue(input));
+  }
+
+  /** Returns a reader of the first components of the value in {@code bytes}. */
+  public WireReader openBody(byte[] bytes) {
+    WireReader input = new WireReader(bytes);
+    return input.trySkipPrefix(marker)
+        ? new EnvelopeReader(input, ClusterVersions.getNewestSupported()).getBody()
+        : input;
   }
 
   public byte[] encode(T value) {

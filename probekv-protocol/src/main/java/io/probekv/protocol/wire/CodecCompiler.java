@@ -4,11 +4,13 @@ import io.probekv.protocol.Key;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * composition, so encoding uses no reflection and boxes no primitive component.
  */
 final class CodecCompiler {
+  /** The 256th value starts an envelope. */
+  private static final int TAG_COUNT = 255;
+
   private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
   private static final Map<Class<?>, TypeCodec> BUILT_IN_CODECS =
       Map.of(
@@ -50,10 +55,10 @@ final class CodecCompiler {
       return RECORD_CODECS.get(type);
     }
     if (type.isEnum()) {
-      return bindValueCodec("Enum", type.getEnumConstants());
+      return compileEnum(type);
     }
     if (type.isSealed()) {
-      TypeCodec[] codecsByTag = new TypeCodec[256];
+      TypeCodec[] codecsByTag = new TypeCodec[TAG_COUNT];
       collectVariants(type, codecsByTag);
       return bindValueCodec("Variant", codecsByTag);
     }
@@ -70,8 +75,47 @@ final class CodecCompiler {
       if (codecsByTag[tag] != null) {
         throw new IllegalArgumentException(subtype + " reuses tag " + tag);
       }
-      codecsByTag[tag] = compileClass(subtype).eraseType();
+      codecsByTag[tag] = wrapAddition("AddedVariant", subtype, compileClass(subtype)).eraseType();
     }
+  }
+
+  static boolean startsWithFixedLong(Class<?> type) {
+    return type.isRecord()
+        && Arrays.stream(type.getRecordComponents())
+            .filter(component -> !component.isAnnotationPresent(Since.class))
+            .limit(1)
+            .anyMatch(
+                first ->
+                    !first.getAnnotatedType().isAnnotationPresent(Nullable.class)
+                        && (first.getAnnotatedType().isAnnotationPresent(Fixed.class)
+                            || startsWithFixedLong(first.getType())));
+  }
+
+  private static TypeCodec compileEnum(Class<?> type) {
+    Object[] constants = type.getEnumConstants();
+    Map<Object, Integer> versions = new HashMap<>();
+    for (Object constant : constants) {
+      try {
+        Since since = type.getField(((Enum<?>) constant).name()).getAnnotation(Since.class);
+        if (since != null) {
+          versions.put(constant, since.value());
+        }
+      } catch (NoSuchFieldException e) {
+        throw new IllegalArgumentException("cannot access " + constant, e);
+      }
+    }
+    TypeCodec codec = bindValueCodec("Enum", constants);
+    return versions.isEmpty()
+        ? codec
+        : bindValueCodec("ExtendedEnum", new ValueCodecs.ExtendedEnum(versions, codec.eraseType()));
+  }
+
+  /** Returns {@code codec} itself unless {@code element} has a {@link Since}. */
+  private static TypeCodec wrapAddition(String name, AnnotatedElement element, TypeCodec codec) {
+    Since since = element.getAnnotation(Since.class);
+    return since == null
+        ? codec
+        : bindValueCodec(name, new Addition(since.value(), since.ignorable(), codec.eraseType()));
   }
 
   private static TypeCodec compileComponent(AnnotatedType type) {
@@ -102,7 +146,12 @@ final class CodecCompiler {
         MethodHandles.empty(MethodType.methodType(void.class, WireWriter.class, type));
     // Each fold runs before the handle that it wraps, so the last component is folded first.
     for (int i = components.length - 1; i >= 0; i--) {
-      TypeCodec component = compileComponent(components[i].getAnnotatedType()).castTo(types[i]);
+      TypeCodec component =
+          wrapAddition(
+                  "AddedComponent",
+                  components[i],
+                  compileComponent(components[i].getAnnotatedType()))
+              .castTo(types[i]);
       MethodHandle accessor = lookup.unreflect(components[i].getAccessor());
       writer =
           MethodHandles.foldArguments(

@@ -10,8 +10,10 @@ public sealed interface Handshake {
   /** The ASCII bytes "PBKV". */
   int MAGIC = 0x50424B56;
 
+  /** Neither version changes again: later releases extend messages through {@link Since}. */
   int CLIENT_VERSION = 2;
-  int PEER_VERSION = 5;
+
+  int PEER_VERSION = 6;
 
   /** Bounds the first frame, which arrives before the sender is authenticated. */
   int MAX_FRAME_BYTES = 4 << 10;

@@ -9,6 +9,6 @@ import java.lang.annotation.Target;
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.TYPE)
 public @interface Tag {
-  /** From 0 to 255, unique within the outermost sealed interface and never reassigned. */
+  /** From 0 to 254, unique within the outermost sealed interface and never reassigned. */
   int value();
 }

@@ -5,6 +5,7 @@ import io.probekv.protocol.StripedCounter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,13 @@ final class ValueCodecs {
               .value();
         }
       };
+
+  /** An enum whose constants in {@code versions} have a {@link Since}. */
+  record ExtendedEnum(Map<Object, Integer> versions, TypeCodec codec) {
+    int getVersion(Object constant) {
+      return versions.getOrDefault(constant, ClusterVersions.FIRST);
+    }
+  }
 
   private ValueCodecs() {}
 
@@ -83,6 +91,35 @@ final class ValueCodecs {
     return constants[input.readByte()];
   }
 
+  static void writeExtendedEnum(ExtendedEnum type, WireWriter output, Object value) {
+    EnvelopeWriter.requireVersion(output, type.getVersion(value));
+    type.codec().writeValue(output, value);
+  }
+
+  static Object readExtendedEnum(ExtendedEnum type, WireReader input) {
+    Object value = type.codec().readValue(input);
+    EnvelopeReader.requireVersion(input, type.getVersion(value));
+    return value;
+  }
+
+  static void writeAddedVariant(Addition addition, WireWriter output, Object value) {
+    EnvelopeWriter.requireVersion(output, addition.version());
+    addition.codec().writeValue(output, value);
+  }
+
+  static Object readAddedVariant(Addition addition, WireReader input) {
+    EnvelopeReader.requireVersion(input, addition.version());
+    return addition.codec().readValue(input);
+  }
+
+  static void writeAddedComponent(Addition addition, WireWriter output, Object value) {
+    EnvelopeWriter.writeComponent(addition, output, value);
+  }
+
+  static Object readAddedComponent(Addition addition, WireReader input) {
+    return EnvelopeReader.readComponent(addition, input);
+  }
+
   static void writeList(TypeCodec element, WireWriter output, List<?> values) {
     output.writeVarInt(values.size());
     for (int i = 0; i < values.size(); i++) {
@@ -118,7 +155,7 @@ final class ValueCodecs {
 
   static Object readVariant(TypeCodec[] codecsByTag, WireReader input) {
     int tag = input.readByte();
-    if (codecsByTag[tag] == null) {
+    if (tag >= codecsByTag.length || codecsByTag[tag] == null) {
       throw new MalformedMessageException("unknown tag " + tag);
     }
     return codecsByTag[tag].readValue(input);

@@ -3,12 +3,18 @@ package io.probekv.protocol.wire;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link WireWriter} wrote. Bad input throws {@link MalformedMessageException}. */
 public final class WireReader {
   private final byte[] buffer;
   private final int limit;
   private int position;
+
+  /** The envelope whose body or section this reader reads, or null outside one. */
+  @Nullable EnvelopeReader envelope;
+
+  int sectionVersion = ClusterVersions.FIRST;
 
   public WireReader(byte[] buffer) {
     this(buffer, 0, buffer.length);
@@ -100,6 +106,27 @@ public final class WireReader {
     requireBytes(byteCount);
     position += byteCount;
     return position - byteCount;
+  }
+
+  /** Like {@link #readBytes}, without a copy. */
+  WireReader readSlice() {
+    int length = readVarInt();
+    return new WireReader(buffer, skipBytes(length), length);
+  }
+
+  /** Consumes {@code prefix} if the remaining input starts with it. */
+  boolean trySkipPrefix(byte[] prefix) {
+    boolean isPresent = startsWith(buffer, position, limit, prefix);
+    if (isPresent) {
+      position += prefix.length;
+    }
+    return isPresent;
+  }
+
+  static boolean startsWith(byte[] buffer, int offset, int limit, byte[] prefix) {
+    return limit - offset >= prefix.length
+        && buffer[offset] == prefix[0]
+        && Arrays.equals(buffer, offset, offset + prefix.length, prefix, 0, prefix.length);
   }
 
   private void requireBytes(int byteCount) {

@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A growable output buffer. Fixed-width integers are big-endian; varints are unsigned LEB128. */
 public final class WireWriter {
@@ -16,6 +17,12 @@ public final class WireWriter {
 
   private byte[] buffer;
   private int size;
+
+  /** The additions of the value that is being written, or null if it has met none. */
+  @Nullable EnvelopeWriter envelope;
+
+  /** The version of the envelope's section that this buffer holds. */
+  int sectionVersion = ClusterVersions.FIRST;
 
   public WireWriter(int initialCapacity) {
     buffer = new byte[initialCapacity];
@@ -94,6 +101,17 @@ public final class WireWriter {
     reserveBytes(length);
     System.arraycopy(source, offset, buffer, size, length);
     size += length;
+  }
+
+  EnvelopeWriter getOrCreateEnvelope() {
+    if (envelope == null) {
+      envelope = new EnvelopeWriter();
+    }
+    return envelope;
+  }
+
+  boolean hasBytesAt(int offset, byte[] expected) {
+    return WireReader.startsWith(buffer, offset, size, expected);
   }
 
   private void reserveBytes(int byteCount) {

@@ -1,0 +1,15 @@
+package io.probekv.protocol.wire;
+
+/** The input uses an addition that its reader neither knows nor may skip. See {@link Since}. */
+public final class UnsupportedVersionException extends MalformedMessageException {
+  private static final long serialVersionUID = 1;
+
+  UnsupportedVersionException(int requiredVersion, int maxVersion) {
+    super(
+        "the value needs cluster version "
+            + Integer.toUnsignedString(requiredVersion)
+            + ", but its reader is at version "
+            + maxVersion
+            + "; upgrade the reader, and for a server run 'probekv upgrade finalize'");
+  }
+}
