@@ -1,5 +1,6 @@
 # Sourced by scripts that start a cluster in $cluster_directory. Their exit deletes it.
-launcher=$(readlink -f "$(dirname "${BASH_SOURCE[0]}")/../bin/probekv")
+# PROBEKV_LAUNCHER selects another launcher than the checkout's.
+launcher=${PROBEKV_LAUNCHER:-$(readlink -f "$(dirname "${BASH_SOURCE[0]}")/../bin/probekv")}
 # The servers run too briefly to repay the optimizing compiler's CPU time.
 export PROBEKV_JAVA_OPTS=-XX:TieredStopAtLevel=1
 cluster_directory=$(mktemp -d)

@@ -49,6 +49,30 @@
               <includeScope>runtime</includeScope>
             </configuration>
           </execution>
+          <!-- bin/probekv loads these, so that the temporary directory may be mounted noexec. -->
+          <execution>
+            <id>unpack-native-libraries</id>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>rocksdbjni,netty-transport-native-epoll,zstd-jni</includeArtifactIds>
+              <includes>librocksdbjni-linux64*.so,librocksdbjni-linux-aarch64*.so,META-INF/native/*.so,linux/amd64/*.so,linux/aarch64/*.so</includes>
+              <outputDirectory>${project.build.directory}/native</outputDirectory>
+              <fileMappers>
+                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.RegExpFileMapper">
+                  <pattern>^linux/amd64/.*</pattern>
+                  <replacement>libzstd-jni-x86_64.so</replacement>
+                </fileMapper>
+                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.RegExpFileMapper">
+                  <pattern>^linux/aarch64/.*</pattern>
+                  <replacement>libzstd-jni-aarch64.so</replacement>
+                </fileMapper>
+                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper"/>
+              </fileMappers>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

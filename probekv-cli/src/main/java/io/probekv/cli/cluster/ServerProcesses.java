@@ -120,6 +120,7 @@ final class ServerProcesses {
           .filter(line -> line.startsWith("-"))
           .forEach(options::add);
     }
+    options.add("-Djava.library.path=" + System.getProperty("java.library.path"));
     if (IS_LINUX) {
       options.add("-XX:+UseTransparentHugePages");
     }

@@ -78,8 +78,8 @@ final class RocksDatabase implements AutoCloseable {
   }
 
   /**
-   * Loads the native library. Its extracted copy is deleted at once, since a killed process would
-   * leave it behind.
+   * Loads the native library. RocksDB extracts it unless it is on {@code java.library.path}. That
+   * copy is deleted at once, since a killed process would leave it behind.
    */
   static void loadLibrary() throws IOException {
     Path directory = Files.createTempDirectory("probekv-rocksdb");
