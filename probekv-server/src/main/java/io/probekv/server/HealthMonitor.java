@@ -3,6 +3,8 @@ package io.probekv.server;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -16,8 +18,10 @@ import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectReply.Replica;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import io.probekv.protocol.cluster.ShardSize;
 import io.probekv.server.security.Authenticator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +41,9 @@ final class HealthMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final MultiGauge shardKeys = MultiGauge.builder("probekv.shard.keys").register(meters);
+  private final MultiGauge shardBytes =
+      MultiGauge.builder("probekv.shard.size").baseUnit("bytes").register(meters);
   private volatile @Nullable Inspector inspector;
   private volatile Authenticator authenticator = Authenticator.INSECURE;
   private volatile boolean isRemoved;
@@ -131,7 +138,21 @@ final class HealthMonitor {
 
   String scrapeMetrics() {
     refreshStatus();
+    updateShardGauge(shardKeys, ShardSize::keyCount);
+    updateShardGauge(shardBytes, ShardSize::sizeBytes);
     return meters.scrape();
+  }
+
+  /** Only a shard's leader has a row, so that the sum over all servers counts each shard once. */
+  private void updateShardGauge(MultiGauge gauge, ToLongFunction<ShardSize> function) {
+    List<MultiGauge.Row<?>> rows = new ArrayList<>();
+    for (Replica replica : status == null ? List.<Replica>of() : status.replicas()) {
+      if (replica.status().role() == Role.LEADER && replica.size() != null) {
+        Tags tags = Tags.of("shard", Integer.toString(replica.status().groupId()));
+        rows.add(MultiGauge.Row.of(tags, function.applyAsLong(replica.size())));
+      }
+    }
+    gauge.register(rows, true);
   }
 
   /** Returns why the server is not ready, or the empty string. */

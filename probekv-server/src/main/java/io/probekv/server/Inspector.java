@@ -22,6 +22,7 @@ import io.probekv.protocol.wire.Codec;
 import io.probekv.server.net.LoopContext;
 import io.probekv.server.net.LoopContext.Member;
 import io.probekv.server.net.PeerTransport;
+import io.probekv.server.storage.ServerStorage;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,7 +33,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Collects reports from all loops of a running server. Thread-safe. */
@@ -53,12 +53,12 @@ final class Inspector {
 
   private final List<LoopContext> loops;
   private final List<Node> nodes;
-  private final BooleanSupplier isDiskFull;
+  private final ServerStorage storage;
 
-  Inspector(List<LoopContext> loops, List<Node> nodes, BooleanSupplier isDiskFull) {
+  Inspector(List<LoopContext> loops, List<Node> nodes, ServerStorage storage) {
     this.nodes = nodes;
     this.loops = loops;
-    this.isDiskFull = isDiskFull;
+    this.storage = storage;
   }
 
   CompletableFuture<? extends Reply> handleRequest(InspectRequest request) {
@@ -122,7 +122,7 @@ final class Inspector {
             .map(entry -> new InspectReply.MessageCount(entry.getKey(), entry.getValue()))
             .toList(),
         statuses.stream().mapToInt(LoopStatus::openTransactionCount).sum(),
-        isDiskFull.getAsBoolean(),
+        storage.isDiskFull(),
         statuses.stream().flatMap(status -> status.slowServers().stream()).toList(),
         statuses.stream().flatMap(status -> status.replicas().stream()).toList());
   }
@@ -138,13 +138,14 @@ final class Inspector {
     return result;
   }
 
-  private static InspectReply.Replica describeReplica(Node node, ReplicaStatus status) {
+  private InspectReply.Replica describeReplica(Node node, ReplicaStatus status) {
     Shard shard = node.getShardHost().findShard(status.groupId());
     LockTable<?> locks = shard == null ? null : shard.getLockTable();
     return new InspectReply.Replica(
         status,
         shard == null ? null : shard.getStats(),
-        locks == null ? 0 : locks.getWaitingOwnerCount());
+        locks == null ? 0 : locks.getWaitingOwnerCount(),
+        storage.getShardSizes().findSize(status.groupId()));
   }
 
   private CompletableFuture<Reply> collectLocks(int limit) {

@@ -93,6 +93,7 @@ public final class Server {
             Math.round(settings.zoneRttMs() * 1e6 / 2),
             new BlockedPeers(),
             authenticator);
+    ServerStorage.loadNativeLibrary();
     directory = DataDirectory.open(settings.dataDirectory());
     bootstrapper =
         new Bootstrapper(
@@ -154,7 +155,7 @@ public final class Server {
             FatalErrors::haltProcess);
     startNodes(assignment, openedStorage);
     storage = openedStorage;
-    inspector = new Inspector(loops, List.of(nodes), openedStorage::isDiskFull);
+    inspector = new Inspector(loops, List.of(nodes), openedStorage);
     monitor.checkMembership(assignment.map(), assignment.serverId());
     monitor.markRunning(inspector);
     LOG.info(
@@ -188,6 +189,7 @@ public final class Server {
   }
 
   private void startNodes(Assignment assignment, ServerStorage openedStorage) {
+    openedStorage.getShardSizes().selectShards(assignment.map(), assignment.serverId());
     ServerContext shared =
         new ServerContext(
             settings.node(),
@@ -196,6 +198,7 @@ public final class Server {
             map -> {
               bootstrapper.saveMap(map);
               monitor.checkMembership(map, assignment.serverId());
+              openedStorage.getShardSizes().selectShards(map, assignment.serverId());
             });
     // All nodes exist before any starts, and all have started before any loop ends its turn.
     Phaser barrier = new Phaser(loops.size() + 1);

@@ -1,5 +1,6 @@
 package io.probekv.process;
 
+import static io.probekv.process.CommandResult.captureOutput;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -11,9 +12,6 @@ import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.Transaction;
 import io.probekv.client.TransactionOptions;
-import java.io.ByteArrayOutputStream;
-import java.io.PrintStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -71,17 +69,5 @@ final class KillCommandTest {
       assertThat(contention.at("/blockers/0/label").asText()).isEqualTo("report");
       assertThat(captureOutput("contention", connect)).contains("merchant", "behind 'report'", id);
     }
-  }
-
-  private static String captureOutput(String... arguments) {
-    PrintStream original = System.out;
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    System.setOut(new PrintStream(output, true, StandardCharsets.UTF_8));
-    try {
-      CommandResult.runCommand(arguments).assertExitCode(0);
-    } finally {
-      System.setOut(original);
-    }
-    return output.toString(StandardCharsets.UTF_8);
   }
 }

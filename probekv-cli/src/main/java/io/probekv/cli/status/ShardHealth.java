@@ -5,6 +5,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.cluster.ShardSize;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaderId 0 if no server reports that it leads
  * @param possibleLoss the commits that may be missing, if the group waits for {@code accept-loss}
+ * @param size the leader's last measurement, or null if there is none
  */
 public record ShardHealth(
     int id,
@@ -26,7 +28,8 @@ public record ShardHealth(
     int leaderId,
     List<Integer> replicas,
     List<String> causes,
-    @Nullable String possibleLoss) {
+    @Nullable String possibleLoss,
+    @Nullable ShardSize size) {
   /** A degraded group has a leader, and an unavailable one has none. */
   public enum State {
     HEALTHY,
@@ -81,7 +84,8 @@ public record ShardHealth(
         leader == null ? 0 : leader.status().serverId(),
         voters,
         causes,
-        leader == null ? findPossibleLoss(voters, replicas) : null);
+        leader == null ? findPossibleLoss(voters, replicas) : null,
+        leader == null ? null : leader.size());
   }
 
   private static @Nullable String findPossibleLoss(

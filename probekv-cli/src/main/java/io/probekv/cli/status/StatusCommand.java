@@ -4,8 +4,11 @@ import io.probekv.cli.ConnectOptions;
 import io.probekv.cli.JsonOutput;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ShardSize;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,7 +25,7 @@ public final class StatusCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print one JSON object, which lists every shard.")
   boolean isJson;
 
-  @Option(names = "--all", description = "List healthy shards too.")
+  @Option(names = "--all", description = "List healthy shards too, with their sizes.")
   boolean listsAllShards;
 
   @Option(names = "--check", description = "Exit with code 1 unless the cluster is healthy.")
@@ -60,6 +63,7 @@ public final class StatusCommand implements Callable<Integer> {
             .filter(shard -> shard.id() != ClusterMap.PLACEMENT_GROUP_ID && shard.leaderId() != 0)
             .count(),
         report.shards().size() - 1);
+    printTotalSize(report);
     System.out.println();
     printLine(
         SERVER_ROW,
@@ -85,6 +89,30 @@ public final class StatusCommand implements Callable<Integer> {
     }
   }
 
+  private static void printTotalSize(ClusterReport report) {
+    List<ShardSize> sizes =
+        report.shards().stream().map(ShardHealth::size).filter(Objects::nonNull).toList();
+    if (!sizes.isEmpty()) {
+      ShardSize total =
+          new ShardSize(
+              sizes.stream().mapToLong(ShardSize::keyCount).sum(),
+              sizes.stream().mapToLong(ShardSize::sizeBytes).sum(),
+              sizes.stream().anyMatch(ShardSize::isEstimated));
+      printLine(
+          "Data in %d of %d shards: %s",
+          sizes.size(), report.shards().size() - 1, formatSize(total));
+    }
+  }
+
+  private static String formatSize(ShardSize size) {
+    return String.format(
+        Locale.ROOT,
+        "%s%,d keys, %,.1f MiB",
+        size.isEstimated() ? "about " : "",
+        size.keyCount(),
+        size.sizeBytes() / (double) (1 << 20));
+  }
+
   private void printShards(ClusterReport report) {
     List<ShardHealth> shards =
         report.shards().stream().filter(shard -> listsAllShards || !shard.isHealthy()).toList();
@@ -92,13 +120,13 @@ public final class StatusCommand implements Callable<Integer> {
       System.out.println();
     }
     for (ShardHealth shard : shards) {
-
       printLine(
-          "%-30s  %-11s  leader %s of %s  %s",
+          "%-30s  %-11s  leader %s of %s  %s%s",
           shard.formatName(),
           shard.state(),
           shard.leaderId() == 0 ? "-" : shard.leaderId(),
           shard.replicas(),
+          shard.size() == null ? "" : formatSize(shard.size()) + "  ",
           String.join("; ", shard.causes()));
     }
   }

@@ -138,6 +138,6 @@ final class ClusterReportTest {
         0,
         isDiskFull,
         List.of(new SlowServer(2, 45_000, 6_000)),
-        List.of(new InspectReply.Replica(replica, stats, 0)));
+        List.of(new InspectReply.Replica(replica, stats, 0, null)));
   }
 }

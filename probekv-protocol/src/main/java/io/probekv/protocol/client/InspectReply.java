@@ -5,6 +5,7 @@ import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.LockReport;
 import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ShardSize;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.wire.Tag;
@@ -61,8 +62,15 @@ public sealed interface InspectReply extends Reply {
    */
   record MessageCount(String family, long count) {}
 
-  /** One replica. {@code stats} is null for the placement group. */
-  record Replica(ReplicaStatus status, @Nullable ShardStats stats, int lockWaiterCount) {
+  /**
+   * One replica. {@code stats} and {@code size} are null for the placement group, and {@code size}
+   * also until the shard is first measured.
+   */
+  record Replica(
+      ReplicaStatus status,
+      @Nullable ShardStats stats,
+      int lockWaiterCount,
+      @Nullable ShardSize size) {
     public ShardStats.@Nullable Blocker findOldestBlocker() {
       return stats == null ? null : stats.oldestBlocker();
     }

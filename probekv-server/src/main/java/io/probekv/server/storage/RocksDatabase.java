@@ -5,6 +5,7 @@ import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
+import io.probekv.protocol.cluster.ShardSize;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -167,7 +168,7 @@ final class RocksDatabase implements AutoCloseable {
       database.write(options.write, batch);
       return true;
     } catch (RocksDBException e) {
-      if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
+      if (!isIncomplete(e)) {
         throw e;
       }
       return false;
@@ -204,18 +205,59 @@ final class RocksDatabase implements AutoCloseable {
    * cancelled.
    */
   void compactDataRange(KeyRange range, CompactRangeOptions compaction) {
-    try (Slice start = new Slice(range.start());
-        Slice end = new Slice(range.end())) {
-      long[] sizes =
-          database.getApproximateSizes(
-              dataFamily, List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES);
-      if (sizes[0] >= MIN_RECLAIMED_BYTES) {
+    try {
+      if (estimateFileBytes(range) >= MIN_RECLAIMED_BYTES) {
         database.compactRange(dataFamily, range.start(), range.end(), compaction);
       }
     } catch (RocksDBException e) {
       if (!compaction.canceled()) {
         rethrowUnlessFull(e);
       }
+    }
+  }
+
+  /** Returns the bytes that a range of users' keys occupies in table files. It reads no data. */
+  long estimateFileBytes(KeyRange range) {
+    try (Slice start = new Slice(range.start());
+        Slice end = new Slice(range.end())) {
+      long[] sizes =
+          database.getApproximateSizes(
+              dataFamily, List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES);
+      return sizes[0];
+    }
+  }
+
+  /**
+   * Counts the users' keys in {@code range}. At any limit it returns the partial count as an
+   * estimate.
+   *
+   * @param maxSkippedEntries limits the deleted and overwritten entries between two keys
+   */
+  ShardSize countDataRange(KeyRange range, int maxKeyCount, long maxBytes, long maxSkippedEntries) {
+    long keyCount = 0;
+    long sizeBytes = 0;
+    // With an empty buffer, the iterator returns a length and copies nothing.
+    byte[] emptyBuffer = new byte[0];
+    try (Slice end = new Slice(range.end());
+        ReadOptions countOptions =
+            new ReadOptions()
+                .setFillCache(false)
+                .setIterateUpperBound(end)
+                .setMaxSkippableInternalKeys(maxSkippedEntries);
+        RocksIterator iterator = database.newIterator(dataFamily, countOptions)) {
+      iterator.seek(range.start());
+      while (iterator.isValid() && keyCount < maxKeyCount && sizeBytes < maxBytes) {
+        keyCount++;
+        sizeBytes += iterator.key(emptyBuffer) + iterator.value(emptyBuffer);
+        iterator.next();
+      }
+      iterator.status();
+      return new ShardSize(keyCount, sizeBytes, iterator.isValid());
+    } catch (RocksDBException e) {
+      if (!isIncomplete(e)) {
+        throw convertError(e);
+      }
+      return new ShardSize(keyCount, sizeBytes, true);
     }
   }
 
@@ -269,6 +311,10 @@ final class RocksDatabase implements AutoCloseable {
     RuntimeException error = convertError(cause);
     onReadFailure.accept(error);
     return error;
+  }
+
+  private static boolean isIncomplete(RocksDBException error) {
+    return error.getStatus() != null && error.getStatus().getCode() == Status.Code.Incomplete;
   }
 
   private static void rethrowUnlessFull(RocksDBException error) {

@@ -29,6 +29,7 @@ public final class ServerStorage implements Closeable {
   private final SharedLog log;
   private final ThreadedLogDriver driver;
   private final RocksStore store;
+  private final ShardSizeMonitor shardSizes;
   private boolean damaged;
 
   private ServerStorage(
@@ -83,11 +84,18 @@ public final class ServerStorage implements Closeable {
     store =
         new RocksStore(database, diskSpace, state::saveStoreSequence, meters, this::reportFailure);
     resources.push(store::close);
+    shardSizes = new ShardSizeMonitor(database, this::reportFailure);
+    resources.push(shardSizes::close);
     Gauge.builder("probekv.disk.free", diskSpace::getFreeBytes).baseUnit("bytes").register(meters);
     Gauge.builder("probekv.disk.capacity", diskSpace::getTotalBytes)
         .baseUnit("bytes")
         .register(meters);
     Gauge.builder("probekv.disk.full", () -> isDiskFull() ? 1 : 0).register(meters);
+  }
+
+  /** Loads RocksDB's native library before {@link #open} does, to report a failure earlier. */
+  public static void loadNativeLibrary() throws IOException {
+    RocksDatabase.loadLibrary();
   }
 
   /**
@@ -133,6 +141,10 @@ public final class ServerStorage implements Closeable {
 
   public Store openStore(Executor loopExecutor) {
     return store.openHandle(loopExecutor);
+  }
+
+  public ShardSizeMonitor getShardSizes() {
+    return shardSizes;
   }
 
   public boolean isDiskFull() {
