@@ -60,6 +60,7 @@ final class Attempt {
   private @Nullable KeepAliveTimer keepAlive;
   private @Nullable ScanRecovery scanRecovery;
   private long handle;
+  private long firstRequestId;
   private long lastRequestId;
   private int routingSlot;
   private boolean openOnServer;
@@ -291,6 +292,7 @@ final class Attempt {
     private final Function<Reply, T> decoder;
     private final boolean isBarrier;
     private boolean isSent;
+    private long requestId;
     private @Nullable TxnRequest sentScan;
 
     Read(int slot, RequestFactory factory, Function<Reply, T> decoder, boolean isBarrier) {
@@ -327,7 +329,7 @@ final class Attempt {
       }
       if (request != null && !trySendDirectly(request)) {
         openOnServer = !(request instanceof TxnRequest.Get);
-        sendRequest(request, this);
+        requestId = sendRequest(request, this);
       }
     }
 
@@ -348,7 +350,7 @@ final class Attempt {
       }
       TxnRequest request = outcome.isDone() ? null : createRequest(factory, this);
       if (request != null) {
-        sendRequest(request, this);
+        requestId = sendRequest(request, this);
       }
     }
 
@@ -436,11 +438,15 @@ final class Attempt {
     suspectCoordinator(cause.code());
     connection = null;
     handle = 0;
+    firstRequestId = 0;
     lastRequestId = 0;
     openOnServer = false;
     awaitsBarrier = true;
     pendingReads.removeIf(Read::isResumption);
-    pendingReads.forEach(read -> read.isSent = false);
+    for (Read<?> read : pendingReads) {
+      read.isSent = false;
+      read.requestId = 0;
+    }
     Read<Reply> resumption =
         new Read<>(routingSlot, scanRecovery::createResumption, reply -> reply, true);
     pendingReads.add(0, resumption);
@@ -537,7 +543,8 @@ final class Attempt {
         : Reply.Failure.of(ErrorCode.UNAVAILABLE, "the coordinator stopped replying");
   }
 
-  private void sendRequest(TxnRequest request, Consumer<Reply> callback) {
+  /** Returns the request's id. */
+  private long sendRequest(TxnRequest request, Consumer<Reply> callback) {
     boolean abandonable = options.idempotent() || !Connection.hasWrites(request);
     Connection coordinator = Objects.requireNonNull(connection);
     boolean isFirst = lastRequestId == 0;
@@ -552,9 +559,11 @@ final class Attempt {
               }
               deliverReply(sentHandle, callback, reply);
             });
+    firstRequestId = isFirst ? lastRequestId : firstRequestId;
     if (keepAlive != null) {
       keepAlive.recordRequest();
     }
+    return lastRequestId;
   }
 
   /** Ignores the replies of a transaction whose snapshot another has resumed. */
@@ -608,9 +617,21 @@ final class Attempt {
     }
   }
 
+  /** Withdraws the unwritten reads, and rolls back what the written requests have left open. */
   private void releaseLocks(Consumer<Reply> onReleased) {
-    if (openOnServer && connection != null) {
-      openOnServer = false;
+    if (connection == null || firstRequestId == 0) {
+      onReleased.accept(ROLLED_BACK);
+      return;
+    }
+    for (int i = 0; i < pendingReads.size(); i++) {
+      connection.tryWithdraw(pendingReads.get(i).requestId);
+    }
+    boolean needsRollback =
+        connection.mayHaveWritten(firstRequestId)
+            && (openOnServer || !connection.mayHaveWritten(lastRequestId));
+    openOnServer = false;
+    firstRequestId = 0;
+    if (needsRollback) {
       connection.send(addGrants(new TxnRequest.Rollback(handle)), true, onReleased);
     } else {
       onReleased.accept(ROLLED_BACK);

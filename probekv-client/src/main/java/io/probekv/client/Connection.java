@@ -10,6 +10,7 @@ import io.probekv.protocol.wire.Handshake;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * One multiplexed connection, used only on its event loop. Every request gets exactly one callback.
  *
  * <p>A lock wait and a paused server both look like silence, so a silent connection sends pings.
- * Requests are written only after the first ping is answered; until then a failure is definite.
+ *
+ * <p>Requests are written in order, after the first ping is answered and while the transport is
+ * writable. Until then they are not encoded, and their failure is definite. See
+ * journal/client-unsent-bytes.md.
  */
 final class Connection implements Transport.Listener {
   static final long TICK_MS = 50;
@@ -31,7 +35,8 @@ final class Connection implements Transport.Listener {
 
   private static final Request PING = new TxnRequest.Ping();
 
-  private record PendingRequest(Request request, boolean abandonable, Consumer<Reply> callback) {}
+  private record PendingRequest(
+      long id, Request request, boolean abandonable, Consumer<Reply> callback) {}
 
   final StartThrottle startThrottle = new StartThrottle();
 
@@ -39,7 +44,9 @@ final class Connection implements Transport.Listener {
   private final ClientOptions options;
   private final Transport transport;
   private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+  private final Map<Long, Request> unwrittenRequests = new LinkedHashMap<>();
   private long lastRequestId;
+  private long lastWrittenRequestId;
 
   /** 0 until the server has started and reported it. */
   private int serverLoopCount;
@@ -96,9 +103,11 @@ final class Connection implements Transport.Listener {
     if (closeCause != null) {
       callback.accept(closeCause);
     } else {
-      pendingRequests.put(requestId, new PendingRequest(request, abandonable, callback));
-      if (established) {
+      pendingRequests.put(requestId, new PendingRequest(requestId, request, abandonable, callback));
+      if (isWritable()) {
         writeRequest(requestId, request);
+      } else {
+        unwrittenRequests.put(requestId, request);
       }
     }
     return requestId;
@@ -106,11 +115,30 @@ final class Connection implements Transport.Listener {
 
   /** Drops a request, without its callback, if it has not been written. */
   boolean tryWithdraw(long requestId) {
-    return !established && pendingRequests.remove(requestId) != null;
+    return unwrittenRequests.remove(requestId) != null && pendingRequests.remove(requestId) != null;
+  }
+
+  /** Returns whether {@link #send} would write a request at once. */
+  boolean isWritable() {
+    return established && unwrittenRequests.isEmpty() && transport.isWritable();
+  }
+
+  /** Returns whether the request {@code requestId}, or a later one, has been written. */
+  boolean mayHaveWritten(long requestId) {
+    return requestId <= lastWrittenRequestId;
+  }
+
+  @Override
+  public void onWritable() {
+    while (established && !unwrittenRequests.isEmpty() && transport.isWritable()) {
+      long requestId = unwrittenRequests.keySet().iterator().next();
+      writeRequest(requestId, Objects.requireNonNull(unwrittenRequests.remove(requestId)));
+    }
   }
 
   /** A request that cannot be encoded fails alone. */
   private void writeRequest(long requestId, Request request) {
+    lastWrittenRequestId = requestId;
     try {
       transport.writeRequest(requestId, request);
     } catch (RequestException e) {
@@ -141,7 +169,8 @@ final class Connection implements Transport.Listener {
       closeCause = cause;
       responsive = false;
       transport.close();
-      failRequests(request -> true, cause);
+      failRequests(pending -> true, cause);
+      unwrittenRequests.clear();
     }
   }
 
@@ -152,16 +181,23 @@ final class Connection implements Transport.Listener {
   /** A commit that was never written is safe to retry on another server. */
   private boolean canAbandon(PendingRequest pending) {
     return pending.abandonable()
-        || (!established && pending.request() instanceof TxnRequest.Commit);
+        || (pending.request() instanceof TxnRequest.Commit && !mayHaveWritten(pending.id()));
   }
 
   private void failRequests(Predicate<PendingRequest> filter, Reply.Failure cause) {
     List<PendingRequest> failed = pendingRequests.values().stream().filter(filter).toList();
     pendingRequests.values().removeIf(filter);
+    for (PendingRequest pending : failed) {
+      // A rollback stays queued, so that a server that resumes releases the locks.
+      if (!(pending.request() instanceof TxnRequest.Rollback)) {
+        unwrittenRequests.remove(pending.id());
+      }
+    }
+    long writtenRequestId = lastWrittenRequestId;
     Reply unknown =
         Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the commit was sent; " + cause.message());
     for (PendingRequest pending : failed) {
-      boolean mayHaveCommitted = established && hasWrites(pending.request());
+      boolean mayHaveCommitted = pending.id() <= writtenRequestId && hasWrites(pending.request());
       pending.callback().accept(mayHaveCommitted ? unknown : cause);
     }
   }
@@ -173,7 +209,9 @@ final class Connection implements Transport.Listener {
 
   private void sendPing() {
     pingPending = true;
-    pendingRequests.put(++lastRequestId, new PendingRequest(PING, false, this::handlePingReply));
+    lastRequestId++;
+    pendingRequests.put(
+        lastRequestId, new PendingRequest(lastRequestId, PING, false, this::handlePingReply));
     transport.writeRequest(lastRequestId, PING);
   }
 
@@ -186,11 +224,8 @@ final class Connection implements Transport.Listener {
     }
     pingPending = false;
     responsive = true;
-    if (!established) {
-      established = true;
-      new LinkedHashMap<>(pendingRequests)
-          .forEach((requestId, pending) -> writeRequest(requestId, pending.request()));
-    }
+    established = true;
+    onWritable();
   }
 
   @Override

@@ -60,6 +60,7 @@ final class DirectLocks {
     Connection leader = loop.selectConnection(shard.firstSlot());
     if (leader == null
         || !leader.isResponsive()
+        || !leader.isWritable()
         || leader.getAddress().equals(coordinator.getAddress())) {
       return false;
     }

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Transport} over TCP, with optional TLS. */
 final class NettyTransport extends SimpleChannelInboundHandler<WireReader> implements Transport {
   private static final long ACKNOWLEDGEMENT_DELAY_MICROS = 40_000;
+  private static final WriteBufferWaterMark UNSENT_BYTES =
+      new WriteBufferWaterMark(2 << 20, 4 << 20);
 
   private final NettyRuntime runtime;
   private final InetSocketAddress address;
@@ -104,6 +107,7 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
             .channelFactory((ChannelFactory<Channel>) this::openChannel)
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)
+            .option(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
             .handler(this)
             .connect(resolved);
     channel = connecting.channel();
@@ -127,6 +131,26 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
             try {
               delayAcknowledgements();
               frames.flush();
+            } catch (Throwable e) {
+              reportError(e);
+            }
+          });
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return channel != null && channel.isWritable();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (isWritable()) {
+      // Deferred, because Netty fires this event inside a flush.
+      runtime.execute(
+          () -> {
+            try {
+              listener.onWritable();
             } catch (Throwable e) {
               reportError(e);
             }

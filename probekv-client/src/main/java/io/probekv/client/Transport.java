@@ -12,6 +12,9 @@ interface Transport {
     /** Bytes have arrived, possibly less than a reply. */
     void onInput();
 
+    /** {@link #isWritable} may have become true. */
+    void onWritable();
+
     void onReply(long requestId, Reply reply);
 
     /** The transport has failed or closed. It may be called more than once. */
@@ -27,6 +30,9 @@ interface Transport {
    * @throws io.probekv.protocol.RequestException if it cannot be encoded; nothing is sent then
    */
   void writeRequest(long requestId, Request request);
+
+  /** Returns false while the bytes that the socket has not accepted exceed their limit. */
+  boolean isWritable();
 
   void close();
 }

@@ -117,6 +117,11 @@ public final class SimClient {
         }
 
         @Override
+        public boolean isWritable() {
+          return true;
+        }
+
+        @Override
         public void close() {
           link.close();
         }
