@@ -5,6 +5,7 @@ import io.probekv.cli.admin.DrainCommand;
 import io.probekv.cli.admin.InitCommand;
 import io.probekv.cli.admin.RemoveCommand;
 import io.probekv.cli.admin.SplitCommand;
+import io.probekv.cli.admin.UpgradeCommand;
 import io.probekv.cli.admin.VouchCommand;
 import io.probekv.cli.backup.BackupCommand;
 import io.probekv.cli.backup.RestoreCommand;
@@ -61,6 +62,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DrainCommand.class,
       RemoveCommand.class,
       SplitCommand.class,
+      UpgradeCommand.class,
       VouchCommand.class,
       AcceptLossCommand.class,
       FeedCommand.class,

@@ -6,12 +6,14 @@ import io.probekv.client.ClientOptions;
 import io.probekv.client.transport.Addresses;
 import io.probekv.core.node.Node;
 import io.probekv.core.node.ServerContext;
+import io.probekv.core.placement.ActiveVersion;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.Release;
 import io.probekv.server.bootstrap.Assignment;
 import io.probekv.server.bootstrap.Bootstrapper;
 import io.probekv.server.bootstrap.JoinSettings;
@@ -194,6 +196,11 @@ public final class Server {
         new ServerContext(
             settings.node(),
             assignment.map(),
+            new ActiveVersion(
+                Release.getCurrent(),
+                assignment.clusterVersion(),
+                bootstrapper::saveClusterVersion,
+                FatalErrors::haltWithReason),
             assignment.isBootstrapping(),
             map -> {
               bootstrapper.saveMap(map);

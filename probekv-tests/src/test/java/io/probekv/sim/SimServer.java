@@ -3,10 +3,13 @@ package io.probekv.sim;
 import io.probekv.core.node.Node;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.node.ServerContext;
+import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.shard.Shard;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.disk.SimDisk;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +28,9 @@ public final class SimServer {
   private final SimDisk disk;
   private final Set<SimConnection> connections = new LinkedHashSet<>();
   private ClusterMap map;
+  private Release release = Release.getCurrent();
+  private int savedClusterVersion = ClusterVersions.FIRST;
+  private @Nullable String exitReason;
   private int loopCount;
   private long clockSkewMs;
   private Supplier<CpuModel> cpuModels = () -> CpuModel.INFINITE;
@@ -109,6 +115,25 @@ public final class SimServer {
     this.loopCount = loopCount;
   }
 
+  /** Installs the binary for the next start. */
+  public void setRelease(Release release) {
+    this.release = release;
+  }
+
+  public int getSavedClusterVersion() {
+    return savedClusterVersion;
+  }
+
+  /** Overwrites the saved cluster version, as restoring a data directory does. */
+  public void setSavedClusterVersion(int clusterVersion) {
+    savedClusterVersion = clusterVersion;
+  }
+
+  /** Returns why the last process ended by itself or refused to start, or null. */
+  public @Nullable String getExitReason() {
+    return exitReason;
+  }
+
   public long getClockSkewMs() {
     return clockSkewMs;
   }
@@ -149,12 +174,19 @@ public final class SimServer {
   }
 
   public void startProcess(boolean isBootstrapping) {
+    exitReason = release.checkVersion(savedClusterVersion);
+    if (exitReason != null) {
+      return;
+    }
     process = network.startProcess(getId(), loopCount);
     process.setClockSkewMs(clockSkewMs);
     process.getLoops().forEach(loop -> loop.setCpuModel(cpuModels.get()));
     disk.open(process);
+    ActiveVersion activeVersion =
+        new ActiveVersion(
+            release, savedClusterVersion, this::setSavedClusterVersion, this::exitProcess);
     ServerContext context =
-        new ServerContext(settings, map, isBootstrapping, newMap -> map = newMap);
+        new ServerContext(settings, map, activeVersion, isBootstrapping, newMap -> map = newMap);
     nodes =
         process.getLoops().stream()
             .map(
@@ -170,6 +202,12 @@ public final class SimServer {
       loop.submitTask(node::start);
       loop.setMessageHandler(node::handleMessage);
     }
+  }
+
+  /** The current task cannot be interrupted, so the process ends directly after it. */
+  private void exitProcess(String reason) {
+    exitReason = reason;
+    network.getSimulator().scheduleMs(0, this::kill);
   }
 
   private void crash(boolean isPowerLoss) {

@@ -6,13 +6,16 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,10 +23,12 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The health of a cluster, derived from its servers' statuses. Shard 0 is the placement group. */
 public record ClusterReport(
     String clusterId,
+    int clusterVersion,
     boolean healthy,
     List<ServerRow> servers,
     List<ShardHealth> shards,
@@ -43,7 +48,7 @@ public record ClusterReport(
 
   /**
    * One server. {@code problem} is empty if it is healthy. {@code warning} does not affect the
-   * cluster's health.
+   * cluster's health. {@code release} is null if it is down.
    */
   public record ServerRow(
       int id,
@@ -51,6 +56,7 @@ public record ClusterReport(
       String address,
       ServerState state,
       boolean up,
+      @Nullable Release release,
       long uptimeS,
       int replicaCount,
       long leaderCount,
@@ -86,6 +92,31 @@ public record ClusterReport(
             addresses, options, new InspectRequest.GetStatus(), InspectReply.Status.class));
   }
 
+  /** Returns the cluster version, the servers' releases, and whether an upgrade is unfinished. */
+  String describeVersions() {
+    Map<Release, List<Integer>> serverIdsByRelease = new LinkedHashMap<>();
+    for (ServerRow server : servers) {
+      if (server.release() != null) {
+        serverIdsByRelease
+            .computeIfAbsent(server.release(), unused -> new ArrayList<>())
+            .add(server.id());
+      }
+    }
+    String prefix = "Cluster version " + clusterVersion;
+    if (serverIdsByRelease.size() != 1) {
+      return serverIdsByRelease.entrySet().stream()
+          .map(entry -> entry.getKey().formatName() + " on servers " + entry.getValue())
+          .collect(Collectors.joining("; ", prefix + ", mixed releases: ", ""));
+    }
+    Release release = serverIdsByRelease.keySet().iterator().next();
+    return prefix
+        + ", release "
+        + release.name()
+        + (release.newestVersion() > clusterVersion
+            ? "; 'probekv upgrade finalize' raises it to " + release.newestVersion()
+            : "");
+  }
+
   /** Returns whether a shard has no leader, or is degraded although its servers are healthy. */
   boolean mayShowLeaderChange() {
     Set<Integer> failedIds =
@@ -116,6 +147,7 @@ public record ClusterReport(
             .toList();
     return new ClusterReport(
         clusterId,
+        clusterVersion,
         isHealthy(servers, merged, longBlockers),
         servers,
         merged,
@@ -161,6 +193,10 @@ public record ClusterReport(
             .toList();
     return new ClusterReport(
         ClusterMap.formatClusterId(result.map().clusterId()),
+        result.replies().values().stream()
+            .mapToInt(status -> status.version().clusterVersion())
+            .max()
+            .orElse(0),
         isHealthy(servers, shards, longBlockers),
         servers,
         shards,
@@ -207,6 +243,7 @@ public record ClusterReport(
           server.address(),
           server.state(),
           false,
+          null,
           0,
           0,
           0,
@@ -220,6 +257,7 @@ public record ClusterReport(
         server.address(),
         server.state(),
         true,
+        status.version().release(),
         status.uptimeMs() / 1000,
         status.replicas().size(),
         status.replicas().stream()

@@ -64,6 +64,7 @@ public final class StatusCommand implements Callable<Integer> {
             .count(),
         report.shards().size() - 1);
     printTotalSize(report);
+    printLine("%s", report.describeVersions());
     System.out.println();
     printLine(
         SERVER_ROW,

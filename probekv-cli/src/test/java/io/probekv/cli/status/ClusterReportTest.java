@@ -7,6 +7,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
@@ -14,6 +15,7 @@ import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.cluster.SlowServer;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 final class ClusterReportTest {
@@ -53,6 +55,33 @@ final class ClusterReportTest {
         .allMatch(server -> server.problem().isEmpty())
         .map(ClusterReport.ServerRow::warning)
         .containsExactly("", "slow: its latency is 45.0 ms, and a typical server's 6.0 ms");
+  }
+
+  @Test
+  void versionLineNamesMixedReleasesAndAPendingFinalization() {
+    Release old = new Release("1.0.0", 1, 1);
+    Release next = new Release("1.1.0", 1, 2);
+    assertThat(describeVersions(1, old, old)).isEqualTo("Cluster version 1, release 1.0.0");
+    assertThat(describeVersions(1, next, old))
+        .isEqualTo(
+            "Cluster version 1, mixed releases: 1.1.0 (cluster versions 1 to 2) on servers [1];"
+                + " 1.0.0 (cluster version 1) on servers [2]");
+    assertThat(describeVersions(1, next, next)).endsWith("finalize' raises it to 2");
+    assertThat(describeVersions(2, next, next)).isEqualTo("Cluster version 2, release 1.1.0");
+  }
+
+  private static String describeVersions(int clusterVersion, Release... releases) {
+    Map<Integer, InspectReply.Status> replies = new TreeMap<>();
+    for (Release release : releases) {
+      int serverId = replies.size() + 1;
+      InspectReply.Version version = new InspectReply.Version(release, clusterVersion);
+      replies.put(
+          serverId,
+          new InspectReply.Status(
+              serverId, version, 0, 0, List.of(), 0, false, List.of(), List.of()));
+    }
+    return ClusterReport.fromReplies(new ServerReplies<>(MAP, replies, Map.of()))
+        .describeVersions();
   }
 
   @Test
@@ -132,6 +161,7 @@ final class ClusterReportTest {
             1, serverId, role, 2, 1, MEMBERSHIP, MEMBERSHIP, 9, 9, 9, followers, "", null);
     return new InspectReply.Status(
         serverId,
+        new InspectReply.Version(Release.getCurrent(), 1),
         0,
         0,
         List.of(),

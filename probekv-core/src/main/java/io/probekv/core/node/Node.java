@@ -56,7 +56,11 @@ public final class Node {
     this.context = context;
     placement =
         new Placement(
-            loop, context.startMap, index -> context.getNode(index).placement, context.mapListener);
+            loop,
+            context.startMap,
+            context.activeVersion,
+            index -> context.getNode(index).placement,
+            context.mapListener);
     clock = new ClusterClock(loop, placement.getRouter(), index -> context.getNode(index).clock);
     coordinator =
         new Coordinator(
@@ -158,6 +162,11 @@ public final class Node {
     return placement.getRouter();
   }
 
+  /** Returns the version whose messages and formats may be written. Any thread may call it. */
+  public int getClusterVersion() {
+    return context.activeVersion.getClusterVersion();
+  }
+
   /** See {@link Placement#getSlowServers}. */
   public List<SlowServer> getSlowServers() {
     return placement.getSlowServers();
@@ -211,6 +220,10 @@ public final class Node {
     if (request instanceof ClusterRequest.GetIdentity
         || request instanceof ClusterRequest.Initialize) {
       return "server " + loop.getServerId() + " already belongs to a cluster";
+    }
+    if (request instanceof ClusterRequest.UnversionedJoin) {
+      return "a build before 1.0.0 is too old for this cluster; install release "
+          + context.activeVersion.getRelease().name();
     }
     if (request instanceof ClusterRequest.Split split) {
       return Limits.checkRange("slot", split.slot(), 1, Key.SLOT_COUNT - 1);

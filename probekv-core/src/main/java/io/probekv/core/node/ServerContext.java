@@ -1,5 +1,6 @@
 package io.probekv.core.node;
 
+import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.replication.LocalReplicas;
 import io.probekv.protocol.cluster.ClusterMap;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
 public final class ServerContext {
   final NodeSettings settings;
   final ClusterMap startMap;
+  final ActiveVersion activeVersion;
   final boolean isBootstrapping;
   final Consumer<ClusterMap> mapListener;
   final LocalReplicas localReplicas = new LocalReplicas();
@@ -29,10 +31,12 @@ public final class ServerContext {
   public ServerContext(
       NodeSettings settings,
       ClusterMap startMap,
+      ActiveVersion activeVersion,
       boolean isBootstrapping,
       Consumer<ClusterMap> mapListener) {
     this.settings = settings;
     this.startMap = startMap;
+    this.activeVersion = activeVersion;
     this.isBootstrapping = isBootstrapping;
     this.mapListener = mapListener;
   }

@@ -29,8 +29,12 @@ public final class MembershipRules {
         : "address must be host:port, with a host of at most 255 characters";
   }
 
-  /** Answers {@code join} if its address belongs to a member, or returns null. */
-  static @Nullable Reply answerRejoin(ClusterMap map, ClusterRequest.Join join) {
+  /** Answers {@code join} unless it needs a new member, in which case it returns null. */
+  static @Nullable Reply answerJoin(ClusterMap map, int clusterVersion, ClusterRequest.Join join) {
+    String versionError = join.release().checkVersion(clusterVersion);
+    if (versionError != null) {
+      return Reply.Failure.of(ErrorCode.ERR, versionError);
+    }
     ServerInfo member = map.findServerByAddress(join.address());
     if (member == null) {
       return null;

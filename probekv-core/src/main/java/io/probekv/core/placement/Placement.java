@@ -32,6 +32,7 @@ public final class Placement implements ReplicaListener {
   private static final long TICK_MS = 250;
 
   private final Loop loop;
+  private final ActiveVersion activeVersion;
   private final IntFunction<Placement> placementsByLoop;
   private final Consumer<ClusterMap> mapListener;
   private final MapRouter router;
@@ -50,9 +51,11 @@ public final class Placement implements ReplicaListener {
   public Placement(
       Loop loop,
       ClusterMap map,
+      ActiveVersion activeVersion,
       IntFunction<Placement> placementsByLoop,
       Consumer<ClusterMap> mapListener) {
     this.loop = loop;
+    this.activeVersion = activeVersion;
     this.placementsByLoop = placementsByLoop;
     this.mapListener = mapListener;
     meter = new LoopMeter(loop);
@@ -233,7 +236,7 @@ public final class Placement implements ReplicaListener {
 
   private ServerPlacement getServer() {
     if (server == null) {
-      server = new ServerPlacement(loop, router, this::publishMap);
+      server = new ServerPlacement(loop, router, activeVersion, this::publishMap);
     }
     return server;
   }

@@ -30,6 +30,7 @@ final class PlacementClient {
   private final Loop loop;
   private final MapRouter router;
   private final ServerMap serverMap;
+  private final ActiveVersion activeVersion;
   private final List<LoopReport> loopReports;
   private final long startMs;
   private long nextReportMs;
@@ -39,10 +40,11 @@ final class PlacementClient {
   private boolean isReportRequested = true;
   private boolean isStopping;
 
-  PlacementClient(Loop loop, MapRouter router, ServerMap serverMap) {
+  PlacementClient(Loop loop, MapRouter router, ServerMap serverMap, ActiveVersion activeVersion) {
     this.loop = loop;
     this.router = router;
     this.serverMap = serverMap;
+    this.activeVersion = activeVersion;
     loopReports =
         new ArrayList<>(
             Collections.nCopies(
@@ -96,7 +98,11 @@ final class PlacementClient {
     loop.send(
         lastRecipientId,
         new PlacementMessage.ServerReport(
-            map.version(), nowMs - startMs, isStopping, List.copyOf(loopReports)));
+            map.version(),
+            activeVersion.getClusterVersion(),
+            nowMs - startMs,
+            isStopping,
+            List.copyOf(loopReports)));
     isReportRequested = false;
     unansweredCount++;
     nextReportMs =
@@ -106,6 +112,8 @@ final class PlacementClient {
       // The placement group is down, or has moved to servers that this map does not name.
       ServerInfo peer = map.servers().get(loop.getRandom().nextInt(map.servers().size()));
       loop.send(peer.id(), new PlacementMessage.FetchMap(map.version()));
+      loop.send(
+          peer.id(), new PlacementMessage.KnownClusterVersion(activeVersion.getClusterVersion()));
     }
   }
 

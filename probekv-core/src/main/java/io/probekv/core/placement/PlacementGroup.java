@@ -14,6 +14,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -21,10 +22,8 @@ import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated state of group 0: the cluster map and the counters of server and shard ids. */
+/** The replicated state of group 0: the cluster version, the map, and the counters of ids. */
 final class PlacementGroup implements StateMachine {
-  private static final int FORMAT_VERSION = 1;
-
   /** A server that is further behind gets the whole map. */
   private static final int MAX_RETAINED_DELTAS = 512;
 
@@ -43,19 +42,20 @@ final class PlacementGroup implements StateMachine {
    * The checkpointed state. The initial counts set the number of shards that a grown cluster needs.
    */
   record State(
-      int formatVersion,
+      int clusterVersion,
       ClusterMap map,
       int nextServerId,
       int nextShardId,
       int initialServerCount,
       int initialShardCount) {}
 
-  private record Command(int formatVersion, MapDelta delta, int nextShardId) {}
+  private record Command(int clusterVersion, MapDelta delta, int nextShardId) {}
 
   private final Loop loop;
   private final ReplicatedLog log;
   private final PlacementSettings settings;
   private final ServerMap serverMap;
+  private final ActiveVersion activeVersion;
   private final ArrayDeque<MapDelta> recentDeltas = new ArrayDeque<>();
   private State state;
   private @Nullable PlacementLeader leader;
@@ -63,22 +63,28 @@ final class PlacementGroup implements StateMachine {
   private @Nullable Runnable onProposalApplied;
 
   PlacementGroup(
-      Loop loop, Store store, ReplicatedLog log, PlacementSettings settings, ServerMap serverMap) {
+      Loop loop,
+      Store store,
+      ReplicatedLog log,
+      PlacementSettings settings,
+      ServerMap serverMap,
+      ActiveVersion activeVersion) {
     this.loop = loop;
     this.log = log;
     this.settings = settings;
     this.serverMap = serverMap;
+    this.activeVersion = activeVersion;
     state =
         STATE_CODEC.decode(
             Objects.requireNonNull(store.get(STATE_KEY), "the store holds no placement state"));
-    checkFormatVersion(state.formatVersion());
+    activeVersion.raiseTo(state.clusterVersion());
   }
 
   static StoreBatch createInitialState(ClusterMap map) {
     int lastServerId = map.servers().get(map.servers().size() - 1).id();
     return createBatch(
         new State(
-            FORMAT_VERSION,
+            ClusterVersions.FIRST,
             map,
             lastServerId + 1,
             getMaxShardId(map) + 1,
@@ -90,22 +96,20 @@ final class PlacementGroup implements StateMachine {
     return writer -> writer.put(STATE_KEY, STATE_CODEC.encode(state));
   }
 
-  private static void checkFormatVersion(int formatVersion) {
-    if (formatVersion != FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "placement format version "
-              + formatVersion
-              + " is not the supported version "
-              + FORMAT_VERSION);
-    }
-  }
-
   State getState() {
     return state;
   }
 
   ClusterMap getMap() {
     return state.map();
+  }
+
+  /**
+   * Returns at least the state's version. It is higher if the group is new or has lost its log, and
+   * the next command then records it.
+   */
+  int getClusterVersion() {
+    return activeVersion.getClusterVersion();
   }
 
   @Nullable PlacementLeader getLeader() {
@@ -131,6 +135,7 @@ final class PlacementGroup implements StateMachine {
             .toList();
     onProposalApplied = () -> {};
     proposeDelta(
+        getClusterVersion(),
         new MapDelta(getEpochVersion(), newest.servers(), deletedServerIds, newest.listGroups()),
         Math.max(state.nextShardId(), getMaxShardId(newest) + 1) + SKIPPED_SHARD_ID_COUNT);
   }
@@ -162,20 +167,31 @@ final class PlacementGroup implements StateMachine {
   }
 
   void proposeServer(ServerInfo server, Runnable onApplied) {
-    propose(List.of(server), List.of(), List.of(), 0, onApplied);
+    propose(getClusterVersion(), List.of(server), List.of(), List.of(), 0, onApplied);
   }
 
   void proposeChanges(List<Integer> deletedServerIds, List<ShardInfo> groups, Runnable onApplied) {
-    propose(List.of(), deletedServerIds, groups, 0, onApplied);
+    propose(getClusterVersion(), List.of(), deletedServerIds, groups, 0, onApplied);
+  }
+
+  void proposeClusterVersion(int clusterVersion, Runnable onApplied) {
+    propose(clusterVersion, List.of(), List.of(), List.of(), 0, onApplied);
   }
 
   /** Reserves {@code count} consecutive shard ids and passes the first to {@code onReserved}. */
   void reserveShardIds(int count, IntConsumer onReserved) {
     int firstShardId = state.nextShardId();
-    propose(List.of(), List.of(), List.of(), count, () -> onReserved.accept(firstShardId));
+    propose(
+        getClusterVersion(),
+        List.of(),
+        List.of(),
+        List.of(),
+        count,
+        () -> onReserved.accept(firstShardId));
   }
 
   private void propose(
+      int clusterVersion,
       List<ServerInfo> servers,
       List<Integer> deletedServerIds,
       List<ShardInfo> groups,
@@ -187,17 +203,17 @@ final class PlacementGroup implements StateMachine {
     }
     onProposalApplied = onApplied;
     MapDelta delta = new MapDelta(getMap().version() + 1, servers, deletedServerIds, groups);
-    proposeDelta(delta, state.nextShardId() + reservedShardIdCount);
+    proposeDelta(clusterVersion, delta, state.nextShardId() + reservedShardIdCount);
   }
 
-  private void proposeDelta(MapDelta delta, int nextShardId) {
-    log.propose(COMMAND_CODEC.encode(new Command(FORMAT_VERSION, delta, nextShardId)));
+  private void proposeDelta(int clusterVersion, MapDelta delta, int nextShardId) {
+    log.propose(COMMAND_CODEC.encode(new Command(clusterVersion, delta, nextShardId)));
   }
 
   @Override
   public void applyCommand(long index, byte[] bytes) {
     Command command = COMMAND_CODEC.decode(bytes);
-    checkFormatVersion(command.formatVersion());
+    activeVersion.raiseTo(command.clusterVersion());
     MapDelta delta = command.delta();
     boolean startsEpoch = LossEpochs.decodeIndex(delta.version()) == 0;
     if (!startsEpoch && delta.version() != getMap().version() + 1) {
@@ -215,7 +231,7 @@ final class PlacementGroup implements StateMachine {
             .reduce(state.nextServerId(), Math::max);
     state =
         new State(
-            FORMAT_VERSION,
+            Math.max(state.clusterVersion(), command.clusterVersion()),
             getMap().withVersion(delta.version() - 1).applyDeltas(List.of(delta)),
             nextServerId,
             command.nextShardId(),

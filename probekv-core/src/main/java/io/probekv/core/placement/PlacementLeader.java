@@ -34,6 +34,7 @@ final class PlacementLeader {
   private final ActionTable actions;
   private final LoadPlanner loadPlanner;
   private final SplitPlanner splitPlanner;
+  private final UpgradeFinalizer finalizer;
   private final Map<Integer, ShardInfo> unrecordedGroups = new TreeMap<>();
   private final Map<Integer, Long> deletionMsByServer = new TreeMap<>();
   private long lastPlanMs;
@@ -47,6 +48,11 @@ final class PlacementLeader {
     loadPlanner = new LoadPlanner(loop, reports, actions, settings);
     lastPlanMs = loop.getMonotonicMs();
     splitPlanner = new SplitPlanner(loop, group, reports, actions);
+    finalizer = new UpgradeFinalizer(loop, group);
+  }
+
+  UpgradeFinalizer getFinalizer() {
+    return finalizer;
   }
 
   void handleReport(int from, ServerReport report) {
@@ -79,6 +85,8 @@ final class PlacementLeader {
       reply = setServerState(change, retry);
     } else if (forwarded.request() instanceof ClusterRequest.Split split) {
       reply = splitPlanner.requestSplit(split.slot());
+    } else if (forwarded.request() instanceof ClusterRequest.FinalizeUpgrade upgrade) {
+      reply = finalizer.finalizeVersion(forwarded.requestId(), upgrade.clusterVersion(), retry);
     }
     if (reply != null) {
       loop.send(from, new ForwardedReply(forwarded.requestId(), reply));
@@ -87,7 +95,7 @@ final class PlacementLeader {
 
   private @Nullable Reply joinServer(ClusterRequest.Join join, Runnable onApplied) {
     ClusterMap map = group.getMap();
-    Reply reply = MembershipRules.answerRejoin(map, join);
+    Reply reply = MembershipRules.answerJoin(map, group.getClusterVersion(), join);
     if (reply != null) {
       return reply;
     }
@@ -156,10 +164,7 @@ final class PlacementLeader {
         map.servers().stream()
             .filter(server -> server.state() == ServerState.REMOVING)
             .map(ServerInfo::id)
-            .filter(
-                id ->
-                    !actions.isReceiving(id)
-                        && map.listGroups().stream().noneMatch(info -> info.hasMember(id)))
+            .filter(id -> !actions.isReceiving(id) && !map.hasReplicaOn(id))
             .toList();
     deletionMsByServer.keySet().retainAll(emptyServerIds);
     long nowMs = loop.getMonotonicMs();

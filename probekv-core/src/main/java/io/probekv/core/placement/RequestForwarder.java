@@ -26,11 +26,13 @@ final class RequestForwarder {
 
   private final Loop loop;
   private final MapRouter router;
+  private final ActiveVersion activeVersion;
   private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
 
-  RequestForwarder(Loop loop, MapRouter router) {
+  RequestForwarder(Loop loop, MapRouter router, ActiveVersion activeVersion) {
     this.loop = loop;
     this.router = router;
+    this.activeVersion = activeVersion;
   }
 
   void forwardRequest(ClusterRequest request, Consumer<Reply> onReply) {
@@ -72,7 +74,7 @@ final class RequestForwarder {
                   + " ms; it is safe to repeat");
     } else if (elapsedMs >= REJOIN_TIMEOUT_MS
         && pending.request() instanceof ClusterRequest.Join join) {
-      reply = MembershipRules.answerRejoin(map, join);
+      reply = MembershipRules.answerJoin(map, activeVersion.getClusterVersion(), join);
     }
     if (reply == null) {
       sendRequest(requestId, pending.request());

@@ -18,22 +18,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServerPlacement {
   private final Loop loop;
+  private final ActiveVersion activeVersion;
 
   private final ServerMap serverMap;
   private final PlacementClient client;
   private final RequestForwarder forwarder;
   private @Nullable PlacementGroup group;
 
-  ServerPlacement(Loop loop, MapRouter router, Consumer<ClusterMap> onMapChanged) {
+  ServerPlacement(
+      Loop loop, MapRouter router, ActiveVersion activeVersion, Consumer<ClusterMap> onMapChanged) {
     this.loop = loop;
+    this.activeVersion = activeVersion;
 
     serverMap = new ServerMap(loop, router.getClusterMap(), onMapChanged);
-    client = new PlacementClient(loop, router, serverMap);
-    forwarder = new RequestForwarder(loop, router);
+    client = new PlacementClient(loop, router, serverMap, activeVersion);
+    forwarder = new RequestForwarder(loop, router, activeVersion);
   }
 
   StateMachine openGroup(Store store, ReplicatedLog log, PlacementSettings settings) {
-    group = new PlacementGroup(loop, store, log, settings, serverMap);
+    group = new PlacementGroup(loop, store, log, settings, serverMap, activeVersion);
     return group;
   }
 
@@ -77,8 +80,24 @@ final class ServerPlacement {
       serverMap.mergeGroups(List.of(redirect.placementGroup()));
     } else if (message instanceof PlacementMessage.ForwardedReply reply) {
       forwarder.completeRequest(reply.requestId(), reply.reply());
+    } else if (message instanceof PlacementMessage.KnownClusterVersion known) {
+      exchangeClusterVersions(from, known.clusterVersion());
+    } else if (message instanceof PlacementMessage.FetchRelease request) {
+      loop.send(
+          from, new PlacementMessage.RunningRelease(request.pollId(), activeVersion.getRelease()));
     } else {
+      if (message instanceof PlacementMessage.ServerReport report) {
+        exchangeClusterVersions(from, report.clusterVersion());
+      }
       handleLeaderMessage(from, message);
+    }
+  }
+
+  private void exchangeClusterVersions(int peerId, int peerVersion) {
+    activeVersion.raiseTo(peerVersion);
+    if (peerVersion < activeVersion.getClusterVersion()) {
+      loop.send(
+          peerId, new PlacementMessage.KnownClusterVersion(activeVersion.getClusterVersion()));
     }
   }
 
@@ -95,6 +114,8 @@ final class ServerPlacement {
       leader.handleReport(from, report);
     } else if (message instanceof PlacementMessage.ForwardedRequest request) {
       leader.handleRequest(from, request);
+    } else if (message instanceof PlacementMessage.RunningRelease answer) {
+      leader.getFinalizer().recordRelease(from, answer);
     }
   }
 

@@ -111,6 +111,7 @@ final class PlannerFixture implements Loop {
         serverId,
         new PlacementMessage.ServerReport(
             map.version(),
+            1,
             nowMs,
             false,
             IntStream.range(0, loopCount)

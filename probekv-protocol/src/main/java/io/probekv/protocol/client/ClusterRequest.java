@@ -1,6 +1,7 @@
 package io.probekv.protocol.client;
 
 import io.probekv.protocol.cluster.BootstrapPlan;
+import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.wire.Tag;
@@ -18,14 +19,22 @@ public sealed interface ClusterRequest extends Request {
 
   /** Gives an unassigned server its identity. The reply is {@link ClusterReply.Assigned}. */
   @Tag(34)
-  record Initialize(BootstrapPlan plan) implements ClusterRequest {}
+  record Initialize(BootstrapPlan plan, int clusterVersion) implements ClusterRequest {}
+
+  /** The {@link Join} of a build before 1.0.0, which is refused. */
+  @Tag(35)
+  record UnversionedJoin(String zone, String address) implements ClusterRequest {}
 
   /**
    * Adds a server, or finds the member that has {@code address}. The reply is {@link
    * ClusterReply.Joined}.
    */
-  @Tag(35)
-  record Join(String zone, String address) implements ClusterRequest {}
+  @Tag(40)
+  record Join(String zone, String address, Release release) implements ClusterRequest {
+    public Join(String zone, String address) {
+      this(zone, address, Release.getCurrent());
+    }
+  }
 
   /** Starts or cancels a drain, or starts a removal. The reply is {@link Reply.Ok}. */
   @Tag(36)
@@ -48,6 +57,13 @@ public sealed interface ClusterRequest extends Request {
    */
   @Tag(39)
   record AcceptLoss(List<Integer> groupIds) implements ClusterRequest {}
+
+  /**
+   * Raises the cluster version if every member supports {@code clusterVersion}. The reply is {@link
+   * Reply.Ok} once it is at least that.
+   */
+  @Tag(41)
+  record FinalizeUpgrade(int clusterVersion) implements ClusterRequest {}
 
   /**
    * Addresses the change feed of the shard that starts at {@code firstSlot}. The reply is {@link

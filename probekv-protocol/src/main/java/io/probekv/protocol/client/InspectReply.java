@@ -4,6 +4,7 @@ import io.probekv.protocol.ContentionReport;
 import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.LockReport;
 import io.probekv.protocol.TransactionReport;
+import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardSize;
 import io.probekv.protocol.cluster.ShardStats;
@@ -18,6 +19,7 @@ public sealed interface InspectReply extends Reply {
   @Tag(64)
   record Status(
       int serverId,
+      Version version,
       long uptimeMs,
       long processCpuNanos,
       List<MessageCount> messageCounts,
@@ -26,6 +28,10 @@ public sealed interface InspectReply extends Reply {
       List<SlowServer> slowServers,
       List<Replica> replicas)
       implements InspectReply {}
+
+  /** A server's binary, and the cluster version that it has saved, or 0 before it has joined. */
+  @Tag(80)
+  record Version(Release release, int clusterVersion) implements InspectReply {}
 
   /** Locks on the shards that the server leads, most waiters first. */
   @Tag(65)

@@ -18,6 +18,10 @@ public sealed interface InspectRequest extends Request {
     public static final int MAX_LIMIT = 1000;
   }
 
+  /** The reply is {@link InspectReply.Version}, also from a server that has not joined yet. */
+  @Tag(80)
+  record GetVersion() implements InspectRequest {}
+
   /** The reply is {@link InspectReply.Deadlocks}. */
   @Tag(66)
   record GetDeadlocks() implements InspectRequest {}

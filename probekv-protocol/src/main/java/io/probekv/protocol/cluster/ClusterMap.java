@@ -87,6 +87,10 @@ public record ClusterMap(
     return server == null || server.state() == ServerState.REMOVING;
   }
 
+  public boolean hasReplicaOn(int serverId) {
+    return listGroups().stream().anyMatch(group -> group.hasMember(serverId));
+  }
+
   public @Nullable ServerInfo findServer(int serverId) {
     // Ids are distinct, positive and sorted, so a server's index is less than its id.
     for (int i = Math.min(Math.max(serverId, 0), servers.size()) - 1;

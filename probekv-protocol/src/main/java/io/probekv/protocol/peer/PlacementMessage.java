@@ -4,6 +4,7 @@ import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
+import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.wire.Fixed;
@@ -82,7 +83,12 @@ public sealed interface PlacementMessage extends PeerMessage {
 
   /** A server's heartbeat to the placement leader. */
   @Tag(164)
-  record ServerReport(long knownVersion, long uptimeMs, boolean isStopping, List<LoopReport> loops)
+  record ServerReport(
+      long knownVersion,
+      int clusterVersion,
+      long uptimeMs,
+      boolean isStopping,
+      List<LoopReport> loops)
       implements PlacementMessage {
     public List<GroupReport> listGroups() {
       return loops.stream().flatMap(loop -> loop.ledGroups().stream()).toList();
@@ -109,6 +115,18 @@ public sealed interface PlacementMessage extends PeerMessage {
   /** The answer to a {@link ForwardedRequest}. */
   @Tag(168)
   record ForwardedReply(@Fixed long requestId, Reply reply) implements PlacementMessage {}
+
+  /** The sender's cluster version. A receiver with a higher one answers with its own. */
+  @Tag(173)
+  record KnownClusterVersion(int clusterVersion) implements PlacementMessage {}
+
+  /** Asks a server which binary it runs. The answer is {@link RunningRelease}. */
+  @Tag(174)
+  record FetchRelease(@Fixed long pollId) implements PlacementMessage {}
+
+  /** The answer to a {@link FetchRelease}. */
+  @Tag(175)
+  record RunningRelease(@Fixed long pollId, Release release) implements PlacementMessage {}
 
   /** The sender's cluster time or, unless that {@code isSet}, its wall clock. */
   @Tag(172)

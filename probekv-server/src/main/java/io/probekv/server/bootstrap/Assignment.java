@@ -7,4 +7,5 @@ import io.probekv.protocol.cluster.ClusterMap;
  *
  * @param isBootstrapping whether this process creates the groups of {@code map}
  */
-public record Assignment(int serverId, ClusterMap map, boolean isBootstrapping) {}
+public record Assignment(
+    int serverId, int clusterVersion, ClusterMap map, boolean isBootstrapping) {}

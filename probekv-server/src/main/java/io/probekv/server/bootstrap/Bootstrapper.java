@@ -7,9 +7,12 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.storage.DataDirectory;
@@ -57,8 +60,12 @@ public final class Bootstrapper implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("probekv-bootstrap", true));
   private final boolean hasSavedMembership;
-  private volatile boolean hasSaveFailed;
-  private volatile boolean isCopySaved;
+
+  /** What the files hold, or will hold once a failed write has been repeated. */
+  private volatile @Nullable MembershipFile latestFile;
+
+  private boolean hasSaveFailed;
+  private int copyVersion;
 
   /** Reads the saved identity, if any. */
   public Bootstrapper(DataDirectory directory, JoinSettings settings) throws IOException {
@@ -101,13 +108,17 @@ public final class Bootstrapper implements AutoCloseable {
 
   /** Answers a request about the server's identity without blocking. Returns null for any other. */
   public @Nullable Reply handleRequest(Request request) {
+    if (request instanceof InspectRequest.GetVersion) {
+      return new InspectReply.Version(
+          Release.getCurrent(), isAssigned() ? getLatestFile().clusterVersion() : 0);
+    }
     if (request instanceof ClusterRequest.Initialize initialize) {
-      String conflict =
-          membership.isDone() ? null : seedPoller.findClusterConflict(initialize.plan().map());
+      String conflict = membership.isDone() ? null : findConflict(initialize);
       if (conflict != null) {
         return Reply.Failure.of(ErrorCode.ERR, conflict);
       }
-      acceptMembership(MembershipFile.findInPlan(initialize.plan(), settings));
+      acceptMembership(
+          MembershipFile.findInPlan(initialize.clusterVersion(), initialize.plan(), settings));
       if (!membership.isDone()) {
         return Reply.Failure.of(
             ErrorCode.ERR,
@@ -119,11 +130,27 @@ public final class Bootstrapper implements AutoCloseable {
     } else if (!(request instanceof ClusterRequest.GetIdentity)) {
       return null;
     }
-    if (!membership.isDone() || membership.isCompletedExceptionally()) {
+    if (!isAssigned()) {
       return new ClusterReply.Unassigned(
           settings.zone(), settings.address(), nonce, seedPoller.listUnconfirmedSeeds());
     }
     return new ClusterReply.Assigned(membership.join().plan(), nonce);
+  }
+
+  private @Nullable String findConflict(ClusterRequest.Initialize initialize) {
+    String conflict = seedPoller.findClusterConflict(initialize.plan().map());
+    return conflict != null
+        ? conflict
+        : Release.getCurrent().checkVersion(initialize.clusterVersion());
+  }
+
+  private boolean isAssigned() {
+    return membership.isDone() && !membership.isCompletedExceptionally();
+  }
+
+  private MembershipFile getLatestFile() {
+    MembershipFile file = latestFile;
+    return file != null ? file : membership.join();
   }
 
   private void acceptMembership(@Nullable MembershipFile file) {
@@ -187,7 +214,7 @@ public final class Bootstrapper implements AutoCloseable {
       directory.acceptAssignedIdentity(file.getIdentity());
     }
     MembershipFile.quarantineDamagedFiles(directory.getPath());
-    saveFile(file);
+    saveFile(file.clusterVersion(), file.map());
     directory.writeIdentity(file.getIdentity());
     executor.scheduleWithFixedDelay(
         () -> FatalErrors.runOrHalt(this::savePendingMap),
@@ -195,7 +222,11 @@ public final class Bootstrapper implements AutoCloseable {
         SAVE_INTERVAL_MS,
         TimeUnit.MILLISECONDS);
 
-    return new Assignment(file.server().id(), file.map(), file.plan().nonces().contains(nonce));
+    return new Assignment(
+        file.server().id(),
+        file.clusterVersion(),
+        file.map(),
+        file.plan().nonces().contains(nonce));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task handles its own failures.
@@ -218,17 +249,26 @@ public final class Bootstrapper implements AutoCloseable {
     unsavedMap.set(map);
   }
 
-  private void savePendingMap() {
+  /** Blocks until {@code clusterVersion} is durable. If the disk is full, it is saved later. */
+  public synchronized void saveClusterVersion(int clusterVersion) {
+    LOG.info("The cluster version is now {}", clusterVersion);
+    saveFile(clusterVersion, getLatestFile().map());
+  }
+
+  private synchronized void savePendingMap() {
     ClusterMap map = unsavedMap.getAndSet(null);
     if (map != null) {
-      saveFile(new MembershipFile(membership.join().server(), map, membership.join().plan()));
+      saveFile(getLatestFile().clusterVersion(), map);
     }
   }
 
-  private void saveFile(MembershipFile file) {
+  private synchronized void saveFile(int clusterVersion, ClusterMap map) {
+    MembershipFile file =
+        new MembershipFile(
+            clusterVersion, membership.join().server(), map, membership.join().plan());
     try {
-      file.writeTo(directory.getPath(), !isCopySaved);
-      isCopySaved = true;
+      file.writeTo(directory.getPath(), copyVersion != clusterVersion);
+      copyVersion = clusterVersion;
       hasSaveFailed = false;
     } catch (IOException e) {
       // A full disk must not stop the server; the next interval tries again.
@@ -238,6 +278,7 @@ public final class Bootstrapper implements AutoCloseable {
       }
       hasSaveFailed = true;
     }
+    latestFile = file;
   }
 
   @Override

@@ -7,6 +7,10 @@ import io.probekv.core.placement.InitialMap;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
@@ -69,6 +73,7 @@ public final class ClusterInitializer {
   private ClusterMap assignServers(List<String> addresses, int shardCount) throws IOException {
     List<ClusterReply> identities = awaitIdentities(addresses);
     BootstrapPlan plan = findExistingPlan(identities);
+    int clusterVersion = chooseClusterVersion(addresses);
     if (plan == null) {
       plan =
           createPlan(
@@ -77,10 +82,14 @@ public final class ClusterInitializer {
       // Concurrent runs ask the same server first, so that only one of their plans is distributed.
       List<String> arbiter =
           List.of(addresses.get(plan.nonces().indexOf(Collections.min(plan.nonces()))));
-      checkIdentities(arbiter, callServers(arbiter, new ClusterRequest.Initialize(plan)), plan);
+      checkIdentities(
+          arbiter, callServers(arbiter, new ClusterRequest.Initialize(plan, clusterVersion)), plan);
     }
     checkIdentities(addresses, identities, plan);
-    checkIdentities(addresses, callServers(addresses, new ClusterRequest.Initialize(plan)), plan);
+    checkIdentities(
+        addresses,
+        callServers(addresses, new ClusterRequest.Initialize(plan, clusterVersion)),
+        plan);
     return plan.map();
   }
 
@@ -105,6 +114,25 @@ public final class ClusterInitializer {
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MS));
     }
+  }
+
+  /** Returns the existing cluster's version, or else the newest that all servers support. */
+  private int chooseClusterVersion(List<String> addresses) throws IOException {
+    List<InspectReply.Version> versions =
+        callServers(addresses, new InspectRequest.GetVersion(), InspectReply.Version.class);
+    int clusterVersion =
+        versions.stream().mapToInt(InspectReply.Version::clusterVersion).max().orElse(0);
+    if (clusterVersion == 0) {
+      clusterVersion =
+          versions.stream().mapToInt(version -> version.release().newestVersion()).min().orElse(0);
+    }
+    for (int i = 0; i < versions.size(); i++) {
+      String error = versions.get(i).release().checkVersion(clusterVersion);
+      if (error != null) {
+        throw new IOException("cannot initialize " + addresses.get(i) + ": " + error);
+      }
+    }
+    return clusterVersion;
   }
 
   private static Set<String> listUnconfirmedSeeds(List<ClusterReply> identities) {
@@ -170,13 +198,18 @@ public final class ClusterInitializer {
 
   private List<ClusterReply> callServers(List<String> addresses, ClusterRequest request)
       throws IOException {
-    List<Future<ClusterReply>> calls =
+    return callServers(addresses, request, ClusterReply.class);
+  }
+
+  private <R extends Reply> List<R> callServers(
+      List<String> addresses, Request request, Class<R> replyType) throws IOException {
+    List<Future<R>> calls =
         addresses.stream()
-            .map(address -> executor.submit(() -> callServer(address, request)))
+            .map(address -> executor.submit(() -> callServer(address, request, replyType)))
             .toList();
-    List<ClusterReply> replies = new ArrayList<>();
+    List<R> replies = new ArrayList<>();
     try {
-      for (Future<ClusterReply> call : calls) {
+      for (Future<R> call : calls) {
         replies.add(call.get());
       }
     } catch (ExecutionException e) {
@@ -190,11 +223,11 @@ public final class ClusterInitializer {
     return replies;
   }
 
-  private ClusterReply callServer(String address, ClusterRequest request)
+  private <R extends Reply> R callServer(String address, Request request, Class<R> replyType)
       throws InterruptedException {
     while (true) {
       try (ServerConnection connection = ServerConnection.open(address, options)) {
-        return connection.call(request, ClusterReply.class);
+        return connection.call(request, replyType);
       } catch (ProbeKvException e) {
         if (e.getCode() == ErrorCode.ERR || System.nanoTime() - deadlineNanos >= 0) {
           throw e;

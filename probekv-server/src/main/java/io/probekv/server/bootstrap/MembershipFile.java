@@ -3,6 +3,7 @@ package io.probekv.server.bootstrap;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.server.storage.DurableFiles;
@@ -20,22 +21,23 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The file {@code membership}: the server's identity and its last saved map, so that a restart
- * needs no other server. It holds a 4-byte format version, a CRC-32C, and this record.
+ * needs no other server. It holds the 4-byte cluster version, a CRC-32C, and the other components.
  */
-record MembershipFile(ServerInfo server, ClusterMap map, BootstrapPlan plan) {
+record MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, BootstrapPlan plan) {
+  private record Body(ServerInfo server, ClusterMap map, BootstrapPlan plan) {}
+
   private static final String FILE_NAME = "membership";
 
-  /** Written once per start, for a server that has no seed to ask. */
+  /** Written once per start and cluster version, for a server that has no seed to ask. */
   private static final String COPY_NAME = "membership.copy";
 
-  private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
-  private static final Codec<MembershipFile> CODEC = Codec.of(MembershipFile.class);
+  private static final Codec<Body> CODEC = Codec.of(Body.class);
   private static final Logger LOG = LoggerFactory.getLogger(MembershipFile.class);
 
   /**
    * Returns null if the file and its copy are both missing or damaged; the server then asks its
-   * seeds.
+   * seeds. Throws if this release does not support the cluster version.
    */
   static @Nullable MembershipFile readFrom(Path dataDirectory) throws IOException {
     MembershipFile file = readFile(dataDirectory.resolve(FILE_NAME));
@@ -43,10 +45,11 @@ record MembershipFile(ServerInfo server, ClusterMap map, BootstrapPlan plan) {
   }
 
   /** Returns null if {@code plan} has no server with the zone and address of {@code settings}. */
-  static @Nullable MembershipFile findInPlan(BootstrapPlan plan, JoinSettings settings) {
+  static @Nullable MembershipFile findInPlan(
+      int clusterVersion, BootstrapPlan plan, JoinSettings settings) {
     ServerInfo server = plan.map().findServerByAddress(settings.address());
     return server != null && server.zone().equals(settings.zone())
-        ? new MembershipFile(server, plan.map(), plan)
+        ? new MembershipFile(clusterVersion, server, plan.map(), plan)
         : null;
   }
 
@@ -74,22 +77,20 @@ record MembershipFile(ServerInfo server, ClusterMap map, BootstrapPlan plan) {
       LOG.warn("Ignoring {}: its checksum does not match", Printable.escapeText(path.toString()));
       return null;
     }
-    if (header.getInt(0) != FORMAT_VERSION) {
-      throw new IOException(
-          path
-              + " has format version "
-              + header.getInt(0)
-              + ", and this release reads version "
-              + FORMAT_VERSION);
+    int clusterVersion = header.getInt(0);
+    String versionError = Release.getCurrent().checkVersion(clusterVersion);
+    if (versionError != null) {
+      throw new IOException("cannot open " + path.getParent() + ": " + versionError);
     }
-    return CODEC.decode(Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));
+    Body body = CODEC.decode(Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));
+    return new MembershipFile(clusterVersion, body.server(), body.map(), body.plan());
   }
 
   /** Replaces the file atomically and durably. */
   void writeTo(Path dataDirectory, boolean includesCopy) throws IOException {
-    byte[] body = CODEC.encode(this);
+    byte[] body = CODEC.encode(new Body(server, map, plan));
     ByteBuffer buffer =
-        ByteBuffer.allocate(HEADER_BYTES + body.length).putInt(FORMAT_VERSION).putInt(0).put(body);
+        ByteBuffer.allocate(HEADER_BYTES + body.length).putInt(clusterVersion).putInt(0).put(body);
     buffer.putInt(Integer.BYTES, computeChecksum(buffer.array()));
     DurableFiles.replaceFile(dataDirectory.resolve(FILE_NAME), buffer.array());
     if (includesCopy) {

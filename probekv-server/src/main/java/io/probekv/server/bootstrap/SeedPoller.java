@@ -7,8 +7,11 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.server.storage.ServerIdentity;
 import java.util.HashMap;
@@ -91,8 +94,16 @@ final class SeedPoller {
     if (conflict != null) {
       throw new IllegalStateException(conflict);
     }
+    int clusterVersion =
+        connection
+            .call(new InspectRequest.GetVersion(), InspectReply.Version.class)
+            .clusterVersion();
+    String versionError = Release.getCurrent().checkVersion(clusterVersion);
+    if (versionError != null) {
+      throw new IllegalStateException(versionError);
+    }
     if (isPlanned) {
-      return MembershipFile.findInPlan(plan, settings);
+      return MembershipFile.findInPlan(clusterVersion, plan, settings);
     }
     checkZone(map);
     ClusterReply.Joined joined =
@@ -100,7 +111,10 @@ final class SeedPoller {
             new ClusterRequest.Join(settings.zone(), settings.address()),
             ClusterReply.Joined.class);
     return new MembershipFile(
-        new ServerInfo(joined.serverId(), settings.zone(), settings.address()), joined.map(), plan);
+        clusterVersion,
+        new ServerInfo(joined.serverId(), settings.zone(), settings.address()),
+        joined.map(),
+        plan);
   }
 
   /** Returns the map of the cluster on which the seeds agree, as a client would find it. */

@@ -19,6 +19,15 @@ public final class FatalErrors {
     }
   }
 
+  /** Exits likewise, for a {@code reason} that the operator must remove. */
+  public static void haltWithReason(String reason) {
+    try {
+      LOG.error("Stopping the server: {}", reason);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
   /** Runs {@code task} and halts if it throws. Netty would only log the exception. */
   public static void runOrHalt(Runnable task) {
     try {

@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.probekv.core.node.Node;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.node.ServerContext;
+import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.placement.InitialMap;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
@@ -73,7 +74,11 @@ final class WarmUpCluster {
             new DiscardingLog(loop),
             new MemoryStore(loop),
             new ServerContext(
-                NodeSettings.DEFAULT.withCacheBytes(CACHE_BYTES), map, true, newMap -> {}));
+                NodeSettings.DEFAULT.withCacheBytes(CACHE_BYTES),
+                map,
+                ActiveVersion.createNewest(),
+                true,
+                newMap -> {}));
     loop.attachReceiver(node::handleMessage);
     node.start();
     new WarmUpClient(loop, node.getCoordinator(), onCommitted).startTransactions();

@@ -7,10 +7,13 @@ import io.probekv.client.ClientOptions;
 import io.probekv.core.placement.InitialMap;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
+import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.server.storage.DataDirectory;
 import io.probekv.server.storage.ServerIdentity;
@@ -50,13 +53,13 @@ class BootstrapperTest {
               .nonce();
       ClusterMap map = InitialMap.build(7, List.of(SERVER), 2);
       ClusterRequest.Initialize request =
-          new ClusterRequest.Initialize(new BootstrapPlan(map, List.of(nonce)));
+          new ClusterRequest.Initialize(new BootstrapPlan(map, List.of(nonce)), 1);
       Reply reply = bootstrapper.handleRequest(request);
       BootstrapPlan concurrentPlan =
           new BootstrapPlan(InitialMap.build(8, List.of(SERVER), 2), List.of(nonce));
-      assertThat(bootstrapper.handleRequest(new ClusterRequest.Initialize(concurrentPlan)))
+      assertThat(bootstrapper.handleRequest(new ClusterRequest.Initialize(concurrentPlan, 1)))
           .isEqualTo(reply);
-      assertThat(bootstrapper.awaitMembership()).isEqualTo(new Assignment(1, map, true));
+      assertThat(bootstrapper.awaitMembership()).isEqualTo(new Assignment(1, 1, map, true));
       bootstrapper.saveMap(
           map.applyDeltas(List.of(new MapDelta(2, List.of(), List.of(), List.of()))));
       return request;
@@ -82,7 +85,7 @@ class BootstrapperTest {
     try (Bootstrapper bootstrapper = createBootstrapper("a")) {
       assertThat(bootstrapper.handleRequest(request)).isInstanceOf(ClusterReply.Assigned.class);
       assertThat(bootstrapper.awaitMembership())
-          .isEqualTo(new Assignment(1, request.plan().map(), false));
+          .isEqualTo(new Assignment(1, 1, request.plan().map(), false));
     }
   }
 
@@ -110,6 +113,37 @@ class BootstrapperTest {
     }
     assertThat(dataDirectory.readIdentity()).isEqualTo(new ServerIdentity(7, 1));
     assertThat(directory.resolve("damaged-1.membership")).hasContent("damaged");
+  }
+
+  @Test
+  void directoryOfANewerClusterVersionIsRefusedUnchangedEvenIfOnlyTheCopyIsLeft()
+      throws IOException {
+    initializeCluster();
+    int newerVersion = Release.getCurrent().newestVersion() + 1;
+    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
+      ClusterMap map = bootstrapper.awaitMembership().map();
+      bootstrapper.saveClusterVersion(newerVersion);
+      bootstrapper.saveMap(map.withVersion(9));
+    }
+    String expected = "is too old for cluster version " + newerVersion;
+    assertThatThrownBy(() -> createBootstrapper("a")).hasMessageContaining(expected);
+    Files.writeString(directory.resolve("membership"), "damaged");
+    assertThatThrownBy(() -> createBootstrapper("a")).hasMessageContaining(expected);
+    assertThat(directory.resolve("membership")).hasContent("damaged");
+  }
+
+  @Test
+  void initAtAnUnsupportedClusterVersionLeavesTheServerUnassigned() throws IOException {
+    BootstrapPlan plan = new BootstrapPlan(InitialMap.build(7, List.of(SERVER), 2), List.of(1L));
+    Release release = Release.getCurrent();
+    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
+      Reply reply =
+          bootstrapper.handleRequest(
+              new ClusterRequest.Initialize(plan, release.newestVersion() + 1));
+      assertThat(((Reply.Failure) reply).message()).contains("is too old");
+      assertThat(bootstrapper.handleRequest(new InspectRequest.GetVersion()))
+          .isEqualTo(new InspectReply.Version(release, 0));
+    }
   }
 
   @Test
