@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 public final class Limits {
   public static final int MAX_KEY_BYTES = 4 << 10;
   public static final int MAX_VALUE_BYTES = 1 << 20;
-  public static final int MAX_TRANSACTION_KEYS = 10_000;
+  public static final int MAX_TRANSACTION_KEYS = 100_000;
 
   /** Bounds the written keys and values of a transaction, and separately its locked keys. */
   public static final int MAX_TRANSACTION_BYTES = 9 << 20;

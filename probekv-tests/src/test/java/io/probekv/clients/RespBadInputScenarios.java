@@ -45,10 +45,10 @@ abstract class RespBadInputScenarios extends ClusterScenarios {
         .startsWith("-ERR key length 4097 exceeds the limit of 4096");
     assertThat(first.runCommand("SET k v" + LARGEST_VALUE))
         .isEqualTo("-ERR value length 1048577 exceeds the limit of 1048576");
-    assertThat(first.runCommand(createMultiSet(10_001, "1")))
-        .startsWith("-ERR transaction key count 10001 exceeds");
-    assertThat(first.runCommand("MGET" + " k".repeat(50_000)))
-        .startsWith("-ERR argument count 50001 exceeds");
+    assertThat(first.runCommand(createMultiSet(100_001, "1")))
+        .startsWith("-ERR transaction key count 100001 exceeds");
+    assertThat(first.runCommand("MGET" + " k".repeat(500_000)))
+        .startsWith("-ERR argument count 500001 exceeds");
     assertThat(first.runCommand(createMultiSet(12, LARGEST_VALUE)))
         .startsWith("-ERR transaction size in bytes");
     assertThat(first.runCommand("PING")).isEqualTo("+PONG");

@@ -77,6 +77,17 @@ class TransactionVertexTest {
     assertResolved(older.lockExclusive(secondKeys), younger);
   }
 
+  @Test
+  void locksWithTheSameHolderAndWaiterCostOneShortcutForEachShard() {
+    ScriptedTransaction older = fixture.beginHolder(firstKeys);
+    ScriptedTransaction younger = fixture.beginHolder(secondKeys);
+    younger.lockExclusive(firstKeys);
+    fixture.simulator.runForMs(1000);
+
+    assertResolved(older.lockExclusive(secondKeys), younger);
+    assertThat(getShortcutCount()).isBetween(1.0, (double) KEY_COUNT);
+  }
+
   /** Each upgrade is a path from the transaction's vertex to itself, but not a cycle. */
   @Test
   void cycleThroughOneOfManyUpgradesBreaks() {

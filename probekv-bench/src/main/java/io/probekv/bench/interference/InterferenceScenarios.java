@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * Creates the scenario of each {@link Interference}. Overwriting bounds the space that they take.
  */
 public final class InterferenceScenarios {
-  private static final int BULK_KEY_COUNT = Limits.MAX_TRANSACTION_KEYS;
+  private static final int BULK_KEY_COUNT = 10_000;
   private static final int LOCK_HOLD_MS = 4_000;
   private static final int TTL_MS = 5_000;
 

@@ -14,10 +14,12 @@ import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ProbeAttachment;
 import io.probekv.protocol.peer.WaitEdge;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,11 +75,15 @@ public final class ShardDetector {
     if (probe != null) {
       extendProbe(waiters, probe, List.of());
     }
+    Set<TxnId> upgraders = new HashSet<>();
     for (Waiter waiter : waiters) {
       Lock lock = waiter.getLock();
       List<WaitEdge> upgradeCycle = waiter.isUpgrade() ? graph.findUpgradeCycle(waiter) : List.of();
       if (!upgradeCycle.isEmpty()) {
-        CycleResolver.resolveCycle(loop, upgradeCycle);
+        // One cycle with each other transaction is enough, however many keys both upgrade.
+        if (upgraders.add(upgradeCycle.get(0).blocker())) {
+          CycleResolver.resolveCycle(loop, upgradeCycle);
+        }
       } else if (lock.getWaiterCount() <= 2 && mayNotifyHolders(waiter)) {
         // Holders that are granted after the first waiter arrived get a handover notice instead.
         // The second waiter notifies the first if that is an upgrade.

@@ -36,6 +36,7 @@ final class StalledLockMonitor {
   private final LocalWaitGraph graph;
   private final Counter shortcutCounter;
   private final ShortcutJoiner joiner;
+  private final RedundantLocks redundantLocks = new RedundantLocks();
 
   // Holds up to stalledSerial are stalled, and those up to sampledSerial will be at nextSampleMs.
   private long stalledSerial;
@@ -69,14 +70,19 @@ final class StalledLockMonitor {
           Math.max(
               round + 1, loop.getWallClockMicros() / 1000 / DetectorLimits.REFRESH_INTERVAL_MS);
       table.expireInheritedAges(DetectorLimits.SHORTCUT_TTL_MS);
+      redundantLocks.findLocks(table.getContendedLocks(), stalledSerial);
       sendStalledHolds();
     }
+  }
+
+  private boolean isReported(Lock lock) {
+    return lock.isHeldSince(stalledSerial) && !redundantLocks.containsLock(lock);
   }
 
   private void sendStalledHolds() {
     Map<Long, List<BlockingHold>> holdsByCoordinator = new LinkedHashMap<>();
     for (Lock lock : table.getContendedLocks()) {
-      if (!lock.isHeldSince(stalledSerial)) {
+      if (!isReported(lock)) {
         continue;
       }
       graph
@@ -113,7 +119,7 @@ final class StalledLockMonitor {
         .forEach(waiter -> table.inheritAge(waiter, wait.inheritedAge()));
     for (Waiter waiter : graph.listWaiters(wait.txnId(), wait.waitId())) {
       waiter.getOwner().setFlag(Flag.BLOCKS_OTHERS);
-      if (waiter.getLock().isHeldSince(stalledSerial)) {
+      if (isReported(waiter.getLock())) {
         wait.holds().forEach(hold -> addStep(holdRound, hold, waiter));
       }
     }

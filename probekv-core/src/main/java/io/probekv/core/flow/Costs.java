@@ -24,14 +24,19 @@ public final class Costs {
   /** The objects of one key: its own, its write, and its lock or cache entry. */
   private static final long KEY_OVERHEAD_BYTES = 320;
 
-  /** The most that one transaction can have locked. */
-  public static final long MAX_LOCK_BYTES =
-      estimateKeys(Limits.MAX_TRANSACTION_KEYS, Limits.MAX_TRANSACTION_BYTES);
-
   private Costs() {}
 
-  public static long estimateKeys(int keyCount, long keyBytes) {
-    return keyCount * KEY_OVERHEAD_BYTES + keyBytes;
+  /**
+   * Estimates a transaction that has locks and requests of {@code requestBytes}. The overhead of a
+   * key covers both a lock and a write, so it counts once.
+   */
+  public static long estimateTransaction(
+      long lockedKeyCount, long lockedKeyBytes, long requestBytes) {
+    // Repeated reads of one key would otherwise add up without limit.
+    long overheadBytes = Math.min(lockedKeyCount, Limits.MAX_TRANSACTION_KEYS) * KEY_OVERHEAD_BYTES;
+    return BASE_BYTES
+        + Math.min(lockedKeyBytes, Limits.MAX_TRANSACTION_BYTES)
+        + Math.max(overheadBytes, requestBytes);
   }
 
   public static long estimateKeys(List<Key> keys) {

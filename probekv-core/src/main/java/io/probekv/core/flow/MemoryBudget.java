@@ -71,9 +71,13 @@ public final class MemoryBudget {
 
   /** Returns whether a transaction or a buffer may grow to {@code holderBytes} in total. */
   public boolean hasRoomFor(long holderBytes) {
+    return getUsedBytes() < getThresholdBytes(holderBytes);
+  }
+
+  private long getThresholdBytes(long holderBytes) {
     int doublingCount = Long.SIZE - Long.numberOfLeadingZeros(holderBytes / SMALL_HOLDER_BYTES);
     int partCount = PART_COUNT - Math.min(PART_COUNT / 2, doublingCount);
-    return getUsedBytes() < limitBytes / PART_COUNT * partCount;
+    return limitBytes / PART_COUNT * partCount;
   }
 
   /**
@@ -83,7 +87,11 @@ public final class MemoryBudget {
    */
   public @Nullable String findRefusal(long heldBytes, long addedBytes) {
     long holderBytes = heldBytes + addedBytes;
-    return hasRoomFor(heldBytes == 0 ? Math.max(holderBytes, SMALL_HOLDER_BYTES) : holderBytes)
+    long rankBytes = heldBytes == 0 ? Math.max(holderBytes, SMALL_HOLDER_BYTES) : holderBytes;
+    long thresholdBytes = getThresholdBytes(rankBytes);
+    // The largest transactions could reach their threshold alone, so their own bytes do not count.
+    long exemptBytes = thresholdBytes <= limitBytes / 2 ? heldBytes : 0;
+    return getUsedBytes() - exemptBytes < thresholdBytes
         ? null
         : "has no memory for a transaction of "
             + holderBytes

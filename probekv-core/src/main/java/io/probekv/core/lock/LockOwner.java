@@ -84,9 +84,11 @@ public class LockOwner {
    * for.
    */
   public final boolean mayBlockOthers() {
-    return !isFirstRequest
-        || hasFlag(Flag.BLOCKS_OTHERS)
-        || (firstWaiter != null && firstWaiter.nextOfOwner != null);
+    return !isFirstRequest || hasFlag(Flag.BLOCKS_OTHERS) || hasSeveralWaiters();
+  }
+
+  public final boolean hasSeveralWaiters() {
+    return firstWaiter != null && firstWaiter.nextOfOwner != null;
   }
 
   public final boolean hasHolds() {

@@ -168,7 +168,7 @@ final class DirectLocker {
     if (transaction == null) {
       transaction = locks.addTransaction(attempt.txnId(), attempt.getAge(), request.label());
     }
-    transaction.charge.addBytes(Costs.estimateKeys(request.keys()));
+    transaction.chargeRead(request.keys());
     transaction.maxSlot = Math.max(transaction.maxSlot, Leadership.getMaxSlot(request.keys()));
     transaction.readsUncommitted = attempt.readsUncommitted();
     for (Key key : request.keys()) {

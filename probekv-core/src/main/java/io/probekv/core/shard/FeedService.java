@@ -18,8 +18,10 @@ import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -87,10 +89,11 @@ final class FeedService {
     Map<Key, ShardCommand.Replacement> replacementsByKey = new HashMap<>();
     prepare.replacements().forEach(entry -> replacementsByKey.put(entry.key(), entry));
     LogicalWrites logical = request.logicalWrites();
+    Set<Key> hiddenKeys = new HashSet<>(logical.hiddenKeys());
     List<Write> writes = new ArrayList<>(logical.addedWrites());
     for (Write write : request.writes()) {
       ShardCommand.Replacement replacement = replacementsByKey.get(write.key());
-      if (replacement == null || logical.hiddenKeys().contains(write.key().getHomeKey())) {
+      if (replacement == null || hiddenKeys.contains(write.key().getHomeKey())) {
         continue;
       }
       writes.add(

@@ -226,10 +226,11 @@ final class LockService
   /** Requests all locks of {@code call} at once, unless admission defers it. */
   void acquireLocks(ShardTransaction transaction, ShardMessage.LockingCall call) {
     directWaits.endWait(call.txnId(), DirectWaits.Result.CANCELLED);
-    // Repeated reads of one key would otherwise add up without limit.
-    transaction.charge.setBytes(
-        Math.min(transaction.charge.getBytes(), Costs.MAX_LOCK_BYTES)
-            + Costs.estimateMessage(call));
+    if (call instanceof ShardMessage.Acquire acquire) {
+      transaction.chargeRead(acquire.keys());
+    } else {
+      transaction.chargePrepare(Costs.estimateMessage(call));
+    }
     transaction.setFirstRequest(call.options().first());
     if (call instanceof ShardMessage.Prepare && !transaction.waits.isEmpty()) {
       // Every read and reservation is answered by now, so a waiting one is a resent copy. Its

@@ -1,5 +1,6 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.shard.state.ShardCommand;
@@ -114,6 +115,8 @@ final class ShardTransaction extends LockOwner {
   int deepWaitId;
 
   private @Nullable ArrayDeque<Consumer<Vote>> voteListeners;
+  private long readKeyCount;
+  private long readKeyBytes;
 
   ShardTransaction(
       TxnId txnId, long age, String label, long lockToken, long createdMs, MemoryCharge charge) {
@@ -121,6 +124,20 @@ final class ShardTransaction extends LockOwner {
     this.lockToken = lockToken;
     this.createdMs = createdMs;
     this.charge = charge;
+  }
+
+  /** Charges the locks of a read of {@code keys}. */
+  void chargeRead(List<Key> keys) {
+    readKeyCount += keys.size();
+    for (int i = 0; i < keys.size(); i++) {
+      readKeyBytes += keys.get(i).getBytes().length;
+    }
+    chargePrepare(0);
+  }
+
+  /** Charges a prepare of {@code costBytes} in place of that of an earlier attempt. */
+  void chargePrepare(long costBytes) {
+    charge.setBytes(Costs.estimateTransaction(readKeyCount, readKeyBytes, costBytes));
   }
 
   /** Returns whether its prepare is in the log, but this leader cannot state the vote yet. */

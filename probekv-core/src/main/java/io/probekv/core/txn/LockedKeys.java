@@ -40,8 +40,8 @@ final class LockedKeys {
     return addKeys(keysWithRepeats);
   }
 
-  long estimateCost() {
-    return Costs.estimateKeys(keys.size(), totalBytes);
+  long estimateCost(long requestBytes) {
+    return Costs.estimateTransaction(keys.size(), totalBytes, requestBytes);
   }
 
   List<Key> listDistinctKeys() {

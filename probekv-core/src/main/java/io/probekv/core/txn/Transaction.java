@@ -1,7 +1,6 @@
 package io.probekv.core.txn;
 
 import io.probekv.core.deadlock.TrackedTransaction;
-import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.stripe.GatheredCounter;
 import io.probekv.protocol.ErrorCode;
@@ -275,7 +274,7 @@ final class Transaction extends TrackedTransaction {
 
   private void addOperationBytes(long delta) {
     operationBytes += delta;
-    charge.setBytes(ended ? 0 : Costs.BASE_BYTES + lockedKeys.estimateCost() + operationBytes);
+    charge.setBytes(ended ? 0 : lockedKeys.estimateCost(operationBytes));
     quotaUse.setBytes(charge.getBytes());
   }
 

@@ -28,6 +28,16 @@ final class MemoryBudgetTest {
   }
 
   @Test
+  void largeTransactionIsRefusedOnlyForTheBytesOfOthers() {
+    long heldBytes = LIMIT_BYTES / 2;
+    memory.chargeBytes(heldBytes);
+    assertThat(memory.findRefusal(heldBytes, 1 << 20)).isNull();
+    assertThat(memory.findRefusal(0, 1 << 20)).startsWith("has no memory");
+    memory.chargeBytes(LIMIT_BYTES / 2);
+    assertThat(memory.findRefusal(heldBytes, 1 << 20)).startsWith("has no memory");
+  }
+
+  @Test
   void fullQueueDropsCallsBeforeRaftAndAbortMessages() {
     TxnId txnId = new TxnId(1, 0, 1, 1);
     PeerMessage call = new ShardMessage.AwaitDependencies(1, txnId, 1, 1);

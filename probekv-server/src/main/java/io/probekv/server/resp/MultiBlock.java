@@ -9,7 +9,7 @@ import java.util.List;
 /** The commands queued between {@code MULTI} and {@code EXEC}. */
 final class MultiBlock {
   /** Allows for per-argument overhead above {@link Limits#MAX_TRANSACTION_BYTES}. */
-  private static final int MAX_QUEUED_BYTES = 16 << 20;
+  private static final int MAX_QUEUED_BYTES = 32 << 20;
 
   private final List<DataCommand> commands = new ArrayList<>();
   private long bufferedBytes;

@@ -110,6 +110,14 @@ abstract class TwoShardFixture {
     simulator.runUntil("a new leader", 5000, () -> cluster.getLeaderId(shardId) != 0);
   }
 
+  /** Waits until the stores are durable, so that no replay fills the caches. */
+  final void restartServers() {
+    simulator.runForMs(6000);
+    cluster.getServers().forEach(SimServer::kill);
+    cluster.getServers().forEach(SimServer::start);
+    cluster.waitUntilHealthy();
+  }
+
   final ErrorCode awaitErrorCode(CompletableFuture<Reply> reply) {
     return SimTransaction.getErrorCode(cluster.awaitReply(reply));
   }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.AttemptIdentity;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.Test;
 /** Keys that are only on the disk, where a simulated read takes about 1 ms. */
 class UncachedKeysTest extends TwoShardFixture {
   private static final long CACHE_BYTES = 4 << 20;
+  private static final int BULK_KEY_COUNT = 10_000;
   private static final int FILLER_BYTES = 200_000;
 
   UncachedKeysTest() {
@@ -44,7 +44,7 @@ class UncachedKeysTest extends TwoShardFixture {
 
   @Test
   void smallCommitOvertakesABulkRead() {
-    List<Key> keys = writeUncachedKeys(Limits.MAX_TRANSACTION_KEYS);
+    List<Key> keys = writeUncachedKeys(BULK_KEY_COUNT);
     CompletableFuture<Reply> bulkRead = sendGet(keys.subList(1, keys.size()));
     simulator.runUntil("the first loads", 1000, () -> sumCounter("probekv.cache.loads") > 0);
 
@@ -146,7 +146,7 @@ class UncachedKeysTest extends TwoShardFixture {
 
   @Test
   void bulkReadsBeyondTheQueueAreRefusedWhileSmallOnesComplete() {
-    List<Key> keys = writeUncachedKeys(Limits.MAX_TRANSACTION_KEYS);
+    List<Key> keys = writeUncachedKeys(BULK_KEY_COUNT);
     getLeader(1).getDisk().setExtraLatencyMicros(2000);
     List<CompletableFuture<Reply>> reads =
         cluster.getServers().stream()
@@ -218,14 +218,6 @@ class UncachedKeysTest extends TwoShardFixture {
     assertThat(cluster.awaitReply(beginTransaction(observer).commit(writes))).isEqualTo(OK);
     restartServers();
     return keys;
-  }
-
-  /** Waits until the stores are durable, so that no replay fills the caches. */
-  private void restartServers() {
-    simulator.runForMs(6000);
-    cluster.getServers().forEach(SimServer::kill);
-    cluster.getServers().forEach(SimServer::start);
-    cluster.waitUntilHealthy();
   }
 
   private CompletableFuture<Reply> sendGet(List<Key> keys) {

@@ -104,7 +104,8 @@ public final class KeyLoader {
   /** Returns whether a client's load of {@code keyCount} keys should be refused. */
   public boolean isOverloaded(int keyCount) {
     LoadQueue queue = selectQueue(keyCount);
-    return queue.keyCount + keyCount > queue.maxKeyCount;
+    // An empty queue accepts any load, because a transaction may have more keys than the limit.
+    return queue.keyCount > 0 && queue.keyCount + keyCount > queue.maxKeyCount;
   }
 
   void loadKeys(ShardData data, List<Key> keys, Listener listener) {
