@@ -30,10 +30,8 @@ public final class UpgradeCommand {
     ServerReplies<InspectReply.Version> versions = queryVersions(connect);
     int targetVersion = findMax(versions, version -> version.release().newestVersion());
     boolean isFinalized = findMax(versions, InspectReply.Version::clusterVersion) >= targetVersion;
-    if (!isFinalized) {
-      new AdminClient(connect)
-          .callServer(new ClusterRequest.FinalizeUpgrade(targetVersion), Reply.Ok.class);
-    }
+    new AdminClient(connect)
+        .callServer(new ClusterRequest.FinalizeUpgrade(targetVersion), Reply.Ok.class);
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(SPREAD_TIMEOUT_S);
     while (!listLaggingServers(versions, targetVersion).isEmpty()) {
       if (System.nanoTime() - deadlineNanos >= 0) {

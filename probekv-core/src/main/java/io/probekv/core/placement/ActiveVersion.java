@@ -45,7 +45,7 @@ public final class ActiveVersion {
 
   /**
    * Runs on loop 0. The version is saved first, so that a binary that is too old refuses the data
-   * directory before it holds anything that the version allows.
+   * directory before this server originates anything that the version allows.
    */
   void raiseTo(int finalizedVersion) {
     if (finalizedVersion <= clusterVersion) {
