@@ -236,6 +236,7 @@ public final class Server {
                 new LoopContext.Member(
                     assignment.map().clusterId(),
                     assignment.serverId(),
+                    node::getClusterVersion,
                     node.getCoordinator(),
                     transport));
             barrier.arriveAndAwaitAdvance();

@@ -1,6 +1,7 @@
 package io.probekv.cli.backup;
 
 import io.probekv.protocol.wire.MalformedMessageException;
+import io.probekv.protocol.wire.UnsupportedVersionException;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -92,6 +93,8 @@ final class BlockReader implements Closeable {
               new Location(file, offset + Integer.BYTES, length, computeChecksum(bytes)));
       offset += length + 2 * Integer.BYTES;
       return block;
+    } catch (UnsupportedVersionException e) {
+      throw new IOException("backup " + file + " needs a newer release: " + e.getMessage(), e);
     } catch (EOFException | MalformedMessageException e) {
       throw createDamage(Objects.requireNonNullElse(e.getMessage(), "the file is truncated"));
     }

@@ -151,7 +151,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     Request request;
     try {
       requestId = input.readVarLong();
-      request = Request.CODEC.read(input);
+      request = Request.CODEC.read(input, context.getRequestVersion());
     } catch (MalformedMessageException e) {
       refuseInput(e);
       return;

@@ -4,9 +4,11 @@ import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.security.Authenticator;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections of one loop use of the server. */
@@ -19,7 +21,11 @@ public final class LoopContext {
 
   /** The parts that exist once the server is a member of a cluster. */
   public record Member(
-      long clusterId, int serverId, Coordinator coordinator, PeerTransport transport) {}
+      long clusterId,
+      int serverId,
+      IntSupplier clusterVersion,
+      Coordinator coordinator,
+      PeerTransport transport) {}
 
   /**
    * Answers requests that belong to no transaction. It is called, and replies, on the context's
@@ -66,6 +72,17 @@ public final class LoopContext {
   public @Nullable Coordinator findCoordinator() {
     Member current = member;
     return current == null ? null : current.coordinator();
+  }
+
+  /**
+   * Returns the version at which requests are read, so that a newer client cannot make the cluster
+   * store what a rollback could not read.
+   */
+  int getRequestVersion() {
+    Member current = member;
+    return current == null
+        ? ClusterVersions.getNewestSupported()
+        : current.clusterVersion().getAsInt();
   }
 
   /** See {@link ServerLoop#beginTurn}. */

@@ -19,9 +19,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
-import io.probekv.protocol.wire.UnsupportedVersionException;
 import io.probekv.protocol.wire.WireReader;
-import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.loop.ServerLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -226,10 +224,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof UnsupportedVersionException) {
-      // Peers send such a message only after a finalization that this binary does not support.
-      FatalErrors.haltProcess(cause);
-    }
     ChannelErrors.closeAfterError(channel, cause);
   }
 }
