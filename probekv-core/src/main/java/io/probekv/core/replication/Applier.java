@@ -14,6 +14,9 @@ final class Applier implements ReplicatedLog {
 
   private static final int MAX_LOOKAHEAD_ENTRIES = 256;
 
+  /** Well below the backlog at which a replica reports that it is slow. */
+  private static final int MAX_DEFERRED_ENTRIES = 64;
+
   private final Replica replica;
   private final HostContext context;
   private final RaftLog log;
@@ -32,6 +35,7 @@ final class Applier implements ReplicatedLog {
   private long loadedIndex;
 
   private long lookaheadIndex;
+  private long nextApplyMs;
   private @Nullable String discardReason;
   private boolean isStepPending;
   private boolean isServing;
@@ -79,6 +83,16 @@ final class Applier implements ReplicatedLog {
   void tick() {
     checkpointer.tick();
     applyCommittedEntries();
+  }
+
+  /** Applies a follower's committed entries, or leaves them to a later call or the next tick. */
+  void applyEntriesIfDue() {
+    long nowMs = context.loop.getMonotonicMs();
+    long entryCount = log.getCommitIndex() - appliedIndex;
+    if (entryCount >= (nowMs >= nextApplyMs ? 1 : MAX_DEFERRED_ENTRIES)) {
+      nextApplyMs = nowMs + Timeouts.FOLLOWER_APPLY_MS;
+      applyCommittedEntries();
+    }
   }
 
   void applyCommittedEntries() {

@@ -99,7 +99,7 @@ final class LogReceiver {
     if (knownCount == entries.size()) {
       scheduleAcknowledgement();
     }
-    applier.applyCommittedEntries();
+    applier.applyEntriesIfDue();
   }
 
   /** Compacted entries are committed. The first entry whose term is known verifies them. */

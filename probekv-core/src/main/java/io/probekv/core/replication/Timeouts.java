@@ -36,6 +36,14 @@ final class Timeouts {
   static final int TRANSFER_MS = 600;
 
   static final int TRANSFER_RETRY_MS = 3000;
+
+  /**
+   * A follower applies entries at most this often, because consecutive entries then find their code
+   * and hot keys in the CPU's cache. Below the tick, which applies the rest. See
+   * journal/payment-cost.md.
+   */
+  static final int FOLLOWER_APPLY_MS = 8;
+
   static final int CHECKPOINT_MS = 1000;
 
   private Timeouts() {}
