@@ -21,12 +21,15 @@ public record LogicalWrites(List<Key> hiddenKeys, List<Write> addedWrites) {
   /** The physical writes are the client's. */
   public static final LogicalWrites UNCHANGED = new LogicalWrites(List.of(), List.of());
 
+  /** Up to this many writes, comparing all pairs is cheaper than building a map. */
+  private static final int MAX_LINEAR_SEARCH = 8;
+
   /**
    * Compares a whole transaction's writes. The store's own transactions have no {@code
    * clientWrites}.
    */
   public static LogicalWrites compareWrites(List<Write> clientWrites, List<Write> physicalWrites) {
-    if (matchesInOrder(clientWrites, physicalWrites)) {
+    if (matchesWrites(clientWrites, physicalWrites)) {
       return UNCHANGED;
     }
     Map<Key, List<Write>> unmatchedWrites = new LinkedHashMap<>();
@@ -37,7 +40,7 @@ public record LogicalWrites(List<Key> hiddenKeys, List<Write> addedWrites) {
     }
     List<Write> addedWrites = new ArrayList<>();
     for (Write write : clientWrites) {
-      if (matchesInOrder(List.of(write), unmatchedWrites.getOrDefault(write.key(), List.of()))) {
+      if (matchesWrites(List.of(write), unmatchedWrites.getOrDefault(write.key(), List.of()))) {
         unmatchedWrites.remove(write.key());
       } else {
         addedWrites.add(write);
@@ -73,20 +76,36 @@ public record LogicalWrites(List<Key> hiddenKeys, List<Write> addedWrites) {
     return writes;
   }
 
-  @SuppressWarnings("ReferenceEquality") // A write that was not replaced is the same object.
-  private static boolean matchesInOrder(List<Write> clientWrites, List<Write> physicalWrites) {
+  /** Returns whether the lists, whose keys are distinct, differ only in order and in stripes. */
+  private static boolean matchesWrites(List<Write> clientWrites, List<Write> physicalWrites) {
     if (clientWrites.size() != physicalWrites.size()) {
       return false;
     }
     for (int i = 0; i < clientWrites.size(); i++) {
-      if (clientWrites.get(i) != physicalWrites.get(i)
-          && !(clientWrites.get(i) instanceof Write.Add add
-              && physicalWrites.get(i) instanceof Write.Add routed
-              && add.delta() == routed.delta()
-              && Arrays.equals(add.key().getBytes(), routed.key().getBytes()))) {
+      Write write = clientWrites.get(i);
+      if (!matchesWrite(write, physicalWrites.get(i))
+          && (clientWrites.size() > MAX_LINEAR_SEARCH || !containsMatch(write, physicalWrites))) {
         return false;
       }
     }
     return true;
+  }
+
+  private static boolean containsMatch(Write write, List<Write> physicalWrites) {
+    for (int i = 0; i < physicalWrites.size(); i++) {
+      if (matchesWrite(write, physicalWrites.get(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A write that was not replaced is the same object.
+  private static boolean matchesWrite(Write write, Write physicalWrite) {
+    return write == physicalWrite
+        || (write instanceof Write.Add add
+            && physicalWrite instanceof Write.Add routed
+            && add.delta() == routed.delta()
+            && Arrays.equals(add.key().getBytes(), routed.key().getBytes()));
   }
 }

@@ -27,6 +27,17 @@ class LogicalWritesTest {
   }
 
   @Test
+  void reorderedWritesAreUnchangedOnlyIfEveryDeltaIsEqual() {
+    List<Write> client = List.of(createAdd(COUNTER, 5), OTHER);
+    Key stripe = COUNTER.getStripe(3);
+
+    assertThat(LogicalWrites.compareWrites(client, List.of(OTHER, createAdd(stripe, 5))))
+        .isEqualTo(LogicalWrites.UNCHANGED);
+    assertThat(LogicalWrites.compareWrites(client, List.of(OTHER, createAdd(stripe, 4))))
+        .isEqualTo(new LogicalWrites(List.of(COUNTER), List.of(createAdd(COUNTER, 5))));
+  }
+
+  @Test
   void expandedWriteAppearsOnOneParticipantOnly() {
     Write debit = createAdd(COUNTER, -7);
     Write home = new StripedCounter(3, 2).toWrite(COUNTER);
