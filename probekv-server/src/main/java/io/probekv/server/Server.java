@@ -228,6 +228,7 @@ public final class Server {
             nodes[loop.getLoopIndex()] = node;
             barrier.arriveAndAwaitAdvance();
             loop.attachReceiver(respPipelines.get(loop.getLoopIndex()).attachNode(node));
+            loop.attachPrefetcher(node.getShardHost()::prefetchKeys);
             node.start();
             if (!assignment.isBootstrapping()) {
               warmUp.watchNode(loop, node);

@@ -10,6 +10,8 @@ import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -119,6 +121,9 @@ public final class Shard implements StateMachine {
   public void applyCommand(long index, byte[] command) {
     CommandLog.Proposal proposal = leader == null ? null : leader.getLog().takeProposal(index);
     List<ShardCommand> commands = proposal == null ? decodeCommands(command) : proposal.commands;
+    if (proposal != null) {
+      state.prefetchCommits(commands);
+    }
     for (int i = 0; i < commands.size(); i++) {
       if (commands.get(i) instanceof ShardCommand.Split split) {
         log.forkGroup(split.childShardId(), state.applySplit(split));
@@ -225,6 +230,10 @@ public final class Shard implements StateMachine {
     onLeadershipLost();
     state.getData().close();
     onClosed.run();
+  }
+
+  List<Write> getPreparedWrites(TxnId txnId) {
+    return state.getPreparedWrites(txnId);
   }
 
   int getLeaderId() {

@@ -8,6 +8,7 @@ import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.shard.data.KeyLoader;
+import io.probekv.core.shard.data.KeyPrefetcher;
 import io.probekv.core.shard.data.VersionCache;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.Store;
@@ -36,6 +37,7 @@ public final class ShardHost {
 
   private final ShardEnvironment environment;
   private final ContentionSampler contention;
+  private final KeyPrefetcher prefetcher;
   private final Int2ObjectLinkedOpenHashMap<Shard> shards = new Int2ObjectLinkedOpenHashMap<>();
 
   public ShardHost(
@@ -52,6 +54,7 @@ public final class ShardHost {
             store, new VersionCache(cacheBytes), loop.getMeters(), loop::getMonotonicMicros);
     this.environment =
         new ShardEnvironment(loop, router, clock, keyLoader, isDiskFull, stripeSettings, flow);
+    prefetcher = keyLoader.getPrefetcher();
     contention = new ContentionSampler(loop);
     loop.schedule(TICK_MS, this::tick);
   }
@@ -93,6 +96,29 @@ public final class ShardHost {
 
   public int getPinnedSnapshotCount() {
     return environment.pins.size();
+  }
+
+  /**
+   * Loads into the CPU's cache the keys that the shard messages among {@code items} will access. It
+   * has no other effect.
+   */
+  public void prefetchKeys(List<?> items) {
+    for (int i = 0; i < items.size(); i++) {
+      Object item = items.get(i);
+      if (item instanceof ShardMessage.Acquire acquire) {
+        prefetcher.addKeys(acquire.keys());
+      } else if (item instanceof ShardMessage.Prepare prepare) {
+        prefetcher.addWrites(prepare.writes());
+      } else if (item instanceof ShardMessage.Decide decide) {
+        Shard shard = shards.get(decide.shardId());
+        if (shard != null) {
+          prefetcher.addWrites(shard.getPreparedWrites(decide.txnId()));
+        }
+      } else if (item instanceof ShardMessage.ReadSnapshot read) {
+        prefetcher.addKeys(read.keys());
+      }
+    }
+    prefetcher.prefetchKeys();
   }
 
   public void handleMessage(int senderId, ShardMessage message) {

@@ -73,9 +73,6 @@ final class ShardLeader {
     if (message instanceof ShardMessage.Decide decide) {
       participant.getVoter().handleDecision(decide);
     } else if (message instanceof ShardMessage.LockingCall call) {
-      if (call instanceof ShardMessage.Acquire acquire) {
-        leadership.state.getData().prefetchKeys(acquire.keys());
-      }
       if (!splitter.interceptCall(call)) {
         participant.handleLockingCall(call);
       }

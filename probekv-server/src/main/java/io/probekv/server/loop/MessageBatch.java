@@ -28,6 +28,11 @@ final class MessageBatch {
     return items.isEmpty();
   }
 
+  /** Returns the messages and tasks, which the caller must not modify. */
+  List<?> getItems() {
+    return items;
+  }
+
   /** Delivers the current items and removes them. Items added meanwhile stay for the next call. */
   void deliverTo(ServerLoop.MessageHandler receiver, ServerLoop.MessageHandler network) {
     int itemCount = items.size();

@@ -26,6 +26,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
@@ -77,6 +78,7 @@ public final class ServerLoop implements Loop, Executor {
   private final Counter droppedMessages;
   private MessageHandler receiver = (senderId, message) -> {};
   private MessageHandler network = (targetId, message) -> {};
+  private Consumer<List<?>> prefetcher = items -> {};
   private IntPredicate unreachablePeers = peerId -> false;
   private int serverId;
   private int serverCount;
@@ -136,6 +138,11 @@ public final class ServerLoop implements Loop, Executor {
   /** Sets the destination of messages to this loop. Earlier messages are dropped. */
   public void attachReceiver(MessageHandler receiver) {
     this.receiver = receiver;
+  }
+
+  /** Sets the function that sees each batch of messages and tasks just before its delivery. */
+  public void attachPrefetcher(Consumer<List<?>> prefetcher) {
+    this.prefetcher = prefetcher;
   }
 
   public EventLoop getEventLoop() {
@@ -356,13 +363,13 @@ public final class ServerLoop implements Loop, Executor {
         batch = receivedBatches.poll()) {
       queuedBytes.addAndGet(-batch.sizeBytes);
       memory.releaseBytes(batch.sizeBytes);
-      batch.deliverTo(receiver, network);
+      deliverBatch(batch);
     }
     MessageBatch localMessages = batches[loopIndex];
     for (int round = 1; round <= MAX_ROUNDS_PER_TURN; round++) {
       // Local messages go first, so that their effects share the turn's one log entry.
       if (!localMessages.isEmpty() && round < MAX_ROUNDS_PER_TURN) {
-        localMessages.deliverTo(receiver, network);
+        deliverBatch(localMessages);
       } else if (!turnEndTasks.isEmpty()) {
         runQueuedTasks(turnEndTasks);
       } else {
@@ -376,6 +383,11 @@ public final class ServerLoop implements Loop, Executor {
     turnCount++;
     busyNanos += endNanos - turnStartNanos;
     recentTurns.recordTurn((endNanos - turnStartNanos) / 1000);
+  }
+
+  private void deliverBatch(MessageBatch batch) {
+    prefetcher.accept(batch.getItems());
+    batch.deliverTo(receiver, network);
   }
 
   private static void runQueuedTasks(ArrayDeque<Runnable> tasks) {

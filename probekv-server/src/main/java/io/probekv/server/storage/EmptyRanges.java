@@ -60,6 +60,7 @@ final class EmptyRanges {
   private final Map<Integer, List<Candidate>> candidatesBySlot = new ConcurrentHashMap<>();
   private final Set<Integer> slotsByAge = new LinkedHashSet<>();
   private volatile boolean isBatchOpen;
+  private volatile boolean hasCandidates;
 
   /** Returns whether {@code range} has only users' keys of one slot. */
   static boolean isWithinSlot(KeyRange range) {
@@ -74,7 +75,7 @@ final class EmptyRanges {
     if (!isBatchOpen) {
       isBatchOpen = true;
     }
-    if (key[offset] == StoreKeys.DATA_PREFIX) {
+    if (key[offset] == StoreKeys.DATA_PREFIX && hasCandidates) {
       List<Candidate> candidates = candidatesBySlot.get(StoreKeys.decodeSlot(key, offset));
       if (candidates != null) {
         candidates.forEach(candidate -> candidate.excludeKey(key, offset, offset + length));
@@ -103,6 +104,7 @@ final class EmptyRanges {
       candidatesBySlot.remove(oldestSlot);
     }
     // The writer sets the flag and then reads the list, so this order lets one see the other.
+    hasCandidates = true;
     candidates.add(candidate);
     if (isBatchOpen) {
       candidates.remove(candidate);

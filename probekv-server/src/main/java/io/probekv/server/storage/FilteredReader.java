@@ -44,9 +44,9 @@ final class FilteredReader implements AutoCloseable {
     return mayContain(key) ? database.get(key) : null;
   }
 
-  /** Must precede the write of the key to the database. */
-  void recordKey(byte[] key, int offset, int length) {
-    filter.addKey(key, offset, length);
+  /** Returns an adder for one thread, which must flush each key before the database has it. */
+  KeyFilter.Adder createAdder() {
+    return filter.new Adder();
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.zip.CRC32C;
 final class KeyFilter {
   private static final int BITS_PER_KEY = 4;
   private static final int BIT_INDEX_WIDTH = 6;
+  private static final int GROUP_SIZE = 256;
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
   private final long[] words;
@@ -28,6 +29,34 @@ final class KeyFilter {
   void addKey(byte[] key, int offset, int length) {
     long hash = hashKey(key, offset, length);
     var unused = (long) WORDS.getAndBitwiseOr(words, getWordIndex(hash), getMask(hash));
+  }
+
+  /** Adds one thread's keys in groups, so that their misses in the CPU's cache overlap. */
+  final class Adder {
+    private final long[] hashes = new long[GROUP_SIZE];
+    private final long[] missingBits = new long[GROUP_SIZE];
+    private int keyCount;
+
+    /** The filter may lack the key until {@link #flushKeys} returns. */
+    void addKey(byte[] key, int offset, int length) {
+      hashes[keyCount++] = hashKey(key, offset, length);
+      if (keyCount == GROUP_SIZE) {
+        flushKeys();
+      }
+    }
+
+    void flushKeys() {
+      // An atomic update is a barrier, so the plain reads come first.
+      for (int i = 0; i < keyCount; i++) {
+        missingBits[i] = getMask(hashes[i]) & ~words[getWordIndex(hashes[i])];
+      }
+      for (int i = 0; i < keyCount; i++) {
+        if (missingBits[i] != 0) {
+          var unused = (long) WORDS.getAndBitwiseOr(words, getWordIndex(hashes[i]), missingBits[i]);
+        }
+      }
+      keyCount = 0;
+    }
   }
 
   boolean mayContain(byte[] key) {

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.WriteBatch;
 
 /**
  * The server's {@link Store}: a pool of threads reads for the loops, and one thread applies their
@@ -32,6 +33,7 @@ final class RocksStore implements AutoCloseable {
 
   private final RocksDatabase database;
   private final FilteredReader reader;
+  private final KeyFilter.Adder filterAdder;
   private final WriteBatchEncoder encoder;
   private final StoreFlusher flusher;
   private final RangeReclaimer reclaimer;
@@ -50,7 +52,8 @@ final class RocksStore implements AutoCloseable {
     this.database = database;
     this.diskSpace = diskSpace;
     reader = new FilteredReader(database, onFailure);
-    encoder = database.createEncoder(reader::recordKey);
+    filterAdder = reader.createAdder();
+    encoder = database.createEncoder(filterAdder::addKey);
     flusher = new StoreFlusher(database, onSequenceDurable, onFailure);
     reclaimer = new RangeReclaimer(database, onFailure);
     readThreads = new ReadThreads(onFailure);
@@ -94,7 +97,9 @@ final class RocksStore implements AutoCloseable {
       public void write(StoreBatch batch, Runnable onWritten) {
         addOperation(
             () -> {
-              boolean written = database.writeBatch(encoder.encodeBatch(batch));
+              WriteBatch encoded = encoder.encodeBatch(batch);
+              filterAdder.flushKeys();
+              boolean written = database.writeBatch(encoded);
               if (written) {
                 encoder.getDeletedDataRanges().forEach(reclaimer::reclaimRange);
                 loopExecutor.execute(onWritten);

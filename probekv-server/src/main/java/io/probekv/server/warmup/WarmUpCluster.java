@@ -80,6 +80,7 @@ final class WarmUpCluster {
                 true,
                 newMap -> {}));
     loop.attachReceiver(node::handleMessage);
+    loop.attachPrefetcher(node.getShardHost()::prefetchKeys);
     node.start();
     new WarmUpClient(loop, node.getCoordinator(), onCommitted).startTransactions();
   }

@@ -28,6 +28,18 @@ class KeyFilterTest {
   }
 
   @Test
+  void adderAddsFullAndPartialGroups() {
+    KeyFilter filter = new KeyFilter(2 * KEY_COUNT);
+    KeyFilter.Adder adder = filter.new Adder();
+    int keyCount = 1001;
+    IntStream.range(0, keyCount)
+        .mapToObj(KeyFilterTest::createKey)
+        .forEach(key -> adder.addKey(key, 0, key.length));
+    adder.flushKeys();
+    assertThat(IntStream.range(0, keyCount)).allMatch(index -> filter.mayContain(createKey(index)));
+  }
+
+  @Test
   void restartedStoreFindsEveryKeyDuringAndAfterTheScan(@TempDir Path directory) throws Exception {
     try (StorageFixture fixture = new StorageFixture(directory.resolve("data"), directory)) {
       fixture.awaitCallback(

@@ -97,6 +97,10 @@ public final class KeyLoader {
     return store;
   }
 
+  public KeyPrefetcher getPrefetcher() {
+    return cache.getPrefetcher();
+  }
+
   VersionCache getCache() {
     return cache;
   }

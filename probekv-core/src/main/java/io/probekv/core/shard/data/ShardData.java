@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -218,11 +217,6 @@ public final class ShardData {
     appendCommit(key, stored, previous, commitTimestamp).markAsAdd(0);
   }
 
-  /** Speeds up later accesses to {@code keys}, and has no other effect. */
-  public void prefetchKeys(List<Key> keys) {
-    cache.prefetchKeys(keys);
-  }
-
   public long getDirtyBytes() {
     return dirtyBytes;
   }
@@ -247,23 +241,15 @@ public final class ShardData {
    * Returns the changes since the last checkpoint, in slot order, which the store inserts faster.
    */
   public StoreBatch takeCheckpoint() {
-    LongArrayList positions = dirtyPositions;
-    LongFunction<Version> versions = cache.shareSegments();
-    dirtyPositions = new LongArrayList(positions.size());
+    StoreBatch changes = new ChangedVersions(dirtyPositions, cache.shareSegments());
+    dirtyPositions = new LongArrayList(dirtyPositions.size());
     firstCheckpointPosition = getFirstUnwrittenPosition();
     firstDirtyPosition = NO_LIMIT;
     dirtyBytes = 0;
     StoreBatch earlierValues = retainedSnapshots.takeCheckpoint();
     return writer -> {
       earlierValues.writeTo(writer);
-      long[] slotsAndIndexes = new long[positions.size()];
-      Arrays.setAll(
-          slotsAndIndexes,
-          i -> ((long) versions.apply(positions.getLong(i)).getSlot() << Integer.SIZE) | i);
-      Arrays.sort(slotsAndIndexes);
-      for (long slotAndIndex : slotsAndIndexes) {
-        versions.apply(positions.getLong((int) slotAndIndex)).writeTo(writer);
-      }
+      changes.writeTo(writer);
     };
   }
 

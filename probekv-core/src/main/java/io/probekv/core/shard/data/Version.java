@@ -26,6 +26,7 @@ record Version(byte[] segment, long position) {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final int CACHE_LINE_BYTES = 64;
   private static final int NEXT_IN_BUCKET = 0;
   private static final int KEY_HASH = 8;
   private static final int STORE_KEY_LENGTH = 12;
@@ -142,6 +143,12 @@ record Version(byte[] segment, long position) {
 
   int getSizeBytes() {
     return HEADER_BYTES + getInt(STORE_KEY_LENGTH) + getInt(VALUE_LENGTH);
+  }
+
+  /** Loads the first two cache lines of this version, which hold a small one, into the CPU. */
+  int touchBytes() {
+    return segment[getOffset()]
+        + segment[Math.min(getOffset() + CACHE_LINE_BYTES, segment.length - 1)];
   }
 
   boolean hasKey(Key key) {

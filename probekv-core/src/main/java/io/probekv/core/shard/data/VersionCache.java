@@ -25,7 +25,6 @@ public final class VersionCache {
   private static final int MIN_SEGMENT_COUNT = 16;
   private static final int BYTES_PER_BUCKET = 128;
   private static final int REUSED_KEY_CREDIT = 4;
-  private static final int MAX_PREFETCHED_KEYS = 1024;
 
   private static final class Segment {
     final byte[] bytes;
@@ -45,14 +44,12 @@ public final class VersionCache {
   private final long[] buckets;
   private final List<Segment> segments = new ArrayList<>();
   private final List<LongSupplier> evictionLimits = new ArrayList<>();
+  private final KeyPrefetcher prefetcher = new KeyPrefetcher(this);
   private long firstSegmentNumber = 1;
   private long allocatedBytes;
   private long maxEvictedTimestamp;
   private long firstRenewablePosition;
   private int generation;
-
-  /** Positions, and a last element that keeps the compiler from dropping the reads of the keys. */
-  private final long[] prefetchBuffer = new long[MAX_PREFETCHED_KEYS + 1];
 
   public VersionCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -134,7 +131,7 @@ public final class VersionCache {
 
   /** Returns the position of the newest version of {@code key}, or {@code NO_POSITION}. */
   long findNewest(Key key) {
-    long position = buckets[getBucket(key.hashCode())];
+    long position = getChainStart(key.hashCode());
     while (isRetained(position)) {
       Version version = getVersion(position);
       if (version.hasKey(key)) {
@@ -188,29 +185,13 @@ public final class VersionCache {
     }
   }
 
-  /**
-   * Loads the hash chains of the first {@code keys} into the CPU's cache. The loads of one pass are
-   * independent, so their misses overlap; those of a lookup do not.
-   */
-  void prefetchKeys(List<Key> keys) {
-    int keyCount = Math.min(keys.size(), MAX_PREFETCHED_KEYS);
-    for (int i = 0; i < keyCount; i++) {
-      prefetchBuffer[i] = getBucket(keys.get(i).hashCode());
-    }
-    for (int i = 0; i < keyCount; i++) {
-      prefetchBuffer[i] = buckets[(int) prefetchBuffer[i]];
-    }
-    while (keyCount > 0) {
-      int chainCount = 0;
-      for (int i = 0; i < keyCount; i++) {
-        if (isRetained(prefetchBuffer[i])) {
-          Version version = getVersion(prefetchBuffer[i]);
-          prefetchBuffer[MAX_PREFETCHED_KEYS] += version.getSlot();
-          prefetchBuffer[chainCount++] = version.getNextInBucket();
-        }
-      }
-      keyCount = chainCount;
-    }
+  KeyPrefetcher getPrefetcher() {
+    return prefetcher;
+  }
+
+  /** Returns the position of the first version in the hash chain of {@code keyHash}. */
+  long getChainStart(int keyHash) {
+    return buckets[getBucket(keyHash)];
   }
 
   private void linkVersion(Version version) {

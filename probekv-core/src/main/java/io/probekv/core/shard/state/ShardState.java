@@ -6,6 +6,7 @@ import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.core.shard.data.ExpiryHistory;
 import io.probekv.core.shard.data.ExpirySweeper;
 import io.probekv.core.shard.data.KeyLoader;
+import io.probekv.core.shard.data.KeyPrefetcher;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.StoredValues;
@@ -53,6 +54,7 @@ public final class ShardState {
   private final HybridClock clock;
   private final ShardClock shardClock;
   private final ShardData data;
+  private final KeyPrefetcher prefetcher;
   private final ExpirySweeper sweeper;
   private final OutcomeLedger ledger;
   private final FeedLog feed;
@@ -76,6 +78,7 @@ public final class ShardState {
     ShardMetadata metadata = ShardMetadata.readFrom(store, shardId);
     this.shardId = shardId;
     this.clock = clock;
+    prefetcher = loader.getPrefetcher();
     firstSlot = metadata.firstSlot();
     endSlot = metadata.endSlot();
     floor = metadata.floor();
@@ -287,19 +290,34 @@ public final class ShardState {
         prepares.add(prepare);
       }
     }
-    ArrayList<Key> keys = new ArrayList<>(2 * prepares.size());
     ArrayList<Key> counters = new ArrayList<>();
     for (int i = 0; i < prepares.size(); i++) {
       List<Write> writes = prepares.get(i).writes();
+      prefetcher.addWrites(writes);
       for (int j = 0; j < writes.size(); j++) {
-        keys.add(writes.get(j).key());
         if (writes.get(j).asAdd() != null) {
           counters.add(writes.get(j).key());
         }
       }
     }
-    data.prefetchKeys(keys);
+    prefetcher.prefetchKeys();
     return data.findUncachedKeys(counters);
+  }
+
+  /** Loads into the CPU's cache the keys that a leader's own {@code commands} will write. */
+  public void prefetchCommits(List<ShardCommand> commands) {
+    for (int i = 0; i < commands.size(); i++) {
+      if (commands.get(i) instanceof ShardCommand.Prepare prepare && prepare.isCommit()) {
+        prefetcher.addWrites(prepare.writes());
+      }
+    }
+    prefetcher.prefetchKeys();
+  }
+
+  /** Returns the writes of {@code txnId}, or an empty list if it is not prepared. */
+  public List<Write> getPreparedWrites(TxnId txnId) {
+    PreparedTransaction transaction = prepared.get(txnId);
+    return transaction == null ? List.of() : transaction.prepare.writes();
   }
 
   /**
