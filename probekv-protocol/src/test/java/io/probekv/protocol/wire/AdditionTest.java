@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Each release's declarations of one message, as that release would have them. */
+@SuppressWarnings("SameNameButDifferent") // Releases keep the names of their types.
 class AdditionTest {
   interface V1 {
     enum Color {
