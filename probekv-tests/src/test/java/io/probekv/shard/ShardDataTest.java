@@ -163,6 +163,22 @@ class ShardDataTest {
   }
 
   @Test
+  void smallValueThatWasWrittenOnceOutlastsALargeOne() {
+    Key smallKey = Key.of("small");
+    Key largeKey = Key.of("large");
+    byte[] large = StoredValues.encodeValue(new byte[100], StoredValues.NO_EXPIRY, ValueKind.PLAIN);
+    putCounter(smallKey, 1, StoredValues.NO_EXPIRY);
+    data.putValue(largeKey, large, ++now, false);
+    for (int i = 0; i < 150; i++) {
+      data.putValue(Key.of("record" + i), large, ++now, false);
+      writeCheckpoint();
+    }
+
+    assertThat(data.isCached(largeKey)).isFalse();
+    assertThat(data.isCached(smallKey)).isTrue();
+  }
+
+  @Test
   void delayedLoadDoesNotCacheAValueThatWasOverwrittenAndEvicted() {
     Key key = Key.of("key");
     putCounter(key, 1, StoredValues.NO_EXPIRY);

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * collector sees no object per key. The oldest segment is evicted whole once the store has its
  * writes. A chain ends at the first evicted position, so eviction touches no bucket. A key that was
  * overwritten or read from the store is likely to be used again, so its newest version is copied
- * forward a few times.
+ * forward a few times. So is a small value, such as a counter, which saves as much as a large one
+ * for less space.
  */
 public final class VersionCache {
   /** Just under 4 MiB, so that the array and its header fill whole collector regions. */
@@ -25,6 +26,10 @@ public final class VersionCache {
   private static final int MIN_SEGMENT_COUNT = 16;
   private static final int BYTES_PER_BUCKET = 128;
   private static final int REUSED_KEY_CREDIT = 4;
+  private static final int SMALL_VALUE_CREDIT = 2;
+
+  /** The stored size of a counter with 15 digits. */
+  private static final int MAX_SMALL_VALUE_BYTES = 16;
 
   private static final class Segment {
     final byte[] bytes;
@@ -159,7 +164,7 @@ public final class VersionCache {
     segment.usedBytes += sizeBytes;
     segment.maxTimestamp = Math.max(segment.maxTimestamp, commitTimestamp);
     version.initialize(key, stored);
-    version.setCredit(isReused && stored != null ? REUSED_KEY_CREDIT : 0);
+    version.setCredit(computeCredit(stored, isReused));
     linkVersion(version);
     if (isRetained(superseded)) {
       unlinkVersion(version.position(), superseded);
@@ -192,6 +197,16 @@ public final class VersionCache {
   /** Returns the position of the first version in the hash chain of {@code keyHash}. */
   long getChainStart(int keyHash) {
     return buckets[getBucket(keyHash)];
+  }
+
+  private static int computeCredit(byte @Nullable [] stored, boolean isReused) {
+    if (stored == null) {
+      return 0;
+    }
+    if (isReused) {
+      return REUSED_KEY_CREDIT;
+    }
+    return stored.length <= MAX_SMALL_VALUE_BYTES ? SMALL_VALUE_CREDIT : 0;
   }
 
   private void linkVersion(Version version) {
