@@ -1,7 +1,7 @@
 package io.probekv.core.flow;
 
+import io.probekv.core.runtime.FilteredKeyMap;
 import io.probekv.protocol.Key;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,7 @@ public final class CongestedKeys {
 
   private static final int CONFLICT_RATE_WINDOW = 64;
 
-  private final Map<Key, Long> expiryMsByKey = new HashMap<>();
+  private final Map<Key, Long> expiryMsByKey = new FilteredKeyMap<>();
 
   /** The marked keys on which transactions start. Others add no permits. */
   private final Set<Key> firstLockKeys = new LinkedHashSet<>();

@@ -1,5 +1,6 @@
 package io.probekv.core.stripe;
 
+import io.probekv.core.runtime.FilteredKeyMap;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.Key;
@@ -11,7 +12,6 @@ import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,7 +49,7 @@ public final class StripeHints {
   private final Loop loop;
   private final ShardRouter router;
   private final IntPredicate isShardSuspected;
-  private final Map<Key, Hint> hintsByKey = new HashMap<>();
+  private final Map<Key, Hint> hintsByKey = new FilteredKeyMap<>();
 
   public StripeHints(Loop loop, ShardRouter router, IntPredicate isShardSuspected) {
     this.loop = loop;

@@ -1,5 +1,6 @@
 package io.probekv.core.stripe;
 
+import io.probekv.core.runtime.FilteredKeyMap;
 import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
@@ -8,7 +9,6 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.CoordinatorMessage;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -46,7 +46,7 @@ public final class StripePlanner {
   private final StripeSettings settings;
   private final Map<Key, Integer> stripeCounts;
   private final Function<Key, OptionalLong> readHomeValue;
-  private final Map<Key, CounterUsage> usageByKey = new LinkedHashMap<>();
+  private final Map<Key, CounterUsage> usageByKey = new FilteredKeyMap<>();
   private final Interval reviewInterval;
   private int addsUntilSample = SAMPLE_PERIOD;
 

@@ -1,16 +1,16 @@
 package io.probekv.core.shard.data;
 
+import io.probekv.core.runtime.FilteredKeyMap;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.StripedKey;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of one replica whose latest value is a {@link StripedCounter}. Checkpoints store it. */
 public final class StripeIndex {
-  private final Map<Key, Integer> stripeCounts = new LinkedHashMap<>();
+  private final Map<Key, Integer> stripeCounts = new FilteredKeyMap<>();
   private long lastMergeTimestamp;
 
   /** Returns a view of each striped key's stripe count. */

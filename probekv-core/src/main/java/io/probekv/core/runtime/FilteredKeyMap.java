@@ -1,0 +1,80 @@
+package io.probekv.core.runtime;
+
+import io.probekv.protocol.Key;
+import java.util.AbstractMap;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map in insertion order, for up to a few thousand keys among many more that are looked up. A
+ * Bloom filter that fits the CPU's cache answers most lookups of absent keys.
+ */
+public final class FilteredKeyMap<V> extends AbstractMap<Key, V> {
+  private static final int WORD_COUNT = 256;
+  private static final int BIT_INDEX_WIDTH = 6;
+
+  private final Map<Key, V> entries = new LinkedHashMap<>();
+  private final long[] words = new long[WORD_COUNT];
+
+  /** The keys in the filter, which keeps removed ones until it is rebuilt. */
+  private int filterKeyCount;
+
+  @Override
+  public @Nullable V get(Object key) {
+    return mayContain(key) ? entries.get(key) : null;
+  }
+
+  @Override
+  public boolean containsKey(Object key) {
+    return mayContain(key) && entries.containsKey(key);
+  }
+
+  @Override
+  public @Nullable V remove(Object key) {
+    return mayContain(key) ? entries.remove(key) : null;
+  }
+
+  @Override
+  public @Nullable V put(Key key, V value) {
+    V previous = entries.put(key, value);
+    if (filterKeyCount > 2 * entries.size() + WORD_COUNT) {
+      Arrays.fill(words, 0);
+      filterKeyCount = 0;
+      entries.keySet().forEach(this::addToFilter);
+    } else if (previous == null) {
+      addToFilter(key);
+    }
+    return previous;
+  }
+
+  @Override
+  public int size() {
+    return entries.size();
+  }
+
+  @Override
+  public Set<Entry<Key, V>> entrySet() {
+    return entries.entrySet();
+  }
+
+  private void addToFilter(Key key) {
+    words[getWordIndex(key.hashCode())] |= getMask(key.hashCode());
+    filterKeyCount++;
+  }
+
+  private boolean mayContain(Object key) {
+    int hash = ((Key) key).hashCode();
+    return (getMask(hash) & ~words[getWordIndex(hash)]) == 0;
+  }
+
+  private static int getWordIndex(int hash) {
+    return (hash >>> (2 * BIT_INDEX_WIDTH)) % WORD_COUNT;
+  }
+
+  private static long getMask(int hash) {
+    return (1L << hash) | (1L << (hash >>> BIT_INDEX_WIDTH));
+  }
+}
