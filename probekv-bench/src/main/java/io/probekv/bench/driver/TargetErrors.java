@@ -2,14 +2,23 @@ package io.probekv.bench.driver;
 
 import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Classifies the failures of futures. Every target reports errors as {@link ProbeKvException}. */
 public final class TargetErrors {
+  private static final Pattern RETRY_DELAY = Pattern.compile("; retry after (\\d{1,9}) ms");
+  private static final Map<String, ErrorCode> CODES_BY_NAME =
+      Arrays.stream(ErrorCode.values()).collect(Collectors.toMap(ErrorCode::name, code -> code));
+
   private TargetErrors() {}
 
   public static Throwable unwrapError(Throwable error) {
@@ -35,12 +44,20 @@ public final class TargetErrors {
     }
   }
 
-  /** Returns the code that starts the RESP error {@code reply}, or {@code ERR} if there is none. */
-  public static ErrorCode parseRespCode(String reply) {
-    return Arrays.stream(ErrorCode.values())
-        .filter(code -> reply.startsWith(code + " "))
-        .findFirst()
-        .orElse(ErrorCode.ERR);
+  /**
+   * Returns the code, message and retry delay of the RESP error {@code reply}. Without a code it is
+   * {@code ERR}.
+   */
+  public static Reply.Failure parseRespError(String reply) {
+    int codeLength = reply.indexOf(' ');
+    ErrorCode code = CODES_BY_NAME.get(reply.substring(0, Math.max(0, codeLength)));
+    if (code == null) {
+      return Reply.Failure.of(ErrorCode.ERR, reply);
+    }
+    Matcher delay = RETRY_DELAY.matcher(reply);
+    int retryAfterMs =
+        code == ErrorCode.OVERLOADED && delay.find() ? Integer.parseInt(delay.group(1)) : 0;
+    return new Reply.Failure(code, reply.substring(codeLength + 1), 0, null, retryAfterMs);
   }
 
   /** Returns the error code of {@code error}, or null if the target did not cause it. */

@@ -202,7 +202,7 @@ final class RespExecutor implements RequestExecutor {
       return open.getOne();
     } catch (JedisDataException e) {
       String message = String.valueOf(e.getMessage());
-      throw new ProbeKvException(TargetErrors.parseRespCode(message), message);
+      throw new ProbeKvException(TargetErrors.parseRespError(message).code(), message);
     } catch (JedisConnectionException e) {
       closeConnection();
       throw new ProbeKvException(ErrorCode.OUTCOME_UNKNOWN, e.toString());

@@ -119,8 +119,8 @@ final class RespConnection extends SimpleChannelInboundHandler<RedisMessage> {
     if (error == null) {
       pipeline.result.complete(pipeline.values);
     } else {
-      ErrorCode code = TargetErrors.parseRespCode(error);
-      pipeline.result.completeExceptionally(new ProbeKvException(code, error));
+      pipeline.result.completeExceptionally(
+          TargetErrors.wrapError(new ProbeKvException(TargetErrors.parseRespError(error))));
     }
   }
 

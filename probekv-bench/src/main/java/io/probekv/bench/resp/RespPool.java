@@ -17,10 +17,13 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
 import io.probekv.bench.driver.Retries;
+import io.probekv.bench.driver.Target;
+import io.probekv.bench.driver.TargetErrors;
 import io.probekv.client.ProbeKvException;
 import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.retry.RetryBudget;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -30,7 +33,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Plaintext RESP connections, spread round-robin over the servers as behind a load balancer. Each
@@ -76,35 +78,23 @@ public final class RespPool implements AutoCloseable {
 
   /** Gives {@code action} a connection of its own until its future completes. */
   <T> CompletableFuture<T> useConnection(Function<RespConnection, CompletableFuture<T>> action) {
-    LoopPool pool = selectPool();
-    long queuedNanos = System.nanoTime();
-    return pool.acquireChannel(pool.exclusiveChannels::acquire)
-        .thenCompose(
-            channel ->
-                CompletableFuture.completedFuture(channel.attr(CONNECTION).get())
-                    .thenCompose(
-                        connection -> {
-                          Retries.checkPoolTimeout(queuedNanos);
-                          return action.apply(connection);
-                        })
-                    .whenComplete(
-                        (value, error) -> {
-                          var unused = pool.exclusiveChannels.release(channel);
-                        }));
+    return runOnLoop(pool -> pool.useConnection(action));
   }
 
   /**
-   * Gives {@code action} a connection that others use at the same time. Replies arrive in order, so
-   * a command that waits for a lock delays the later ones.
+   * Runs {@code attempt} with the Java client's retry policy and budget. Without a budget, the
+   * retries of refused transactions sustain an overload; see journal/resp-overload.md.
    */
-  <T> CompletableFuture<T> useSharedConnection(
-      Function<RespConnection, CompletableFuture<T>> action) {
-    if (sharedCount == 0) {
-      return useConnection(action);
-    }
-    LoopPool pool = selectPool();
-    return pool.acquireChannel(pool::selectSharedChannel)
-        .thenCompose(channel -> action.apply(channel.attr(CONNECTION).get()));
+  <T> CompletableFuture<T> runWithRetries(
+      Target.Options options, Function<RespConnection, CompletableFuture<T>> attempt) {
+    boolean isShared = options.mayShareConnection() && sharedCount > 0;
+    return runOnLoop(
+        pool ->
+            Retries.retryTransaction(
+                options,
+                pool.retryBudget,
+                pool,
+                () -> isShared ? pool.useSharedConnection(attempt) : pool.useConnection(attempt)));
   }
 
   @Override
@@ -112,8 +102,9 @@ public final class RespPool implements AutoCloseable {
     loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
-  private LoopPool selectPool() {
-    return pools.get(ThreadLocalRandom.current().nextInt(pools.size()));
+  private <T> CompletableFuture<T> runOnLoop(Function<LoopPool, CompletableFuture<T>> task) {
+    LoopPool pool = pools.get(ThreadLocalRandom.current().nextInt(pools.size()));
+    return CompletableFuture.completedFuture(pool).thenComposeAsync(task, pool.loop);
   }
 
   private ChannelPool createChannelPool(EventLoop loop, int maxConnectionCount) {
@@ -129,7 +120,9 @@ public final class RespPool implements AutoCloseable {
     };
   }
 
-  private final class LoopPool {
+  /** Used only on its loop. */
+  private final class LoopPool implements Retries.Timer {
+    private final RetryBudget retryBudget = new RetryBudget();
     private final EventLoop loop;
     private final ChannelPool exclusiveChannels;
 
@@ -145,28 +138,56 @@ public final class RespPool implements AutoCloseable {
       connector = createChannelPool(loop, Integer.MAX_VALUE);
     }
 
-    /** Calls {@code source} on the loop. */
-    CompletableFuture<Channel> acquireChannel(Supplier<Future<Channel>> source) {
+    @Override
+    public CompletableFuture<?> startDelay(long delayMicros) {
+      CompletableFuture<Boolean> delay = new CompletableFuture<>();
+      var unused = loop.schedule(() -> delay.complete(true), delayMicros, TimeUnit.MICROSECONDS);
+      return delay;
+    }
+
+    <T> CompletableFuture<T> useConnection(Function<RespConnection, CompletableFuture<T>> action) {
+      long queuedNanos = System.nanoTime();
+      return awaitChannel(exclusiveChannels.acquire())
+          .thenCompose(
+              channel ->
+                  CompletableFuture.completedFuture(channel.attr(CONNECTION).get())
+                      .thenCompose(
+                          connection -> {
+                            Retries.checkPoolTimeout(queuedNanos);
+                            return action.apply(connection);
+                          })
+                      .whenComplete(
+                          (value, error) -> {
+                            var unused = exclusiveChannels.release(channel);
+                          }));
+    }
+
+    /** Replies arrive in order, so a command that waits for a lock delays those of other users. */
+    <T> CompletableFuture<T> useSharedConnection(
+        Function<RespConnection, CompletableFuture<T>> action) {
+      return awaitChannel(selectSharedChannel())
+          .thenCompose(channel -> action.apply(channel.attr(CONNECTION).get()));
+    }
+
+    private CompletableFuture<Channel> awaitChannel(Future<Channel> acquisition) {
+      if (acquisition.isSuccess()) {
+        return CompletableFuture.completedFuture(acquisition.getNow());
+      }
       CompletableFuture<Channel> result = new CompletableFuture<>();
-      loop.execute(
-          () -> {
-            Future<Channel> acquisition = source.get();
-            acquisition.addListener(
-                done -> {
-                  if (done.isSuccess()) {
-                    result.complete(acquisition.getNow());
-                  } else {
-                    result.completeExceptionally(
-                        new ProbeKvException(
-                            ErrorCode.UNAVAILABLE,
-                            "cannot open a RESP connection: " + done.cause()));
-                  }
-                });
+      acquisition.addListener(
+          done -> {
+            if (done.isSuccess()) {
+              result.complete(acquisition.getNow());
+            } else {
+              result.completeExceptionally(
+                  TargetErrors.wrapError(new ProbeKvException(
+                      ErrorCode.UNAVAILABLE, "cannot open a RESP connection: " + done.cause())));
+            }
           });
       return result;
     }
 
-    Future<Channel> selectSharedChannel() {
+    private Future<Channel> selectSharedChannel() {
       int index = Math.floorMod(System.nanoTime() / SHARING_INTERVAL_NANOS, sharedCount);
       Future<Channel> shared = sharedChannels.get(index);
       if (shared == null

@@ -5,7 +5,6 @@ import io.probekv.bench.driver.Dataset;
 import io.probekv.bench.driver.KeyAttempt;
 import io.probekv.bench.driver.KeyWriter;
 import io.probekv.bench.driver.RecordId;
-import io.probekv.bench.driver.Retries;
 import io.probekv.bench.driver.Target;
 import io.probekv.bench.driver.TargetErrors;
 import io.probekv.bench.driver.TargetTransaction;
@@ -21,8 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * wait for a lock share connections.
  */
 public final class RespTarget implements Target {
-  private static final Pattern RETRY_SUFFIX = Pattern.compile("RETRY (\\w+)$");
+  private static final String RETRY_HINT = "; begin again with RETRY ";
   private static final Options READ_OPTIONS = new Options("", 0, false, failure -> {});
 
   private final RespPool pool;
@@ -45,7 +42,7 @@ public final class RespTarget implements Target {
   public <T> CompletableFuture<T> runTransaction(
       Options options, Function<TargetTransaction, CompletableFuture<T>> body) {
     AtomicReference<byte @Nullable []> lastToken = new AtomicReference<>();
-    return runWithRetries(
+    return pool.runWithRetries(
         options,
         connection -> new Attempt(connection, options, lastToken, new ArrayList<>()).runBody(body));
   }
@@ -56,7 +53,7 @@ public final class RespTarget implements Target {
     RespCommand command =
         new RespCommand("TXN.EXEC").addText(accounts.formatIdempotencyKey(recordId));
     body.accept(new KeyWriter(accounts, command::addOperation));
-    return runWithRetries(
+    return pool.runWithRetries(
         options, connection -> connection.sendCommand(command, ErrorCode.OUTCOME_UNKNOWN));
   }
 
@@ -64,7 +61,7 @@ public final class RespTarget implements Target {
   public CompletableFuture<Long> readBalance(int accountId) {
     // It is not sent on a shared connection, where later transactions would wait for it.
     RespCommand command = new RespCommand("GET").addKey(accounts.getBalanceKey(accountId));
-    return runWithRetries(
+    return pool.runWithRetries(
             READ_OPTIONS, connection -> connection.sendCommand(command, ErrorCode.UNAVAILABLE))
         .thenApply(values -> Dataset.parseBalance(values.get(0)));
   }
@@ -72,16 +69,6 @@ public final class RespTarget implements Target {
   @Override
   public void close() {
     pool.close();
-  }
-
-  private <T> CompletableFuture<T> runWithRetries(
-      Options options, Function<RespConnection, CompletableFuture<T>> attempt) {
-    return Retries.retryTransaction(
-        options,
-        () ->
-            options.mayShareConnection()
-                ? pool.useSharedConnection(attempt)
-                : pool.useConnection(attempt));
   }
 
   /** Its first read begins the transaction. */
@@ -140,9 +127,10 @@ public final class RespTarget implements Target {
           .handle(
               (values, error) -> {
                 if (error != null) {
-                  Matcher retry = RETRY_SUFFIX.matcher(String.valueOf(error.getMessage()));
-                  if (retry.find()) {
-                    lastToken.set(retry.group(1).getBytes(StandardCharsets.US_ASCII));
+                  String message = String.valueOf(error.getMessage());
+                  int hintIndex = message.lastIndexOf(RETRY_HINT);
+                  if (hintIndex >= 0) {
+                    lastToken.set(message.substring(hintIndex + RETRY_HINT.length()).getBytes(StandardCharsets.US_ASCII));
                   }
                   throw TargetErrors.wrapError(error);
                 }
