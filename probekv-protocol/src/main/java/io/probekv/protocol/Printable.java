@@ -6,6 +6,9 @@ public final class Printable {
 
   /** Replaces each control or formatting character of {@code text} with a hexadecimal escape. */
   public static String escapeText(String text) {
+    if (isPrintableAscii(text)) {
+      return text;
+    }
     StringBuilder escaped = new StringBuilder(text.length());
     for (int i = 0; i < text.length(); i++) {
       char next = text.charAt(i);
@@ -19,5 +22,14 @@ public final class Printable {
       }
     }
     return escaped.toString();
+  }
+
+  private static boolean isPrintableAscii(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) < ' ' || text.charAt(i) > '~') {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -126,6 +126,19 @@ public final class Coordinator {
   }
 
   /**
+   * Returns the failure of a transaction with {@code timeoutMs} that the start queue would refuse
+   * now, and counts it, or returns null. A caller can thereby refuse it before creating its state.
+   */
+  public Reply.@Nullable Failure tryRefuseStart(int timeoutMs) {
+    Reply.Failure refusal = admission.findRefusal(getOpenTransactionCount(), timeoutMs);
+    if (refusal == null || !refusal.isStartRefusal()) {
+      return null;
+    }
+    metrics.recordFailure(refusal.code());
+    return refusal;
+  }
+
+  /**
    * Refuses new transactions with {@code UNAVAILABLE} and {@code reason}, and lets the open ones
    * finish.
    */

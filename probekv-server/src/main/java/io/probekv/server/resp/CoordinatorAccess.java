@@ -3,6 +3,7 @@ package io.probekv.server.resp;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt at this loop's coordinator. */
 interface CoordinatorAccess {
@@ -12,6 +13,9 @@ interface CoordinatorAccess {
   /** Creates attempts that have the permissions of a client. */
   interface Factory {
     CoordinatorAccess createAttempt(ClientIdentity client);
+
+    /** See {@link io.probekv.core.txn.Coordinator#tryRefuseStart}. */
+    Reply.@Nullable Failure tryRefuseStart(int timeoutMs);
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ final class GroupCommitter {
   private static final long LINGER_MS = 1;
 
   private final Loop loop;
-  private final CoordinatorAccess.Factory attempts;
+  private final Function<ClientIdentity, CoordinatorAccess> attempts;
 
   /**
    * Groups of commands on one key, whose members would all wait for the same lock if they ran
@@ -52,7 +53,7 @@ final class GroupCommitter {
   /** The group whose successor most recently took a batch. */
   private @Nullable Group batchPredecessor;
 
-  GroupCommitter(Loop loop, CoordinatorAccess.Factory attempts) {
+  GroupCommitter(Loop loop, Function<ClientIdentity, CoordinatorAccess> attempts) {
     this.loop = loop;
     this.attempts = attempts;
   }
@@ -93,7 +94,7 @@ final class GroupCommitter {
     }
     PlainTransaction transaction =
         new PlainTransaction(
-            attempts.createAttempt(first.client),
+            attempts.apply(first.client),
             commands,
             replies -> {
               onEnd.run();

@@ -1,6 +1,7 @@
 package io.probekv.server.resp;
 
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.protocol.peer.TxnToken;
@@ -28,6 +29,22 @@ final class JobRunner {
     this.connectionId = connectionId;
     this.onReply = onReply;
     this.onBatchFailure = onBatchFailure;
+  }
+
+  /**
+   * Returns {@code job}, or its refusal if it is a {@code TXN.BEGIN} that the start queue has no
+   * room for. In the connection's queues it would delay the replies of open transactions, and its
+   * outcome would displace a commit's. See journal/resp-overload.md.
+   */
+  Job refuseIfOverloaded(Job job) {
+    if (job instanceof Job.Begin begin) {
+      TxnOptions options = begin.options().attemptOptions();
+      Reply.Failure refusal = service.attempts.tryRefuseStart(options.timeoutMs());
+      if (refusal != null) {
+        return new Job.Immediate(encodeBeginReply(TxnToken.ofRefusal(options.age()), refusal));
+      }
+    }
+    return job;
   }
 
   /** Runs the plain commands of {@code slots}, which have the same client and access. */

@@ -108,7 +108,8 @@ final class JobScheduler {
   }
 
   /** Adds a job, which starts in a later {@link #advance}. */
-  void enqueueJob(Job job, long sizeBytes, boolean resp3) {
+  void enqueueJob(Job requested, long sizeBytes, boolean resp3) {
+    Job job = runner.refuseIfOverloaded(requested);
     ReplySlot slot = new ReplySlot(job, sizeBytes, resp3, loop.getMonotonicMicros());
     slots.add(slot);
     quota.addBufferedBytes(sizeBytes);

@@ -20,7 +20,7 @@ public final class RespPipeline {
     this.service =
         new RespService(
             loop,
-            client -> new SessionAccess(loop, context.findCoordinator(), client),
+            new SessionAccess.SessionFactory(loop, context::findCoordinator),
             this::isMember,
             new SecureRandom());
   }

@@ -20,7 +20,7 @@ final class RespService {
   /** Gives the ages of new transactions, which a token must contain from the start. */
   final HybridClock ageClock;
 
-  private final CoordinatorAccess.Factory attempts;
+  final CoordinatorAccess.Factory attempts;
   private final RetryBudget retryBudget = new RetryBudget();
 
   /** {@code isMember} tells whether a server id is in the cluster map. */

@@ -10,10 +10,26 @@ import io.probekv.protocol.client.TxnRequest;
 import io.probekv.server.net.LoopContext;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one attempt in a {@link ClientSession} of its own, subject to its client's role. */
 final class SessionAccess implements CoordinatorAccess {
+  /** {@code coordinatorSupplier} returns null until the server is a member of a cluster. */
+  record SessionFactory(Loop loop, Supplier<@Nullable Coordinator> coordinatorSupplier)
+      implements Factory {
+    @Override
+    public CoordinatorAccess createAttempt(ClientIdentity client) {
+      return new SessionAccess(loop, coordinatorSupplier.get(), client);
+    }
+
+    @Override
+    public Reply.@Nullable Failure tryRefuseStart(int timeoutMs) {
+      Coordinator coordinator = coordinatorSupplier.get();
+      return coordinator == null ? null : coordinator.tryRefuseStart(timeoutMs);
+    }
+  }
+
   private static final long ROLLBACK_REQUEST_ID = 0;
   private static final long AWAITED_REQUEST_ID = 1;
 
@@ -22,8 +38,7 @@ final class SessionAccess implements CoordinatorAccess {
   private final @Nullable ClientSession session;
   private @Nullable Consumer<Reply> pendingCallback;
 
-  /** {@code coordinator} is null until the server is a member of a cluster. */
-  SessionAccess(Loop loop, @Nullable Coordinator coordinator, ClientIdentity client) {
+  private SessionAccess(Loop loop, @Nullable Coordinator coordinator, ClientIdentity client) {
     this.loop = loop;
     this.client = client;
     this.session =

@@ -32,6 +32,12 @@ final class TokenRouter {
   /** Under 2 s, the shortest default timeout of stock clients. */
   private static final int TIMEOUT_TICKS = 7;
 
+  private static final TokenOutcome REFUSED =
+      new TokenOutcome(
+          "",
+          Reply.Failure.of(ErrorCode.OVERLOADED, Reply.Failure.TOO_BUSY),
+          TokenOutcome.NOT_COMMITTED);
+
   private record LoopAddress(int serverId, int loopIndex) {}
 
   /** A request that this loop has forwarded. */
@@ -108,7 +114,9 @@ final class TokenRouter {
       TokenMessage.Step step,
       Consumer<Reply> callback) {
     int loopIndex = token.loopIndex();
-    if (token.serverId() == loop.getServerId() && loopIndex == loop.getLoopIndex()) {
+    if (token.isRefusal()) {
+      callback.accept(REFUSED.answerStep(step));
+    } else if (token.serverId() == loop.getServerId() && loopIndex == loop.getLoopIndex()) {
       table.executeStep(connectionId, user, token, step, callback);
     } else if (!isMember.test(token.serverId())) {
       callback.accept(TokenOutcome.answerUnknown(step, describeOwner(token, "is not a member")));

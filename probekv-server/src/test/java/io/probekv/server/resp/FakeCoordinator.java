@@ -28,6 +28,11 @@ final class FakeCoordinator implements CoordinatorAccess.Factory {
   }
 
   @Override
+  public Reply.Failure tryRefuseStart(int timeoutMs) {
+    return null;
+  }
+
+  @Override
   public CoordinatorAccess createAttempt(ClientIdentity client) {
     return new Attempt(client.role());
   }

@@ -87,7 +87,7 @@ final class SimRespCluster {
       RespService service =
           new RespService(
               loop,
-              client -> new SessionAccess(loop, node.getCoordinator(), client),
+              new SessionAccess.SessionFactory(loop, node::getCoordinator),
               serverId -> node.getRouter().getClusterMap().findServer(serverId) != null,
               simulator.getRandom().split());
       loop.setMessageHandler(
