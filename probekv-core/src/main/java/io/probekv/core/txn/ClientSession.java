@@ -176,7 +176,7 @@ public final class ClientSession implements ReplySink {
     transaction.abort(KILLED);
   }
 
-  /** Returns whether a shard has reported a pending call of {@code handle} in a lock queue. */
+  /** Returns whether a pending call of {@code handle} is evidently in a lock queue. */
   public boolean isQueuedForLock(long handle) {
     Transaction transaction = transactionsByHandle.get(handle);
     return transaction != null && transaction.getCalls().stream().anyMatch(ShardCall::isQueued);

@@ -20,6 +20,9 @@ final class ShardCall {
    */
   private static final long IDEMPOTENT_TIMEOUT_MS = 1000;
 
+  /** A larger request may be slow without a lock wait, and small messages pass bulk ones. */
+  private static final int MAX_SMALL_KEY_COUNT = 8;
+
   final Operation operation;
   final int shardId;
   final int waitId;
@@ -41,6 +44,7 @@ final class ShardCall {
   private boolean isPendingPrepare;
   private int serverId;
   private int redirectCount;
+  private long sequence;
   private long resendAtMs;
   private long lastReportMs;
   private long firstQueuedReportMs = Long.MAX_VALUE;
@@ -70,6 +74,7 @@ final class ShardCall {
   void sendMessage() {
     serverId = fixedServerId != 0 ? fixedServerId : coordinator.router.getLeader(shardId);
     resendAtMs = links.getRunningMs() + RESEND_AFTER_MS;
+    sequence = ++link.sentSequence;
     if (fixedServerId == 0) {
       link.recordCall();
     }
@@ -98,6 +103,7 @@ final class ShardCall {
   void recordAnswer() {
     if (fixedServerId == 0) {
       link.recordAnswer();
+      link.answeredSequence = Math.max(link.answeredSequence, sequence);
     }
     releasePrepareLimit();
   }
@@ -157,8 +163,16 @@ final class ShardCall {
     return Math.max(0, lastReportMs - firstQueuedReportMs);
   }
 
+  /**
+   * Returns whether the shard has reported the call in a lock queue, or has answered a later call
+   * while this small lock request is pending. The latter is known sooner, but a disk read or a lost
+   * message looks the same.
+   */
   boolean isQueued() {
-    return firstQueuedReportMs != Long.MAX_VALUE;
+    return firstQueuedReportMs != Long.MAX_VALUE
+        || (link.answeredSequence > sequence
+            && message instanceof ShardMessage.Acquire acquire
+            && acquire.keys().size() <= MAX_SMALL_KEY_COUNT);
   }
 
   long getSilentMs() {

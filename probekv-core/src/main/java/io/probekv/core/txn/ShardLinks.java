@@ -41,6 +41,12 @@ final class ShardLinks {
   /** What is known of one shard. */
   final class Link {
     final PrepareLimit prepareLimit = new PrepareLimit(settings);
+
+    /** The sequence numbers of the latest call that was sent, and of the latest that was answered. */
+    long sentSequence;
+
+    long answeredSequence;
+
     private final int shardId;
     private final PeerHealth health = new PeerHealth();
     private long checkBackoffMs;

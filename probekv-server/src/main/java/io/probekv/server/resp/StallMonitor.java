@@ -32,6 +32,13 @@ final class StallMonitor {
   /** Applies to a command with one of the {@link SuspectKeys}. */
   static final long MAX_SUSPECT_DELAY_MS = 50;
 
+  /**
+   * A waiting {@code TXN.BEGIN} is aborted once the delays of the lock holders behind it add up to
+   * {@link #MAX_DELAY_MS}, but not before this. Their locks would otherwise make the first commands
+   * of other connections wait in turn. See journal/resp-overload.md.
+   */
+  static final long MIN_HOLDER_DELAY_MS = 20;
+
   private static final long MIN_CHECK_INTERVAL_MS = 25;
 
   /** A check visits every command, so a long queue is checked less often. */
@@ -148,6 +155,8 @@ final class StallMonitor {
     List<ReplySlot> waiters = new ArrayList<>();
     List<ReplySlot> followers = new ArrayList<>();
     int victimCount = 0;
+    int beginVictimCount = 0;
+    long holderDelayMs = 0;
     for (ReplySlot slot : slots) {
       if (isBlocked(slot)) {
         waiters.add(slot);
@@ -160,9 +169,18 @@ final class StallMonitor {
         addKeyUses(slot, blockedUses);
       } else if (getDelayMs(slot) >= maxDelayMs) {
         victimCount = waiters.size();
+      } else if (slot.isAwaitedByLockHolder() && getDelayMs(slot) >= MIN_HOLDER_DELAY_MS) {
+        holderDelayMs += getDelayMs(slot);
+        beginVictimCount = holderDelayMs >= MAX_DELAY_MS ? waiters.size() : 0;
       }
     }
-    List<ReplySlot> victims = isFull ? waiters : waiters.subList(0, victimCount);
+    List<ReplySlot> victims = new ArrayList<>();
+    for (int i = 0; i < waiters.size(); i++) {
+      ReplySlot waiter = waiters.get(i);
+      if (isFull || i < victimCount || (i < beginVictimCount && waiter.job instanceof Job.Begin)) {
+        victims.add(waiter);
+      }
+    }
     if (victims.isEmpty()) {
       return;
     }
@@ -179,9 +197,10 @@ final class StallMonitor {
 
   private boolean isBlocked(ReplySlot slot) {
     long runningMs = getRunningMs(slot);
-    return runningMs >= MAX_SUSPECT_DELAY_MS
-        && slot.mayTakeLocks()
-        && (isSuspect(slot) || (runningMs >= MAX_DELAY_MS && slot.lockWaitCheck.getAsBoolean()));
+    long minWaitMs = slot.job instanceof Job.Begin ? MIN_HOLDER_DELAY_MS : MAX_DELAY_MS;
+    return slot.mayTakeLocks()
+        && ((runningMs >= MAX_SUSPECT_DELAY_MS && isSuspect(slot))
+            || (runningMs >= minWaitMs && slot.lockWaitCheck.getAsBoolean()));
   }
 
   private boolean isSuspect(ReplySlot slot) {
