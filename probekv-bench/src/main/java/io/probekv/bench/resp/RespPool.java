@@ -22,6 +22,7 @@ import io.probekv.bench.driver.TargetErrors;
 import io.probekv.client.ProbeKvException;
 import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.retry.RetryBudget;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -33,6 +34,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plaintext RESP connections, spread round-robin over the servers as behind a load balancer. Each
@@ -44,6 +46,17 @@ public final class RespPool implements AutoCloseable {
 
   /** The arrivals of one interval use the same shared connection, so that they form a batch. */
   private static final long SHARING_INTERVAL_NANOS = 1_000_000;
+
+  /**
+   * As in the Java client's call queue, the wait for a connection is this short for {@link
+   * #OVERLOAD_TIMEOUT_NANOS} after a transaction has failed because its start was refused.
+   */
+  private static final long OVERLOAD_WAIT_NANOS = 50_000_000;
+
+  private static final long OVERLOAD_TIMEOUT_NANOS = 1_000_000_000;
+
+  private static final Reply.Failure POOL_REFUSAL =
+      Reply.Failure.of(ErrorCode.OVERLOADED, Reply.Failure.TOO_BUSY + ": no pooled connection is free");
 
   private static final AttributeKey<RespConnection> CONNECTION =
       AttributeKey.valueOf(RespPool.class, "connection");
@@ -94,7 +107,8 @@ public final class RespPool implements AutoCloseable {
                 options,
                 pool.retryBudget,
                 pool,
-                () -> isShared ? pool.useSharedConnection(attempt) : pool.useConnection(attempt)));
+                () -> isShared ? pool.useSharedConnection(attempt) : pool.useConnection(attempt))
+    .whenComplete((value, error) -> pool.recordResult(error)));
   }
 
   @Override
@@ -132,6 +146,8 @@ public final class RespPool implements AutoCloseable {
     private final Int2ObjectOpenHashMap<Future<Channel>> sharedChannels =
         new Int2ObjectOpenHashMap<>();
 
+    private long overloadedUntilNanos = System.nanoTime();
+
     LoopPool(EventLoop loop, int maxConnectionCount) {
       this.loop = loop;
       exclusiveChannels = createChannelPool(loop, maxConnectionCount);
@@ -145,6 +161,15 @@ public final class RespPool implements AutoCloseable {
       return delay;
     }
 
+    void recordResult(@Nullable Throwable error) {
+      if (error != null
+          && TargetErrors.unwrapError(error) instanceof ProbeKvException failure
+          && failure.toFailure().isStartRefusal()
+          && !failure.toFailure().equals(POOL_REFUSAL)) {
+        overloadedUntilNanos = System.nanoTime() + OVERLOAD_TIMEOUT_NANOS;
+      }
+    }
+
     <T> CompletableFuture<T> useConnection(Function<RespConnection, CompletableFuture<T>> action) {
       long queuedNanos = System.nanoTime();
       return awaitChannel(exclusiveChannels.acquire())
@@ -153,7 +178,7 @@ public final class RespPool implements AutoCloseable {
                   CompletableFuture.completedFuture(channel.attr(CONNECTION).get())
                       .thenCompose(
                           connection -> {
-                            Retries.checkPoolTimeout(queuedNanos);
+                            checkWait(queuedNanos);
                             return action.apply(connection);
                           })
                       .whenComplete(
@@ -167,6 +192,14 @@ public final class RespPool implements AutoCloseable {
         Function<RespConnection, CompletableFuture<T>> action) {
       return awaitChannel(selectSharedChannel())
           .thenCompose(channel -> action.apply(channel.attr(CONNECTION).get()));
+    }
+
+    private void checkWait(long queuedNanos) {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - queuedNanos > OVERLOAD_WAIT_NANOS && nowNanos - overloadedUntilNanos < 0) {
+        throw TargetErrors.wrapError(new ProbeKvException(POOL_REFUSAL));
+      }
+      Retries.checkPoolTimeout(queuedNanos);
     }
 
     private CompletableFuture<Channel> awaitChannel(Future<Channel> acquisition) {
