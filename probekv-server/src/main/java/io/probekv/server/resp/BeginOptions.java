@@ -20,6 +20,11 @@ record BeginOptions(
     long recordTtlMs,
     byte[] digest,
     TokenMessage.Read firstRead) {
+  /** Returns whether the command itself takes locks. */
+  boolean takesLocks() {
+    return idempotencyKey != null || !(attemptOptions.readOnly() || firstRead.keys().isEmpty());
+  }
+
   /** The attempt has {@code newAge}, unless it is read-only or inherits an age. */
   static BeginOptions parseOptions(ArgumentReader arguments, long newAge, String defaultLabel) {
     boolean readOnly = false;

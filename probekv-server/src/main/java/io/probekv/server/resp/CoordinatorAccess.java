@@ -35,6 +35,6 @@ interface CoordinatorAccess {
   /** Returns whether the attempt has begun and not ended. */
   boolean isOpen();
 
-  /** Returns whether the pending request is in a lock queue. That is known up to 350 ms late. */
+  /** Returns whether the pending request is in a lock queue. That may be known 350 ms late. */
   boolean isQueuedForLock();
 }

@@ -1,7 +1,6 @@
 package io.probekv.server.resp;
 
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.protocol.peer.TxnToken;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the jobs of one connection, and reports the reply of each. */
 final class JobRunner {
@@ -31,20 +31,15 @@ final class JobRunner {
     this.onBatchFailure = onBatchFailure;
   }
 
-  /**
-   * Returns {@code job}, or its refusal if it is a {@code TXN.BEGIN} that the start queue has no
-   * room for. In the connection's queues it would delay the replies of open transactions, and its
-   * outcome would displace a commit's. See journal/resp-overload.md.
-   */
-  Job refuseIfOverloaded(Job job) {
-    if (job instanceof Job.Begin begin) {
-      TxnOptions options = begin.options().attemptOptions();
-      Reply.Failure refusal = service.attempts.tryRefuseStart(options.timeoutMs());
-      if (refusal != null) {
-        return new Job.Immediate(encodeBeginReply(TxnToken.ofRefusal(options.age()), refusal));
-      }
-    }
-    return job;
+  /** Returns the failure of {@code begin} if the coordinator's start queue has no room, or null. */
+  Reply.@Nullable Failure tryRefuseStart(Job.Begin begin) {
+    return service.attempts.tryRefuseStart(begin.options().attemptOptions().timeoutMs());
+  }
+
+  /** Returns the job that answers {@code begin} with {@code failure}, and stores no outcome. */
+  static Job createRefusal(Job.Begin begin, Reply.Failure failure) {
+    TxnToken token = TxnToken.ofRefusal(begin.options().attemptOptions().age());
+    return new Job.Immediate(encodeBeginReply(token, failure));
   }
 
   /** Runs the plain commands of {@code slots}, which have the same client and access. */

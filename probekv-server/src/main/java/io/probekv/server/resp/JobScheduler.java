@@ -1,7 +1,6 @@
 package io.probekv.server.resp;
 
 import io.probekv.core.runtime.Loop;
-import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.protocol.peer.TxnToken;
@@ -46,15 +45,19 @@ final class JobScheduler {
   private static final int MAX_BATCH_BYTES = 128 << 10;
 
   /**
-   * A longer backlog would fill the queue and stop the socket's reads, with the commits of lock
-   * holders behind it. So new lock holders are refused.
+   * A backlog beyond both limits would fill the queue and stop the socket's reads, with the commits
+   * of lock holders behind it. So new lock holders are refused.
    */
   private static final long MAX_BACKLOG_MS = 250;
 
+  private static final int MAX_BACKLOG_COUNT = 256;
+
   private static final Reply.Failure BACKLOGGED =
-      Reply.Failure.of(
-          ErrorCode.OVERLOADED,
-          "this connection's commands have waited " + MAX_BACKLOG_MS + " ms to start");
+      Reply.Failure.ofOverload(
+          Reply.Failure.TOO_BUSY + ": this connection's replies are " + MAX_BACKLOG_MS + " ms late", 0, 20);
+
+  /** The heap of a refusal, which does not retain its command. */
+  private static final int REFUSAL_BYTES = 384;
 
   /**
    * A rollback cancels the commit ahead of it once that is this old. A pipeline of both therefore
@@ -108,8 +111,17 @@ final class JobScheduler {
   }
 
   /** Adds a job, which starts in a later {@link #advance}. */
-  void enqueueJob(Job requested, long sizeBytes, boolean resp3) {
-    Job job = runner.refuseIfOverloaded(requested);
+  void enqueueJob(Job job, long sizeBytes, boolean resp3) {
+    if (job instanceof Job.Begin begin) {
+      // In the queues, a command that will be refused would delay the replies of open transactions,
+      // and its outcome would displace a commit's. See journal/resp-overload.md.
+      Reply.Failure refusal =
+          begin.options().takesLocks() && isBacklogged() ? BACKLOGGED : runner.tryRefuseStart(begin);
+      if (refusal != null) {
+        enqueueJob(JobRunner.createRefusal(begin, refusal), REFUSAL_BYTES, resp3);
+        return;
+      }
+    }
     ReplySlot slot = new ReplySlot(job, sizeBytes, resp3, loop.getMonotonicMicros());
     slots.add(slot);
     quota.addBufferedBytes(sizeBytes);
@@ -193,6 +205,11 @@ final class JobScheduler {
     runner.closeConnection();
   }
 
+  private boolean isBacklogged() {
+    return slots.size() >= MAX_BACKLOG_COUNT
+        && loop.getMonotonicMs() - slots.element().arrivedAtMs >= MAX_BACKLOG_MS;
+  }
+
   private void scheduleCancellation(ReplySlot commit, Job.Step rollback) {
     loop.schedule(
         Math.max(0, commit.arrivedAtMs + ROLLBACK_DELAY_MS - loop.getMonotonicMs()),
@@ -270,11 +287,6 @@ final class JobScheduler {
     }
     waitingSlots.remove();
     quota.addActiveJobs(1);
-    if (slot.isLockingRead()
-        && waitingSlots.size() >= CommandQuota.MAX_ACTIVE_JOBS
-        && loop.getMonotonicMs() - slot.arrivedAtMs >= MAX_BACKLOG_MS) {
-      slot.refusal = BACKLOGGED;
-    }
     slot.awaitsKeys = slot.refusal == null && slot.blockedKeyCount > 0;
     if (!slot.awaitsKeys) {
       markReady(slot);

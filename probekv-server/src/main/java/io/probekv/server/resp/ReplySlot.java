@@ -146,9 +146,7 @@ final class ReplySlot {
   /** Returns whether the job takes locks that its transaction keeps after the reply. */
   boolean isLockingRead() {
     if (job instanceof Job.Begin begin) {
-      BeginOptions options = begin.options();
-      return options.idempotencyKey() != null
-          || !(options.attemptOptions().readOnly() || options.firstRead().keys().isEmpty());
+      return begin.options().takesLocks();
     }
     return job instanceof Job.Step step
         && step.step() instanceof TokenMessage.Read
