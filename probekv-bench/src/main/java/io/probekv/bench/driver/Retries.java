@@ -41,7 +41,9 @@ public final class Retries {
         operation,
         failure ->
             Reply.Failure.of(
-                failure.getCode() == ErrorCode.TXN_TIMEOUT ? ErrorCode.UNAVAILABLE : failure.getCode(),
+                failure.getCode() == ErrorCode.TXN_TIMEOUT
+                    ? ErrorCode.UNAVAILABLE
+                    : failure.getCode(),
                 ""));
   }
 

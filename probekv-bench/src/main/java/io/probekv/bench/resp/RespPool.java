@@ -56,7 +56,8 @@ public final class RespPool implements AutoCloseable {
   private static final long OVERLOAD_TIMEOUT_NANOS = 1_000_000_000;
 
   private static final Reply.Failure POOL_REFUSAL =
-      Reply.Failure.of(ErrorCode.OVERLOADED, Reply.Failure.TOO_BUSY + ": no pooled connection is free");
+      Reply.Failure.of(
+          ErrorCode.OVERLOADED, Reply.Failure.TOO_BUSY + ": no pooled connection is free");
 
   private static final AttributeKey<RespConnection> CONNECTION =
       AttributeKey.valueOf(RespPool.class, "connection");
@@ -104,11 +105,12 @@ public final class RespPool implements AutoCloseable {
     return runOnLoop(
         pool ->
             Retries.retryTransaction(
-                options,
-                pool.retryBudget,
-                pool,
-                () -> isShared ? pool.useSharedConnection(attempt) : pool.useConnection(attempt))
-    .whenComplete((value, error) -> pool.recordResult(error)));
+                    options,
+                    pool.retryBudget,
+                    pool,
+                    () ->
+                        isShared ? pool.useSharedConnection(attempt) : pool.useConnection(attempt))
+                .whenComplete((value, error) -> pool.recordResult(error)));
   }
 
   @Override
@@ -213,8 +215,10 @@ public final class RespPool implements AutoCloseable {
               result.complete(acquisition.getNow());
             } else {
               result.completeExceptionally(
-                  TargetErrors.wrapError(new ProbeKvException(
-                      ErrorCode.UNAVAILABLE, "cannot open a RESP connection: " + done.cause())));
+                  TargetErrors.wrapError(
+                      new ProbeKvException(
+                          ErrorCode.UNAVAILABLE,
+                          "cannot open a RESP connection: " + done.cause())));
             }
           });
       return result;

@@ -130,7 +130,10 @@ public final class RespTarget implements Target {
                   String message = String.valueOf(error.getMessage());
                   int hintIndex = message.lastIndexOf(RETRY_HINT);
                   if (hintIndex >= 0) {
-                    lastToken.set(message.substring(hintIndex + RETRY_HINT.length()).getBytes(StandardCharsets.US_ASCII));
+                    lastToken.set(
+                        message
+                            .substring(hintIndex + RETRY_HINT.length())
+                            .getBytes(StandardCharsets.US_ASCII));
                   }
                   throw TargetErrors.wrapError(error);
                 }

@@ -42,7 +42,9 @@ final class ShardLinks {
   final class Link {
     final PrepareLimit prepareLimit = new PrepareLimit(settings);
 
-    /** The sequence numbers of the latest call that was sent, and of the latest that was answered. */
+    /**
+     * The sequence numbers of the latest call that was sent, and of the latest that was answered.
+     */
     long sentSequence;
 
     long answeredSequence;

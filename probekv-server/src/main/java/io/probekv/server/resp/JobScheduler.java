@@ -52,9 +52,13 @@ final class JobScheduler {
 
   private static final int MAX_BACKLOG_COUNT = 256;
 
+  private static final int BACKLOG_RETRY_DELAY_MS = 20;
+
   private static final Reply.Failure BACKLOGGED =
       Reply.Failure.ofOverload(
-          Reply.Failure.TOO_BUSY + ": this connection's replies are " + MAX_BACKLOG_MS + " ms late", 0, 20);
+          Reply.Failure.TOO_BUSY + ": this connection's replies are " + MAX_BACKLOG_MS + " ms late",
+          0,
+          BACKLOG_RETRY_DELAY_MS);
 
   /** The heap of a refusal, which does not retain its command. */
   private static final int REFUSAL_BYTES = 384;
@@ -115,8 +119,9 @@ final class JobScheduler {
     if (job instanceof Job.Begin begin) {
       // In the queues, a command that will be refused would delay the replies of open transactions,
       // and its outcome would displace a commit's. See journal/resp-overload.md.
+      boolean isLate = !slots.isEmpty() && isBacklog(slots.element(), slots.size());
       Reply.Failure refusal =
-          begin.options().takesLocks() && isBacklogged() ? BACKLOGGED : runner.tryRefuseStart(begin);
+          isLate && begin.options().takesLocks() ? BACKLOGGED : runner.tryRefuseStart(begin);
       if (refusal != null) {
         enqueueJob(JobRunner.createRefusal(begin, refusal), REFUSAL_BYTES, resp3);
         return;
@@ -205,9 +210,9 @@ final class JobScheduler {
     runner.closeConnection();
   }
 
-  private boolean isBacklogged() {
-    return slots.size() >= MAX_BACKLOG_COUNT
-        && loop.getMonotonicMs() - slots.element().arrivedAtMs >= MAX_BACKLOG_MS;
+  private boolean isBacklog(ReplySlot first, int commandCount) {
+    return commandCount >= MAX_BACKLOG_COUNT
+        && loop.getMonotonicMs() - first.arrivedAtMs >= MAX_BACKLOG_MS;
   }
 
   private void scheduleCancellation(ReplySlot commit, Job.Step rollback) {
@@ -287,6 +292,9 @@ final class JobScheduler {
     }
     waitingSlots.remove();
     quota.addActiveJobs(1);
+    if (slot.isLockingRead() && isBacklog(slot, waitingSlots.size())) {
+      slot.refusal = BACKLOGGED;
+    }
     slot.awaitsKeys = slot.refusal == null && slot.blockedKeyCount > 0;
     if (!slot.awaitsKeys) {
       markReady(slot);

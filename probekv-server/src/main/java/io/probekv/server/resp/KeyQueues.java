@@ -4,7 +4,6 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.TokenMessage;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,22 +15,29 @@ import org.jspecify.annotations.Nullable;
  * an earlier one uses one of its keys, unless both only add to it without a floor.
  */
 final class KeyQueues {
-  private interface KeyVisitor {
+  interface KeyVisitor {
     void visitKey(Key key, boolean commutes);
   }
 
-  /** One command's entry in the queue of one key. */
-  private static final class Use {
-    final ReplySlot slot;
-    boolean commutes = true;
-    boolean isBlocked;
+  /** One command's entry in the doubly linked queue of one key. */
+  static final class Use {
+    private final ReplySlot slot;
+    private final Key key;
+    private final @Nullable Use nextOfSlot;
+    private @Nullable Use previous;
+    private @Nullable Use next;
+    private boolean commutes = true;
+    private boolean isBlocked;
 
-    Use(ReplySlot slot) {
+    private Use(ReplySlot slot, Key key, @Nullable Use previous) {
       this.slot = slot;
+      this.key = key;
+      this.previous = previous;
+      nextOfSlot = slot.firstKeyUse;
     }
   }
 
-  private final Map<Key, ArrayDeque<Use>> usesByKey = new HashMap<>();
+  private final Map<Key, Use> lastUseByKey = new HashMap<>();
   private final Consumer<ReplySlot> onUnblocked;
 
   KeyQueues(Consumer<ReplySlot> onUnblocked) {
@@ -44,7 +50,10 @@ final class KeyQueues {
   }
 
   void removeSlot(ReplySlot slot) {
-    visitKeys(slot.job, (key, commutes) -> removeUse(slot, key));
+    for (Use use = slot.firstKeyUse; use != null; use = use.nextOfSlot) {
+      removeUse(use);
+    }
+    slot.firstKeyUse = null;
   }
 
   /** Returns a new map of the job's keys, each to whether the job only adds without a floor. */
@@ -54,63 +63,68 @@ final class KeyQueues {
     return uses;
   }
 
+  /** Also unlinks the commands, so that one that is still running retains no other. */
   void clear() {
-    usesByKey.clear();
+    for (Use last : lastUseByKey.values()) {
+      for (Use use = last; use != null; use = use.previous) {
+        use.slot.firstKeyUse = null;
+      }
+    }
+    lastUseByKey.clear();
   }
 
   private void addUse(ReplySlot slot, Key key, boolean commutes) {
-    ArrayDeque<Use> uses = usesByKey.computeIfAbsent(key, unused -> new ArrayDeque<>(1));
-    Use use =
-        !uses.isEmpty() && uses.getLast().slot.equals(slot) ? uses.removeLast() : new Use(slot);
+    Use last = lastUseByKey.get(key);
+    Use use = last != null && last.slot.equals(slot) ? last : appendUse(slot, key, last);
     use.commutes &= commutes;
-    Use last = uses.peekLast();
-    if (!use.isBlocked && last != null && (last.isBlocked || !last.commutes || !use.commutes)) {
+    if (!use.isBlocked && hasConflict(use)) {
       use.isBlocked = true;
       slot.blockedKeyCount++;
     }
-    uses.add(use);
   }
 
-  private void removeUse(ReplySlot slot, Key key) {
-    ArrayDeque<Use> uses = usesByKey.get(key);
-    Use removed = uses == null ? null : removeFirstUse(uses, slot);
-    if (uses == null || removed == null) {
-      return;
+  private Use appendUse(ReplySlot slot, Key key, @Nullable Use last) {
+    Use use = new Use(slot, key, last);
+    if (last != null) {
+      last.next = use;
     }
-    if (uses.isEmpty()) {
-      usesByKey.remove(key);
-    } else if (uses.getFirst().isBlocked || !removed.commutes) {
-      unblockUses(uses);
+    slot.firstKeyUse = use;
+    lastUseByKey.put(key, use);
+    return use;
+  }
+
+  private void removeUse(Use use) {
+    Use previous = use.previous;
+    Use next = use.next;
+    if (previous != null) {
+      previous.next = next;
+    }
+    if (next != null) {
+      next.previous = previous;
+      unblockUses(next);
+    } else if (previous != null) {
+      lastUseByKey.put(use.key, previous);
+    } else {
+      lastUseByKey.remove(use.key);
     }
   }
 
-  private static @Nullable Use removeFirstUse(ArrayDeque<Use> uses, ReplySlot slot) {
-    for (var iterator = uses.iterator(); iterator.hasNext(); ) {
-      Use use = iterator.next();
-      if (use.slot.equals(slot)) {
-        iterator.remove();
-        return use;
-      }
-    }
-    return null;
-  }
-
-  private void unblockUses(ArrayDeque<Use> uses) {
-    Use first = uses.getFirst();
-    for (Use use : uses) {
-      if (!use.equals(first) && !(first.commutes && use.commutes)) {
-        return;
-      }
-      if (use.isBlocked) {
-        use.isBlocked = false;
-        if (--use.slot.blockedKeyCount == 0) {
-          onUnblocked.accept(use.slot);
-        }
+  /** Unblocks {@code first} and its successors, as far as no earlier use conflicts. */
+  private void unblockUses(Use first) {
+    for (Use use = first; use != null && use.isBlocked && !hasConflict(use); use = use.next) {
+      use.isBlocked = false;
+      if (--use.slot.blockedKeyCount == 0) {
+        onUnblocked.accept(use.slot);
       }
     }
   }
 
-  private static void visitKeys(Job job, KeyVisitor visitor) {
+  private static boolean hasConflict(Use use) {
+    Use previous = use.previous;
+    return previous != null && (previous.isBlocked || !previous.commutes || !use.commutes);
+  }
+
+  static void visitKeys(Job job, KeyVisitor visitor) {
     List<Operation> operations = List.of();
     if (job instanceof Job.Begin begin) {
       begin.options().firstRead().keys().forEach(key -> visitor.visitKey(key, false));

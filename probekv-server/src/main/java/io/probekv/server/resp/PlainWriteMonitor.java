@@ -134,8 +134,8 @@ final class PlainWriteMonitor {
     }
     if (!suspectKeys.isEmpty() && !(slot.reply instanceof RespValue.SimpleError)) {
       Set<Key> keys = slot.listPlainWriteKeys();
-      suspectKeys.removeKeys(keys);
-      lockedKeys.removeKeys(keys);
+      keys.forEach(suspectKeys::removeKey);
+      keys.forEach(lockedKeys::removeKey);
     }
   }
 

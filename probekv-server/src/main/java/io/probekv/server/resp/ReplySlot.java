@@ -30,6 +30,9 @@ final class ReplySlot {
   /** The keys on which an earlier command comes first; see {@link KeyQueues}. */
   int blockedKeyCount;
 
+  /** Starts the list of its entries in those queues. */
+  KeyQueues.@Nullable Use firstKeyUse;
+
   /** Whether only those keys keep it from starting. */
   boolean awaitsKeys;
 

@@ -107,7 +107,7 @@ final class StallMonitor {
   void recordReply(ReplySlot slot) {
     budget.recordReply(Objects.requireNonNull(slot.reply));
     if (!suspectKeys.isEmpty() && slot.hasCommitted()) {
-      suspectKeys.removeKeys(KeyQueues.listKeyUses(slot.job).keySet());
+      KeyQueues.visitKeys(slot.job, (key, commutes) -> suspectKeys.removeKey(key));
     }
   }
 
@@ -148,9 +148,8 @@ final class StallMonitor {
   }
 
   private void abortWaiters(long maxDelayMs, boolean isFull) {
-    Set<Key> freeKeys = collectCommittedKeys();
     Set<Key> commonKeys = collectCommonKeys();
-    commonKeys.removeAll(freeKeys);
+    removeCommittedKeys(commonKeys);
     Map<Key, Boolean> blockedUses = new HashMap<>();
     List<ReplySlot> waiters = new ArrayList<>();
     List<ReplySlot> followers = new ArrayList<>();
@@ -186,10 +185,11 @@ final class StallMonitor {
     }
     followers.forEach(slot -> slot.refusal = WAITER_CAUSE);
     victims.removeIf(slot -> slot.refusal != null);
+    Set<Key> victimKeys = new HashSet<>();
+    victims.forEach(slot -> victimKeys.addAll(KeyQueues.listKeyUses(slot.job).keySet()));
+    removeCommittedKeys(victimKeys);
+    suspectKeys.addKeys(victimKeys, loop.getMonotonicMs());
     for (ReplySlot slot : victims) {
-      Set<Key> keys = KeyQueues.listKeyUses(slot.job).keySet();
-      keys.removeIf(freeKeys::contains);
-      suspectKeys.addKeys(keys, loop.getMonotonicMs());
       slot.refusal = WAITER_CAUSE;
       runner.abortJob(slot, WAITER_CAUSE);
     }
@@ -221,15 +221,13 @@ final class StallMonitor {
         : loop.getMonotonicMs() - slot.changedAtMs;
   }
 
-  /** Returns the keys of the commits behind the first command, which are evidently not locked. */
-  private Set<Key> collectCommittedKeys() {
-    Set<Key> keys = new HashSet<>();
+  /** Removes the keys of the commits behind the first command, which are evidently not locked. */
+  private void removeCommittedKeys(Set<Key> keys) {
     for (ReplySlot slot : slots) {
-      if (slot.hasCommitted()) {
-        keys.addAll(KeyQueues.listKeyUses(slot.job).keySet());
+      if (!keys.isEmpty() && slot.hasCommitted()) {
+        KeyQueues.visitKeys(slot.job, (key, commutes) -> keys.remove(key));
       }
     }
-    return keys;
   }
 
   /** Returns the keys that all running commands share. If they wait for one lock, it is there. */
@@ -239,6 +237,9 @@ final class StallMonitor {
       Set<Key> keys = slot.isRunning ? KeyQueues.listKeyUses(slot.job).keySet() : Set.of();
       if (!keys.isEmpty()) {
         keys.retainAll(commonKeys == null ? keys : commonKeys);
+        if (keys.isEmpty()) {
+          return keys;
+        }
         commonKeys = keys;
       }
     }

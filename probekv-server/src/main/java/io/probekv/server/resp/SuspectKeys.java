@@ -39,8 +39,8 @@ final class SuspectKeys {
     }
   }
 
-  void removeKeys(Set<Key> keys) {
-    keys.forEach(key -> addedAtMsByHash.remove(key.hashCode()));
+  void removeKey(Key key) {
+    addedAtMsByHash.remove(key.hashCode());
   }
 
   void removeExpired(long nowMs) {

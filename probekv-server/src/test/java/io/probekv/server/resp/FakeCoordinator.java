@@ -18,6 +18,9 @@ import java.util.function.Consumer;
 final class FakeCoordinator implements CoordinatorAccess.Factory {
   private record Call(Attempt attempt, TxnRequest request, Consumer<Reply> callback) {}
 
+  /** Null while the start queue has room. */
+  Reply.Failure startRefusal;
+
   private final FakeLoop loop;
   private final Map<Key, byte[]> values = new HashMap<>();
   private final ArrayDeque<Call> calls = new ArrayDeque<>();
@@ -29,7 +32,7 @@ final class FakeCoordinator implements CoordinatorAccess.Factory {
 
   @Override
   public Reply.Failure tryRefuseStart(int timeoutMs) {
-    return null;
+    return startRefusal;
   }
 
   @Override

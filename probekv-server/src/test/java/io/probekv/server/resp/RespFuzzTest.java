@@ -193,6 +193,11 @@ public class RespFuzzTest {
       return new Attempt();
     }
 
+    @Override
+    public Reply.Failure tryRefuseStart(int timeoutMs) {
+      return null;
+    }
+
     private final class Attempt implements CoordinatorAccess {
       private boolean begun;
       private boolean open;

@@ -2,6 +2,8 @@ package io.probekv.server.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.Key;
+import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.server.resp.SimRespCluster.Client;
 import java.util.ArrayList;
 import java.util.List;
@@ -195,6 +197,62 @@ class SharedConnectionTest {
     sendCommands(commands.size(), commands::get);
 
     assertThat(awaitCodes()).containsExactly("-ABORTED", "+OK", "-ABORTED", "-ABORTED", "nil");
+  }
+
+  @Test
+  void beginThatDelaysManyLockHoldersIsAbortedEarly() {
+    observer.beginTransaction("GETFORUPDATE {a}0");
+
+    sendCommands(21, index -> "TXN.BEGIN GETFORUPDATE {a}#");
+
+    assertThat(awaitCodes()).startsWith("-ABORTED").containsOnlyOnce("-ABORTED");
+    assertThat(calls).allMatch(call -> call.latencyMs < 60);
+  }
+
+  @Test
+  void beginThatDelaysOneLockHolderOutlastsAShortWait() {
+    String token = observer.beginTransaction("GETFORUPDATE {a}0");
+
+    sendCommands(2, index -> "TXN.BEGIN GETFORUPDATE {a}#");
+    resp.simulator.runForMs(150);
+    observer.runCommand("TXN.ROLLBACK " + token);
+
+    assertThat(awaitCodes()).allMatch(code -> code.startsWith("["));
+  }
+
+  @Test
+  void beginAtASilentShardIsNotTakenForALockWaiter() {
+    int shardId = resp.cluster.getMap().findShard(Key.of("key0").getSlot()).id();
+    Runnable removeFilter =
+        resp.cluster
+            .getNetwork()
+            .addFilter(
+                envelope ->
+                    !(envelope.message() instanceof ShardMessage.Acquire acquire
+                        && acquire.shardId() == shardId));
+
+    sendCommands(80, index -> "TXN.BEGIN GETFORUPDATE key#");
+    resp.simulator.runForMs(300);
+    removeFilter.run();
+
+    assertThat(awaitCodes()).allMatch(code -> code.startsWith("["));
+  }
+
+  @Test
+  void lockingBeginIsRefusedOnArrivalWhileManyRepliesAreLate() {
+    String token = observer.beginTransaction("GETFORUPDATE merchant");
+    sendCommands(300, index -> CREDIT);
+    resp.simulator.runForMs(300);
+
+    List<CompletableFuture<String>> replies =
+        shared.sendPipeline("TXN.BEGIN GETFORUPDATE a", "TXN.BEGIN READONLY GET a");
+    resp.simulator.runForMs(10);
+    observer.runCommand("TXN.ROLLBACK " + token);
+
+    assertThat(resp.awaitReply(replies.get(0))).startsWith("-OVERLOADED").contains(" RETRY ");
+    assertThat(resp.awaitReply(replies.get(1))).endsWith(", nil]");
+    assertCredits("+OK");
+    assertThat(shared.runCommand("TXN.BEGIN GETFORUPDATE a")).endsWith(", nil]");
   }
 
   @Test
