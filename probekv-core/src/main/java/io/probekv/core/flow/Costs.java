@@ -47,6 +47,18 @@ public final class Costs {
     return byteCount;
   }
 
+  /**
+   * Returns the end of the shortest run of keys from {@code startIndex} that costs {@code
+   * byteCount}, or of all.
+   */
+  public static int findEndIndex(List<Key> keys, int startIndex, long byteCount) {
+    int endIndex = startIndex;
+    for (long totalBytes = 0; totalBytes < byteCount && endIndex < keys.size(); endIndex++) {
+      totalBytes += KEY_OVERHEAD_BYTES + keys.get(endIndex).getBytes().length;
+    }
+    return endIndex;
+  }
+
   public static long estimateOperations(List<? extends Operation> operations) {
     long byteCount = operations.size() * KEY_OVERHEAD_BYTES;
     for (int i = 0; i < operations.size(); i++) {

@@ -98,19 +98,27 @@ abstract class KeyRead extends Operation {
   }
 
   final void sendToShards(CallSender sender) {
+    sendToShards(0, keys.size(), sender);
+  }
+
+  /** Sends the keys from {@code startIndex} up to {@code endIndex}. */
+  final void sendToShards(int startIndex, int endIndex, CallSender sender) {
     ClusterMap map = coordinator.router.getClusterMap();
-    if (isOnOneShard()) {
+    if (endIndex - startIndex == keys.size() && isOnOneShard()) {
       sender.sendKeys(map.findShard(keys.get(0).getSlot()).id(), keys);
       return;
     }
-    sendToTargets(slot -> map.findShard(slot).id(), sender::sendKeys);
+    sendToTargets(startIndex, endIndex, slot -> map.findShard(slot).id(), sender::sendKeys);
   }
 
   /** Sends one call to each target that {@code findTarget} returns for the slot of a key. */
   final <T> void sendToTargets(
-      IntFunction<T> findTarget, BiFunction<T, List<Key>, ShardCall> sendKeys) {
+      int startIndex,
+      int endIndex,
+      IntFunction<T> findTarget,
+      BiFunction<T, List<Key>, ShardCall> sendKeys) {
     Map<T, IntArrayList> indexesByTarget = new LinkedHashMap<>();
-    for (int i = 0; i < keys.size(); i++) {
+    for (int i = startIndex; i < endIndex; i++) {
       indexesByTarget
           .computeIfAbsent(findTarget.apply(keys.get(i).getSlot()), unused -> new IntArrayList())
           .add(i);

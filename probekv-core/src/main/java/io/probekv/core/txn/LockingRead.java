@@ -1,5 +1,6 @@
 package io.probekv.core.txn;
 
+import io.probekv.core.flow.Costs;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.ValueKind;
@@ -13,12 +14,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Locks and reads keys. */
 final class LockingRead extends KeyRead {
+  /**
+   * A read that costs more requests its keys in several rounds, so that other transactions run in
+   * between. See journal/interference.md.
+   */
+  private static final long MAX_ROUND_BYTES = 1 << 20;
+
   private final LockMode mode;
   private final boolean readsUncommitted;
   private final BiConsumer<Operation, Reply> onValues;
 
   /** Null before the first round of stripes. */
   private @Nullable StripeLocks stripeLocks;
+
+  /** The index of the first key that is not requested yet. */
+  private int nextIndex;
 
   LockingRead(
       Transaction transaction,
@@ -42,9 +52,22 @@ final class LockingRead extends KeyRead {
     if (mode == LockMode.EXCLUSIVE) {
       transaction.lockedKeys.addExclusiveKeys(keys);
     }
+    nextIndex = 0;
+    sendRound();
+  }
+
+  private void sendRound() {
+    int startIndex = nextIndex;
+    // The stripes of a counter must be requested together; see StripeLocks.
+    nextIndex =
+        costBytes <= MAX_ROUND_BYTES || isReadingStripes()
+            ? keys.size()
+            : Costs.findEndIndex(keys, startIndex, MAX_ROUND_BYTES);
 
     boolean first = transaction.isSubjectToAdmission();
     sendToShards(
+        startIndex,
+        nextIndex,
         (shardId, shardKeys) -> {
           transaction.lockTokens.putIfAbsent(shardId, 0L);
           int waitId = transaction.allocateWaitId();
@@ -105,6 +128,10 @@ final class LockingRead extends KeyRead {
 
   @Override
   void onRoundCompleted() {
+    if (nextIndex < keys.size()) {
+      sendRound();
+      return;
+    }
     if (stripeLocks != null && stripeLocks.hasReleasedLocks()) {
       lockStripes();
       return;

@@ -104,6 +104,8 @@ final class SnapshotRead extends KeyRead {
       sendToShards((shardId, shardKeys) -> sendCall(createRead(shardId, shardKeys)));
     } else {
       sendToTargets(
+          0,
+          keys.size(),
           slot -> pins.floorEntry(slot).getValue(),
           (pin, pinKeys) -> sendCallToServer(pin.serverId(), createRead(pin.shardId(), pinKeys)));
     }

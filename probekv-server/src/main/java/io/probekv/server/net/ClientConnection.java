@@ -6,7 +6,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.probekv.client.transport.Addresses;
 import io.probekv.client.transport.FrameWriter;
-import io.probekv.core.flow.Costs;
 import io.probekv.core.txn.ClientOrigin;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.protocol.ErrorCode;
@@ -39,12 +38,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_LOGGED_LENGTH = 200;
   private static final int MAX_REQUESTS_PER_TURN = 2048;
 
-  /**
-   * After a bulk request is refused on arrival, reading pauses for a millisecond for each this many
-   * of its bytes. Otherwise the client's retries would cost the loop more than the work itself.
-   */
-  private static final int REFUSED_BYTES_PER_PAUSE_MS = 32 << 10;
-
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(1 << 20, 4 << 20);
 
@@ -58,13 +51,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final long expectedClusterId;
   private final FrameWriter writer;
   private final FlushScheduler flusher;
+  private final RefusalPause refusalPause = new RefusalPause();
   private final ArrayDeque<WireReader> frames = new ArrayDeque<>();
   private final Runnable turnEndTask = this::finishTurn;
   private @Nullable ClientSession session;
   private boolean isTurnEndScheduled;
   private boolean isStallCheckScheduled;
   private int turnRequestCount;
-  private boolean isOverloaded;
   private boolean isPaused;
   private long incompleteFrameBytes;
 
@@ -157,20 +150,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     turnRequestCount++;
-    isOverloaded = false;
+    refusalPause.recordRequest(requestId, input.getPosition() - startPosition);
     try {
       dispatchRequest(requestId, request);
     } catch (RuntimeException | Error e) {
       FatalErrors.haltProcess(e);
     }
-    int requestBytes = input.getPosition() - startPosition;
-    if (isOverloaded && requestBytes >= Costs.BULK_BYTES) {
-      pauseReading(requestBytes / REFUSED_BYTES_PER_PAUSE_MS);
-    }
   }
 
   private void pauseReading(long pauseMs) {
     isPaused = true;
+    channel.config().setAutoRead(false);
     context
         .getLoop()
         .schedule(
@@ -239,7 +229,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void sendReply(long requestId, Reply reply) {
-    isOverloaded = reply instanceof Reply.Failure failure && failure.code() == ErrorCode.OVERLOADED;
+    int pauseMs = refusalPause.recordReply(requestId, reply);
+    if (pauseMs > 0 && !isPaused) {
+      pauseReading(pauseMs);
+    }
     if (channel.isActive()) {
       writeReply(writer, requestId, reply);
       flusher.flushAfterGap();

@@ -10,6 +10,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.SimTransaction;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,58 @@ class LargeTransactionTest extends TwoShardFixture {
     restartServers();
 
     assertEachKeyIsOne(keys);
+  }
+
+  @Test
+  void lockingReadRunsInRoundsAndKeepsTheOrderOfItsKeys() {
+    Key[] keys = createKeys("employee:", 20_000);
+    Write[] puts =
+        Arrays.stream(keys)
+            .map(key -> SimTransaction.createPut(key, key.toString()))
+            .toArray(Write[]::new);
+    assertThat(cluster.awaitReply(beginTransaction(coordinator).commit(puts))).isEqualTo(OK);
+    List<Integer> callKeyCounts = new ArrayList<>();
+    network.addFilter(
+        envelope -> {
+          if (envelope.message() instanceof ShardMessage.Acquire acquire) {
+            callKeyCounts.add(acquire.keys().size());
+          }
+          return true;
+        });
+
+    assertThat(awaitValues(beginTransaction(coordinator).readForUpdate(keys)))
+        .isEqualTo(Arrays.stream(keys).map(Key::toString).toList());
+    assertThat(callKeyCounts).isNotEmpty().allMatch(keyCount -> keyCount < 3300);
+  }
+
+  @Test
+  void deadlockInTheLastRoundOfAReadReleasesTheEarlierRounds() {
+    Key[] keys = createKeys("employee:", KEY_COUNT);
+    SimTransaction payment = beginTransaction(observer);
+    awaitValues(payment.readForUpdate(keys[KEY_COUNT - 1]));
+    CompletableFuture<Reply> largeRead = beginTransaction(coordinator).readForUpdate(keys);
+    simulator.runForMs(1000);
+
+    CompletableFuture<Reply> closingRead = payment.readForUpdate(keys[0]);
+
+    assertThat(awaitErrorCode(largeRead)).isEqualTo(ErrorCode.DEADLOCK);
+    assertThat(awaitErrorCode(closingRead)).isNull();
+  }
+
+  @Test
+  void leaderFailureBetweenTheRoundsOfAReadAbortsIt() {
+    Key[] keys = createKeys("employee:", KEY_COUNT);
+    SimTransaction holder = beginTransaction(observer);
+    Key blockedKey = cluster.findKey(2, "blocked");
+    keys[KEY_COUNT / 2] = blockedKey;
+    awaitValues(holder.readForUpdate(blockedKey));
+    CompletableFuture<Reply> largeRead = beginTransaction(coordinator).readForUpdate(keys);
+    simulator.runForMs(1000);
+
+    replaceLeader(1);
+    cluster.awaitReply(holder.rollback());
+
+    assertThat(awaitErrorCode(largeRead)).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test
