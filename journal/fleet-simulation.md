@@ -165,3 +165,10 @@ lasted 220 s.
 
 The busiest server's packet queue saturated from about 70,000/s on, and elections followed. Of the 22 packets, 4.3 were pings
 and 1.7 the detector's.
+
+### A zone cut on 400 servers with `a36329f`
+
+One run of the command in docs/performance.md. No payment failed and the audit of 5,670,254 passed. The 17 s from the cut had
+55,464 `UNAVAILABLE`, 13,044 `OVERLOADED`, 1,518 `ABORTED` and 841 `OUTCOME_UNKNOWN` attempts, all retried. I first misread the
+first figure as the real fleet's 2.6% of failures; the column counts attempts. By second, p99 was 774, 1,245, 836, 1,909, 1,286, 319,
+142 and 94 ms. Group transfers were slowest, at 3.1 s. The simulator therefore does not explain the failures of run 23.

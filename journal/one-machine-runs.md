@@ -384,3 +384,20 @@ p99 in ms of the two steps of each run of `e468f3f`, at a load average of 30 to 
 |---|---|---|---|
 | Default | 34, 15 | 49, 23 | 60, 49 |
 | Striping disabled | 27, 15 | 47, 34 | 197, 24 |
+
+## `10da494` against `c272b4d`
+
+Three alternating runs on an idle 32-vCPU machine, with three servers on 12 CPUs. Searches had trials of 2 s, 8 s of warm-up
+and 8 s of confirmation. Every audit passed.
+
+| Measure | `c272b4d` | `10da494` |
+|---|---|---|
+| `payments-locking` within the SLO | 12,193, 12,418, 12,418 | 10,443, 11,549, 12,418 |
+| `payments-one-shot` within the SLO | 75,569, none (60,316 missed), 118,585 | 81,256, 79,226, 81,256 |
+| Pipelined `ADD`s to one key, millions a second, two passes | 1.5 to 2.0 | 1.3 to 2.0 |
+| Cold accounts: p99 ms at 15,000/s | 8.3, 8.1, 13.5 | 9.0, 9.4, 8.8 |
+| Cold accounts: p99 ms at 30,000/s | 99, 56, 80 | 147, 632, 679 |
+| Cold accounts: committed/s of 60,000 offered | 42,168, 47,525, 45,687 | 47,790, 43,631, 42,954 |
+
+The cold runs have 4 million customers, `cache-mb=16`, `storage-memory-mb=64`, 0.5 ms disk reads and steps of 4 s. Their higher p99
+at 30,000/s is unexplained. The one-shot searches stopped at 132 to 136 µs a payment, so with CPU left; the cause was not isolated.
