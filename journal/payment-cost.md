@@ -57,3 +57,80 @@ One pair of runs each, against `eea03ff`:
 Two further pairs of `payments-locking` with two and three loops both met the SLO at 11,000/s and missed it at 13,000/s.
 Three loops took a fifth more CPU. The [final searches](../docs/performance.md#one-machine) found `payments-uniform` slower
 than on `eea03ff`. Its counters are too cold for stripes, so it keeps 4 messages a payment; the cause of the loss was not isolated.
+
+## Second round: misses in the CPU's cache
+
+The goal was again 50 µs, and 200,000 payments/s on 12 cores. **It is missed: a payment costs about 9% less.**
+
+### Method
+
+Other work shared the machine, and the loops of one build took 49 to 76 µs a payment from one minute to the next. So two
+clusters ran side by side, each with three one-loop servers on four CPUs, a generator on two, and
+`--rate 1000:23 --closed-loop-clients 400`. CPU time is per thread, over the last 12 s. One set of CPUs was 3 to 6% slower, so
+repeated pairs exchanged them. These small clusters spend more on syncs and compilation than a large one, and have no
+hand-offs between loops. Every audit passed.
+
+### Profile and roofline
+
+A saturated cluster with two loops a server, 13 to 21 s after its start, in percent of all samples:
+
+| Part | Share | Largest parts |
+|---|---|---|
+| Shard leaders | 24 | Locks 6, version cache about 6 |
+| Coordinators, with clients' requests | 14 | None above 1 |
+| Followers | 10 | Decoding 1.5, prefetching 1.7 |
+| Encoding, sockets and timers | 16 | Encoding 3, system calls 4 |
+| The store's writer | 15 | Memtable 9 |
+| Flushes, log syncs | 3, 5 | Compaction adds about 6 later |
+| Compilers, collector | 10, 2 | |
+
+Nearly every frequently sampled instruction follows a load from an object, a hash table or the version cache. The loops are
+bound by memory latency, which other tenants change. That corrects three guesses:
+
+- Followers that cost nothing would save 10%, and not a large factor.
+- No copy between the socket and the log is above 1%, so one pass would gain little. It was not built.
+- No site has more than 9% of the allocated bytes, and collections take under 1% unless requests pile up.
+
+On the otherwise idle machine, the store and the log take 20 µs and the kernel's part of the loops 15. A total of 50 would leave
+15 µs for what takes 49 today. That needs transactions, locks and prepares in flat arrays instead of object graphs, and a store
+that takes a checkpoint without a skip list. Neither was attempted.
+
+### Each change
+
+Figures are µs a payment, before and after, in one pair unless two are given.
+
+| Change | Its own effect | Kept |
+|---|---|---|
+| Leaders prefetch the versions of a whole batch of messages, and of their own log entry | Loops 52.0 to 46.7. That build also lacked the memtable's Bloom filter. | Yes |
+| A follower applies at most every 8 ms | Loops 39.0 to 35.7, and 36.6 to 36.0 | Yes |
+| A checkpoint uses a counting sort, and loads versions and key filter words in groups | Writer 9.1 to 7.5 | Yes |
+| A 2 KiB Bloom filter before the maps of striped and congested keys | Loops 37.0 to 36.7, and 45.2 to 42.2 | Yes |
+| Values of up to 16 bytes are copied forward twice, even if written once | Store reads 1.6 to 0.0 around the first eviction. Keys that are never used again cost two copies, and take space from reused ones; that was not timed. | Yes |
+| Reordered writes are compared without a map | 0.7% of a profile and 3% of the allocated bytes. Not timed. | Yes |
+| A prefetch stops at its key | Not timed alone | Yes |
+| 32 MiB memtables, and 12 files in level 0 ([patch](payment-cost-memtables.patch), `-Dwb=4`) | Writer 10.0 to 7.1 and 13.1 to 9.2, but flushes and compactions 6.2 to 7.9 and 4.1 to 5.3, and store reads 1.4 to 2.6 | No |
+| No Bloom filter in the memtable (the same patch, `-Dnobloom=true`) | Saves 1.5% of a profile in the writer, and costs 1.6% on the loops while keys are uncached | No |
+| Huge pages for memtables ([patch](payment-cost-arena.patch), `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) | Writer 11.7 to 12.9 | No |
+| `-XX:AllocatePrefetchInstr=3` | Loops 56.3 to 57.1, and 58.1 to 57.9. The default non-temporal prefetch was suspected of evicting new objects early. | No |
+| `-XX:UseAVX=2` | Loops 49.1 to 51.9 | No |
+| ParallelGC | Loops 58.1 to 56.3, and 52.2 to 48.3. Its full collections could outlast the election timeout on a large heap. | No |
+| A 24 MiB young generation | Loops 43.2 to 50.3, collector 0.2 to 3.0 | No |
+| Inlining limits of 12, 200 and 1,500, after 30 s | Loops 52.7 to 55.4. With the JVM's defaults, the compilers still took half of all CPU after 20 s. | No |
+| JDK 25 | Loops 51.8 to 53.8 | Supported |
+| Each loop pinned to a CPU, from outside | Loops 57.7 to 54.3. A server does not know which CPUs are its own. | No |
+
+JDK 17's one-element cache for interface checks was suspected of the cost of further loops. With three loops, the instructions
+of those checks had about 2% of the loops' samples. The default loop count was not measured again.
+
+### Together
+
+`00d2422` against all kept changes, on a fully loaded machine. The gain is less than the sum of the rows above.
+
+| Workload | Committed/s before | After | Mean CPU, µs | Of that, loops | Writer |
+|---|---|---|---|---|---|
+| `payments` | 24,721, 21,799, 25,998, 28,097 | 25,095, 25,653, 26,694, 31,873 | 121 to 110 | 72 to 65 | 14.5 to 12.2 |
+| `payments-uniform` | 24,549, 22,441 | 23,139, 24,847 | 136 to 127 | 79 to 74 | 25.7 to 22.1 |
+| `payments-one-shot` | 20,940, 21,103 | 26,725, 22,767 | 147 to 128 | 77 to 69 | 22.2 to 19.6 |
+| `payments-locking`, 60 clients | 1,559, 3,118 | 1,535, 3,216 | Unchanged | | |
+
+Four alternating runs with two loops on nine CPUs show only the noise: 59,082/s and 38,640/s before, 40,546/s and 61,872/s after.
