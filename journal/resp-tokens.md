@@ -72,7 +72,7 @@ connections still degrade badly above capacity.
 
 In a CPU profile, the adapter's own code and its socket writes were 10% of a server's samples, and the writes 4 of those.
 
-Coordinating at the first key's leader was not built. On three servers, forwarding costs 1.3 messages per command on top of
+Coordinating at the first key's leader was [measured later](resp-overload.md#routing), and rejected. On three servers, forwarding costs 1.3 messages per command on top of
 the Java client's count: 4.0 instead of 5.0, and 2.5 instead of 2.8. It saves no sequential hop, and adds two to a commit
 on several shards.
 
