@@ -10,6 +10,7 @@ import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
+import io.probekv.protocol.cluster.ShardStats;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -67,8 +68,13 @@ public record ClusterReport(
   /** One of the keys with the most lock requests. A striped counter has its home shard's id. */
   public record HotKeyRow(Key key, int shardId, long requestsPerS) {}
 
-  /** The oldest transaction that blocks others on one shard. */
-  public record BlockerRow(String id, String label, Key key, long ageMs, int waiterCount) {}
+  /** The oldest transaction that blocks others on some shard, with the waiters of all stripes. */
+  public record BlockerRow(String id, String label, Key key, long ageMs, int waiterCount) {
+    private BlockerRow mergeStripe(BlockerRow other) {
+      return new BlockerRow(
+          id, label, key, Math.max(ageMs, other.ageMs), waiterCount + other.waiterCount);
+    }
+  }
 
   public static ClusterReport fetchReport(List<String> addresses, ClientOptions options)
       throws IOException {
@@ -178,19 +184,7 @@ public record ClusterReport(
                     ShardHealth.diagnoseGroup(
                         group, replicasByGroup.getOrDefault(group.id(), List.of()), causesByServer))
             .toList();
-    List<BlockerRow> longBlockers =
-        replicas.stream()
-            .map(InspectReply.Replica::findOldestBlocker)
-            .filter(blocker -> blocker != null && blocker.ageMs() >= LONG_BLOCKER_MS)
-            .map(
-                blocker ->
-                    new BlockerRow(
-                        blocker.txnId().toString(),
-                        blocker.label(),
-                        blocker.key(),
-                        blocker.ageMs(),
-                        blocker.waiterCount()))
-            .toList();
+    List<BlockerRow> longBlockers = findLongBlockers(replicas);
     return new ClusterReport(
         ClusterMap.formatClusterId(result.map().clusterId()),
         result.replies().values().stream()
@@ -269,6 +263,22 @@ public record ClusterReport(
             .filter(slow -> slow.serverId() == server.id())
             .map(slow -> "slow: " + slow.describeLatency())
             .collect(Collectors.joining()));
+  }
+
+  private static List<BlockerRow> findLongBlockers(List<InspectReply.Replica> replicas) {
+    Map<Map.Entry<String, Key>, BlockerRow> rowsByIdAndKey = new LinkedHashMap<>();
+    for (InspectReply.Replica replica : replicas) {
+      ShardStats.Blocker blocker = replica.findOldestBlocker();
+      if (blocker != null) {
+        String id = blocker.txnId().toString();
+        rowsByIdAndKey.merge(
+            Map.entry(id, blocker.key()),
+            new BlockerRow(
+                id, blocker.label(), blocker.key(), blocker.ageMs(), blocker.waiterCount()),
+            BlockerRow::mergeStripe);
+      }
+    }
+    return rowsByIdAndKey.values().stream().filter(row -> row.ageMs() >= LONG_BLOCKER_MS).toList();
   }
 
   private static List<HotKeyRow> findHotKeys(List<InspectReply.Replica> replicas, ClusterMap map) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.cli.ServerReplies;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Membership;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 final class ClusterReportTest {
+  private static final TxnId TXN_ID = TxnId.parseText("2.0-5f3a9c1e7b2d4068-17");
   private static final List<Integer> VOTERS = List.of(1, 2);
   private static final Membership MEMBERSHIP = new Membership(1, VOTERS, List.of());
   private static final ClusterMap MAP =
@@ -113,6 +115,34 @@ final class ClusterReportTest {
 
     assertThat(ClusterReport.fromReplies(new ServerReplies<>(MAP, replies, Map.of())).hotKeys())
         .containsExactly(new ClusterReport.HotKeyRow(fees, 1, 620));
+  }
+
+  @Test
+  void longBlockerIsListedOncePerKeyWithTheWaitersOfAllStripes() {
+    Key fees = Key.of("fees");
+    Key wallet = Key.of("wallet");
+    assertThat(listLongBlockers(createBlocker(fees, 8000, 13), createBlocker(fees, 4000, 9)))
+        .containsExactly(new ClusterReport.BlockerRow(TXN_ID.toString(), "sweep", fees, 8000, 22));
+    assertThat(listLongBlockers(createBlocker(fees, 8000, 13), createBlocker(wallet, 8000, 9)))
+        .map(ClusterReport.BlockerRow::key)
+        .containsExactly(fees, wallet);
+    assertThat(listLongBlockers(createBlocker(fees, 4999, 13), createBlocker(fees, 4000, 9)))
+        .isEmpty();
+  }
+
+  private static ShardStats.Blocker createBlocker(Key key, long ageMs, int waiterCount) {
+    return new ShardStats.Blocker(TXN_ID, "sweep", key, ageMs, waiterCount);
+  }
+
+  private static List<ClusterReport.BlockerRow> listLongBlockers(ShardStats.Blocker... blockers) {
+    Map<Integer, InspectReply.Status> replies = new TreeMap<>();
+    for (ShardStats.Blocker blocker : blockers) {
+      int serverId = replies.size() + 1;
+      ShardStats stats = new ShardStats(0, 0, 0, 0, 0, 0, List.of(), blocker);
+      replies.put(
+          serverId, createStatus(serverId, ReplicaStatus.Role.LEADER, List.of(), false, stats));
+    }
+    return ClusterReport.fromReplies(new ServerReplies<>(MAP, replies, Map.of())).longBlockers();
   }
 
   private static ClusterReport createReport(ReplicaStatus.Role firstRole, int secondServerId) {
