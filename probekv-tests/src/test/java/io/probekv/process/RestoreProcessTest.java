@@ -73,6 +73,15 @@ final class RestoreProcessTest {
   }
 
   @Test
+  void backupThatCannotWriteItsHeaderReleasesItsLease() throws Exception {
+    int leaseCount = client.getFeedAdmin().fetchSummary().leaseCount();
+    Process backup = createProcess("backup", "-").start();
+    backup.getInputStream().close();
+    assertThat(backup.waitFor()).isEqualTo(1);
+    assertThat(client.getFeedAdmin().fetchSummary().leaseCount()).isEqualTo(leaseCount);
+  }
+
+  @Test
   void overwriteRefusesLiveClusterEvenIfItHoldsOnlyKeysOfTheBackup() {
     runRestore().assertExitCode(0);
     assertClusterEqualsBackup();

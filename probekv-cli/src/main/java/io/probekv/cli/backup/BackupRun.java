@@ -78,9 +78,15 @@ final class BackupRun {
     }
     long backupId = new SecureRandom().nextLong() | 1;
     FeedSummary summary = client.getFeedAdmin().setLease(backupId, true);
-    destination.startBackup(
-        new BackupBlock.Header(
-            client.getClusterMap().clusterId(), backupId, summary.resolvedTimestamp()));
+    try {
+      destination.startBackup(
+          new BackupBlock.Header(
+              client.getClusterMap().clusterId(), backupId, summary.resolvedTimestamp()));
+    } catch (IOException | RuntimeException e) {
+      // Without a header, no later run can resume with backupId.
+      releaseLease(backupId);
+      throw e;
+    }
   }
 
   /** Returns why {@code state} cannot be continued, or null. */
@@ -102,8 +108,12 @@ final class BackupRun {
   }
 
   void releaseLease() {
+    releaseLease(destination.getState().header().backupId());
+  }
+
+  private void releaseLease(long backupId) {
     try {
-      client.getFeedAdmin().setLease(destination.getState().header().backupId(), false);
+      client.getFeedAdmin().setLease(backupId, false);
     } catch (ProbeKvException e) {
       messages.println(
           "The backup's lease will expire by itself: "
