@@ -45,3 +45,28 @@ Payments alone had a p99 of 12 and 6 ms. No payment failed in any run of this en
 
 A wrong guess: the generator's own collections were suspected of the tail of `bulk_puts`. They may explain the 307 ms, but not the rest.
 The audits of runs with two generators are void, because both moved money.
+
+## Rounds of locks, and a pause after every refusal
+
+Three servers with one loop and 1 GiB shared four virtual CPUs, at a load average of 15 to 37 on 32. Payments ran for 12 s after 10 to 14 s of warm-up,
+and alone had a p99 of 10 and 18 ms. The load came from a second generator, because its collections paused the first for up to 160 ms.
+That generator made a payment a second, so those audits failed and are void. Runs with one generator passed theirs.
+
+A profile under `large_locks` showed 560 MB a second of requests that were read and refused. Only a refusal during the request's dispatch paused
+the connection, and most came later. A granted read held every loop for all of its 8 MB at once.
+
+| Build | Payment p99 beside `large_locks`, ms | Grants in 28 s |
+|---|---|---|
+| Before | 125, 123, 125, 107 | 62, 59, 50, 65 |
+| A pause after every refusal (one run) | 62 | 52 |
+| And rounds of 1 MiB, alternating with the first row | 34, 48, 111, 23 | 50, 35, 39, 52 |
+
+The last build's first run had 27 ms. The 111 ms came at a load average of 35, and was not traced. With one generator, one pair had 51 and 39 ms.
+
+**A pause refused its own commit.** A read of 100,000 keys beside payments paused the queue for 2 s, and a lock holder waits 1 s. So its commit often got
+`OVERLOADED`. A pause is now at most 700 ms. The table above precedes this change.
+
+**`bulk_puts` is not improved: 61, 66 and 123 ms.** A transaction costs each loop 15 to 28 ms, spread over decoding and checks (a fifth), locking (a fifth), applying on
+three replicas (three tenths) and loads. Collections take 10 to 30 ms, probably because waiting requests are decoded objects.
+[Delaying a start while another coordinator's prepare runs](interference-staggering.patch) gave 55, 52 and 133 ms, but a request waited up to 24 s, so it was rejected.
+Not tried: keeping waiting requests encoded, and preparing and applying a transaction over several turns.

@@ -109,6 +109,25 @@ final class BulkWorkTest {
     assertThat(measureLockedLargePutsMs(connection)).isGreaterThan(5 * unpausedMs);
   }
 
+  @Test
+  void pauseAfterASlowBulkReadDoesNotRefuseItsCommit() {
+    SimConnection connection = connections.get(0);
+    for (int index = 0; index < 200; index++) {
+      assertPaymentCommits(connection);
+    }
+    Key[] keys = IntStream.range(0, 50_000).mapToObj(i -> Key.of("key" + i)).toArray(Key[]::new);
+    SimTransaction blocker = connection.beginTransaction();
+    cluster.awaitReply(blocker.readForUpdate(keys[0]));
+    SimTransaction payroll = connection.beginTransaction();
+    CompletableFuture<Reply> read = payroll.readForUpdate(keys);
+    simulator.runForMs(200);
+    cluster.awaitReply(blocker.commit());
+    assertThat(getErrorCode(cluster.awaitReply(read))).isNull();
+
+    assertThat(cluster.awaitReply(payroll.commit(createLargePut("key0"))))
+        .isInstanceOf(Reply.Ok.class);
+  }
+
   private long measureLockedLargePutsMs(SimConnection connection) {
     long startMs = simulator.getNowMs();
     for (int index = 0; index < 10; index++) {

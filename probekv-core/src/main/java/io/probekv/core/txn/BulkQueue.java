@@ -45,6 +45,9 @@ final class BulkQueue {
 
   private static final long MAX_PAUSE_MS = 2000;
 
+  /** A run and its pause end before a lock holder's wait does, such as that of its own commit. */
+  private static final long MAX_OPERATION_PAUSE_MS = MAX_HOLDER_WAIT_MS - MAX_RUN_MS - 50;
+
   private record Entry(Operation operation, long rankMs, long sequence, long deadlineMs) {}
 
   private record Run(long costBytes, long startMs) {}
@@ -148,7 +151,7 @@ final class BulkQueue {
       long pauseMs =
           Math.min(PAUSE_FACTOR * (nowMs - run.startMs()), run.costBytes() / BYTES_PER_PAUSE_MS);
       loop.schedule(
-          Math.min(pauseMs, Math.max(0, pausesEndMs - nowMs)),
+          Math.min(Math.min(pauseMs, MAX_OPERATION_PAUSE_MS), Math.max(0, pausesEndMs - nowMs)),
           () -> {
             runningBytes -= run.costBytes();
             startOperations();
