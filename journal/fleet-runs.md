@@ -531,3 +531,62 @@ One attempt got `ABORTED`, with the reason of the 43 above.
 | `status`, `locks` and `transactions` answer within 5 s | 81 calls through both runs took at most 2.5 s, with the JVM's start | |
 
 An idle counter's first 20,000 adds a second were not measured.
+
+## Seventh series
+
+One cluster of 48 two-core servers and 20 two-core generators, for 29.3 core-hours. It compares `10da494` with `c578119`, which has the
+second round of [CPU optimizations](payment-cost.md) among 30 commits. Neither build had a patch.
+
+### Run 32: two builds, alternately
+
+**The optimizations have no measurable effect at these rates.** Median CPU per payment differs by under 1%, and the ranges of all figures overlap.
+The gain on one machine, about 11 µs a payment, would be 1 to 1.5% here, which this run cannot resolve.
+No payment failed after the warm-up, and both audits passed (5.6 million payments each). Cells are the median and range of six 14 s steps.
+
+| Offered/s | Build | p50 ms | p99 ms | Failed | Server CPU a payment, µs |
+|---|---|---|---|---|---|
+| 18,000 | `10da494` | 13.2 (12.0-14.6) | 37.0 (31.1-54.1) | 0 | 965 (938-1,010) |
+| 18,000 | `c578119` | 13.3 (12.9-14.6) | 39.1 (35.2-46.1) | 0 | 966 (949-979) |
+| 27,000 | `10da494` | 16.7 (15.4-17.0) | 50.6 (45.5-75.1) | 0 | 727 (700-737) |
+| 27,000 | `c578119` | 16.5 (15.3-17.9) | 48.0 (41.0-69.4) | 0 | 723 (709-733) |
+
+The servers used 17.4 cores at 18,000/s and 19.5 at 27,000/s, so an additional payment cost about 240 µs. Most CPU time is therefore probably spent
+per turn and per packet, not per payment. That was not profiled, and neither build was driven to its capacity.
+
+Each machine ran one server of each build, with a pre-touched heap, so that the JVMs stayed warm. The builds formed separate clusters, and one was idle
+while the other had load. An idle server used about 5% of a core. That is in the machine's CPU time below, with the tunnels, and may raise both builds' latency.
+
+```sh
+probekv bench --connect $ALL --machines 20 --machine-index $I --run-id $BUILD --client-threads 1 --customers 4800000 --fee-accounts 8 \
+  --merchants 3300 --wallets 20000 --seed 1 --warmup-seconds 10 --rate 13000:60,0:3,$STEPS
+```
+
+`$STEPS` had twelve periods: `18000:6,18000:14,27000:2,27000:14,0:3` for the loaded build, and `0:39` for the other. Both builds shared the first 70 s,
+with cold JVMs; 19,472 and 18,136 payments then failed with `OVERLOADED`. Every step below committed its offered rate within 0.6%.
+
+| Offered/s | From second | Build | p50 ms | p99 ms | p99.9 ms | Server CPU, µs | Machine CPU, µs | Steal %, median and highest |
+|---|---|---|---|---|---|---|---|---|
+| 18,000 | 79 | `10da494` | 13.4 | 39.9 | 58 | 1010 | 2,783 | 0.7, 22.4 |
+| 18,000 | 118 | `c578119` | 13.2 | 42.4 | 88 | 978 | 2,712 | 0.6, 24.0 |
+| 18,000 | 157 | `c578119` | 13.4 | 40.3 | 60 | 972 | 2,693 | 0.7, 20.3 |
+| 18,000 | 196 | `10da494` | 12.6 | 32.9 | 47 | 968 | 2,780 | 0.7, 15.7 |
+| 18,000 | 235 | `10da494` | 12.0 | 31.1 | 46 | 961 | 2,703 | 0.7, 15.9 |
+| 18,000 | 274 | `c578119` | 12.9 | 37.9 | 64 | 953 | 2,713 | 1.3, 27.2 |
+| 18,000 | 313 | `c578119` | 13.2 | 35.2 | 58 | 979 | 2,748 | 1.8, 15.7 |
+| 18,000 | 352 | `10da494` | 13.4 | 42.6 | 74 | 939 | 2,680 | 0.9, 26.7 |
+| 18,000 | 391 | `10da494` | 13.0 | 34.1 | 50 | 938 | 2,666 | 1.3, 18.3 |
+| 18,000 | 430 | `c578119` | 14.4 | 36.8 | 50 | 959 | 2,725 | 1.6, 16.9 |
+| 18,000 | 469 | `c578119` | 14.6 | 46.1 | 84 | 949 | 2,685 | 1.7, 21.5 |
+| 18,000 | 508 | `10da494` | 14.6 | 54.1 | 93 | 985 | 2,744 | 1.9, 19.1 |
+| 27,000 | 95 | `10da494` | 16.6 | 51.3 | 77 | 732 | 2,068 | 1.0, 21.8 |
+| 27,000 | 134 | `c578119` | 17.3 | 59.0 | 104 | 733 | 2,075 | 1.3, 21.3 |
+| 27,000 | 173 | `c578119` | 15.3 | 47.0 | 70 | 724 | 2,033 | 0.9, 19.1 |
+| 27,000 | 212 | `10da494` | 15.9 | 45.5 | 92 | 722 | 2,069 | 1.2, 17.4 |
+| 27,000 | 251 | `10da494` | 15.4 | 46.5 | 69 | 737 | 2,068 | 1.4, 14.1 |
+| 27,000 | 290 | `c578119` | 15.3 | 42.5 | 67 | 722 | 2,061 | 1.6, 17.4 |
+| 27,000 | 329 | `c578119` | 15.9 | 41.0 | 62 | 718 | 2,044 | 1.6, 17.2 |
+| 27,000 | 368 | `10da494` | 16.7 | 54.3 | 81 | 731 | 2,077 | 1.5, 20.9 |
+| 27,000 | 407 | `10da494` | 16.9 | 49.9 | 73 | 700 | 2,012 | 1.5, 17.6 |
+| 27,000 | 446 | `c578119` | 17.1 | 49.0 | 73 | 726 | 2,050 | 1.9, 16.9 |
+| 27,000 | 485 | `c578119` | 17.9 | 69.4 | 143 | 709 | 2,018 | 2.0, 22.3 |
+| 27,000 | 524 | `10da494` | 17.0 | 75.1 | 140 | 704 | 2,043 | 2.2, 17.4 |
