@@ -401,3 +401,10 @@ and 8 s of confirmation. Every audit passed.
 
 The cold runs have 4 million customers, `cache-mb=16`, `storage-memory-mb=64`, 0.5 ms disk reads and steps of 4 s. Their higher p99
 at 30,000/s is unexplained. The one-shot searches stopped at 132 to 136 µs a payment, so with CPU left; the cause was not isolated.
+
+## `a9d8e01` against `c272b4d`
+
+The same method, with the [second round of CPU changes](payment-cost.md). docs/performance.md has the rates. `c272b4d` took 98, 129 and 92 µs
+on `payments`, and 122, 131 and 135 µs on `payments-uniform`. The 9% that side-by-side saturated clusters showed is inside the searches' noise.
+The searches took 8 to 22 trials, and confirmed rates with a p99 as low as 15 ms. Single late trials, not CPU, probably end them.
+The figures published before, from another machine with `9582fb2`, were 139,397 and 147,158/s at 80 and 75 µs; a third search was stopped after 129,431/s missed.

@@ -1,6 +1,6 @@
 package io.probekv.core.flow;
 
-import io.probekv.core.runtime.FilteredKeyMap;
+import io.probekv.core.collection.FilteredKeyMap;
 import io.probekv.protocol.Key;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.probekv.core.stripe;
 
-import io.probekv.core.runtime.FilteredKeyMap;
+import io.probekv.core.collection.FilteredKeyMap;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.Key;

@@ -1,6 +1,6 @@
 package io.probekv.core.shard.data;
 
-import io.probekv.core.runtime.FilteredKeyMap;
+import io.probekv.core.collection.FilteredKeyMap;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.StripedKey;
 import java.util.Collections;

@@ -1,4 +1,4 @@
-package io.probekv.core.runtime;
+package io.probekv.core.collection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

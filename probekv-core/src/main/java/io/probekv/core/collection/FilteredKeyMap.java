@@ -1,4 +1,4 @@
-package io.probekv.core.runtime;
+package io.probekv.core.collection;
 
 import io.probekv.protocol.Key;
 import java.util.AbstractMap;
