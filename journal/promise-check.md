@@ -673,7 +673,7 @@ probekv bench --connect $ALL --customers 50000 --workload payments --rate 3000 -
 
 ## Nine machines with overload: `6757dbb`
 
-A model that wrote none of the product ran this once, with a schedule that was fixed beforehand, for 6.3 core-hours. docs/testing.md has the counts. Zones, options and the sync counter are as in the previous run. The load generator had an earlier form of a [patch](failure-reasons.patch) that counts error messages; the servers had none. The hosts stole 2.3 to 4.9% of each server's time.
+A model that wrote none of the product ran this once, with a schedule that was fixed beforehand, for 6.3 core-hours. Zones, options and the sync counter are as in the previous run. The load generator had an earlier form of a [patch](failure-reasons.patch) that counts error messages; the servers had none. The hosts stole 2.3 to 4.9% of each server's time.
 
 | Fault | Seconds in the Java half | In the RESP half |
 |---|---|---|
@@ -695,6 +695,25 @@ The three checks ran as before, with `--seconds 385`. Their second 0 is second 3
 probekv bench --connect $ALL --customers 50000 --merchants 200 --wallets 5000 --fee-accounts 2 --skip-load --warmup-seconds 0 \
   --rate 3000:45,40000:15,3000:35,40000:15,3000:55 --seed 1
 ```
+
+| Check | Cases | Violations |
+|---|---|---|
+| `DURABLE`, `ABORTED` | 2,751 commits, 4,800 aborts | 0 |
+| `ATOMIC`, `CURRENT`, `ORDERED` | 3,275 snapshots, including those of 6 backups; 3,235 for `ORDERED` | 0 |
+| `EXACTLY_ONCE`, `DUPLICATE`, `LATE_REPEAT` | 2,086, 1,513 and 706 | 0 |
+| `DECLINE`, `NO_DIRTY_READ` | 1,404 and 2,531 | 0 |
+| `COUNTER`, `REGISTER`, `STRIPED`, `MIRRORED` | 4,260, 4,759, 11,495 and 111 | 0 |
+| `RESEND`, `MISMATCH` | 2,704 and 882 | 0 |
+| `BREAK_TIME` | 1,225 rings; p50 167 ms, p99 1.55 s. Six took 2 to 2.67 s, while reads of their keys failed or were slow. | 0 |
+| `TRUE_CYCLE`, `ONE_VICTIM`, `NO_FALSE_DEADLOCK` | 1,291 victims, 1,258 rings, 12,420 attempts | 0 |
+| `LOCK_TIMEOUT` | 1,491 | **4** |
+| `ERROR_CODE` | 37,343 | 0 |
+| `NOT_EXPIRED`, `EXPIRED`, `STAYS_EXPIRED` | 3,794, 1,277 and 3,091 | 0 |
+| `RECOVERED` | 1,198 final reads | 0 |
+| Settlement check: the feed, replies and restores | 61,655 commits, 93,016 requests, 3 restores | 0 |
+| Its `DECLINE`, `OUTCOME`, `DIGEST`, `ROLLBACK`, `BACKLOG` | 659, 3,488, 177, 53 and 20 | 0 |
+| History check | 41,962 attempts | 0 |
+| Benchmark audits | 846,233 Java and 647,944 RESP payments | 0 |
 
 **The independent check's verdict was `FAIL`,** with four `LOCK_TIMEOUT` violations in 89,468 attempts. The other checks and both audits passed. The servers counted at least 109 restripes and 152,738 withdrawals.
 
@@ -722,3 +741,38 @@ None of this breaks a promise. Faults overlap every step, so no cause was isolat
 - Of the RESP `ABORTED` failures, 25,209 say that a lock wait delayed the other commands of the connection. 451,484 other failures were the generator's own limit on unfinished payments.
 - After the second Java spike, each second's p99 was 10 to 29 s for 19 s, although p50 was under 200 ms after 6 s.
 - **A Java backlog drained slowly after the restart of all servers.** With no new arrivals, commits fell from 5,613 to 153 a second, and 5,963 payments failed as "too busy". Five servers were then under 60% busy, and two over 80%. The other checks were still running.
+
+## Nine machines again: `bffeb33`
+
+A model that wrote none of the product ran the check once on release 1.0.0, for 6.0 core-hours. The machines' sizes, schedule, commands and seeds were those of the [previous run](#nine-machines-with-overload-6757dbb), and no program had a patch. docs/testing.md has the counts. The hosts stole 1.8 to 6.1% of each server's time.
+
+**The independent check's verdict was `FAIL`,** with one `LOCK_TIMEOUT` violation in 92,378 attempts. The other checks and both audits passed. No rule was changed, and the run was not repeated.
+
+### The violation
+
+Attempt `t38220` sent six `MSET` commands for two keys, and an `MGET`, in one pipeline to server 4 at second 65.92 of the record. That was in the first spike, as server 8 restarted after SIGKILL.
+
+| Command | Answered at second | Reply |
+|---|---|---|
+| Fourth `MSET` | 68.14 | `OK` |
+| Fifth `MSET` | 69.99 | `OUTCOME_UNKNOWN a shard did not vote within the timeout` |
+| Sixth `MSET` | 71.67 | `LOCK_TIMEOUT shard 14 did not grant a lock within 1300 ms` |
+| `MGET` | 72.09 | The fourth value in both keys, as in the final read |
+
+No other attempt on these keys was answered after second 68, apart from the final read. So the sixth command probably waited for the undecided fifth; the servers' locks were not recorded. It ended 1.68 s after its predecessor, which agrees with docs/resp.md: a wait of 1.3 s, and an end within 2 s of its start.
+
+The rule accepts that wait only for a `SET` or `DEL` behind a `TXN.EXEC`, so it is probably still too narrow. A correction would also accept any plain write behind a recorded plain write with an unknown outcome. It needs a review by a model that did not write it.
+
+### Overload
+
+None of this breaks a promise. Faults overlap every step, and each commit ran once. The figures of `6757dbb` are in parentheses.
+
+| | Java | RESP |
+|---|---|---|
+| Committed/s in the spikes | 16,074, 10,585 (14,356, 13,368) | 7,203, 7,347 (4,760, 5,816) |
+| Failed, of 1.6 million | 758,340 (803,768) | 1,027,743 (1,027,784) |
+| Failed with `ABORTED` | 5 (1) | 10,599 (25,381) |
+| Failed in the last 55 s at 3,000/s, with the power loss of all servers | 8,173 | 38,925 |
+| p99 in that step | 30.2 s | 14.3 s |
+
+In the settlement check, 5,205 of 66,026 backlog credits got `ABORTED`, against none before. Their messages were not kept. RESP [aborts queued commands](../docs/resp.md#pipelines-and-shared-connections) that delay others, but the cause was not isolated.
