@@ -38,7 +38,12 @@ def check_errors(history: list[Attempt], report: Report) -> None:
         for attempt in history
         if attempt.steps[0].name == "TXN.ROLLBACK"
     }
-    executions = [step for attempt in history for step in attempt.steps if step.name == "TXN.EXEC"]
+    holders = [
+        step
+        for attempt in history
+        for step in attempt.steps
+        if step.name == "TXN.EXEC" or (step.code == "OUTCOME_UNKNOWN" and list_written_keys(step))
+    ]
     for attempt in history:
         if attempt.kind in ACYCLIC_KINDS:
             report.add_case(Rule.NO_FALSE_DEADLOCK, attempt.code != "DEADLOCK", attempt.label)
@@ -50,7 +55,7 @@ def check_errors(history: list[Attempt], report: Report) -> None:
             # These commands fail independently, and their cycles name no attempt.
             for command in attempt.steps:
                 if command.error:
-                    check_error(attempt, command, [], executions, report)
+                    check_error(attempt, command, [], holders, report)
             continue
         step = attempt.failed_step
         if not step:
@@ -60,7 +65,7 @@ def check_errors(history: list[Attempt], report: Report) -> None:
             if rollback_times_s.get(step.command[1], math.inf) < step.received_s:
                 continue
         later_steps = attempt.steps[attempt.steps.index(step) + 1 :]
-        check_error(attempt, step, later_steps, executions, report)
+        check_error(attempt, step, later_steps, holders, report)
         # A cycle through a key of another application has members that are not in the history.
         if step.code == "DEADLOCK" and not attempt.parameters.get("is_shared_key"):
             is_true = is_true_cycle(attempt, step, attempts_by_label)
@@ -72,7 +77,7 @@ def describe_error(attempt: Attempt, step: Step) -> str:
 
 
 def check_error(
-    attempt: Attempt, step: Step, later_steps: list[Step], executions: list[Step], report: Report
+    attempt: Attempt, step: Step, later_steps: list[Step], holders: list[Step], report: Report
 ) -> None:
     """Checks the code of `step`, after which `later_steps` must fail too."""
     description = describe_error(attempt, step)
@@ -91,19 +96,34 @@ def check_error(
     if step.code == "LOCK_TIMEOUT":
         # A plain command's shorter limit applies only behind a recorded holder of its key.
         limit_ms = attempt.parameters.get("lock_timeout_ms", DEFAULT_LOCK_TIMEOUT_MS)
-        if any(is_blocked_by(step, execution) for execution in executions):
+        if any(is_blocked_by(attempt, step, holder) for holder in holders):
             limit_ms = PLAIN_LOCK_TIMEOUT_MS
         waited_ms = (step.received_s - step.sent_s) * 1000
         is_due = waited_ms >= limit_ms - TIMER_RESOLUTION_MS
         report.add_case(Rule.LOCK_TIMEOUT, is_due, f"{description} after {waited_ms:.0f} ms")
 
 
-def is_blocked_by(step: Step, execution: Step) -> bool:
-    """Returns whether the TXN.EXEC `execution` can have outlasted the plain write `step`'s wait."""
-    if step.name not in ("SET", "DEL") or step.command[1] not in execution.command:
+def list_written_keys(step: Step) -> list[str]:
+    """Returns the keys of `step` if it is a plain SET, DEL or MSET."""
+    if step.name == "MSET":
+        return step.command[1::2]
+    return step.command[1:2] if step.name in ("SET", "DEL") else []
+
+
+def is_blocked_by(attempt: Attempt, step: Step, holder: Step) -> bool:
+    """Returns whether the locks of `holder` can have outlasted the plain write `step`'s wait."""
+    holder_keys = list_written_keys(holder) or holder.command
+    if not any(key in holder_keys for key in list_written_keys(step)):
         return False
-    release_s = math.inf if execution.code in UNKNOWN_CODES else execution.received_s
-    overlap_s = min(release_s, step.received_s) - max(execution.sent_s, step.sent_s)
+    start_s = max(holder.sent_s, step.sent_s)
+    if holder.name == "TXN.EXEC":
+        release_s = math.inf if holder.code in UNKNOWN_CODES else holder.received_s
+    else:
+        release_s = holder.received_s + DEFAULT_LOCK_TIMEOUT_MS / 1000
+        if holder in attempt.steps:
+            # In one pipeline, `step` starts after the reply to `holder`.
+            start_s = holder.received_s
+    overlap_s = min(release_s, step.received_s) - start_s
     return overlap_s * 1000 >= PLAIN_LOCK_TIMEOUT_MS - TIMER_RESOLUTION_MS
 
 
