@@ -96,7 +96,7 @@ def check_error(
     if step.code == "LOCK_TIMEOUT":
         # A plain command's shorter limit applies only behind a recorded holder of its key.
         limit_ms = attempt.parameters.get("lock_timeout_ms", DEFAULT_LOCK_TIMEOUT_MS)
-        if any(is_blocked_by(attempt, step, holder) for holder in holders):
+        if list_written_keys(step) and any(is_blocked_by(attempt, step, h) for h in holders):
             limit_ms = PLAIN_LOCK_TIMEOUT_MS
         waited_ms = (step.received_s - step.sent_s) * 1000
         is_due = waited_ms >= limit_ms - TIMER_RESOLUTION_MS
@@ -121,8 +121,10 @@ def is_blocked_by(attempt: Attempt, step: Step, holder: Step) -> bool:
     else:
         release_s = holder.received_s + DEFAULT_LOCK_TIMEOUT_MS / 1000
         if holder in attempt.steps:
-            # In one pipeline, `step` starts after the reply to `holder`.
-            start_s = holder.received_s
+            start_s = max(start_s, holder.received_s)
+        # In a pipeline, `step` starts after the replies to all earlier commands.
+        for earlier_step in attempt.steps[: attempt.steps.index(step)]:
+            start_s = max(start_s, earlier_step.received_s)
     overlap_s = min(release_s, step.received_s) - start_s
     return overlap_s * 1000 >= PLAIN_LOCK_TIMEOUT_MS - TIMER_RESOLUTION_MS
 
