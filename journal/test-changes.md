@@ -4,6 +4,34 @@ A fault test may only be replaced by one as strict. The verdicts below are model
 of the changes under review, other than the restorations. Where a verdict was in doubt, the old assertion was run against the new code. Changes that
 only follow a signature are left out.
 
+## The `LOCK_TIMEOUT` rule after `bffeb33`
+
+**Model-labelled verdict: weaker, because the old rule was wrong; approved after two gaps were closed.** The old rule
+[failed a run](promise-check.md#the-violation) in which a plain `MSET` timed out 1.68 s after it could start. At `bffeb33`, `docs/resp.md` already
+said that a plain command starts after all earlier commands of its connection, waits 1.3 s for a lock, and ends within 2 s.
+`docs/guarantees.md` said that keys in doubt stay locked. The record has no lock table, so the holder is inferred.
+
+The first correction of `checks/error_rules.py` accepted a holder in the same pipeline at any age. It also counted the time behind
+other commands of the pipeline as a lock wait. The reviewing model closed both gaps; no third model checked that edit, which only
+rejects more. The table shows mutations of the five attempts on the two keys.
+
+| Mutation | First correction | Final rule |
+|---|---|---|
+| None | Accepted | Accepted |
+| The wait is 1.2 s | Violation | Violation |
+| The preceding `MSET` succeeds, gets `UNAVAILABLE`, or has other keys | Violation | Violation |
+| The unknown outcome is later in the pipeline | Violation | Violation |
+| The preceding commands are 12 s earlier, so 2.07 s of the wait is within 10 s of the unknown outcome | Accepted | Accepted |
+| They are 13 or 60 s earlier | **Accepted** | Violation |
+| The unknown outcome is on another connection, 12 s earlier | **Accepted** | Violation |
+| The wait is 0.1 s, and the unknown outcome is on another connection or three commands earlier | **Accepted** | Violation |
+
+The whole record of `bffeb33` fails the old rule and passes the final one, with 1,572 cases. That of `6757dbb` passes both, with 1,491.
+The first correction did not verify either within 50 s. The rule now searches for holders only for plain writes, and a record takes 10 s.
+
+The 10 s after an unknown outcome is the check's own bound: the documents set none. A longer doubt, or a blocked plain read or `INCRBY`,
+would still be reported although it is documented. Behind a `TXN.EXEC`, the wait is still measured from the sending of the command.
+
 ## From `2294d84` to `7651d18`
 
 The review read every removed and changed line of the tests, `checks/`, `.ci` and `examples/check`. A second model read those of the
