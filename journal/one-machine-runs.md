@@ -408,3 +408,8 @@ The same method, with the [second round of CPU changes](payment-cost.md). docs/p
 on `payments`, and 122, 131 and 135 µs on `payments-uniform`. The 9% that side-by-side saturated clusters showed is inside the searches' noise.
 The searches took 8 to 22 trials, and confirmed rates with a p99 as low as 15 ms. Single late trials, not CPU, probably end them.
 The figures published before, from another machine with `9582fb2`, were 139,397 and 147,158/s at 80 and 75 µs; a third search was stopped after 129,431/s missed.
+
+## Accounts beyond the caches, again with `54985dd`
+
+Three alternating runs of the same `bin/bench-slow-disk` command. At 30,000/s, p99 was 1,078, 539 and 290 ms, with 1,960, 2 and 0
+failures, against 183, 105 and 39 ms for `c272b4d`. The whole run took 76 s against 63 s; with `10da494` the times were equal.

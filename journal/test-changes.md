@@ -201,3 +201,14 @@ Each has a test that failed before its fix. No simulation seed had found them.
 | A resent read timed out in its key load after the prepare, and released the prepared transaction. The acknowledged commit was visible on one of two shards. | `resentReadThatTimesOutInItsLoadDoesNotReleaseThePreparedTransaction` |
 | A direct lock request had no answer if its replica closed during the load. | `directLockThatWaitsForALoadIsRefusedWhenTheLeadershipEnds` |
 | A resent pin omitted a counter whose merge was evicted, so its page would throw at the coordinator. | `stripedKeysAreNotListedOnceTheirMergeIsEvicted` |
+
+## Seeds 620563 and 621272
+
+Both failed on `f3ad843`, in a batch of 16,000.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 620563 | The network delivered a crashed coordinator's prepare 9.2 s late, and it committed 3.5 s after the final read. Its client had got `OUTCOME_UNKNOWN`, so the guarantees allow that. `FeedAudit` assumed that nothing commits after the final read. The client guide made the same assumption: it implied that a null from `getOutcome` is final once every call has ended. | The guide is corrected. The simulation takes a snapshot timestamp directly after the final read, and the audit compares that read with the replay up to it. A later commit must belong to an attempt that no reply or read has shown as committed. The seed still has its late prepare. |
+| 621272 | An asynchronous call gives up on `OVERLOADED` when its retry budget is used. The simulated backup makes asynchronous calls; the real one blocks, and was not affected. The real `restore` is asynchronous, so an overload could end it. | `withBoundedConcurrency`, which backup and restore set. The simulated backup uses the production options instead of its own. |
+
+The first guess for 620563 was a locking read that missed an add on a stripe. The trace showed that the add came later.

@@ -67,12 +67,13 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
       TransactionOptions options,
       Function<AsyncTransaction, CompletableFuture<T>> function,
       Runnable onEnded) {
-    boolean isQueued = !loop.getRuntime().isOnLoop();
+    boolean isQueued = !options.boundedConcurrency() && !loop.getRuntime().isOnLoop();
     if (isQueued && loop.getCallQueue().refusesArrival()) {
       onEnded.run();
       return CompletableFuture.failedFuture(new ProbeKvException(CallQueue.REFUSAL));
     }
-    Call<T> call = new Call<>(loop, options, function, loop, loop.getRetryBudget(), onEnded);
+    RetryBudget budget = options.boundedConcurrency() ? null : loop.getRetryBudget();
+    Call<T> call = new Call<>(loop, options, function, loop, budget, onEnded);
     ClientThreads.runOnCompletion(call.result, (value, failure) -> call.stop(CANCELLED));
     if (isQueued) {
       loop.getCallQueue().addEntry(call);

@@ -218,7 +218,8 @@ public final class ProbeKvClient implements AutoCloseable {
 
   /**
    * Returns the outcome that is stored under the idempotency key {@code key}, and executes nothing.
-   * It is null if there is no record, although a call that is still running may yet commit.
+   * It is null if there is no record, although a call that is running, or that ended with {@code
+   * OUTCOME_UNKNOWN}, may yet commit.
    *
    * @throws ProbeKvException {@code IDEMPOTENCY_MISMATCH} if {@code key} holds a plain value
    */

@@ -31,6 +31,7 @@ public final class TransactionOptions {
     @Nullable Duration retryTimeout;
     int maxAttempts = Integer.MAX_VALUE;
     boolean idempotent;
+    boolean boundedConcurrency;
     Duration recordTtl = Duration.ZERO;
     byte[] requestDigest = IdempotencyRecord.NO_DIGEST;
     Consumer<ProbeKvException> abortListener = failure -> {};
@@ -100,6 +101,14 @@ public final class TransactionOptions {
     return value == values.idempotent ? this : copyWith(v -> v.idempotent = value);
   }
 
+  /**
+   * Declares that the caller limits its pending asynchronous calls, as a batch job does. Like
+   * blocking calls, they then bypass the call queue and retry {@code OVERLOADED} without a budget.
+   */
+  public TransactionOptions withBoundedConcurrency(boolean value) {
+    return copyWith(v -> v.boundedConcurrency = value);
+  }
+
   /** Sets how long {@code runIdempotent} and {@code execute} keep a record; zero means forever. */
   public TransactionOptions withRecordTtl(Duration value) {
     Arguments.requireZeroOrMillis("recordTtl", value, Limits.MAX_TTL_MS);
@@ -154,6 +163,10 @@ public final class TransactionOptions {
 
   public boolean idempotent() {
     return values.idempotent;
+  }
+
+  public boolean boundedConcurrency() {
+    return values.boundedConcurrency;
   }
 
   public Duration recordTtl() {

@@ -126,6 +126,30 @@ class ProbeKvClientTest extends FakeClusterFixture {
   }
 
   @Test
+  void callsWithBoundedConcurrencyRetryOverloadBeyondTheBudget() {
+    AtomicInteger remainingRefusalCount = new AtomicInteger(1_000);
+    leader.handler =
+        request ->
+            remainingRefusalCount.decrementAndGet() >= 0
+                ? Reply.Failure.of(ErrorCode.OVERLOADED, "full")
+                : SUCCEED.handleRequest(request);
+    TransactionOptions options = TransactionOptions.DEFAULT.withBoundedConcurrency(true);
+    List<CompletableFuture<Boolean>> results =
+        Stream.generate(
+                () ->
+                    client.runTransactionAsync(
+                        options,
+                        transaction -> {
+                          WRITES.forEach(transaction::write);
+                          return CompletableFuture.completedFuture(true);
+                        }))
+            .limit(500)
+            .toList();
+    assertThat(results).allMatch(CompletableFuture::join);
+    assertThat(leader.requests).hasSize(1_500);
+  }
+
+  @Test
   void transactionWithoutRetriesReadsOnlyCommittedValues() {
     try (Transaction transaction = client.beginTransaction()) {
       transaction.get("k");

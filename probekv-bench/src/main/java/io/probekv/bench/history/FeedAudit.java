@@ -29,8 +29,12 @@ public final class FeedAudit {
    * Throws {@link HistoryViolation} for the first anomaly.
    *
    * @param commits the feed from before the first attempt until after {@code finalRead}
+   * @param finalTimestamp that of a snapshot after {@code finalRead}. Only an attempt whose outcome
+   *     no reply or read has shown may commit later, because its prepare can be delayed.
    */
-  public static void checkFeed(History history, Attempt finalRead, List<FeedCommit> commits) {
+  public static void checkFeed(
+      History history, Attempt finalRead, long finalTimestamp, List<FeedCommit> commits) {
+    Set<Attempt> committed = CommitInference.findCommitted(history.getAttempts());
     Map<Set<String>, Attempt> attemptsByWrites = new HashMap<>();
     for (Attempt attempt : history.getAttempts()) {
       attemptsByWrites.put(describeWrites(attempt.getWrites().values()), attempt);
@@ -57,17 +61,21 @@ public final class FeedAudit {
       if (!delivered.add(attempt)) {
         throw new HistoryViolation("duplicate in the feed", attempt.describeOperations());
       }
+      if (commit.timestamp() > finalTimestamp && committed.contains(attempt)) {
+        throw new HistoryViolation("commit after the final read", attempt.describeOperations());
+      }
       checkReads(attempt, state);
       applyWrites(writes, state);
     }
-    for (Attempt attempt : CommitInference.findCommitted(history.getAttempts())) {
+    for (Attempt attempt : committed) {
       if (attempt.resolveOutcome() != Attempt.Outcome.DECLINED
           && !attempt.getWrites().isEmpty()
           && !delivered.contains(attempt)) {
         throw new HistoryViolation("commit missing from the feed", attempt.describeOperations());
       }
     }
-    checkReads(finalRead, state);
+    checkReads(
+        finalRead, replayCommits(commits, history.getKeySpace().getPrefix(), finalTimestamp));
   }
 
   /** Returns the keys with {@code prefix} after the commits at or before {@code timestamp}. */

@@ -141,6 +141,7 @@ public final class HistoryLoad implements AutoCloseable {
             FeedAudit.checkFeed(
                 history,
                 finalRead,
+                /* finalTimestamp= */ Long.MAX_VALUE,
                 commitsByPrefix.getOrDefault(
                     history.getKeySpace().getPrefix().toString(), List.of()));
           } catch (HistoryViolation e) {

@@ -28,6 +28,7 @@ final class BackupLoader {
       TransactionOptions.DEFAULT
           .withLabel("restore")
           .withIdempotent(true)
+          .withBoundedConcurrency(true)
           .withRetryTimeout(Duration.ofMinutes(2));
 
   private record PendingBatch(List<BackupEntry> entries, CompletableFuture<Long> commit) {}

@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotScanner {
   static final Key ALL_KEYS = Key.of("");
 
-  private static final TransactionOptions OPTIONS =
+  static final TransactionOptions OPTIONS =
       TransactionOptions.READ_ONLY
           .withLabel("backup")
-          .withMaxAttempts(Integer.MAX_VALUE)
+          .withBoundedConcurrency(true)
           .withRetryTimeout(Duration.ofMinutes(10));
 
   /** One attempt to process a snapshot. */

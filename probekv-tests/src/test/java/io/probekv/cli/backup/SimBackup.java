@@ -6,7 +6,6 @@ import io.probekv.bench.history.FeedAudit;
 import io.probekv.client.AsyncTransaction;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.SimClusterClients;
-import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
@@ -38,10 +37,6 @@ public final class SimBackup {
   private static final int CONCURRENT_RANGES = 8;
   private static final int RESTORE_COUNT = 4;
   private static final long BACKUP_ID = 1;
-  private static final TransactionOptions SCAN_OPTIONS =
-      TransactionOptions.READ_ONLY
-          .withMaxAttempts(Integer.MAX_VALUE)
-          .withRetryTimeout(Duration.ofHours(1));
 
   private final SimCluster cluster;
   private final Simulator simulator;
@@ -167,7 +162,7 @@ public final class SimBackup {
     if (rangeIndex != null) {
       runAfter(
           client.runTransactionAsync(
-              SCAN_OPTIONS,
+              SnapshotScanner.OPTIONS,
               transaction ->
                   copyPages(transaction, rangeIndex, 0, SlotRanges.createCursor(rangeIndex))),
           lastPage -> {

@@ -110,6 +110,7 @@ final class FeedLoad {
 
   /** Checks what the consumers received, what a new one reads from the stores, and the backup. */
   void checkFeed(History history, Attempt finalRead, Coverage coverage) {
+    long finalTimestamp = readTimestamp();
     simulator.runUntil("the end of the slow scans", 60_000, scans::tryStop);
     long endTimestamp = readTimestamp();
     Reader lateReader = new Reader(FeedOptions.DEFAULT);
@@ -118,8 +119,8 @@ final class FeedLoad {
       commits.addAll(awaitCommits(reader, endTimestamp));
     }
     commits.sort(Comparator.comparingLong(FeedCommit::timestamp));
-    FeedAudit.checkFeed(history, finalRead, commits);
-    FeedAudit.checkFeed(history, finalRead, awaitCommits(lateReader, endTimestamp));
+    FeedAudit.checkFeed(history, finalRead, finalTimestamp, commits);
+    FeedAudit.checkFeed(history, finalRead, finalTimestamp, awaitCommits(lateReader, endTimestamp));
     coverage.addCount("commits in the feed", commits.size());
     scans.checkScans(commits, history.getKeySpace().getPrefix(), coverage);
     coverage.addCount(
