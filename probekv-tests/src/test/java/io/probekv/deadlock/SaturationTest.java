@@ -55,12 +55,12 @@ class SaturationTest {
   }
 
   @Test
-  void knotSearchFindsACycleWhoseShortcutsArriveInDifferentLongTurns() {
+  void denseComponentSearchFindsACycleWhoseShortcutsArriveInDifferentLongTurns() {
     int memberCount = 3;
     int turnMs = 160;
     Simulator simulator = new Simulator(1);
     SimLoop loop = new SimNetwork(simulator).startProcess(1, 1).getLoop(0);
-    // The counter's table stays empty, and only serves as the knot's collector.
+    // The counter's table stays empty, and only serves as the dense component's collector.
     StalledCounter host = new StalledCounter();
     LockTable<LockOwner> table = new LockTable<>(loop, host);
     ShardDetector detector = new ShardDetector(loop, 1, table, host);
@@ -79,7 +79,9 @@ class SaturationTest {
       var step = new Shortcut.Step(hold, index, 2, index, LockMode.EXCLUSIVE, true, target);
       List<Shortcut> shortcuts = List.of(new Shortcut(turn, source, List.of(step)));
       detector.handleMessage(
-          1, new DetectorMessage.KnotPart(source, source, source, 0, 0, List.of(), shortcuts));
+          1,
+          new DetectorMessage.DenseComponentPart(
+              source, source, source, 0, 0, List.of(), shortcuts));
       detector.tick();
       simulator.runForMs(turnMs);
     }

@@ -27,7 +27,7 @@ final class SlowCpu implements CpuModel {
   void recordMessage(PeerMessage message) {
     if (message instanceof DetectorMessage.Shortcuts batch) {
       entryCount += countSteps(batch.shortcuts());
-    } else if (message instanceof DetectorMessage.KnotPart part) {
+    } else if (message instanceof DetectorMessage.DenseComponentPart part) {
       // A collector searches each shortcut twice.
       entryCount += part.locks().size() + 3 * countSteps(part.shortcuts());
     } else if (message instanceof DetectorMessage.BlockingHolds batch) {

@@ -24,25 +24,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * Passes each stalled hold to the shards on which its transaction may be in a lock queue.
  *
- * <p>That costs a shortcut for each pair of a hold and a wait. So a wide transaction, which has
- * many stalled holds or waits on many shards, gets a vertex of its own: a virtual lock that it both
- * waits for and holds. Once a period, each stalled hold becomes a shortcut to that vertex, and only
- * the virtual hold is passed on. {@link Shortcuts#listEdges} omits the virtual wait and hold.
+ * <p>That costs a shortcut for each pair of a hold and a wait. So a high-degree transaction, which
+ * has many stalled holds or waits on many shards, gets a vertex of its own: a virtual lock that it
+ * both waits for and holds. Once a period, each stalled hold becomes a shortcut to that vertex, and
+ * only the virtual hold is passed on. {@link Shortcuts#listEdges} omits the virtual wait and hold.
  */
 final class HoldForwarder {
-  /** Each stalled hold of a narrow transaction costs a shortcut for every key that it waits for. */
-  private static final int MAX_NARROW_HOLD_COUNT = 2;
+  /**
+   * Each stalled hold of a low-degree transaction costs a shortcut for every key that it waits for.
+   */
+  private static final int MAX_LOW_DEGREE_HOLD_COUNT = 2;
 
   /** It also costs a message to every shard on which the transaction waits. */
-  private static final int MAX_NARROW_WAIT_COUNT = 8;
+  private static final int MAX_LOW_DEGREE_WAIT_COUNT = 8;
 
   private final Loop loop;
   private final Counter shortcutCounter;
   private final Function<TxnId, @Nullable TrackedTransaction> findTransaction;
   private final Consumer<DetectorMessage.ToShard> sendToShard;
   private final Interval flushInterval = new Interval(DetectorLimits.REFRESH_INTERVAL_MS);
-  private final Map<TrackedTransaction, List<BlockingHold>> wideHolds = new LinkedHashMap<>();
-  private long wideRound;
+  private final Map<TrackedTransaction, List<BlockingHold>> highDegreeHolds = new LinkedHashMap<>();
+  private long highDegreeRound;
 
   HoldForwarder(
       Loop loop,
@@ -55,7 +57,7 @@ final class HoldForwarder {
   }
 
   void handleHolds(DetectorMessage.BlockingHolds blocking) {
-    Map<TrackedTransaction, List<BlockingHold>> narrowHolds = new LinkedHashMap<>();
+    Map<TrackedTransaction, List<BlockingHold>> lowDegreeHolds = new LinkedHashMap<>();
     long period = loop.getMonotonicMs() / DetectorLimits.REFRESH_INTERVAL_MS;
     for (BlockingHold hold : blocking.holds()) {
       TrackedTransaction txn = findTransaction.apply(hold.hold().txnId());
@@ -63,28 +65,29 @@ final class HoldForwarder {
         txn.isBlocker = true;
         txn.isInWaitChain |= hold.lock() != null && hold.hold().mode() != LockMode.ADD;
         txn.recordInheritedAge(period, hold.inheritedAge());
-        if (hold.lock() != null && txn.countStalledHold(period) > MAX_NARROW_HOLD_COUNT) {
+        if (hold.lock() != null && txn.countStalledHold(period) > MAX_LOW_DEGREE_HOLD_COUNT) {
           txn.hasManyStalledHolds = true;
         }
-        boolean isWide = txn.hasManyStalledHolds || txn.hasMorePendingWaits(MAX_NARROW_WAIT_COUNT);
-        (isWide ? wideHolds : narrowHolds)
+        boolean hasHighDegree =
+            txn.hasManyStalledHolds || txn.hasMorePendingWaits(MAX_LOW_DEGREE_WAIT_COUNT);
+        (hasHighDegree ? highDegreeHolds : lowDegreeHolds)
             .computeIfAbsent(txn, unused -> new ArrayList<>(1))
             .add(hold);
       }
     }
-    wideRound = Math.max(wideRound, blocking.round());
-    sendHolds(narrowHolds, blocking.round(), false);
+    highDegreeRound = Math.max(highDegreeRound, blocking.round());
+    sendHolds(lowDegreeHolds, blocking.round(), false);
   }
 
   void tick() {
-    if (!wideHolds.isEmpty() && flushInterval.tryStart(loop.getMonotonicMs())) {
-      sendHolds(wideHolds, wideRound++, true);
-      wideHolds.clear();
+    if (!highDegreeHolds.isEmpty() && flushInterval.tryStart(loop.getMonotonicMs())) {
+      sendHolds(highDegreeHolds, highDegreeRound++, true);
+      highDegreeHolds.clear();
     }
   }
 
   int getTransactionCount() {
-    return wideHolds.size();
+    return highDegreeHolds.size();
   }
 
   private void sendHolds(
@@ -117,7 +120,7 @@ final class HoldForwarder {
   private static List<PendingWait> selectWaits(TrackedTransaction txn, List<BlockingHold> holds) {
     List<PendingWait> waits = txn.listPendingWaits();
     // Most of many calls are not queued, and the holders of a counter usually wait for replication.
-    if (waits.size() > MAX_NARROW_WAIT_COUNT
+    if (waits.size() > MAX_LOW_DEGREE_WAIT_COUNT
         || (txn.hasSentPrepares
             && holds.stream().allMatch(hold -> hold.hold().mode() == LockMode.ADD))) {
       waits.removeIf(wait -> !wait.isReportedQueued);

@@ -116,8 +116,8 @@ public final class ShardDetector {
       }
     } else if (message instanceof DetectorMessage.Shortcuts shortcuts) {
       joiner.handleShortcuts(shortcuts);
-    } else if (message instanceof DetectorMessage.KnotPart part) {
-      joiner.handleKnotPart(part);
+    } else if (message instanceof DetectorMessage.DenseComponentPart part) {
+      joiner.handleDenseComponentPart(part);
     } else if (message instanceof DetectorMessage.Reorder reorder) {
       reorderQueue(reorder.edge());
     }

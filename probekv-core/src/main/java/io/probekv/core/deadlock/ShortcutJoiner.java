@@ -21,25 +21,26 @@ import java.util.stream.Stream;
  * to its lower-ranked end, and each join removes that end, so a cycle of any length closes in a
  * logarithmic number of hops.
  *
- * <p>Joins never multiply the shortcuts. A lock where they would is part of a knot, and passes its
- * shortcuts on unjoined, to the {@link KnotCollector}. So do the locks at their other ends.
+ * <p>Joins never multiply the shortcuts. A lock where they would is part of a dense component, and
+ * passes its shortcuts on unjoined, to the {@link DenseComponentCollector}. So do the locks at
+ * their other ends.
  */
 final class ShortcutJoiner {
   private record Received(Shortcut shortcut, long timeMs) {}
 
   /** The shortcuts whose lower-ranked end is one lock. */
-  private static final class Junction {
+  private static final class Vertex {
     final Map<PathKey, Received> incoming = new LinkedHashMap<>(2);
     final Map<PathKey, Received> outgoing = new LinkedHashMap<>(2);
-    long knotUntilMs;
+    long denseUntilMs;
   }
 
   private final Loop loop;
   private final long epoch;
-  private final KnotCollector collector;
-  private final Map<LockId, Junction> junctions = new HashMap<>();
+  private final DenseComponentCollector collector;
+  private final Map<LockId, Vertex> vertices = new HashMap<>();
   private final ArrayDeque<Shortcut> pendingShortcuts = new ArrayDeque<>();
-  private final ArrayDeque<LockId> pendingKnotLocks = new ArrayDeque<>();
+  private final ArrayDeque<LockId> pendingDenseLocks = new ArrayDeque<>();
   private final ShortcutOutbox outbox;
   private boolean isFlushScheduled;
   private long nextExpiryMs;
@@ -48,7 +49,7 @@ final class ShortcutJoiner {
     this.loop = loop;
     this.epoch = tableId.epoch();
     this.outbox = new ShortcutOutbox(loop);
-    this.collector = new KnotCollector(loop, tableId);
+    this.collector = new DenseComponentCollector(loop, tableId);
   }
 
   /** Joins {@code shortcut} at the end of the turn, or sends it to the shard that can. */
@@ -67,10 +68,10 @@ final class ShortcutJoiner {
     }
   }
 
-  void handleKnotPart(DetectorMessage.KnotPart part) {
+  void handleDenseComponentPart(DetectorMessage.DenseComponentPart part) {
     if (part.receiver().epoch() == epoch) {
       collector.handlePart(part);
-      pendingKnotLocks.addAll(part.locks());
+      pendingDenseLocks.addAll(part.locks());
       scheduleFlush();
     }
   }
@@ -81,15 +82,15 @@ final class ShortcutJoiner {
     if (nowMs >= nextExpiryMs) {
       nextExpiryMs = nowMs + DetectorLimits.REFRESH_INTERVAL_MS;
       long minTimeMs = nowMs - DetectorLimits.SHORTCUT_TTL_MS;
-      for (Junction junction : junctions.values()) {
-        junction.incoming.values().removeIf(received -> received.timeMs() < minTimeMs);
-        junction.outgoing.values().removeIf(received -> received.timeMs() < minTimeMs);
+      for (Vertex vertex : vertices.values()) {
+        vertex.incoming.values().removeIf(received -> received.timeMs() < minTimeMs);
+        vertex.outgoing.values().removeIf(received -> received.timeMs() < minTimeMs);
       }
-      junctions
+      vertices
           .values()
           .removeIf(
               next ->
-                  next.incoming.isEmpty() && next.outgoing.isEmpty() && next.knotUntilMs < nowMs);
+                  next.incoming.isEmpty() && next.outgoing.isEmpty() && next.denseUntilMs < nowMs);
     }
   }
 
@@ -101,11 +102,12 @@ final class ShortcutJoiner {
   }
 
   private void flushShortcuts() {
-    while (!pendingKnotLocks.isEmpty() || !pendingShortcuts.isEmpty()) {
-      if (pendingKnotLocks.isEmpty()) {
+    while (!pendingDenseLocks.isEmpty() || !pendingShortcuts.isEmpty()) {
+      if (pendingDenseLocks.isEmpty()) {
         joinShortcut(pendingShortcuts.remove());
       } else {
-        markKnot(junctions.computeIfAbsent(pendingKnotLocks.remove(), unused -> new Junction()));
+        markDenseVertex(
+            vertices.computeIfAbsent(pendingDenseLocks.remove(), unused -> new Vertex()));
       }
     }
     outbox.flushShortcuts();
@@ -115,10 +117,10 @@ final class ShortcutJoiner {
 
   private void joinShortcut(Shortcut shortcut) {
     LockId lock = Shortcuts.getLowerEnd(shortcut);
-    Junction junction = junctions.computeIfAbsent(lock, unused -> new Junction());
+    Vertex vertex = vertices.computeIfAbsent(lock, unused -> new Vertex());
     boolean isOutgoing = lock.equals(shortcut.source());
-    Map<PathKey, Received> own = isOutgoing ? junction.outgoing : junction.incoming;
-    Map<PathKey, Received> opposite = isOutgoing ? junction.incoming : junction.outgoing;
+    Map<PathKey, Received> own = isOutgoing ? vertex.outgoing : vertex.incoming;
+    Map<PathKey, Received> opposite = isOutgoing ? vertex.incoming : vertex.outgoing;
     PathKey key = Shortcuts.getKey(shortcut);
     Received previous = own.get(key);
     long previousRound = previous == null ? Long.MIN_VALUE : previous.shortcut().round();
@@ -126,11 +128,11 @@ final class ShortcutJoiner {
       return;
     }
     if ((long) own.size() * opposite.size() > own.size() + opposite.size()) {
-      markKnot(junction);
+      markDenseVertex(vertex);
     }
     own.put(key, new Received(shortcut, loop.getMonotonicMs()));
-    if (junction.knotUntilMs > loop.getMonotonicMs()) {
-      passToKnot(shortcut);
+    if (vertex.denseUntilMs > loop.getMonotonicMs()) {
+      passToCollector(shortcut);
       return;
     }
     for (Received partner : opposite.values()) {
@@ -142,20 +144,20 @@ final class ShortcutJoiner {
     }
   }
 
-  private void markKnot(Junction junction) {
+  private void markDenseVertex(Vertex vertex) {
     long nowMs = loop.getMonotonicMs();
-    if (junction.knotUntilMs <= nowMs) {
-      Stream.concat(junction.incoming.values().stream(), junction.outgoing.values().stream())
+    if (vertex.denseUntilMs <= nowMs) {
+      Stream.concat(vertex.incoming.values().stream(), vertex.outgoing.values().stream())
           .filter(received -> nowMs - received.timeMs() <= DetectorLimits.REFRESH_INTERVAL_MS)
-          .forEach(received -> passToKnot(received.shortcut()));
+          .forEach(received -> passToCollector(received.shortcut()));
     }
-    junction.knotUntilMs = nowMs + DetectorLimits.SHORTCUT_TTL_MS;
+    vertex.denseUntilMs = nowMs + DetectorLimits.SHORTCUT_TTL_MS;
   }
 
-  private void passToKnot(Shortcut shortcut) {
+  private void passToCollector(Shortcut shortcut) {
     LockId higherEnd = Shortcuts.getHigherEnd(shortcut);
     if (higherEnd.epoch() == epoch) {
-      pendingKnotLocks.add(higherEnd);
+      pendingDenseLocks.add(higherEnd);
     } else {
       collector.announceLock(higherEnd);
     }

@@ -48,10 +48,10 @@ final class GrantPolicy {
   }
 
   static final Comparator<Waiter> QUEUE_ORDER = GrantPolicy::compareWaiters;
-  static final Comparator<Waiter> URGENCY_ORDER =
-      Comparator.comparingInt((Waiter waiter) -> -waiter.urgency).thenComparing(QUEUE_ORDER);
+  static final Comparator<Waiter> PRIORITY_ORDER =
+      Comparator.comparingInt((Waiter waiter) -> -waiter.grantPriority).thenComparing(QUEUE_ORDER);
   private static final int MAX_PASSING_HANDOVERS = 16;
-  private static final int MAX_URGENT_PASSES = 8;
+  private static final int MAX_PRIORITY_PASSES = 8;
 
   /**
    * Readers form no convoy past more exclusive requests than this. Unlike adds, they go on to wait
@@ -60,7 +60,7 @@ final class GrantPolicy {
    */
   private static final int MAX_PASSED_WRITERS = 1;
 
-  private static final int BLOCKER_URGENCY = 1 << 30;
+  private static final int BLOCKER_PRIORITY = 1 << 30;
 
   private final Loop loop;
   private final GrantScheduler scheduler;
@@ -82,12 +82,12 @@ final class GrantPolicy {
    * Returns a positive number for a request whose transaction holds locks. It is largest if those
    * have waiters, and then rises with {@code waitId}, which counts the requests so far.
    */
-  static int computeUrgency(Waiter waiter) {
+  static int computeGrantPriority(Waiter waiter) {
     if (waiter.owner.isFirstRequest) {
       return 0;
     }
-    return Math.min(waiter.waitId, BLOCKER_URGENCY - 1)
-        + (waiter.owner.hasFlag(LockOwner.Flag.BLOCKS_OTHERS) ? BLOCKER_URGENCY : 0);
+    return Math.min(waiter.waitId, BLOCKER_PRIORITY - 1)
+        + (waiter.owner.hasFlag(LockOwner.Flag.BLOCKS_OTHERS) ? BLOCKER_PRIORITY : 0);
   }
 
   private static int compareEffectiveAges(LockOwner owner, long effectiveAge, Waiter other) {
@@ -161,14 +161,15 @@ final class GrantPolicy {
     }
     WaitQueue queue = lock.requireQueue();
     Waiter earliest = queue.getEarliest();
-    Waiter urgent = queue.urgentWaiters.isEmpty() ? head : queue.urgentWaiters.first();
+    Waiter prioritized =
+        queue.prioritizedWaiters.isEmpty() ? head : queue.prioritizedWaiters.first();
     // Older transactions that are refused elsewhere keep returning, so age alone could starve it.
     if (earliest.handoverCount++ >= MAX_PASSING_HANDOVERS && earliest != head) {
       scheduler.tryEndWait(earliest);
-    } else if (urgent.urgency > head.urgency
+    } else if (prioritized.grantPriority > head.grantPriority
         && earliest.handoverCount <= MAX_PASSING_HANDOVERS
-        && head.urgentPassCount++ < MAX_URGENT_PASSES) {
-      scheduler.tryEndWait(urgent);
+        && head.priorityPassCount++ < MAX_PRIORITY_PASSES) {
+      scheduler.tryEndWait(prioritized);
     } else if (queue.getAddCount() > 0 && scheduler.hasCounter(lock)) {
       handOverCounter(lock, head);
     } else {

@@ -61,7 +61,7 @@ public class LockOwner {
     flags |= flag.mask;
     if (wasClear && flag == Flag.BLOCKS_OTHERS) {
       for (Waiter waiter = firstWaiter; waiter != null; waiter = waiter.nextOfOwner) {
-        waiter.lock.requireQueue().updateUrgency(waiter);
+        waiter.lock.requireQueue().updateGrantPriority(waiter);
       }
     }
     return wasClear;

@@ -18,8 +18,8 @@ final class WaitQueue {
 
   final NavigableSet<Waiter> waiters = new TreeSet<>(GrantPolicy.QUEUE_ORDER);
 
-  /** The exclusive requests whose urgency is positive, most urgent first. */
-  final NavigableSet<Waiter> urgentWaiters = new TreeSet<>(GrantPolicy.URGENCY_ORDER);
+  /** The exclusive requests whose grant priority is positive, highest first. */
+  final NavigableSet<Waiter> prioritizedWaiters = new TreeSet<>(GrantPolicy.PRIORITY_ORDER);
 
   private final Set<Waiter> arrivalOrder = new LinkedHashSet<>();
   final ReaderWindow window = new ReaderWindow();
@@ -49,22 +49,22 @@ final class WaitQueue {
     arrivalOrder.add(waiter);
     exclusiveCount += waiter.isExclusiveRequest ? 1 : 0;
     addCount += waiter.isAddRequest ? 1 : 0;
-    updateUrgency(waiter);
+    updateGrantPriority(waiter);
   }
 
-  void updateUrgency(Waiter waiter) {
-    urgentWaiters.remove(waiter);
-    waiter.urgency = GrantPolicy.computeUrgency(waiter);
+  void updateGrantPriority(Waiter waiter) {
+    prioritizedWaiters.remove(waiter);
+    waiter.grantPriority = GrantPolicy.computeGrantPriority(waiter);
     // Passing with a shared or add request would split a group that is granted together.
-    if (waiter.urgency > 0 && waiter.isExclusiveRequest) {
-      urgentWaiters.add(waiter);
+    if (waiter.grantPriority > 0 && waiter.isExclusiveRequest) {
+      prioritizedWaiters.add(waiter);
     }
   }
 
   void removeWaiter(Waiter waiter) {
     waiters.remove(waiter);
     arrivalOrder.remove(waiter);
-    urgentWaiters.remove(waiter);
+    prioritizedWaiters.remove(waiter);
     exclusiveCount -= waiter.isExclusiveRequest ? 1 : 0;
     addCount -= waiter.isAddRequest ? 1 : 0;
   }
@@ -75,11 +75,11 @@ final class WaitQueue {
 
   void moveWaiter(Waiter waiter, GrantPolicy.Priority priority, long effectiveAge) {
     waiters.remove(waiter);
-    urgentWaiters.remove(waiter);
+    prioritizedWaiters.remove(waiter);
     waiter.priority = priority;
     waiter.effectiveAge = effectiveAge;
     waiters.add(waiter);
-    updateUrgency(waiter);
+    updateGrantPriority(waiter);
   }
 
   int getExclusiveCount() {

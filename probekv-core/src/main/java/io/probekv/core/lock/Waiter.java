@@ -21,7 +21,7 @@ public final class Waiter {
   long delta;
   long floor;
   GrantPolicy.Priority priority = GrantPolicy.Priority.NORMAL;
-  int urgency;
+  int grantPriority;
 
   /** Its owner's age, or a lower one that it has {@linkplain AgeInheritance inherited}. */
   long effectiveAge;
@@ -29,8 +29,8 @@ public final class Waiter {
   InheritedAge inheritedAge = InheritedAge.NONE;
   long inheritedAtMs;
 
-  /** How often a more urgent waiter got the lock while this one was the head. */
-  int urgentPassCount;
+  /** How often a more prioritized waiter got the lock while this one was the head. */
+  int priorityPassCount;
 
   /** The handovers of its lock since it became the earliest waiter. */
   int handoverCount;

@@ -13,12 +13,12 @@ import java.util.function.BiConsumer;
 
 /** Brings the keys of a leader's calls into the cache before they are used. */
 final class CallLoader {
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final ShardData data;
 
-  CallLoader(Leadership leadership) {
-    this.leadership = leadership;
-    this.data = leadership.state.getData();
+  CallLoader(LeaderContext context) {
+    this.context = context;
+    this.data = context.state.getData();
   }
 
   /**
@@ -49,19 +49,19 @@ final class CallLoader {
       List<Key> keys,
       Runnable onLoaded,
       BiConsumer<ErrorCode, String> onRefused) {
-    if (leadership.environment.keyLoader.isOverloaded(keys.size())) {
+    if (context.environment.keyLoader.isOverloaded(keys.size())) {
       onRefused.accept(ErrorCode.OVERLOADED, "has too many reads waiting for its disk");
       return;
     }
     int maxBytes =
         call.truncatesValues() ? Limits.MAX_TRUNCATED_LOAD_BYTES : Limits.MAX_REPLY_BYTES;
-    leadership.environment.keyLoader.loadKeys(
+    context.environment.keyLoader.loadKeys(
         data,
         keys,
         maxBytes,
         isComplete -> {
-          if (leadership.log.isClosed()) {
-            leadership.environment.redirectCall(call);
+          if (context.log.isClosed()) {
+            context.environment.redirectCall(call);
           } else if (isComplete
               || (call instanceof ShardMessage.Prepare prepare && hasCachedConditions(prepare))) {
             onLoaded.run();

@@ -95,7 +95,7 @@ final class ContentionAdmission {
     }
   }
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final Loop loop;
   private final FlowSettings settings;
   private final LockTable<ShardTransaction> table;
@@ -106,28 +106,27 @@ final class ContentionAdmission {
   private final Interval resendInterval = new Interval(RESEND_INTERVAL_MS);
   private final Map<TxnId, Requester> deferred = new LinkedHashMap<>();
   private final Map<TxnId, Requester> admitted = new LinkedHashMap<>();
-  private final long learnsUntilMs;
+  private final long markRecoveryEndMs;
   private int silentRoundCount;
   private long poolFullUntilMs;
   private long backlogUntilMs = Long.MIN_VALUE;
   private long longBacklogUntilMs = Long.MIN_VALUE;
   private long overloadedUntilMs = Long.MIN_VALUE;
 
-  ContentionAdmission(Leadership leadership, LockTable<ShardTransaction> table, Listener listener) {
-    this.leadership = leadership;
-    this.loop = leadership.loop;
-    this.settings = leadership.environment.flow;
+  ContentionAdmission(LeaderContext context, LockTable<ShardTransaction> table, Listener listener) {
+    this.context = context;
+    this.loop = context.loop;
+    this.settings = context.environment.flow;
     this.table = table;
     // A shard without commits has had no marks to lose.
-    this.learnsUntilMs =
-        loop.getMonotonicMs()
-            + (leadership.state.getCommitCount() > 0 ? settings.burstWaitMs() : 0);
-    this.poolFullUntilMs = learnsUntilMs;
+    this.markRecoveryEndMs =
+        loop.getMonotonicMs() + (context.state.getCommitCount() > 0 ? settings.burstWaitMs() : 0);
+    this.poolFullUntilMs = markRecoveryEndMs;
     this.listener = listener;
     this.ownPool =
         new PermitPool(
             settings,
-            leadership.shardId,
+            context.shardId,
             (message, serverId) -> loop.send(serverId, message),
             loop.getMonotonicMs());
   }
@@ -308,7 +307,7 @@ final class ContentionAdmission {
   private PermitMessage.RequestPermit createRequest(Requester requester, boolean isAdmitted) {
     return new PermitMessage.RequestPermit(
         requester.poolShardId,
-        leadership.shardId,
+        context.shardId,
         requester.call.txnId(),
         requester.call.options().age(),
         requester.call.options().remainingMs(),
@@ -330,14 +329,14 @@ final class ContentionAdmission {
     }
     Hold hold = lock.listHolds().get(0);
     long nowMs = loop.getMonotonicMs();
-    long sinceMs = nowMs < learnsUntilMs ? nowMs : nowMs - settings.stallMs();
+    long sinceMs = nowMs < markRecoveryEndMs ? nowMs : nowMs - settings.stallMs();
     return hold.getMode() == LockMode.EXCLUSIVE
         && ((ShardTransaction) hold.getOwner()).createdMs <= sinceMs
         && (sinceMs == nowMs || !lock.hasHandoverSince(sinceMs * 1000));
   }
 
   private void handleReply(PermitMessage.PermitReply reply) {
-    if (reply.senderShardId() != leadership.shardId) {
+    if (reply.senderShardId() != context.shardId) {
       silentRoundCount = 0;
     }
     Requester requester = deferred.get(reply.txnId());
@@ -406,7 +405,7 @@ final class ContentionAdmission {
     PermitMessage.RequestPermit request = createRequest(requester, false);
     sendToPool(request);
 
-    if (silentRoundCount == MAX_SILENT_ROUNDS && requester.poolShardId != leadership.shardId) {
+    if (silentRoundCount == MAX_SILENT_ROUNDS && requester.poolShardId != context.shardId) {
       ownPool.requestPermit(loop.getServerId(), request, loop.getMonotonicMs());
     }
   }
@@ -416,7 +415,7 @@ final class ContentionAdmission {
       PermitMessage.ReleasePermit release =
           new PermitMessage.ReleasePermit(
               requester.poolShardId,
-              leadership.shardId,
+              context.shardId,
               requester.call.txnId(),
               requester.takeConflictSample());
       sendToPool(release);
@@ -425,7 +424,7 @@ final class ContentionAdmission {
   }
 
   private void sendToPool(PermitMessage message) {
-    int leaderId = leadership.getLeaderId(message.shardId());
+    int leaderId = context.getLeaderId(message.shardId());
     if (leaderId != 0) {
       loop.send(leaderId, message);
     }
@@ -436,13 +435,13 @@ final class ContentionAdmission {
    * shard ends.
    */
   private int findPoolShardId() {
-    ClusterMap map = leadership.environment.router.getClusterMap();
+    ClusterMap map = context.environment.router.getClusterMap();
     int rangeSlotCount = Key.SLOT_COUNT / getPoolCount();
-    return map.findShard((leadership.endSlot - 1) / rangeSlotCount * rangeSlotCount).id();
+    return map.findShard((context.endSlot - 1) / rangeSlotCount * rangeSlotCount).id();
   }
 
   private int getPoolCount() {
-    int shardCount = leadership.environment.router.getClusterMap().shards().size();
+    int shardCount = context.environment.router.getClusterMap().shards().size();
     return Math.max(1, Integer.highestOneBit(shardCount / SHARDS_PER_POOL));
   }
 }

@@ -38,7 +38,7 @@ final class DirectLocker {
   /** Larger values are read under the budgets of the usual path. */
   private static final int MAX_VALUE_BYTES = 4 << 10;
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final LockService locks;
   private final ShardData data;
   private final BooleanSupplier isDraining;
@@ -47,11 +47,11 @@ final class DirectLocker {
   private final Set<Runnable> loadRefusals = new LinkedHashSet<>();
 
   /** {@code isDraining} tells whether a split or a transfer waits for the locks to end. */
-  DirectLocker(Leadership leadership, LockService locks, BooleanSupplier isDraining) {
+  DirectLocker(LeaderContext context, LockService locks, BooleanSupplier isDraining) {
     this.isDraining = isDraining;
-    this.leadership = leadership;
+    this.context = context;
     this.locks = locks;
-    data = leadership.state.getData();
+    data = context.state.getData();
   }
 
   void tryLock(TxnRequest.TryLock request, Consumer<Reply> onReply) {
@@ -62,7 +62,7 @@ final class DirectLocker {
     List<Key> uncachedKeys = data.findUncachedKeys(request.keys());
     if (uncachedKeys.isEmpty()) {
       lockCachedKeys(request, onReply);
-    } else if (leadership.environment.keyLoader.isOverloaded(uncachedKeys.size())) {
+    } else if (context.environment.keyLoader.isOverloaded(uncachedKeys.size())) {
       onReply.accept(REFUSED);
     } else {
       Runnable refusal = () -> onReply.accept(REFUSED);
@@ -90,13 +90,13 @@ final class DirectLocker {
   }
 
   private boolean servesKeys(List<Key> keys) {
-    return !leadership.log.isClosed()
+    return !context.log.isClosed()
         && !isDraining.getAsBoolean()
         && keys.stream()
             .allMatch(
                 key ->
-                    key.getSlot() >= leadership.state.getFirstSlot()
-                        && key.getSlot() < leadership.endSlot);
+                    key.getSlot() >= context.state.getFirstSlot()
+                        && key.getSlot() < context.endSlot);
   }
 
   private boolean servesCachedKeys(List<Key> keys) {
@@ -146,8 +146,8 @@ final class DirectLocker {
                 && transaction.reservedAdd == null
                 && transaction.waits.isEmpty()
                 && !locks.getDirectWaits().isWaiting(txnId)))
-        && leadership.environment.router.getClusterMap().findServer(txnId.serverId()) != null
-        && leadership.loop.getMemory().findRefusal(heldBytes, Costs.estimateKeys(request.keys()))
+        && context.environment.router.getClusterMap().findServer(txnId.serverId()) != null
+        && context.loop.getMemory().findRefusal(heldBytes, Costs.estimateKeys(request.keys()))
             == null;
   }
 
@@ -169,7 +169,7 @@ final class DirectLocker {
       transaction = locks.addTransaction(attempt.txnId(), attempt.getAge(), request.label());
     }
     transaction.chargeRead(request.keys());
-    transaction.maxSlot = Math.max(transaction.maxSlot, Leadership.getMaxSlot(request.keys()));
+    transaction.maxSlot = Math.max(transaction.maxSlot, LeaderContext.getMaxSlot(request.keys()));
     transaction.readsUncommitted = attempt.readsUncommitted();
     for (Key key : request.keys()) {
       locks.getStripes().getPlanner().recordLock(key);
@@ -199,7 +199,7 @@ final class DirectLocker {
   }
 
   private Reply readValues(ShardTransaction transaction, TxnRequest.TryLock request) {
-    ValueAttributes attributes = new ValueAttributes(leadership.state, request.keys().size());
+    ValueAttributes attributes = new ValueAttributes(context.state, request.keys().size());
     List<byte @Nullable []> values = new ArrayList<>(request.keys().size());
     boolean isAheadOfAge = false;
     for (Key key : request.keys()) {
@@ -212,7 +212,7 @@ final class DirectLocker {
     return new TxnReply.Locked(
         new TxnReply.Values(
             values,
-            leadership.loop.getServerId(),
+            context.loop.getServerId(),
             isAheadOfAge,
             attributes.getKinds(),
             attributes.getTtlsMs(),

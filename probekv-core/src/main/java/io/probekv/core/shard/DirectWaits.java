@@ -33,12 +33,12 @@ final class DirectWaits {
   private record Wait(
       ShardTransaction transaction, Key key, long deadlineMs, Consumer<Result> onEnded) {}
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final LockTable<ShardTransaction> table;
   private final Map<TxnId, Wait> waits = new LinkedHashMap<>();
 
-  DirectWaits(Leadership leadership, LockTable<ShardTransaction> table) {
-    this.leadership = leadership;
+  DirectWaits(LeaderContext context, LockTable<ShardTransaction> table) {
+    this.context = context;
     this.table = table;
   }
 
@@ -51,7 +51,7 @@ final class DirectWaits {
    * transaction} must have no other wait, and no hold that has not served a read.
    */
   void startWait(ShardTransaction transaction, Key key, Consumer<Result> onEnded) {
-    long deadlineMs = leadership.loop.getMonotonicMs() + MAX_WAIT_MS;
+    long deadlineMs = context.loop.getMonotonicMs() + MAX_WAIT_MS;
     waits.put(transaction.getTxnId(), new Wait(transaction, key, deadlineMs, onEnded));
     transaction.setFirstRequest(false);
     if (table.acquire(transaction, WAIT_ID, key, LockMode.EXCLUSIVE) == AcquireResult.QUEUED) {
@@ -94,9 +94,8 @@ final class DirectWaits {
 
   private void reportWait(ShardTransaction transaction, boolean isQueued, boolean blocksOthers) {
     TxnId txnId = transaction.getTxnId();
-    leadership.loop.send(
+    context.loop.send(
         txnId.serverId(),
-        new CoordinatorMessage.DirectWait(
-            txnId, leadership.shardId, WAIT_ID, isQueued, blocksOthers));
+        new CoordinatorMessage.DirectWait(txnId, context.shardId, WAIT_ID, isQueued, blocksOthers));
   }
 }

@@ -55,7 +55,7 @@ final class EarlyRelease {
     }
   }
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final LockTable<ShardTransaction> table;
   private final Counter releaseCounter;
 
@@ -65,10 +65,10 @@ final class EarlyRelease {
   private final Map<ShardTransaction, ReleasedLocks> locksByWriter = new LinkedHashMap<>();
   private long pausedUntilMs = Long.MIN_VALUE;
 
-  EarlyRelease(Leadership leadership, LockTable<ShardTransaction> table) {
-    this.leadership = leadership;
+  EarlyRelease(LeaderContext context, LockTable<ShardTransaction> table) {
+    this.context = context;
     this.table = table;
-    this.releaseCounter = leadership.loop.getMeters().counter("probekv.locks.released.early");
+    this.releaseCounter = context.loop.getMeters().counter("probekv.locks.released.early");
   }
 
   /** Releases each lock of {@code writer} whose first waiter can use an uncommitted value. */
@@ -124,7 +124,7 @@ final class EarlyRelease {
   byte @Nullable [] readLatest(ShardTransaction reader, Key key) {
     UncommittedWrite write = findLatestWrite(key);
     if (write == null) {
-      return leadership.expiry.readLocked(reader.getTxnId(), key);
+      return context.expiry.readLocked(reader.getTxnId(), key);
     }
     reader.addDependency(write.writer());
     return StoredValues.encodeValue(
@@ -188,7 +188,7 @@ final class EarlyRelease {
     }
     released.keys.forEach(key -> removeWrite(writer, key));
     if (!committed) {
-      long nowMs = leadership.loop.getMonotonicMs();
+      long nowMs = context.loop.getMonotonicMs();
       long pauseMs = Math.min(MAX_PAUSE_MS, MIN_PAUSE_MS + nowMs - released.releasedAtMs);
       pausedUntilMs = Math.max(pausedUntilMs, nowMs + pauseMs);
     }
@@ -202,7 +202,7 @@ final class EarlyRelease {
     for (Map.Entry<ShardTransaction, ReleasedLocks> entry : locksByWriter.entrySet()) {
       ShardTransaction writer = entry.getKey();
       ReleasedLocks released = entry.getValue();
-      if (leadership.loop.getMonotonicMs() - released.releasedAtMs < STALL_TIMEOUT_MS) {
+      if (context.loop.getMonotonicMs() - released.releasedAtMs < STALL_TIMEOUT_MS) {
         break;
       }
       if (!released.restored) {
@@ -218,7 +218,7 @@ final class EarlyRelease {
   }
 
   private void releaseLock(ShardTransaction writer, Write write) {
-    long nowMs = leadership.loop.getMonotonicMs();
+    long nowMs = context.loop.getMonotonicMs();
     // An expiry time follows from the commit timestamp, which is not known yet.
     if (!(write instanceof Write.Put put) || put.ttlMs() != 0 || nowMs < pausedUntilMs) {
       return;

@@ -52,7 +52,7 @@ final class ExpiryService {
     }
   }
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final ShardState state;
   private final Map<Key, LockedKey> lockedKeys = new HashMap<>();
   private final TreeSet<LockedKey> lockedKeysByExpiry =
@@ -70,11 +70,11 @@ final class ExpiryService {
   private long cutoffProposedMs;
   private Runnable onCutoffApplied = () -> {};
 
-  ExpiryService(Leadership leadership) {
-    this.leadership = leadership;
-    this.state = leadership.state;
+  ExpiryService(LeaderContext context) {
+    this.context = context;
+    this.state = context.state;
     cutoff = state.getData().getExpiryHistory().getLatest();
-    cutoffProposedMs = leadership.loop.getMonotonicMs();
+    cutoffProposedMs = context.loop.getMonotonicMs();
     state.listPrepares().forEach(prepare -> restoredPrepares.add(prepare.txnId()));
   }
 
@@ -175,7 +175,7 @@ final class ExpiryService {
                     .toList());
     KeyLoader.Listener onLoaded =
         isComplete -> {
-          if (isComplete && !leadership.log.isClosed()) {
+          if (isComplete && !context.log.isClosed()) {
             for (TxnId txnId : List.copyOf(restoredPrepares)) {
               listUndecidedKeys(txnId).forEach(key -> readLocked(txnId, key));
             }
@@ -204,7 +204,7 @@ final class ExpiryService {
     if (!hasLoadedRestoredKeys && !restoredPrepares.isEmpty() && state.hasExpiringKeys()) {
       lockRestoredKeys();
     }
-    long elapsedMs = leadership.loop.getMonotonicMs() - cutoffProposedMs;
+    long elapsedMs = context.loop.getMonotonicMs() - cutoffProposedMs;
     if (elapsedMs >= CUTOFF_PERIOD_MS && unappliedCutoffs.isEmpty()) {
       proposeCutoff();
     }
@@ -215,7 +215,7 @@ final class ExpiryService {
     while (!restoredPrepares.isEmpty() && !state.isUndecided(restoredPrepares.element())) {
       restoredPrepares.remove();
     }
-    if (!restoredPrepares.isEmpty() || !state.hasExpiringKeys() || leadership.log.isClosed()) {
+    if (!restoredPrepares.isEmpty() || !state.hasExpiringKeys() || context.log.isClosed()) {
       return;
     }
     long shardTime = state.readShardTime();
@@ -233,10 +233,10 @@ final class ExpiryService {
     if (shardTime == cutoff.shardTime() && dueValues.equals(cutoff.lockedValues())) {
       return;
     }
-    cutoff = new ExpiryCutoff(leadership.clock.nextTimestamp(), shardTime, dueValues);
-    cutoffProposedMs = leadership.loop.getMonotonicMs();
+    cutoff = new ExpiryCutoff(context.clock.nextTimestamp(), shardTime, dueValues);
+    cutoffProposedMs = context.loop.getMonotonicMs();
     unappliedCutoffs.add(cutoff);
-    leadership.log.appendCommand(
+    context.log.appendCommand(
         new ShardCommand.Expire(cutoff),
         () -> {
           unappliedCutoffs.remove();

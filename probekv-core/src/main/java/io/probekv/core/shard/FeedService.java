@@ -51,7 +51,7 @@ final class FeedService {
   private record Waiter(
       FeedRequest request, Consumer<Reply> onReply, long commandCount, long deadlineMs) {}
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final ShardState state;
   private final FeedLog feed;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -60,9 +60,9 @@ final class FeedService {
   private long appliedCommandCount;
   private int unappliedSettingCount;
 
-  FeedService(Leadership leadership) {
-    this.leadership = leadership;
-    state = leadership.state;
+  FeedService(LeaderContext context) {
+    this.context = context;
+    state = context.state;
     feed = state.getFeed();
   }
 
@@ -79,7 +79,7 @@ final class FeedService {
       writes = addReplacements(request, prepare);
     }
     if (!writes.isUnchanged()) {
-      leadership.log.appendLazily(new ShardCommand.DescribePrepare(prepare.txnId(), writes));
+      context.log.appendLazily(new ShardCommand.DescribePrepare(prepare.txnId(), writes));
     }
   }
 
@@ -125,7 +125,7 @@ final class FeedService {
             Reply.Failure.of(
                 ErrorCode.ERR,
                 "shard "
-                    + leadership.shardId
+                    + context.shardId
                     + " has the limit of "
                     + MAX_LEASE_COUNT
                     + " running or interrupted backups; see 'probekv feed --end-leases'"));
@@ -134,8 +134,8 @@ final class FeedService {
       proposeRetention(lease.leaseId(), lease.isHeld() ? FeedRequest.LEASE_DURATION_MS : 0);
     } else if (feed.isRecording()
         && appliedCommandCount == proposedCommandCount
-        && closeInterval.tryStart(leadership.loop.getMonotonicMs())) {
-      proposeCommand(new ShardCommand.CloseTimestamp(leadership.clock.nextTimestamp()), () -> {});
+        && closeInterval.tryStart(context.loop.getMonotonicMs())) {
+      proposeCommand(new ShardCommand.CloseTimestamp(context.clock.nextTimestamp()), () -> {});
     }
     if (request instanceof FeedRequest.Read read && isOlder(read.leaseId(), LEASE_RENEWAL_MICROS)) {
       proposeRetention(read.leaseId(), FeedRequest.LEASE_DURATION_MS);
@@ -145,13 +145,12 @@ final class FeedService {
             request,
             onReply,
             proposedCommandCount,
-            leadership.loop.getMonotonicMs() + WAIT_TIMEOUT_MS));
+            context.loop.getMonotonicMs() + WAIT_TIMEOUT_MS));
     answerWaiters();
   }
 
   void tick() {
-    while (!waiters.isEmpty()
-        && waiters.element().deadlineMs() <= leadership.loop.getMonotonicMs()) {
+    while (!waiters.isEmpty() && waiters.element().deadlineMs() <= context.loop.getMonotonicMs()) {
       waiters.remove().onReply().accept(NO_LEADER);
     }
     if (feed.isRecording()) {
@@ -173,19 +172,19 @@ final class FeedService {
     Long renewalTimestamp = feed.getLeases().get(leaseId);
     return renewalTimestamp != null
         && unappliedSettingCount == 0
-        && leadership.clock.getPhysicalMicros() - renewalTimestamp > ageMicros;
+        && context.clock.getPhysicalMicros() - renewalTimestamp > ageMicros;
   }
 
   private void proposeRetention(long leaseId, long retentionMs) {
     unappliedSettingCount++;
     proposeCommand(
-        new ShardCommand.SetFeedRetention(leadership.clock.nextTimestamp(), leaseId, retentionMs),
+        new ShardCommand.SetFeedRetention(context.clock.nextTimestamp(), leaseId, retentionMs),
         () -> unappliedSettingCount--);
   }
 
   private void proposeCommand(ShardCommand command, Runnable onApplied) {
     proposedCommandCount++;
-    leadership.log.appendCommand(
+    context.log.appendCommand(
         command,
         () -> {
           appliedCommandCount++;
@@ -199,7 +198,7 @@ final class FeedService {
       Waiter waiter = waiters.remove();
       if (!(waiter.request() instanceof FeedRequest.Read read)) {
         waiter.onReply().accept(createReply(state.createFeedStatus(), null));
-      } else if (!leadership.environment.feedReads.trySubmit(
+      } else if (!context.environment.feedReads.trySubmit(
           onEnded -> readPage(read, waiter.onReply().andThen(reply -> onEnded.run())))) {
         waiter.onReply().accept(OVERLOADED);
       }
@@ -208,7 +207,7 @@ final class FeedService {
 
   private void readPage(FeedRequest.Read read, Consumer<Reply> onReply) {
     FeedStatus status = state.createFeedStatus();
-    if (leadership.log.isClosed()) {
+    if (context.log.isClosed()) {
       // A snapshot may be replacing the stored entries.
       onReply.accept(NO_LEADER);
     } else if (feed.canServe(read)) {

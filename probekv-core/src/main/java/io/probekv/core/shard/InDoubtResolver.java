@@ -54,7 +54,7 @@ final class InDoubtResolver {
           ErrorCode.UNAVAILABLE,
           "had not prepared the transaction when another participant began recovery");
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final Participant participant;
   private final LockService locks;
   private final Counter recoveredCounter;
@@ -62,12 +62,12 @@ final class InDoubtResolver {
   private Map<Integer, List<ShardTransaction>> inDoubtByMissingVote = new HashMap<>();
   private int inDoubtCount;
 
-  InDoubtResolver(Leadership leadership, Participant participant) {
-    this.leadership = leadership;
-    this.queries = new VoteQueries(leadership);
+  InDoubtResolver(LeaderContext context, Participant participant) {
+    this.context = context;
+    this.queries = new VoteQueries(context);
     this.participant = participant;
     this.locks = participant.getLocks();
-    this.recoveredCounter = leadership.loop.getMeters().counter("probekv.transactions.recovered");
+    this.recoveredCounter = context.loop.getMeters().counter("probekv.transactions.recovered");
   }
 
   int getInDoubtCount() {
@@ -91,7 +91,7 @@ final class InDoubtResolver {
     }
     queries.sendQuery(
         new ShardMessage.QueryVote(
-            shardId, leadership.shardId, transaction.getTxnId(), transaction.getStartTimestamp()));
+            shardId, context.shardId, transaction.getTxnId(), transaction.getStartTimestamp()));
   }
 
   /**
@@ -128,8 +128,8 @@ final class InDoubtResolver {
   }
 
   /**
-   * Aborts the waiters of lasting in-doubt locks that block others. Their locks, and those of their
-   * own waiters in turn, would be held until the lock timeout.
+   * Aborts the waiters of long-held in-doubt locks that block others. Their locks, and those of
+   * their own waiters in turn, would be held until the lock timeout.
    */
   private void abortBlockingWaiters(List<ShardTransaction> inDoubt) {
     Set<Key> keys = new LinkedHashSet<>();
@@ -182,14 +182,10 @@ final class InDoubtResolver {
   }
 
   private void sendReport(int serverId, ShardMessage.QueryVote query, @Nullable Vote vote) {
-    leadership.loop.send(
+    context.loop.send(
         serverId,
         new ShardMessage.VoteReport(
-            query.senderShardId(),
-            leadership.shardId,
-            query.txnId(),
-            query.startTimestamp(),
-            vote));
+            query.senderShardId(), context.shardId, query.txnId(), query.startTimestamp(), vote));
   }
 
   void handleReport(int senderId, ShardMessage.VoteReport report) {
@@ -227,7 +223,7 @@ final class InDoubtResolver {
       transaction.recoveredVotes = new Int2LongOpenHashMap();
     }
     Int2LongOpenHashMap votes = transaction.recoveredVotes;
-    votes.put(leadership.shardId, prepare.timestamp());
+    votes.put(context.shardId, prepare.timestamp());
     votes.put(shardId, timestamp);
     if (votes.size() == prepare.participants().length) {
       decideTransaction(transaction, votes.values().longStream().max().orElseThrow());
@@ -244,12 +240,12 @@ final class InDoubtResolver {
       return;
     }
     int[] participants = Objects.requireNonNull(transaction.prepare).participants();
-    if (participants.length > MAX_SYMMETRIC_PARTICIPANTS && participants[0] != leadership.shardId) {
+    if (participants.length > MAX_SYMMETRIC_PARTICIPANTS && participants[0] != context.shardId) {
       action.accept(participants[0]);
       return;
     }
     for (int shardId : participants) {
-      if (shardId != leadership.shardId
+      if (shardId != context.shardId
           && (transaction.recoveredVotes == null
               || !transaction.recoveredVotes.containsKey(shardId))) {
         action.accept(shardId);

@@ -54,7 +54,7 @@ final class LockService
   private record EndedWait(
       ShardTransaction transaction, int waitId, Key key, AcquireResult result) {}
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final Listener listener;
   private final LockTable<ShardTransaction> table;
   private final ShardDetector detector;
@@ -74,17 +74,17 @@ final class LockService
   private final ArrayDeque<EndedWait> endedWaits = new ArrayDeque<>();
   private long nextLockToken;
 
-  LockService(Leadership leadership, Listener listener) {
-    this.leadership = leadership;
+  LockService(LeaderContext context, Listener listener) {
+    this.context = context;
     this.listener = listener;
-    table = new LockTable<>(leadership.loop, this);
-    stripes = new StripeGuard(leadership, table, this::readCounter);
-    earlyRelease = new EarlyRelease(leadership, table);
-    admission = new ContentionAdmission(leadership, table, this);
-    depthLimiter = new WaitDepthLimiter(leadership, table, admission);
-    directWaits = new DirectWaits(leadership, table);
-    detector = new ShardDetector(leadership.loop, leadership.shardId, table, this);
-    nextLockToken = (leadership.loop.getRandom().nextLong() >>> 2) + 1;
+    table = new LockTable<>(context.loop, this);
+    stripes = new StripeGuard(context, table, this::readCounter);
+    earlyRelease = new EarlyRelease(context, table);
+    admission = new ContentionAdmission(context, table, this);
+    depthLimiter = new WaitDepthLimiter(context, table, admission);
+    directWaits = new DirectWaits(context, table);
+    detector = new ShardDetector(context.loop, context.shardId, table, this);
+    nextLockToken = (context.loop.getRandom().nextLong() >>> 2) + 1;
   }
 
   static String describeOverloadedKey(Key key) {
@@ -144,7 +144,7 @@ final class LockService
 
   @Override
   public void confirmLeadership(Runnable onConfirmed) {
-    leadership.replica.confirmLeadership(onConfirmed);
+    context.replica.confirmLeadership(onConfirmed);
   }
 
   @Override
@@ -165,7 +165,7 @@ final class LockService
     for (Lock lock : table.getContendedLocks()) {
       for (Hold hold : lock.listHolds()) {
         ShardTransaction holder = (ShardTransaction) hold.getOwner();
-        long ageMs = leadership.loop.getMonotonicMs() - holder.createdMs;
+        long ageMs = context.loop.getMonotonicMs() - holder.createdMs;
         if (oldest == null || ageMs > oldest.ageMs()) {
           oldest =
               new ShardStats.Blocker(
@@ -195,8 +195,8 @@ final class LockService
             age,
             label,
             nextLockToken++,
-            leadership.loop.getMonotonicMs(),
-            new MemoryCharge(leadership.loop.getMemory()));
+            context.loop.getMonotonicMs(),
+            new MemoryCharge(context.loop.getMemory()));
     transactions.put(txnId, transaction);
     return transaction;
   }
@@ -267,7 +267,7 @@ final class LockService
       ShardTransaction transaction, ShardMessage.LockingCall call) {
     ShardTransaction.Wait wait =
         new ShardTransaction.Wait(
-            transaction, call, leadership.loop.getMonotonicMs() + call.options().timeoutMs());
+            transaction, call, context.loop.getMonotonicMs() + call.options().timeoutMs());
     wait.withdrawnWait = withdrawnWaits.removeEntry(call.txnId());
     transaction.waits.add(wait);
     waitsByDeadline.add(wait);
@@ -290,7 +290,7 @@ final class LockService
       ShardTransaction transaction,
       ShardMessage.LockingCall call,
       ShardTransaction.@Nullable Wait deferral) {
-    List<Key> uncachedKeys = leadership.loader.findUncachedKeys(call);
+    List<Key> uncachedKeys = context.loader.findUncachedKeys(call);
     if (uncachedKeys.isEmpty()) {
       requestLocks(transaction, call, deferral);
     } else {
@@ -301,7 +301,7 @@ final class LockService
 
   /** The call has no edges meanwhile, and needs no other transaction's progress. */
   private void loadKeys(ShardTransaction.Wait wait, List<Key> keys, Runnable onLoaded) {
-    leadership.loader.loadKeys(
+    context.loader.loadKeys(
         wait.call,
         keys,
         () -> {
@@ -320,7 +320,7 @@ final class LockService
    * Returns whether {@code wait}, which has its locks, must load keys that were evicted meanwhile.
    */
   private boolean reloadKeys(ShardTransaction.Wait wait) {
-    List<Key> keys = wait.hasReloaded ? List.of() : leadership.loader.findUncachedKeys(wait.call);
+    List<Key> keys = wait.hasReloaded ? List.of() : context.loader.findUncachedKeys(wait.call);
     if (!keys.isEmpty()) {
       wait.hasReloaded = true;
       loadKeys(
@@ -354,7 +354,7 @@ final class LockService
         if (acquire.readsUncommitted()) {
           earlyRelease.releaseRequestedLock(key);
         }
-        LockMode mode = leadership.expiry.chooseLockMode(call.txnId(), key, acquire.mode());
+        LockMode mode = context.expiry.chooseLockMode(call.txnId(), key, acquire.mode());
         admission.recordAccess(transaction, key, mode);
         boolean isQueued =
             table.acquire(transaction, call.waitId(), key, mode) == AcquireResult.QUEUED;
@@ -389,7 +389,7 @@ final class LockService
         queuedKeyCount += result == AcquireResult.QUEUED ? 1 : 0;
       }
       for (Key key : conditionKeys) {
-        LockMode mode = leadership.expiry.chooseLockMode(call.txnId(), key, LockMode.SHARED);
+        LockMode mode = context.expiry.chooseLockMode(call.txnId(), key, LockMode.SHARED);
         AcquireResult result = table.acquire(transaction, call.waitId(), key, mode);
         queuedKeyCount += result == AcquireResult.QUEUED ? 1 : 0;
       }
@@ -409,7 +409,7 @@ final class LockService
     if (call instanceof ShardMessage.Prepare prepare && prepare.maxAddWaitMs() > 0) {
       waitsByDeadline.remove(wait);
       wait.isWithdrawable = true;
-      wait.deadlineMs = leadership.loop.getMonotonicMs() + prepare.maxAddWaitMs();
+      wait.deadlineMs = context.loop.getMonotonicMs() + prepare.maxAddWaitMs();
       waitsByDeadline.add(wait);
     } else {
       detector.onRequestQueued(transaction, call.waitId(), call.options().probes());
@@ -488,7 +488,7 @@ final class LockService
     removeWaits(transaction);
     directWaits.endWait(transaction.getTxnId(), DirectWaits.Result.CANCELLED);
     admission.releasePermit(transaction.getTxnId());
-    leadership.expiry.releaseKeys(transaction.getTxnId(), key -> true);
+    context.expiry.releaseKeys(transaction.getTxnId(), key -> true);
     table.releaseAll(transaction);
     transaction.wakeBlockedReads();
   }
@@ -505,7 +505,7 @@ final class LockService
     }
     removeWaits(transaction);
     table.releaseAfter(transaction, transaction.readSerial);
-    leadership.expiry.releaseKeys(
+    context.expiry.releaseKeys(
         transaction.getTxnId(), key -> table.getHeldMode(transaction, key) == null);
     transaction.wakeBlockedReads();
   }
@@ -513,32 +513,32 @@ final class LockService
   @Override
   public void onWaitEnded(ShardTransaction transaction, int waitId, Key key, AcquireResult result) {
     if (endedWaits.isEmpty()) {
-      leadership.loop.runAtTurnEnd(this::processEndedWaits);
+      context.loop.runAtTurnEnd(this::processEndedWaits);
     }
     endedWaits.add(new EndedWait(transaction, waitId, key, result));
   }
 
   @Override
   public OptionalLong readCounter(Key key) {
-    if (earlyRelease.hasUncommittedWrite(key) || !leadership.state.getData().isCached(key)) {
+    if (earlyRelease.hasUncommittedWrite(key) || !context.state.getData().isCached(key)) {
       return OptionalLong.empty();
     }
     return stripes.isPart(key) ? stripes.readPart(key) : readPlainCounter(key);
   }
 
   private OptionalLong readPlainCounter(Key key) {
-    byte[] stored = leadership.state.getData().readLatest(key);
+    byte[] stored = context.state.getData().readLatest(key);
     if (StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY) {
       return Decimals.parseLong(StoredValues.decodeValue(stored));
     }
     // Adds before and after an expiry time do not commute.
-    return leadership.expiry.expireIfDue(key, StoredValues.getExpiry(stored))
+    return context.expiry.expireIfDue(key, StoredValues.getExpiry(stored))
         ? OptionalLong.of(0)
         : OptionalLong.empty();
   }
 
   void tick() {
-    long nowMs = leadership.loop.getMonotonicMs();
+    long nowMs = context.loop.getMonotonicMs();
     hotKeys.tick(nowMs);
     withdrawnWaits.removeExpiredEntries(nowMs);
     detector.tick();
@@ -582,9 +582,9 @@ final class LockService
     for (ShardTransaction transaction : transactions.values()) {
       transaction.charge.setBytes(0);
       admission.releasePermit(transaction.getTxnId());
-      transaction.waits.forEach(wait -> leadership.environment.redirectCall(wait.call));
+      transaction.waits.forEach(wait -> context.environment.redirectCall(wait.call));
       if (transaction.isVotePending() && transaction.request != null) {
-        leadership.environment.redirectCall(transaction.request);
+        context.environment.redirectCall(transaction.request);
       }
     }
   }

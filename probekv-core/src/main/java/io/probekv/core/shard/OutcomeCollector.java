@@ -12,8 +12,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * none per transaction.
  *
  * <p>A round asks each shard that took part in a retained commit, this one included, to raise its
- * floor to a timestamp and to list what it still has in doubt below it. The delays affect only how
- * long a slow coordinator can learn an outcome, not safety.
+ * minimum start timestamp to a timestamp and to list what it still has in doubt below it. The
+ * delays affect only how long a slow coordinator can learn an outcome, not safety.
  */
 final class OutcomeCollector {
   static final int FORGET_AGE_SECONDS = 13;
@@ -36,7 +36,7 @@ final class OutcomeCollector {
 
   private static final long REPLY_TIMEOUT_MS = 1000;
 
-  private final Leadership leadership;
+  private final LeaderContext context;
 
   private final IntOpenHashSet pendingShardIds = new IntOpenHashSet();
   private final IntArrayList unsentShardIds = new IntArrayList();
@@ -51,16 +51,16 @@ final class OutcomeCollector {
   private long roundPeriodMs = ROUND_PERIOD_MS;
   private long nextAttemptMs;
 
-  OutcomeCollector(Leadership leadership) {
-    this.leadership = leadership;
+  OutcomeCollector(LeaderContext context) {
+    this.context = context;
 
     // Leaders that were elected together must not query together.
     this.roundStartMs =
-        leadership.loop.getMonotonicMs() - leadership.loop.getRandom().nextLong(ROUND_PERIOD_MS);
+        context.loop.getMonotonicMs() - context.loop.getRandom().nextLong(ROUND_PERIOD_MS);
   }
 
   void tick() {
-    long nowMs = leadership.loop.getMonotonicMs();
+    long nowMs = context.loop.getMonotonicMs();
     if (nowMs >= nextAttemptMs && unsentShardIds.isEmpty()) {
       nextAttemptMs = nowMs + REPLY_TIMEOUT_MS;
       startAttempt(nowMs);
@@ -96,7 +96,7 @@ final class OutcomeCollector {
   }
 
   private boolean isRoundDue(long nowMs) {
-    long outcomeCount = leadership.state.countRetainedOutcomes();
+    long outcomeCount = context.state.countRetainedOutcomes();
     return outcomeCount > 0
         && nowMs - roundStartMs
             >= (outcomeCount > URGENT_OUTCOME_COUNT ? URGENT_ROUND_PERIOD_MS : roundPeriodMs);
@@ -105,8 +105,8 @@ final class OutcomeCollector {
   private void startRound(long nowMs) {
     roundTimestamp =
         Math.max(
-            leadership.state.getForgottenTimestamp(),
-            leadership.environment.clockHistory.getTimestamp(FORGET_AGE_SECONDS));
+            context.state.getForgottenTimestamp(),
+            context.environment.clockHistory.getTimestamp(FORGET_AGE_SECONDS));
     if (roundTimestamp != 0) {
       roundStartMs = nowMs;
       attemptCount = 0;
@@ -116,19 +116,18 @@ final class OutcomeCollector {
   }
 
   private IntOpenHashSet collectShardsToAsk() {
-    IntOpenHashSet shardIds = leadership.state.collectParticipants(roundTimestamp);
-    shardIds.add(leadership.shardId);
+    IntOpenHashSet shardIds = context.state.collectParticipants(roundTimestamp);
+    shardIds.add(context.shardId);
     return shardIds;
   }
 
   private void sendQuery(int shardId) {
-    ShardMessage query =
-        new ShardMessage.QueryUnresolved(shardId, leadership.shardId, roundTimestamp);
-    int leaderId = leadership.getLeaderId(shardId);
+    ShardMessage query = new ShardMessage.QueryUnresolved(shardId, context.shardId, roundTimestamp);
+    int leaderId = context.getLeaderId(shardId);
     if (attemptCount == 1 && leaderId != 0) {
-      leadership.loop.send(leaderId, query);
+      context.loop.send(leaderId, query);
     } else {
-      ShardBroadcast.sendToReplicas(leadership.loop, leadership.environment.router, query);
+      ShardBroadcast.sendToReplicas(context.loop, context.environment.router, query);
     }
   }
 
@@ -137,9 +136,10 @@ final class OutcomeCollector {
     // that is decided later is in this shard's own report.
     IntOpenHashSet silentShardIds = collectShardsToAsk();
     reportedShardIds.forEach((int shardId) -> silentShardIds.remove(shardId));
-    // The floor must cover what is forgotten, even if this shard's own report was lost.
-    leadership.log.appendLazily(new ShardCommand.RaiseFloor(roundTimestamp));
-    leadership.log.appendLazily(
+    // The minimum start timestamp must cover what is forgotten, even if this shard's own report was
+    // lost.
+    context.log.appendLazily(new ShardCommand.RaiseMinStartTimestamp(roundTimestamp));
+    context.log.appendLazily(
         new ShardCommand.Forget(
             roundTimestamp, silentShardIds.toIntArray(), unresolvedTimestamps.toLongArray()));
     roundTimestamp = 0;

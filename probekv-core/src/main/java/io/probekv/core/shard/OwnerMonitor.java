@@ -21,7 +21,7 @@ final class OwnerMonitor {
   private static final long CHECK_PERIOD_MS = 250;
   private static final int MAX_UNANSWERED_CHECKS = 4;
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final LockService locks;
   private final InDoubtResolver resolver;
   private long nextRoundMs;
@@ -30,22 +30,22 @@ final class OwnerMonitor {
   /** Transactions that were created until then have had their first round. */
   private long checkedUntilMs = Long.MIN_VALUE;
 
-  OwnerMonitor(Leadership leadership, LockService locks, InDoubtResolver resolver) {
-    this.leadership = leadership;
+  OwnerMonitor(LeaderContext context, LockService locks, InDoubtResolver resolver) {
+    this.context = context;
     this.locks = locks;
     this.resolver = resolver;
   }
 
   void checkOwners() {
-    long nowMs = leadership.loop.getMonotonicMs();
+    long nowMs = context.loop.getMonotonicMs();
     if (nowMs < nextRoundMs) {
       return;
     }
-    long allowanceMs = leadership.loop.getCongestionAllowanceMs();
+    long allowanceMs = context.loop.getCongestionAllowanceMs();
     nextRoundMs = nowMs + CHECK_PERIOD_MS + allowanceMs / MAX_UNANSWERED_CHECKS;
     boolean repeatsChecks = nowMs >= nextRepetitionMs;
     if (repeatsChecks) {
-      nextRepetitionMs = nowMs + CHECK_PERIOD_MS + leadership.loop.getRepairBackoffMs();
+      nextRepetitionMs = nowMs + CHECK_PERIOD_MS + context.loop.getRepairBackoffMs();
     }
     Map<CoordinatorAddress, List<CoordinatorMessage.OwnerStatus>> checks = new LinkedHashMap<>();
     List<ShardTransaction> expired = new ArrayList<>();
@@ -78,10 +78,10 @@ final class OwnerMonitor {
     int backoffMs = (int) Math.max(0, nextRepetitionMs - nowMs - CHECK_PERIOD_MS);
     checks.forEach(
         (address, owners) ->
-            leadership.loop.send(
+            context.loop.send(
                 address.serverId(),
                 new CoordinatorMessage.CheckOwners(
-                    address.loopIndex(), leadership.shardId, owners, backoffMs)));
+                    address.loopIndex(), context.shardId, owners, backoffMs)));
     expired.forEach(this::expireTransaction);
     resolver.recordInDoubt(expired);
   }
@@ -92,7 +92,7 @@ final class OwnerMonitor {
 
   private int getCheckLimit(ShardTransaction transaction, boolean restored) {
     if (transaction.unansweredCheckCount > 0
-        && leadership.loop.isUnreachable(transaction.getTxnId().serverId())) {
+        && context.loop.isUnreachable(transaction.getTxnId().serverId())) {
       return 1;
     }
     // A restored prepare has already waited for an election, and its coordinator was often the

@@ -30,19 +30,19 @@ final class Participant implements LockService.Listener {
   /** Bulk writes are refused while this much of the log is unapplied: others wait behind it. */
   private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final ShardEnvironment environment;
   private final ShardState state;
   private final LockService locks;
   private final Voter voter;
   private IntOpenHashSet unresolvedShardIds = new IntOpenHashSet();
 
-  Participant(Leadership leadership) {
-    this.leadership = leadership;
-    this.environment = leadership.environment;
-    this.state = leadership.state;
-    this.locks = new LockService(leadership, this);
-    this.voter = new Voter(leadership, locks);
+  Participant(LeaderContext context) {
+    this.context = context;
+    this.environment = context.environment;
+    this.state = context.state;
+    this.locks = new LockService(context, this);
+    this.voter = new Voter(context, locks);
   }
 
   Voter getVoter() {
@@ -67,7 +67,7 @@ final class Participant implements LockService.Listener {
     Set<TxnId> decided = new HashSet<>();
     for (ShardCommand.Outcome outcome : state.listUnloggedOutcomes()) {
       decided.add(outcome.txnId());
-      leadership.log.appendLazily(outcome);
+      context.log.appendLazily(outcome);
     }
     for (ShardCommand.Prepare prepare : state.listPrepares()) {
       if (!decided.contains(prepare.txnId())) {
@@ -83,9 +83,9 @@ final class Participant implements LockService.Listener {
     if (isRepeatedCall(transaction, call)) {
       return;
     }
-    int maxSlot = Leadership.getMaxSlot(call);
+    int maxSlot = LeaderContext.getMaxSlot(call);
     Vote.Refused refusal =
-        maxSlot >= leadership.endSlot
+        maxSlot >= context.endSlot
             ? new Vote.Refused(ErrorCode.UNAVAILABLE, environment.reportMovedSlots(call))
             : findRefusal(transaction, call);
     if (refusal != null) {
@@ -98,7 +98,7 @@ final class Participant implements LockService.Listener {
     }
     if (call instanceof ShardMessage.Prepare request) {
       // Its vote, and every write that follows a decline, must be later than all of its reads.
-      leadership.clock.observeTimestamp(request.startTimestamp());
+      context.clock.observeTimestamp(request.startTimestamp());
       transaction.phase = ShardTransaction.Phase.PREPARING;
       transaction.request = request;
     }
@@ -208,7 +208,7 @@ final class Participant implements LockService.Listener {
       @Nullable ShardTransaction transaction, ShardMessage.LockingCall call) {
     long costBytes = Costs.estimateMessage(call);
     boolean isBulkWrite = costBytes >= Costs.BULK_BYTES && call instanceof ShardMessage.Prepare;
-    if (isBulkWrite && leadership.replica.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
+    if (isBulkWrite && context.replica.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
       return "has more than " + MAX_UNAPPLIED_BYTES + " bytes waiting for replication";
     }
     if (isBulkWrite && state.getData().isStoreBehind(Shard.MAX_DIRTY_BYTES / 2)) {
@@ -217,7 +217,7 @@ final class Participant implements LockService.Listener {
     // A transaction with locks on another shard is not new.
     long heldBytes =
         transaction != null ? transaction.charge.getBytes() : call.options().first() ? 0 : 1;
-    return leadership.loop.getMemory().findRefusal(heldBytes, costBytes);
+    return context.loop.getMemory().findRefusal(heldBytes, costBytes);
   }
 
   private @Nullable String findPrepareRefusalReason(
@@ -245,7 +245,7 @@ final class Participant implements LockService.Listener {
     if (!keys.isEmpty()) {
       transaction.readSerial = locks.getTable().getLastSerial();
     }
-    ValueAttributes attributes = new ValueAttributes(leadership.state, keys.size());
+    ValueAttributes attributes = new ValueAttributes(context.state, keys.size());
     List<byte @Nullable []> values =
         environment.readValues(
             acquire,
@@ -262,10 +262,10 @@ final class Participant implements LockService.Listener {
               acquire.txnId(),
               acquire.waitId(),
               transaction.lockToken,
-              leadership.clock.nextTimestamp(),
+              context.clock.nextTimestamp(),
               !transaction.dependencies.isEmpty(),
               locks.getDetector().takeBlockingNotice(transaction),
-              leadership.loop.getQueueingDelayMicros(),
+              context.loop.getQueueingDelayMicros(),
               values,
               attributes.getKinds(),
               attributes.getTtlsMs()));
@@ -277,7 +277,7 @@ final class Participant implements LockService.Listener {
     transaction.prepare = prepare;
     transaction.charge.setBytes(
         Costs.estimateOperations(prepare.writes()) + Costs.estimateKeys(prepare.readKeys()));
-    transaction.maxSlot = leadership.endSlot - 1;
+    transaction.maxSlot = context.endSlot - 1;
     locks.getStripes().recordPrepare(transaction, prepare.writes());
     LockTable<ShardTransaction> table = locks.getTable();
     for (Write write : prepare.writes()) {

@@ -23,16 +23,16 @@ final class PrepareBuilder {
   private static final int MAX_LINEAR_SEARCH = 8;
 
   private final ShardMessage.Prepare request;
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final List<Write> writes;
   private final List<ShardCommand.Replacement> replacements = new ArrayList<>(0);
   private final List<Key> readKeys = new ArrayList<>(0);
   private @Nullable Set<Key> writtenKeys;
   private int payloadBytes;
 
-  PrepareBuilder(ShardMessage.Prepare request, Leadership leadership) {
+  PrepareBuilder(ShardMessage.Prepare request, LeaderContext context) {
     this.request = request;
-    this.leadership = leadership;
+    this.context = context;
     this.writes = new ArrayList<>(request.writes().size());
   }
 
@@ -45,7 +45,7 @@ final class PrepareBuilder {
       String violation =
           condition.findViolation(
               StoredValues.decodeValue(
-                  leadership.expiry.readLocked(request.txnId(), condition.key())));
+                  context.expiry.readLocked(request.txnId(), condition.key())));
       if (violation != null) {
         return violation;
       }
@@ -54,7 +54,7 @@ final class PrepareBuilder {
       payloadBytes += write.getSizeBytes();
       if (write instanceof Write.Add add
           && table.getHeldMode(transaction, add.key()) == LockMode.EXCLUSIVE) {
-        String failure = resolveAdd(add, leadership.expiry.readLocked(request.txnId(), add.key()));
+        String failure = resolveAdd(add, context.expiry.readLocked(request.txnId(), add.key()));
         if (failure != null) {
           return failure;
         }
@@ -91,8 +91,8 @@ final class PrepareBuilder {
         request.txnId(),
         request.options().age(),
         request.startTimestamp(),
-        leadership.clock.nextTimestamp(),
-        leadership.expiry.readPrepareTime(writes),
+        context.clock.nextTimestamp(),
+        context.expiry.readPrepareTime(writes),
         request.participants(),
         writes,
         replacements,

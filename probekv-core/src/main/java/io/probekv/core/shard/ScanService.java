@@ -34,7 +34,7 @@ final class ScanService {
   /** Bounds the second log record. */
   private static final int MAX_EARLIER_BYTES = 4 << 20;
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final ShardEnvironment environment;
   private final SnapshotReader reader;
   private final ShardData data;
@@ -48,13 +48,13 @@ final class ScanService {
   /** A new leader grants each snapshot a whole lease. */
   private final Map<Long, Long> leaseEndsMsBySnapshot = new HashMap<>();
 
-  ScanService(Leadership leadership, SnapshotReader reader) {
-    this.leadership = leadership;
+  ScanService(LeaderContext context, SnapshotReader reader) {
+    this.context = context;
     this.reader = reader;
-    environment = leadership.environment;
-    data = leadership.state.getData();
+    environment = context.environment;
+    data = context.state.getData();
     retainedSnapshots = data.getRetainedSnapshots();
-    leadershipTimestamp = leadership.clock.getLatestTimestamp();
+    leadershipTimestamp = context.clock.getLatestTimestamp();
     retainedSnapshots.listSnapshots().forEach(this::renewLease);
   }
 
@@ -62,18 +62,18 @@ final class ScanService {
     RetainedSnapshot retained =
         retainedSnapshots.findSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
     Runnable pinAfterCheckpoint =
-        () -> leadership.replica.requestCheckpoint(() -> addPin(pin, retained));
+        () -> context.replica.requestCheckpoint(() -> addPin(pin, retained));
     if (retained != null) {
       pinAfterCheckpoint.run();
     } else if (!pin.isResumed()) {
       awaitCommits(pin, pin.timestamp(), pinAfterCheckpoint);
     } else if (reader.checkSlot(pin, pin.endSlot() - 1)) {
-      leadership.replica.confirmLeadership(() -> rejectUnretainedSnapshot(pin));
+      context.replica.confirmLeadership(() -> rejectUnretainedSnapshot(pin));
     }
   }
 
   private void addPin(ShardMessage.PinSnapshot pin, @Nullable RetainedSnapshot retained) {
-    if (leadership.log.isClosed() || !reader.checkSlot(pin, pin.endSlot() - 1)) {
+    if (context.log.isClosed() || !reader.checkSlot(pin, pin.endSlot() - 1)) {
       return;
     }
     try {
@@ -126,7 +126,7 @@ final class ScanService {
     }
     RetainedSnapshot snapshot =
         new RetainedSnapshot(
-            leadership.clock.nextTimestamp(),
+            context.clock.nextTimestamp(),
             call.timestamp(),
             call.firstSlot(),
             call.endSlot(),
@@ -141,15 +141,15 @@ final class ScanService {
         };
     startingCalls.add(callId);
     renewLease(snapshot);
-    leadership.log.appendCommand(
+    context.log.appendCommand(
         new ShardCommand.StartSnapshot(snapshot),
-        () -> leadership.log.appendCommand(createCompletion(call, snapshot.id()), finishCall));
+        () -> context.log.appendCommand(createCompletion(call, snapshot.id()), finishCall));
   }
 
   /** Returns the command that completes the started snapshot {@code id}, or else drops it. */
   private ShardCommand createCompletion(ShardMessage.RetainSnapshot call, long id) {
     long timestamp = call.timestamp();
-    if (call.endSlot() > leadership.endSlot) {
+    if (call.endSlot() > context.endSlot) {
       return new ShardCommand.DropSnapshot(id);
     }
     try {
@@ -208,7 +208,7 @@ final class ScanService {
   void tick() {
     if (!leaseEndsMsBySnapshot.isEmpty()) {
       leaseEndsMsBySnapshot.entrySet().stream()
-          .filter(lease -> lease.getValue() <= leadership.loop.getMonotonicMs())
+          .filter(lease -> lease.getValue() <= context.loop.getMonotonicMs())
           .map(Map.Entry::getKey)
           .toList()
           .forEach(this::dropSnapshot);
@@ -217,13 +217,12 @@ final class ScanService {
 
   private void renewLease(RetainedSnapshot snapshot) {
     leaseEndsMsBySnapshot.put(
-        snapshot.id(),
-        leadership.loop.getMonotonicMs() + ShardMessage.SetSnapshotLease.DURATION_MS);
+        snapshot.id(), context.loop.getMonotonicMs() + ShardMessage.SetSnapshotLease.DURATION_MS);
   }
 
   private void dropSnapshot(long id) {
     if (leaseEndsMsBySnapshot.remove(id) != null) {
-      leadership.log.appendCommand(new ShardCommand.DropSnapshot(id), CommandLog.NO_CALLBACK);
+      context.log.appendCommand(new ShardCommand.DropSnapshot(id), CommandLog.NO_CALLBACK);
     }
   }
 
@@ -231,7 +230,7 @@ final class ScanService {
    * Waits until every commit at or before {@code timestamp} is applied, and appended to the log.
    */
   private void awaitCommits(ShardMessage.Call call, long timestamp, Runnable continuation) {
-    leadership.clock.observeTimestamp(timestamp);
+    context.clock.observeTimestamp(timestamp);
     reader.awaitCeiling(
         call, timestamp, () -> reader.awaitWriters(call, List.of(), timestamp, continuation));
   }

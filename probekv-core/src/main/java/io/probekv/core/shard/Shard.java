@@ -181,7 +181,7 @@ public final class Shard implements StateMachine {
   public void onLeadershipGained() {
     environment.clock.observeTimestamp(state.getCeiling());
     state.setLeading(true);
-    leader = new ShardLeader(new Leadership(id, environment, state, log));
+    leader = new ShardLeader(new LeaderContext(id, environment, state, log));
     searches.announceLeadership();
   }
 

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the parts of a shard's leader, and delivers each message to the part that handles it. */
 final class ShardLeader {
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final LockService locks;
   private final SnapshotReader snapshots;
   private final ScanService scans;
@@ -19,19 +19,18 @@ final class ShardLeader {
   private final DirectLocker directLocker;
   private @Nullable TransferDrain drain;
 
-  ShardLeader(Leadership leadership) {
-    this.leadership = leadership;
-    participant = new Participant(leadership);
+  ShardLeader(LeaderContext context) {
+    this.context = context;
+    participant = new Participant(context);
     locks = participant.getLocks();
-    snapshots = new SnapshotReader(leadership, locks, participant.getVoter());
-    scans = new ScanService(leadership, snapshots);
-    resolver = new InDoubtResolver(leadership, participant);
-    owners = new OwnerMonitor(leadership, locks, resolver);
-    collector = new OutcomeCollector(leadership);
-    reporter = new UnresolvedReporter(leadership, locks);
-    splitter = new Splitter(leadership, participant);
-    directLocker =
-        new DirectLocker(leadership, locks, () -> drain != null || splitter.isSplitting());
+    snapshots = new SnapshotReader(context, locks, participant.getVoter());
+    scans = new ScanService(context, snapshots);
+    resolver = new InDoubtResolver(context, participant);
+    owners = new OwnerMonitor(context, locks, resolver);
+    collector = new OutcomeCollector(context);
+    reporter = new UnresolvedReporter(context, locks);
+    splitter = new Splitter(context, participant);
+    directLocker = new DirectLocker(context, locks, () -> drain != null || splitter.isSplitting());
     participant.restorePrepares();
   }
 
@@ -40,11 +39,11 @@ final class ShardLeader {
   }
 
   CommandLog getLog() {
-    return leadership.log;
+    return context.log;
   }
 
   FeedService getFeed() {
-    return leadership.feed;
+    return context.feed;
   }
 
   Splitter getSplitter() {
@@ -56,7 +55,7 @@ final class ShardLeader {
   }
 
   void drainTransactions(Runnable onDrained) {
-    drain = new TransferDrain(leadership, locks, onDrained);
+    drain = new TransferDrain(context, locks, onDrained);
     drain.pollTransactions();
   }
 
@@ -105,12 +104,12 @@ final class ShardLeader {
     } else if (message instanceof ShardMessage.SetSnapshotLease lease) {
       scans.setLease(lease);
     } else if (message instanceof ShardMessage.FindLeader find) {
-      leadership.environment.sendLocation(
+      context.environment.sendLocation(
           senderId,
           find.loopIndex(),
           find.shardId(),
           CoordinatorMessage.Location.LEADER,
-          leadership.loop.getServerId());
+          context.loop.getServerId());
     } else if (message instanceof ShardMessage.OwnerReport report) {
       owners.handleReport(report);
     } else if (message instanceof ShardMessage.QueryVote query) {
@@ -128,19 +127,19 @@ final class ShardLeader {
     locks.tick();
     participant.getVoter().abortStalledDependents();
     owners.checkOwners();
-    locks.getStripes().getPlanner().tick(leadership.endSlot);
+    locks.getStripes().getPlanner().tick(context.endSlot);
     collector.tick();
     splitter.tick();
     snapshots.expireReads();
     scans.tick();
-    leadership.expiry.tick();
-    leadership.feed.tick();
-    leadership.log.flushIdleCommands();
+    context.expiry.tick();
+    context.feed.tick();
+    context.log.flushIdleCommands();
   }
 
   void close() {
-    leadership.log.close();
-    leadership.feed.close();
+    context.log.close();
+    context.feed.close();
     locks.close();
     directLocker.close();
   }

@@ -50,7 +50,7 @@ final class SnapshotReader {
     private final ShardMessage.Call call;
     private final ArrayDeque<ShardTransaction> writers;
     private final Runnable continuation;
-    private final long deadlineMs = leadership.loop.getMonotonicMs() + READ_TIMEOUT_MS;
+    private final long deadlineMs = context.loop.getMonotonicMs() + READ_TIMEOUT_MS;
 
     private BlockedRead(
         ShardMessage.Call call, ArrayDeque<ShardTransaction> writers, Runnable continuation) {
@@ -83,7 +83,7 @@ final class SnapshotReader {
 
   record CallId(TxnId txnId, int waitId) {}
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final ShardEnvironment environment;
   private final LockService locks;
   private final Voter voter;
@@ -95,23 +95,23 @@ final class SnapshotReader {
   private List<Runnable> ceilingWaiters = new ArrayList<>();
   private boolean raisingCeiling;
 
-  SnapshotReader(Leadership leadership, LockService locks, Voter voter) {
-    this.leadership = leadership;
-    this.environment = leadership.environment;
+  SnapshotReader(LeaderContext context, LockService locks, Voter voter) {
+    this.context = context;
+    this.environment = context.environment;
     this.locks = locks;
     this.voter = voter;
-    leadership.expiry.setCutoffListener(this::wakeCeilingWaiters);
+    context.expiry.setCutoffListener(this::wakeCeilingWaiters);
   }
 
   void readSnapshot(ShardMessage.ReadSnapshot read) {
-    leadership.clock.observeTimestamp(read.timestamp());
+    context.clock.observeTimestamp(read.timestamp());
     if (read.mode() == ShardMessage.SnapshotMode.READ_AT) {
       readKeysAt(read, read.timestamp());
       return;
     }
     // An acknowledged commit is applied or still prepared here. Its outcome moves the clock past
     // it.
-    leadership.replica.confirmLeadership(
+    context.replica.confirmLeadership(
         () ->
             awaitWriters(
                 read,
@@ -122,7 +122,7 @@ final class SnapshotReader {
 
   private void chooseTimestamp(ShardMessage.ReadSnapshot read) {
     expireDueKeys(read.keys());
-    long timestamp = leadership.clock.nextTimestamp();
+    long timestamp = context.clock.nextTimestamp();
     if (read.mode() == ShardMessage.SnapshotMode.READ_LATEST) {
       readKeysAt(read, timestamp);
     } else {
@@ -144,14 +144,14 @@ final class SnapshotReader {
     }
     // The next writer of these keys, under any leader, must commit after everything that this
     // transaction read on any shard. Otherwise a snapshot could order the two the other way.
-    leadership.clock.observeTimestamp(confirm.timestamp());
+    context.clock.observeTimestamp(confirm.timestamp());
     if (transaction.prepare == null) {
       locks.releaseTransaction(transaction);
     } else {
       voter.decideTransaction(confirm.txnId(), ShardMessage.ABORTED);
     }
-    long timestamp = leadership.clock.nextTimestamp();
-    leadership.replica.confirmLeadership(
+    long timestamp = context.clock.nextTimestamp();
+    context.replica.confirmLeadership(
         () -> awaitCeiling(confirm, timestamp, () -> completeCall(confirm, timestamp)));
   }
 
@@ -168,13 +168,13 @@ final class SnapshotReader {
     awaitOutcomes(
         call,
         new ArrayDeque<>(transaction.dependencies),
-        () -> completeCall(call, leadership.clock.nextTimestamp()));
+        () -> completeCall(call, context.clock.nextTimestamp()));
   }
 
   void expireReads() {
     for (Iterator<BlockedRead> iterator = blockedReads.iterator(); iterator.hasNext(); ) {
       BlockedRead read = iterator.next();
-      if (read.deadlineMs > leadership.loop.getMonotonicMs()) {
+      if (read.deadlineMs > context.loop.getMonotonicMs()) {
         return;
       }
       iterator.remove();
@@ -202,12 +202,12 @@ final class SnapshotReader {
 
   private void sendValues(ShardMessage.ReadSnapshot read, long timestamp) {
     try {
-      ValueAttributes attributes = new ValueAttributes(leadership.state, read.keys().size());
+      ValueAttributes attributes = new ValueAttributes(context.state, read.keys().size());
       List<byte @Nullable []> values =
           environment.readValues(
               read,
               read.keys(),
-              key -> attributes.recordValue(leadership.state.getData().readAt(key, timestamp)));
+              key -> attributes.recordValue(context.state.getData().readAt(key, timestamp)));
       if (values != null) {
         read.keys().forEach(locks.getStripes().getPlanner()::recordSnapshotRead);
         environment.sendResponse(
@@ -226,18 +226,18 @@ final class SnapshotReader {
 
   /** Runs {@code continuation} once the keys of {@code read} are cached, or rejects it. */
   private void loadKeys(ShardMessage.ReadSnapshot read, Runnable continuation) {
-    int maxSlot = Leadership.getMaxSlot(read.keys());
+    int maxSlot = LeaderContext.getMaxSlot(read.keys());
     CallId id = new CallId(read.txnId(), read.waitId());
     if ((!loadingReads.isEmpty() && loadingReads.contains(id)) || !checkSlot(read, maxSlot)) {
       return;
     }
-    List<Key> keys = leadership.state.getData().findUncachedKeys(read.keys());
+    List<Key> keys = context.state.getData().findUncachedKeys(read.keys());
     if (keys.isEmpty()) {
       continuation.run();
       return;
     }
     loadingReads.add(id);
-    leadership.loader.loadKeys(
+    context.loader.loadKeys(
         read,
         keys,
         () -> {
@@ -260,10 +260,10 @@ final class SnapshotReader {
 
   /** Returns whether the shard still has {@code slot}, and otherwise rejects {@code call}. */
   boolean checkSlot(ShardMessage.Call call, int slot) {
-    if (slot >= leadership.endSlot) {
+    if (slot >= context.endSlot) {
       environment.rejectCall(call, ErrorCode.UNAVAILABLE, environment.reportMovedSlots(call));
     }
-    return slot < leadership.endSlot;
+    return slot < context.endSlot;
   }
 
   void completeCall(ShardMessage.Call call, long timestamp) {
@@ -321,11 +321,11 @@ final class SnapshotReader {
   /** Expires those of {@code keys} that are due; all due keys if it is empty, as for a scan. */
   private void expireDueKeys(List<Key> keys) {
     if (keys.isEmpty()) {
-      leadership.expiry.proposeCutoff();
-    } else if (leadership.state.mayHaveDueKeys()) {
+      context.expiry.proposeCutoff();
+    } else if (context.state.mayHaveDueKeys()) {
       for (Key key : keys) {
-        leadership.expiry.expireIfDue(
-            key, StoredValues.getExpiry(leadership.state.getData().readLatest(key)));
+        context.expiry.expireIfDue(
+            key, StoredValues.getExpiry(context.state.getData().readLatest(key)));
       }
     }
   }
@@ -338,22 +338,22 @@ final class SnapshotReader {
 
   /** Waits until the applied log fixes the ceiling and the expiry cutoff for {@code timestamp}. */
   void awaitCeiling(ShardMessage.Call call, long timestamp, Runnable continuation) {
-    long ceiling = leadership.state.getCeiling();
+    long ceiling = context.state.getCeiling();
     long leadMicros =
         Math.max(
             MIN_CEILING_LEAD_MICROS,
-            leadership.clock.getPhysicalMicros() + HybridClock.MAX_LEAD_MICROS - timestamp);
+            context.clock.getPhysicalMicros() + HybridClock.MAX_LEAD_MICROS - timestamp);
     // Raising it at half of the lead keeps a steady stream of reads from ever waiting.
     if (!raisingCeiling && ceiling < timestamp + leadMicros / 2) {
       raisingCeiling = true;
-      leadership.log.appendCommand(
+      context.log.appendCommand(
           new ShardCommand.RaiseCeiling(timestamp + leadMicros),
           () -> {
             raisingCeiling = false;
             wakeCeilingWaiters();
           });
     }
-    if (timestamp <= ceiling && leadership.expiry.isAppliedUpTo(timestamp)) {
+    if (timestamp <= ceiling && context.expiry.isAppliedUpTo(timestamp)) {
       continuation.run();
     } else if (ceilingWaiters.size() < MAX_CEILING_WAITERS) {
       ceilingWaiters.add(() -> awaitCeiling(call, timestamp, continuation));

@@ -45,7 +45,7 @@ final class Splitter {
     FORKING
   }
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final Participant participant;
   private final LockService locks;
   private final List<ShardMessage.LockingCall> deferredCalls = new ArrayList<>();
@@ -65,18 +65,18 @@ final class Splitter {
    */
   private @Nullable ShardTransaction blocker;
 
-  Splitter(Leadership leadership, Participant participant) {
-    this.leadership = leadership;
+  Splitter(LeaderContext context, Participant participant) {
+    this.context = context;
     this.participant = participant;
     this.locks = participant.getLocks();
     mappedEndSlot = readMappedEndSlot();
   }
 
   void requestSplit(ShardCommand.Split split) {
-    long nowMs = leadership.loop.getMonotonicMs();
+    long nowMs = context.loop.getMonotonicMs();
     if (pendingSplit == null
-        && split.splitSlot() > leadership.state.getFirstSlot()
-        && split.splitSlot() < leadership.endSlot
+        && split.splitSlot() > context.state.getFirstSlot()
+        && split.splitSlot() < context.endSlot
         && nowMs >= nextAttemptMs
         && (blocker == null || blocker.released)) {
       pendingSplit = split;
@@ -93,11 +93,11 @@ final class Splitter {
 
   /** Returns whether {@code call} was deferred or refused. */
   boolean interceptCall(ShardMessage.LockingCall call) {
-    if (mappedEndSlot < leadership.endSlot && usesSlotOfLostChild(call)) {
+    if (mappedEndSlot < context.endSlot && usesSlotOfLostChild(call)) {
       participant.refuseCall(call, REFUSAL_REASON);
       return true;
     }
-    if (pendingSplit == null || Leadership.getMaxSlot(call) < pendingSplit.splitSlot()) {
+    if (pendingSplit == null || LeaderContext.getMaxSlot(call) < pendingSplit.splitSlot()) {
       return false;
     }
     ShardTransaction transaction = locks.findTransaction(call.txnId());
@@ -116,16 +116,16 @@ final class Splitter {
   private boolean usesSlotOfLostChild(ShardMessage.LockingCall call) {
     ShardTransaction transaction = locks.findTransaction(call.txnId());
     int maxSlot =
-        Math.max(Leadership.getMaxSlot(call), transaction == null ? 0 : transaction.maxSlot);
-    return maxSlot >= mappedEndSlot && maxSlot < leadership.endSlot;
+        Math.max(LeaderContext.getMaxSlot(call), transaction == null ? 0 : transaction.maxSlot);
+    return maxSlot >= mappedEndSlot && maxSlot < context.endSlot;
   }
 
   private int readMappedEndSlot() {
-    return leadership
+    return context
         .environment
         .router
         .getClusterMap()
-        .findShard(leadership.state.getFirstSlot())
+        .findShard(context.state.getFirstSlot())
         .endSlot();
   }
 
@@ -135,13 +135,13 @@ final class Splitter {
     if (split == null) {
       return;
     }
-    long nowMs = leadership.loop.getMonotonicMs();
+    long nowMs = context.loop.getMonotonicMs();
     boolean isDue = nowMs >= deadlineMs || deferredCalls.size() >= MAX_DEFERRED_CALLS;
     if (phase != Phase.FORKING) {
       advanceDrain(split, isDue, nowMs);
     } else if (isDue
-        || leadership.environment.router.getClusterMap().findShard(split.splitSlot()).id()
-            != leadership.shardId) {
+        || context.environment.router.getClusterMap().findShard(split.splitSlot()).id()
+            != context.shardId) {
       endAttempt(nowMs);
     }
   }
@@ -152,10 +152,10 @@ final class Splitter {
             .filter(transaction -> transaction.maxSlot >= split.splitSlot())
             .toList();
     if (remaining.isEmpty()) {
-      leadership.endSlot = split.splitSlot();
+      context.endSlot = split.splitSlot();
       // The reads that released the last locks may still wait for a ceiling, which the child needs.
-      leadership.raiseCeilingToClock();
-      leadership.log.appendCommand(split, CommandLog.NO_CALLBACK);
+      context.raiseCeilingToClock();
+      context.log.appendCommand(split, CommandLog.NO_CALLBACK);
       phase = Phase.FORKING;
       deadlineMs = nowMs + FORK_TIMEOUT_MS;
     } else if (phase == Phase.ABORTING && isDue) {
@@ -184,10 +184,10 @@ final class Splitter {
       return;
     }
     for (int shardId : transaction.prepare.participants()) {
-      if (shardId != leadership.shardId) {
+      if (shardId != context.shardId) {
         ShardBroadcast.sendToReplicas(
-            leadership.loop,
-            leadership.environment.router,
+            context.loop,
+            context.environment.router,
             new ShardMessage.RefuseQueuedPrepare(shardId, transaction.getTxnId()));
       }
     }

@@ -40,18 +40,18 @@ final class StripeGuard {
 
   /** {@code readCounter} returns the value on which escrow decides adds to a key. */
   StripeGuard(
-      Leadership leadership,
+      LeaderContext context,
       LockTable<ShardTransaction> table,
       Function<Key, OptionalLong> readCounter) {
     this.table = table;
     this.readCounter = readCounter;
-    data = leadership.state.getData();
+    data = context.state.getData();
     stripeCounts = data.getStripeIndex().getStripeCounts();
     planner =
         new StripePlanner(
-            leadership.loop,
-            leadership.environment.router,
-            leadership.environment.stripeSettings,
+            context.loop,
+            context.environment.router,
+            context.environment.stripeSettings,
             stripeCounts,
             readCounter);
   }

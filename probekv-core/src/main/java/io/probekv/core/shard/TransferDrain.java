@@ -16,16 +16,16 @@ final class TransferDrain {
    */
   private static final long LOCK_HOLDER_ADMISSION_MS = 20;
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final LockService locks;
   private final Runnable onDrained;
   private final long startMs;
 
-  TransferDrain(Leadership leadership, LockService locks, Runnable onDrained) {
-    this.leadership = leadership;
+  TransferDrain(LeaderContext context, LockService locks, Runnable onDrained) {
+    this.context = context;
     this.locks = locks;
     this.onDrained = onDrained;
-    startMs = leadership.loop.getMonotonicMs();
+    startMs = context.loop.getMonotonicMs();
   }
 
   /**
@@ -40,13 +40,13 @@ final class TransferDrain {
 
   /** Runs {@code onDrained} now or later, unless the leadership ends first. */
   void pollTransactions() {
-    if (leadership.log.isClosed()) {
+    if (context.log.isClosed()) {
       return;
     }
     if (getElapsedMs() < TIMEOUT_MS && locks.getTransactions().stream().anyMatch(this::isAwaited)) {
-      leadership.loop.schedule(1, this::pollTransactions);
+      context.loop.schedule(1, this::pollTransactions);
     } else {
-      leadership.log.flushCommands();
+      context.log.flushCommands();
       onDrained.run();
     }
   }
@@ -58,6 +58,6 @@ final class TransferDrain {
   }
 
   private long getElapsedMs() {
-    return leadership.loop.getMonotonicMs() - startMs;
+    return context.loop.getMonotonicMs() - startMs;
   }
 }

@@ -15,38 +15,39 @@ import java.util.Map;
  */
 final class UnresolvedReporter {
   /**
-   * 2 s less than the age of a query, so that one raise of the floor answers the queries of 2 s.
+   * 2 s less than the age of a query, so that one raise of the minimum start timestamp answers the
+   * queries of 2 s.
    */
-  private static final int FLOOR_AGE_SECONDS = OutcomeCollector.FORGET_AGE_SECONDS - 2;
+  private static final int MIN_START_AGE_SECONDS = OutcomeCollector.FORGET_AGE_SECONDS - 2;
 
   private static final int MAX_REPORTED_TRANSACTIONS = 10_000;
   private static final int MAX_WAITING_QUERIES = 10_000;
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final LockService locks;
   private final Interval refreshInterval = new Interval(1000);
-  private List<Runnable> floorWaiters = new ArrayList<>();
+  private List<Runnable> waitingQueries = new ArrayList<>();
 
   /**
-   * Start timestamps below {@code indexedFloor} by participant. None is ever added, so a stale
+   * Start timestamps below {@code indexedTimestamp} by participant. None is ever added, so a stale
    * index is safe.
    */
   private final Map<Integer, LongArrayList> unresolvedByShardId = new HashMap<>();
 
-  private long indexedFloor;
+  private long indexedTimestamp;
 
-  UnresolvedReporter(Leadership leadership, LockService locks) {
-    this.leadership = leadership;
+  UnresolvedReporter(LeaderContext context, LockService locks) {
+    this.context = context;
     this.locks = locks;
   }
 
   void answerQuery(int senderId, ShardMessage.QueryUnresolved query) {
-    if (leadership.state.getFloor() < query.timestamp()) {
-      raiseFloor(query.timestamp(), () -> answerQuery(senderId, query));
+    if (context.state.getMinStartTimestamp() < query.timestamp()) {
+      raiseMinStartTimestamp(query.timestamp(), () -> answerQuery(senderId, query));
       return;
     }
-    if (refreshInterval.tryStart(leadership.loop.getMonotonicMs())
-        || indexedFloor < query.timestamp()) {
+    if (refreshInterval.tryStart(context.loop.getMonotonicMs())
+        || indexedTimestamp < query.timestamp()) {
       indexUnresolved();
     }
     long[] unresolved =
@@ -56,38 +57,39 @@ final class UnresolvedReporter {
             .filter(timestamp -> timestamp < query.timestamp())
             .toArray();
     if (unresolved.length <= MAX_REPORTED_TRANSACTIONS) {
-      leadership.loop.send(
+      context.loop.send(
           senderId,
           new ShardMessage.UnresolvedReport(
-              query.senderShardId(), leadership.shardId, query.timestamp(), unresolved));
+              query.senderShardId(), context.shardId, query.timestamp(), unresolved));
     }
   }
 
-  private void raiseFloor(long timestamp, Runnable onRaised) {
-    if (floorWaiters.isEmpty()) {
-      long floor =
-          Math.max(timestamp, leadership.environment.clockHistory.getTimestamp(FLOOR_AGE_SECONDS));
-      leadership.log.appendCommand(
-          new ShardCommand.RaiseFloor(floor),
+  private void raiseMinStartTimestamp(long timestamp, Runnable onRaised) {
+    if (waitingQueries.isEmpty()) {
+      long minStartTimestamp =
+          Math.max(timestamp, context.environment.clockHistory.getTimestamp(MIN_START_AGE_SECONDS));
+      context.log.appendCommand(
+          new ShardCommand.RaiseMinStartTimestamp(minStartTimestamp),
           () -> {
-            List<Runnable> waiters = floorWaiters;
-            floorWaiters = new ArrayList<>();
+            List<Runnable> waiters = waitingQueries;
+            waitingQueries = new ArrayList<>();
             waiters.forEach(Runnable::run);
           });
     }
-    if (floorWaiters.size() < MAX_WAITING_QUERIES) {
-      floorWaiters.add(onRaised);
+    if (waitingQueries.size() < MAX_WAITING_QUERIES) {
+      waitingQueries.add(onRaised);
     }
   }
 
   private void indexUnresolved() {
-    indexedFloor = leadership.state.getFloor();
+    indexedTimestamp = context.state.getMinStartTimestamp();
     unresolvedByShardId.clear();
-    leadership
+    context
         .state
         .listPrepares()
         .forEach(prepare -> addToIndex(prepare.startTimestamp(), prepare.participants()));
-    // A prepare that was queued before the floor rose may still be logged, but only by this leader.
+    // A prepare that was queued before the minimum start timestamp rose may still be logged, but
+    // only by this leader.
     for (ShardTransaction transaction : locks.getTransactions()) {
       if (transaction.request != null && transaction.phase != ShardTransaction.Phase.PREPARED) {
         addToIndex(transaction.request.startTimestamp(), transaction.request.participants());
@@ -96,7 +98,7 @@ final class UnresolvedReporter {
   }
 
   private void addToIndex(long startTimestamp, int[] participants) {
-    if (startTimestamp < indexedFloor) {
+    if (startTimestamp < indexedTimestamp) {
       for (int shardId : participants) {
         unresolvedByShardId
             .computeIfAbsent(shardId, unused -> new LongArrayList())

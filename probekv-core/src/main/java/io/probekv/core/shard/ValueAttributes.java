@@ -6,7 +6,10 @@ import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.TxnReply;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the kinds and lifetimes of one reply's values. Plain, lasting ones allocate nothing. */
+/**
+ * Collects the kinds and lifetimes of one reply's values. Plain ones without a TTL allocate
+ * nothing.
+ */
 final class ValueAttributes {
   private final ShardState state;
   private final int valueCount;

@@ -23,27 +23,27 @@ final class VoteQueries {
     final PeerHealth health = new PeerHealth();
   }
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final Map<Integer, Target> targetsByShardId = new HashMap<>();
 
-  VoteQueries(Leadership leadership) {
-    this.leadership = leadership;
+  VoteQueries(LeaderContext context) {
+    this.context = context;
   }
 
   void sendQuery(ShardMessage.QueryVote query) {
-    long nowMs = leadership.loop.getMonotonicMs();
+    long nowMs = context.loop.getMonotonicMs();
     Target target = getTarget(query.shardId());
     if (nowMs < target.answerExpiryMs) {
-      leadership.loop.send(target.leaderId, query);
+      context.loop.send(target.leaderId, query);
       return;
     }
     target.health.recordRequest(0, nowMs);
     target.health.expediteProbe(nowMs);
     if (target.health.tryStartProbe(
-        leadership.environment.router.getClusterMap().shards().size(),
-        leadership.loop.getRepairBackoffMs(),
+        context.environment.router.getClusterMap().shards().size(),
+        context.loop.getRepairBackoffMs(),
         nowMs)) {
-      ShardBroadcast.sendToReplicas(leadership.loop, leadership.environment.router, query);
+      ShardBroadcast.sendToReplicas(context.loop, context.environment.router, query);
     }
   }
 
@@ -52,11 +52,11 @@ final class VoteQueries {
    * withheld.
    */
   boolean recordAnswer(int shardId, int leaderId) {
-    long nowMs = leadership.loop.getMonotonicMs();
+    long nowMs = context.loop.getMonotonicMs();
     Target target = getTarget(shardId);
     boolean wasSilent = nowMs >= target.answerExpiryMs;
     target.leaderId = leaderId;
-    target.answerExpiryMs = nowMs + ANSWER_LIFETIME_MS + leadership.loop.getRepairBackoffMs();
+    target.answerExpiryMs = nowMs + ANSWER_LIFETIME_MS + context.loop.getRepairBackoffMs();
     target.health.recordAnswer();
     return wasSilent;
   }

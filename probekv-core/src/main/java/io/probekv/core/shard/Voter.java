@@ -53,7 +53,7 @@ final class Voter {
   private record DependencyOutcome(
       ShardTransaction dependent, ShardTransaction writer, boolean committed) {}
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final ShardState state;
   private final LockService locks;
   private final EarlyRelease earlyRelease;
@@ -65,13 +65,13 @@ final class Voter {
   /** A work queue, because a chain of dependencies can be too long for recursion. */
   private final ArrayDeque<DependencyOutcome> dependencyOutcomes = new ArrayDeque<>();
 
-  Voter(Leadership leadership, LockService locks) {
-    this.leadership = leadership;
-    this.state = leadership.state;
+  Voter(LeaderContext context, LockService locks) {
+    this.context = context;
+    this.state = context.state;
     this.locks = locks;
     this.earlyRelease = locks.getEarlyRelease();
     this.dependencyAbortCounter =
-        leadership.loop.getMeters().counter("probekv.transactions.dependency.aborts");
+        context.loop.getMeters().counter("probekv.transactions.dependency.aborts");
   }
 
   /** Logs {@code request}, whose locks are all granted. */
@@ -81,7 +81,7 @@ final class Voter {
       withdrawPrepare(transaction, request, new Vote.Withdrawn(null, refusedKeys));
       return;
     }
-    PrepareBuilder builder = new PrepareBuilder(request, leadership);
+    PrepareBuilder builder = new PrepareBuilder(request, context);
     String failure = builder.resolveWrites(transaction, locks.getTable());
     if (failure != null) {
       locks.declinePrepare(transaction, request, failure);
@@ -92,8 +92,8 @@ final class Voter {
     transaction.phase = ShardTransaction.Phase.PROPOSED;
     transaction.prepare = prepare;
     locks.getStripes().recordPrepare(transaction, prepare.writes());
-    leadership.feed.describePrepare(request, prepare);
-    leadership.log.appendCommand(
+    context.feed.describePrepare(request, prepare);
+    context.log.appendCommand(
         prepare,
         builder.getPayloadBytes(),
         isAheadOfOtherParticipant(request),
@@ -109,12 +109,12 @@ final class Voter {
    * participant that is not. In a cluster of three, each turn already has a packet for every peer.
    */
   private boolean isAheadOfOtherParticipant(ShardMessage.Prepare request) {
-    int serverId = leadership.loop.getServerId();
+    int serverId = context.loop.getServerId();
     if (request.txnId().serverId() == serverId
-        && leadership.environment.router.getClusterMap().servers().size()
+        && context.environment.router.getClusterMap().servers().size()
             > ClusterMap.REPLICATION_FACTOR) {
       for (int shardId : request.participants()) {
-        if (leadership.getLeaderId(shardId) != serverId) {
+        if (context.getLeaderId(shardId) != serverId) {
           return true;
         }
       }
@@ -134,7 +134,7 @@ final class Voter {
 
   /** A decline reports a read, so the writes of every later leader must follow its timestamp. */
   private void declinePrepare(ShardMessage.Prepare request, String violation) {
-    Vote declined = new Vote.Declined(leadership.raiseCeilingToClock(), violation);
+    Vote declined = new Vote.Declined(context.raiseCeilingToClock(), violation);
     forceVote(
         new ShardCommand.Fence(request.txnId(), request.startTimestamp(), REPEATED_DECLINE),
         vote -> sendVote(request, vote.equals(REPEATED_DECLINE) ? declined : vote, false));
@@ -266,7 +266,7 @@ final class Voter {
       listeners.add(onVote);
     } else if (listeners == null && unappliedFences.size() < MAX_UNAPPLIED_FENCES) {
       unappliedFences.put(attemptId, new ArrayList<>(List.of(onVote)));
-      leadership.log.appendCommand(
+      context.log.appendCommand(
           fence,
           () ->
               Objects.requireNonNull(unappliedFences.remove(attemptId))
@@ -299,7 +299,7 @@ final class Voter {
    * which a deposed leader had logged for a resent prepare.
    */
   private long raiseToVote(ShardTransaction transaction, long commitTimestamp) {
-    return transaction.prepare != null && LossEpochs.isAfterLoss(leadership.replica.getTerm())
+    return transaction.prepare != null && LossEpochs.isAfterLoss(context.replica.getTerm())
         ? Math.max(commitTimestamp, transaction.prepare.timestamp())
         : commitTimestamp;
   }
@@ -308,8 +308,7 @@ final class Voter {
   private void logOutcome(ShardTransaction transaction, long commitTimestamp) {
     if (transaction.prepare != null) {
       state.applyOutcomeEarly(transaction.getTxnId(), commitTimestamp);
-      leadership.log.appendLazily(
-          new ShardCommand.Outcome(transaction.getTxnId(), commitTimestamp));
+      context.log.appendLazily(new ShardCommand.Outcome(transaction.getTxnId(), commitTimestamp));
     }
   }
 
@@ -320,7 +319,7 @@ final class Voter {
   void proposeAbort(ShardTransaction transaction, Vote vote) {
     transaction.phase = ShardTransaction.Phase.ABORTING;
     transaction.releasesEarly = false;
-    leadership.log.appendCommand(
+    context.log.appendCommand(
         new ShardCommand.Outcome(transaction.getTxnId(), ShardMessage.ABORTED),
         () -> {
           if (!transaction.released) {
@@ -458,12 +457,12 @@ final class Voter {
   }
 
   private void sendVote(ShardMessage.Call call, Vote vote, boolean blocksOthers) {
-    leadership.environment.sendResponse(
+    context.environment.sendResponse(
         new CoordinatorMessage.Voted(
             call.txnId(),
             call.waitId(),
             vote.equals(WITHDRAWN) ? REPEATED_WITHDRAWAL : vote,
             blocksOthers,
-            leadership.loop.getQueueingDelayMicros()));
+            context.loop.getQueueingDelayMicros()));
   }
 }

@@ -23,12 +23,12 @@ final class WaitDepthLimiter {
 
   private static final int MAX_REPORTED_WAITER_COUNT = 4;
 
-  private final Leadership leadership;
+  private final LeaderContext context;
   private final LockTable<?> table;
   private final ContentionAdmission admission;
 
-  WaitDepthLimiter(Leadership leadership, LockTable<?> table, ContentionAdmission admission) {
-    this.leadership = leadership;
+  WaitDepthLimiter(LeaderContext context, LockTable<?> table, ContentionAdmission admission) {
+    this.context = context;
     this.table = table;
     this.admission = admission;
   }
@@ -77,7 +77,7 @@ final class WaitDepthLimiter {
             && owner.listWaiters().size() == 1
             && holder.getAge() - owner.getAge() <= MAX_AGE_DIFFERENCE_MICROS
         ? new CoordinatorMessage.DeepWait(
-            owner.getTxnId(), leadership.shardId, waitId, waitId == DirectWaits.WAIT_ID)
+            owner.getTxnId(), context.shardId, waitId, waitId == DirectWaits.WAIT_ID)
         : null;
   }
 
@@ -92,7 +92,7 @@ final class WaitDepthLimiter {
   }
 
   private void notifyHolder(LockOwner holder, CoordinatorMessage.@Nullable DeepWait victim) {
-    leadership.loop.send(
+    context.loop.send(
         holder.getTxnId().serverId(),
         new CoordinatorMessage.HolderBlocked(holder.getTxnId(), victim));
   }

@@ -89,18 +89,19 @@ public sealed interface DetectorMessage extends PeerMessage {
   record Shortcuts(int shardId, List<Shortcut> shortcuts) implements ToShard {}
 
   /**
-   * A part of a knot: locks that have too many shortcuts to join each pair.
+   * A part of a dense component: locks that have too many shortcuts to join each pair.
    *
    * @param sender any lock of the sending table
    * @param receiver any lock of the receiving table
-   * @param collector any lock of the highest-ranked table that the sender knows in the knot
+   * @param collector any lock of the highest-ranked table that the sender knows in the dense
+   *     component
    * @param collectorTtlMs how long that knowledge remains valid
    * @param timedOutEpoch a collector that the sender ignores after its own reply timeout, or 0
-   * @param locks the receiver's locks at which shortcuts of the knot end
+   * @param locks the receiver's locks at which shortcuts of the dense component end
    * @param shortcuts shortcuts for the collector, which replies with an empty part
    */
   @Tag(127)
-  record KnotPart(
+  record DenseComponentPart(
       Shortcut.LockId sender,
       Shortcut.LockId receiver,
       Shortcut.LockId collector,

@@ -29,7 +29,7 @@ final class Format1 {
       int formatVersion,
       int firstSlot,
       int endSlot,
-      long floor,
+      long minStartTimestamp,
       long ceiling,
       long maxTimestamp,
       long forgottenTimestamp,
@@ -88,10 +88,10 @@ final class Format1 {
   }
 
   @Tag(3)
-  private record RaiseFloor(@Fixed long timestamp) implements Command {
+  private record RaiseMinStartTimestamp(@Fixed long timestamp) implements Command {
     @Override
     public ShardCommand upgrade() {
-      return new ShardCommand.RaiseFloor(timestamp);
+      return new ShardCommand.RaiseMinStartTimestamp(timestamp);
     }
   }
 
@@ -142,10 +142,10 @@ final class Format1 {
   }
 
   @Tag(2)
-  private record Add(Key key, long delta, @Fixed long floor) implements KeyWrite {
+  private record Add(Key key, long delta, @Fixed long minStartTimestamp) implements KeyWrite {
     @Override
     public Write upgrade() {
-      return new Write.Add(key, delta, floor);
+      return new Write.Add(key, delta, minStartTimestamp);
     }
   }
 
@@ -171,7 +171,7 @@ final class Format1 {
         timestamp = Math.max(timestamp, prepare.timestamp());
       } else if (command instanceof RaiseCeiling raise) {
         timestamp = Math.max(timestamp, raise.timestamp());
-      } else if (command instanceof RaiseFloor raise) {
+      } else if (command instanceof RaiseMinStartTimestamp raise) {
         timestamp = Math.max(timestamp, raise.timestamp());
       }
     }
@@ -192,7 +192,7 @@ final class Format1 {
         ShardMetadata.FORMAT_VERSION,
         metadata.firstSlot(),
         metadata.endSlot(),
-        metadata.floor(),
+        metadata.minStartTimestamp(),
         metadata.ceiling(),
         timestamp,
         metadata.forgottenTimestamp(),

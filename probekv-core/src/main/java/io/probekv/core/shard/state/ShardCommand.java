@@ -106,7 +106,7 @@ public sealed interface ShardCommand {
    * their fences.
    */
   @Tag(3)
-  record RaiseFloor(@Fixed long timestamp) implements ShardCommand {}
+  record RaiseMinStartTimestamp(@Fixed long timestamp) implements ShardCommand {}
 
   /** Lets leaders serve snapshots up to {@code timestamp}. A later leader's clock starts there. */
   @Tag(4)

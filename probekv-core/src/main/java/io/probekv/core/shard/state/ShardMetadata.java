@@ -14,7 +14,7 @@ record ShardMetadata(
     int formatVersion,
     int firstSlot,
     int endSlot,
-    long floor,
+    long minStartTimestamp,
     long ceiling,
     long maxTimestamp,
     long forgottenTimestamp,

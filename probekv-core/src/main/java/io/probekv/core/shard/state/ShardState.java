@@ -62,7 +62,7 @@ public final class ShardState {
   private final Map<TxnId, ShardCommand.Fence> fences = new LinkedHashMap<>();
   private final int firstSlot;
   private int endSlot;
-  private long floor;
+  private long minStartTimestamp;
   private long ceiling;
   private long maxTimestamp;
   private long closedTimestamp;
@@ -81,7 +81,7 @@ public final class ShardState {
     prefetcher = loader.getPrefetcher();
     firstSlot = metadata.firstSlot();
     endSlot = metadata.endSlot();
-    floor = metadata.floor();
+    minStartTimestamp = metadata.minStartTimestamp();
     ceiling = metadata.ceiling();
     shardClock = new ShardClock(readMonotonicMicros, metadata.shardTime());
     data =
@@ -152,8 +152,8 @@ public final class ShardState {
     return endSlot;
   }
 
-  public long getFloor() {
-    return floor;
+  public long getMinStartTimestamp() {
+    return minStartTimestamp;
   }
 
   public long getForgottenTimestamp() {
@@ -260,7 +260,8 @@ public final class ShardState {
     }
     PreparedTransaction transaction = prepared.get(txnId);
     if (transaction != null && transaction.prepare.startTimestamp() >= startTimestamp) {
-      // A dependent is refused before its outcome is logged, and the floor may have removed its
+      // A dependent is refused before its outcome is logged, and the minimum start timestamp may
+      // have removed its
       // fence. One that the caller no longer tracks, but that has dependencies, was aborted too.
       return transaction.commitTimestamp == ShardMessage.ABORTED
               || transaction.prepare.startTimestamp() > startTimestamp
@@ -271,7 +272,7 @@ public final class ShardState {
     if (startTimestamp < ledger.getForgottenTimestamp()) {
       return new Vote.Forgotten();
     }
-    return startTimestamp < floor ? TOO_OLD_VOTE : null;
+    return startTimestamp < minStartTimestamp ? TOO_OLD_VOTE : null;
   }
 
   /**
@@ -338,13 +339,14 @@ public final class ShardState {
     } else if (command instanceof ShardCommand.Outcome outcome) {
       decideTransaction(prepared.remove(outcome.txnId()), outcome.commitTimestamp());
     } else if (command instanceof ShardCommand.Fence fence) {
-      // The floor follows the clock, and only the floor removes a fence.
+      // The minimum start timestamp follows the clock, and only the minimum start timestamp removes
+      // a fence.
       observeTimestamp(fence.startTimestamp());
       addFence(fence);
-    } else if (command instanceof ShardCommand.RaiseFloor raise) {
-      floor = Math.max(floor, raise.timestamp());
-      observeTimestamp(floor);
-      fences.values().removeIf(fence -> fence.startTimestamp() < floor);
+    } else if (command instanceof ShardCommand.RaiseMinStartTimestamp raise) {
+      minStartTimestamp = Math.max(minStartTimestamp, raise.timestamp());
+      observeTimestamp(minStartTimestamp);
+      fences.values().removeIf(fence -> fence.startTimestamp() < minStartTimestamp);
     } else if (command instanceof ShardCommand.RaiseCeiling raise) {
       ceiling = Math.max(ceiling, raise.timestamp());
     } else if (command instanceof ShardCommand.Expire expire) {
@@ -427,7 +429,7 @@ public final class ShardState {
             ShardMetadata.FORMAT_VERSION,
             firstSlot,
             endSlot,
-            floor,
+            minStartTimestamp,
             ceiling,
             maxTimestamp,
             ledger.getForgottenTimestamp(),

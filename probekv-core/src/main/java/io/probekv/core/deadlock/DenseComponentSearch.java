@@ -18,11 +18,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds cycles whose resolution leaves a knot without any. It adds the transactions to a graph from
- * the oldest on, except those that would close a cycle. So no cycle contains another one's victim,
- * and all can be validated at the same time. Soft shortcuts follow in the same way.
+ * Finds cycles whose resolution leaves a dense component without any. It adds the transactions to a
+ * graph from the oldest on, except those that would close a cycle. So no cycle contains another
+ * one's victim, and all can be validated at the same time. Soft shortcuts follow in the same way.
  */
-final class KnotSearch {
+final class DenseComponentSearch {
   /** Bounds the duration of one turn. */
   private static final int MAX_VISITS_PER_TURN = 500_000;
 
@@ -79,7 +79,7 @@ final class KnotSearch {
   private int lastVisitId;
   private int visitCount;
 
-  KnotSearch(List<Shortcut> shortcuts) {
+  DenseComponentSearch(List<Shortcut> shortcuts) {
     Map<LockId, Vertex> vertices = new HashMap<>();
     List<Edge> edges = new ArrayList<>();
     for (Shortcut shortcut : shortcuts) {
@@ -89,7 +89,8 @@ final class KnotSearch {
       target.predecessors.add(source);
       edges.add(new Edge(source, target, shortcut));
     }
-    // Removing sinks leaves the vertices that reach a cycle, and in most knots there are none.
+    // Removing sinks leaves the vertices that reach a cycle, and in most dense components there are
+    // none.
     ArrayDeque<Vertex> sinks = new ArrayDeque<>(vertices.values());
     sinks.removeIf(vertex -> vertex.successorCount > 0);
     while (!sinks.isEmpty()) {
@@ -126,12 +127,14 @@ final class KnotSearch {
       if (!next.getKey().isSoft()) {
         // No edge leaves the candidate's own vertex yet, so those that end there close no cycle.
         TxnId txnId = next.getKey().txnId();
-        edges.stream().filter(edge -> edge.endsAtVertexOf(txnId)).forEach(KnotSearch::addEdge);
+        edges.stream()
+            .filter(edge -> edge.endsAtVertexOf(txnId))
+            .forEach(DenseComponentSearch::addEdge);
         edges.removeIf(edge -> edge.endsAtVertexOf(txnId));
       }
       Edge closingEdge = findClosingEdge(edges);
       if (closingEdge == null) {
-        edges.forEach(KnotSearch::addEdge);
+        edges.forEach(DenseComponentSearch::addEdge);
       } else {
         if (!next.getKey().isSoft()) {
           victims.add(next.getKey().txnId());

@@ -14,19 +14,19 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the shortcuts of a knot to the highest-ranked shard in it, where joins would have delivered
- * every product of them, and searches them there.
+ * Moves the shortcuts of a dense component to the highest-ranked shard in it, where joins would
+ * have delivered every product of them, and searches them there.
  *
  * <p>The shards agree on that one as in a union-find structure: each points to the highest that it
  * has heard of, and tells a lower one about it. The pointers expire, and a collector that does not
  * reply is ignored for a while.
  */
-final class KnotCollector {
+final class DenseComponentCollector {
   /**
    * Every second search takes only the shortcuts that have lasted this long. Cycles through
-   * transactions that soon end fail their validation, and could hide a lasting one indefinitely.
+   * transactions that soon end fail their validation, and could hide a persistent one indefinitely.
    */
-  private static final long LASTING_MS = DetectorLimits.REFRESH_INTERVAL_MS * 3 / 2;
+  private static final long MIN_SHORTCUT_AGE_MS = DetectorLimits.REFRESH_INTERVAL_MS * 3 / 2;
 
   private static final long SEARCH_INTERVAL_MS = 50;
   private static final long REPLY_TIMEOUT_MS = 250;
@@ -57,17 +57,17 @@ final class KnotCollector {
   /** A reported exclusion is not reported again, or two shards could renew each other's. */
   private boolean isOwnTimeout;
 
-  private @Nullable KnotSearch search;
+  private @Nullable DenseComponentSearch search;
   private long nextSearchMs;
-  private boolean searchesLastingShortcuts;
+  private boolean searchesOnlyOldShortcuts;
 
-  KnotCollector(Loop loop, LockId tableId) {
+  DenseComponentCollector(Loop loop, LockId tableId) {
     this.loop = loop;
     this.tableId = tableId;
     this.collector = tableId;
   }
 
-  /** Tells the shard of {@code lock} that the lock is part of the knot. */
+  /** Tells the shard of {@code lock} that the lock is part of the dense component. */
   void announceLock(LockId lock) {
     getOutput(lock).locks().add(lock);
   }
@@ -87,7 +87,7 @@ final class KnotCollector {
                 Math.max(previous.intervalMs(), nowMs - previous.lastTimeMs())));
   }
 
-  void handlePart(DetectorMessage.KnotPart part) {
+  void handlePart(DetectorMessage.DenseComponentPart part) {
     if (part.sender().epoch() == collector.epoch()) {
       replyDeadlineMs = Long.MAX_VALUE;
     } else if (part.sender().epoch() == excludedEpoch) {
@@ -116,7 +116,7 @@ final class KnotCollector {
     for (Output output : outputByEpoch.values()) {
       loop.send(
           output.receiver().serverId(),
-          new DetectorMessage.KnotPart(
+          new DetectorMessage.DenseComponentPart(
               tableId,
               output.receiver(),
               collector,
@@ -141,11 +141,11 @@ final class KnotCollector {
     }
   }
 
-  private KnotSearch createSearch(long nowMs) {
+  private DenseComponentSearch createSearch(long nowMs) {
     shortcuts.values().removeIf(next -> nowMs - next.lastTimeMs() > DetectorLimits.SHORTCUT_TTL_MS);
-    long minDurationMs = searchesLastingShortcuts ? LASTING_MS : 0;
-    searchesLastingShortcuts = !searchesLastingShortcuts;
-    return new KnotSearch(
+    long minDurationMs = searchesOnlyOldShortcuts ? MIN_SHORTCUT_AGE_MS : 0;
+    searchesOnlyOldShortcuts = !searchesOnlyOldShortcuts;
+    return new DenseComponentSearch(
         shortcuts.values().stream()
             .filter(next -> next.isCurrent(nowMs))
             .filter(next -> next.lastTimeMs() - next.firstTimeMs() >= minDurationMs)

@@ -15,11 +15,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The collector of a knot stops replying, and then cycles form among the other shards. Its locks
- * stay in the knot, so its rank never expires.
+ * The collector of a dense component stops replying, and then cycles form among the other shards.
+ * Its locks stay in the dense component, so its rank never expires.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // ScriptedTransaction records every reply.
-class KnotFailoverTest {
+class DenseComponentFailoverTest {
   private static final int KEY_COUNT = DeadlockFixture.SERVER_COUNT;
 
   /** More holders than a probe follows. */
@@ -37,7 +37,7 @@ class KnotFailoverTest {
         .getNetwork()
         .addFilter(
             envelope -> {
-              if (envelope.message() instanceof DetectorMessage.KnotPart part) {
+              if (envelope.message() instanceof DetectorMessage.DenseComponentPart part) {
                 if (!part.shortcuts().isEmpty()) {
                   collectors.add(part.receiver());
                 }

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Groups of readers in a ring, each of which wants to write the next group's key. */
-class KnotTest {
+class DenseComponentTest {
   private final DeadlockFixture fixture = DeadlockFixture.createWithClientDefaults(1, 10, 30, 60);
 
   @Test
@@ -35,14 +35,15 @@ class KnotTest {
 
   @Test
   void ringOfSingleMembersIsNotCollected() {
-    List<?> knotParts =
+    List<?> denseComponentParts =
         fixture
             .cluster
             .getNetwork()
-            .recordMessages(envelope -> envelope.message() instanceof DetectorMessage.KnotPart);
+            .recordMessages(
+                envelope -> envelope.message() instanceof DetectorMessage.DenseComponentPart);
 
     assertThat(resolveRing(500, 1)).filteredOn(member -> member.getFailure() != null).hasSize(1);
-    assertThat(knotParts).isEmpty();
+    assertThat(denseComponentParts).isEmpty();
   }
 
   private List<ScriptedTransaction> resolveRing(int groupCount, int groupSize) {

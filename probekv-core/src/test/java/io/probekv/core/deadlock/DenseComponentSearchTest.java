@@ -17,7 +17,7 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-class KnotSearchTest {
+class DenseComponentSearchTest {
   private static final int LOCK_COUNT = 12;
 
   @Test
@@ -77,7 +77,7 @@ class KnotSearchTest {
     }
     Set<Step> softSteps = new HashSet<>();
 
-    new KnotSearch(shortcuts)
+    new DenseComponentSearch(shortcuts)
         .advanceSearch(
             steps -> steps.stream().filter(step -> !step.isHard()).forEach(softSteps::add));
 
@@ -87,7 +87,7 @@ class KnotSearchTest {
   private static List<TxnId> findVictims(List<Shortcut> shortcuts) {
     List<List<WaitEdge>> cycles = new ArrayList<>();
     assertThat(
-            new KnotSearch(shortcuts)
+            new DenseComponentSearch(shortcuts)
                 .advanceSearch(steps -> cycles.add(Shortcuts.listEdges(steps))))
         .isTrue();
     return cycles.stream()
@@ -112,7 +112,7 @@ class KnotSearchTest {
         random
             .ints(1 + random.nextInt(4), 1, LOCK_COUNT + 1)
             .distinct()
-            .mapToObj(KnotSearchTest::createLock)
+            .mapToObj(DenseComponentSearchTest::createLock)
             .toList());
   }
 

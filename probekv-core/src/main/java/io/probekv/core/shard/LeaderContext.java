@@ -14,7 +14,7 @@ import java.util.List;
 /**
  * One uninterrupted period in which a replica leads, and what the leader's parts share during it.
  */
-final class Leadership {
+final class LeaderContext {
   final int shardId;
   final ShardEnvironment environment;
   final Loop loop;
@@ -29,7 +29,8 @@ final class Leadership {
   /** The end of the slots that this leader serves. It shrinks as soon as a split is proposed. */
   int endSlot;
 
-  Leadership(int shardId, ShardEnvironment environment, ShardState state, ReplicatedLog replica) {
+  LeaderContext(
+      int shardId, ShardEnvironment environment, ShardState state, ReplicatedLog replica) {
     this.shardId = shardId;
     this.environment = environment;
     this.loop = environment.loop;
