@@ -5,8 +5,8 @@ import io.probekv.cli.admin.DrainCommand;
 import io.probekv.cli.admin.InitCommand;
 import io.probekv.cli.admin.RemoveCommand;
 import io.probekv.cli.admin.SplitCommand;
+import io.probekv.cli.admin.TrustDiskCommand;
 import io.probekv.cli.admin.UpgradeCommand;
-import io.probekv.cli.admin.VouchCommand;
 import io.probekv.cli.backup.BackupCommand;
 import io.probekv.cli.backup.RestoreCommand;
 import io.probekv.cli.backup.VerifyBackupCommand;
@@ -63,7 +63,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RemoveCommand.class,
       SplitCommand.class,
       UpgradeCommand.class,
-      VouchCommand.class,
+      TrustDiskCommand.class,
       AcceptLossCommand.class,
       FeedCommand.class,
       ChangesCommand.class,

@@ -1,7 +1,7 @@
 package io.probekv.sim;
 
 import io.probekv.core.node.NodeSettings;
-import io.probekv.core.placement.InitialMap;
+import io.probekv.core.placement.map.InitialMap;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.Reply;

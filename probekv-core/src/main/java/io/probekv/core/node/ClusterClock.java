@@ -103,9 +103,9 @@ final class ClusterClock {
   /** The placement leader connects all servers. The other peers do while it is unreachable. */
   private void exchangeReadings() {
     List<Integer> peers = listPeers();
-    int hubId = router.getLeader(ClusterMap.PLACEMENT_GROUP_ID);
-    if (peers.contains(hubId)) {
-      sendReading(hubId, true);
+    int placementLeaderId = router.getLeader(ClusterMap.PLACEMENT_GROUP_ID);
+    if (peers.contains(placementLeaderId)) {
+      sendReading(placementLeaderId, true);
     }
     if (!peers.isEmpty()) {
       sendReading(peers.get(Math.floorMod(exchangeCount++, peers.size())), true);
@@ -167,12 +167,12 @@ final class ClusterClock {
   private List<Integer> listPeers() {
     ClusterMap map = router.getClusterMap();
     int ownId = loop.getServerId();
-    int hubId = router.getLeader(ClusterMap.PLACEMENT_GROUP_ID);
+    int placementLeaderId = router.getLeader(ClusterMap.PLACEMENT_GROUP_ID);
     Stream<Integer> serverIds =
-        hubId == ownId
+        placementLeaderId == ownId
             ? map.servers().stream().map(ServerInfo::id)
             : Stream.concat(
-                Stream.of(hubId),
+                Stream.of(placementLeaderId),
                 map.listGroups().stream()
                     .filter(group -> group.hasMember(ownId))
                     .map(ShardInfo::replicas)

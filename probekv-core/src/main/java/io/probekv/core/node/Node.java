@@ -1,7 +1,7 @@
 package io.probekv.core.node;
 
-import io.probekv.core.placement.MembershipRules;
-import io.probekv.core.placement.Placement;
+import io.probekv.core.placement.agent.Placement;
+import io.probekv.core.placement.map.MembershipRules;
 import io.probekv.core.replication.ReplicaHost;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
@@ -207,8 +207,8 @@ public final class Node {
       onReply.accept(new ClusterReply.CurrentMap(loop.getServerId(), getRouter().getClusterMap()));
     } else if (request instanceof ClusterRequest.Feed feed) {
       FeedDispatcher.dispatchRequest(loop, context, feed, onReply);
-    } else if (request instanceof ClusterRequest.Vouch) {
-      replicaHost.vouchForServer(onReply);
+    } else if (request instanceof ClusterRequest.TrustDisk) {
+      replicaHost.trustDisk(onReply);
     } else if (request instanceof ClusterRequest.AcceptLoss acceptance) {
       replicaHost.acceptLoss(acceptance.groupIds(), onReply);
     } else {
@@ -228,8 +228,9 @@ public final class Node {
     if (request instanceof ClusterRequest.Split split) {
       return Limits.checkRange("slot", split.slot(), 1, Key.SLOT_COUNT - 1);
     }
-    if (request instanceof ClusterRequest.Vouch vouch && vouch.serverId() != loop.getServerId()) {
-      return "this is server " + loop.getServerId() + ", not server " + vouch.serverId();
+    if (request instanceof ClusterRequest.TrustDisk trust
+        && trust.serverId() != loop.getServerId()) {
+      return "this is server " + loop.getServerId() + ", not server " + trust.serverId();
     }
     return request instanceof ClusterRequest.Join join
         ? MembershipRules.checkServer(join.zone(), join.address())

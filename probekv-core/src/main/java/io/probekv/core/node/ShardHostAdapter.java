@@ -1,6 +1,6 @@
 package io.probekv.core.node;
 
-import io.probekv.core.placement.LocalShards;
+import io.probekv.core.placement.agent.LocalShards;
 import io.probekv.core.replication.EmptyGroup;
 import io.probekv.core.shard.Shard;
 import io.probekv.core.shard.ShardHost;

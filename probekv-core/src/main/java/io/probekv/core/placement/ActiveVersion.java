@@ -47,7 +47,7 @@ public final class ActiveVersion {
    * Runs on loop 0. The version is saved first, so that a binary that is too old refuses the data
    * directory before this server originates anything that the version allows.
    */
-  void raiseTo(int finalizedVersion) {
+  public void raiseTo(int finalizedVersion) {
     if (finalizedVersion <= clusterVersion) {
       return;
     }

@@ -56,7 +56,7 @@ final class Recovery {
 
   private boolean isClaimDurable;
 
-  private boolean isVouched;
+  private boolean isDiskTrusted;
   private boolean isLossAccepted;
   private long lossResumeMs = Long.MAX_VALUE;
   private int sourceId;
@@ -130,9 +130,9 @@ final class Recovery {
    * Stops waiting for silent members, on an operator's word that the disk is current. Returns false
    * if it provably is not.
    */
-  boolean tryVouch() {
-    isVouched = replica.getDiskState() == DiskState.INTACT;
-    return isVouched;
+  boolean tryTrustDisk() {
+    isDiskTrusted = replica.getDiskState() == DiskState.INTACT;
+    return isDiskTrusted;
   }
 
   /**
@@ -286,7 +286,7 @@ final class Recovery {
         .values()
         .removeIf(reply -> reply.sender() != null && replica.fencing.isReplaced(reply.sender()));
     boolean ignoresSilentMembers =
-        isVouched
+        isDiskTrusted
             && replica.getDiskState() == DiskState.INTACT
             && context.nowMs - startedAtMs >= POLL_MS;
     if (getRequiredMembers().containsKey(context.serverId)

@@ -413,8 +413,8 @@ public final class ReplicaHost {
    * Lets the server's recovering replicas rejoin without hearing from every member, except those
    * whose disk is provably empty or old. They still catch up with the members that answer.
    */
-  public void vouchForServer(Consumer<? super ClusterReply.Resumed> onReply) {
-    resumeRecoveries(groupId -> true, Recovery::tryVouch, onReply);
+  public void trustDisk(Consumer<? super ClusterReply.Resumed> onReply) {
+    resumeRecoveries(groupId -> true, Recovery::tryTrustDisk, onReply);
   }
 
   /** Lets the server's replicas of {@code groupIds} resume although a quorum has lost its disks. */

@@ -49,7 +49,7 @@ public sealed interface ClusterRequest extends Request {
    * is {@link ClusterReply.Resumed}.
    */
   @Tag(38)
-  record Vouch(int serverId) implements ClusterRequest {}
+  record TrustDisk(int serverId) implements ClusterRequest {}
 
   /**
    * Lets the receiver's replicas of {@code groupIds} resume although a quorum has lost its disks.

@@ -2,7 +2,7 @@ package io.probekv.server.bootstrap;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.probekv.client.ServerConnection;
-import io.probekv.core.placement.MembershipRules;
+import io.probekv.core.placement.map.MembershipRules;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.ClusterReply;

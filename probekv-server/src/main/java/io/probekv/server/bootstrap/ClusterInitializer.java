@@ -3,7 +3,7 @@ package io.probekv.server.bootstrap;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvException;
 import io.probekv.client.ServerConnection;
-import io.probekv.core.placement.InitialMap;
+import io.probekv.core.placement.map.InitialMap;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;

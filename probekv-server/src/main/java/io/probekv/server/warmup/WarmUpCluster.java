@@ -6,7 +6,7 @@ import io.probekv.core.node.Node;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.node.ServerContext;
 import io.probekv.core.placement.ActiveVersion;
-import io.probekv.core.placement.InitialMap;
+import io.probekv.core.placement.map.InitialMap;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.PeerMessage;

@@ -1,7 +1,7 @@
 package io.probekv.sim.fleet;
 
 import io.probekv.core.node.NodeSettings;
-import io.probekv.core.placement.InitialMap;
+import io.probekv.core.placement.map.InitialMap;
 import io.probekv.core.stripe.StripeSettings;
 import picocli.CommandLine.Option;
 

@@ -11,7 +11,7 @@ import io.probekv.bench.payments.PaymentMix;
 import io.probekv.bench.payments.PaymentType;
 import io.probekv.bench.payments.PaymentWorkload;
 import io.probekv.core.node.NodeSettings;
-import io.probekv.core.placement.InitialMap;
+import io.probekv.core.placement.map.InitialMap;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;

@@ -2,7 +2,7 @@ package io.probekv.sim.placement;
 
 import io.probekv.bench.driver.Accounts;
 import io.probekv.core.node.NodeSettings;
-import io.probekv.core.placement.InitialMap;
+import io.probekv.core.placement.map.InitialMap;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ClusterMap;

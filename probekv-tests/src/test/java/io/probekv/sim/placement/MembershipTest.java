@@ -91,7 +91,7 @@ class MembershipTest {
     checkRefusal(fixture, new ClusterRequest.Join("a", "host"), "address must be");
     checkRefusal(
         fixture, new ClusterRequest.Join("c", "server1:7400"), "belongs to server 1 in zone a");
-    checkRefusal(fixture, new ClusterRequest.Vouch(1), "not server 1");
+    checkRefusal(fixture, new ClusterRequest.TrustDisk(1), "not server 1");
     assertThat(fixture.sendRequest(new ClusterRequest.SetServerState(1, ServerState.REMOVING)))
         .isInstanceOf(Reply.Ok.class);
     checkRefusal(

@@ -135,7 +135,7 @@ class RebuildTest {
   }
 
   @Test
-  void vouchResumesAServerThatLostPowerWhileAnotherIsDown() {
+  void trustDiskResumesAServerThatLostPowerWhileAnotherIsDown() {
     PlacementFixture fixture = new PlacementFixture(5, 3, 2);
     fixture.simulator.runForMs(1_000);
     fixture.cluster.getServer(3).kill();
@@ -149,7 +149,7 @@ class RebuildTest {
     assertThat(fixture.cluster.getServer(2).getStatuses())
         .extracting(ReplicaStatus::role)
         .containsOnly(ReplicaStatus.Role.RECOVERING);
-    assertThat(fixture.sendRequest(new ClusterRequest.Vouch(2)))
+    assertThat(fixture.sendRequest(new ClusterRequest.TrustDisk(2)))
         .isEqualTo(new ClusterReply.Resumed(List.of(0, 1, 2), List.of()));
     fixture.payments.stopAndAudit();
   }

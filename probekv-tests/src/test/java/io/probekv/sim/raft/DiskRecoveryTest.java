@@ -223,7 +223,7 @@ class DiskRecoveryTest {
     restarted.startProcess();
     cluster.runForMs(5000);
     assertThat(cluster.findLeader(0)).isNull();
-    assertThat(restarted.vouch().groupIds()).containsExactly(1);
+    assertThat(restarted.trustDisk().groupIds()).containsExactly(1);
     cluster.commitValue();
   }
 }

@@ -88,25 +88,25 @@ class QuorumLossTest {
   }
 
   @Test
-  void vouchAndAcceptanceAreRefusedForAnEmptyDiskWhileAMemberIsSilent() {
+  void trustDiskAndAcceptanceAreRefusedForAnEmptyDiskWhileAMemberIsSilent() {
     commitWithoutSurvivor();
     first.killProcess();
     second.restartWithEmptyDisk();
-    checkVouchIsRefused();
+    checkTrustDiskIsRefused();
     assertThat(second.acceptLoss().refusedGroupIds()).containsExactly(1);
   }
 
   @Test
-  void vouchIsRefusedForADiskThatIsBehindItsSyncCounter() {
+  void trustDiskIsRefusedForADiskThatIsBehindItsSyncCounter() {
     SimDisk.Image image = second.disk.copyImage();
     commitWithoutSurvivor();
     first.killProcess();
     second.restartWithImage(image);
-    checkVouchIsRefused();
+    checkTrustDiskIsRefused();
   }
 
   @Test
-  void vouchIsRefusedForADiskOfAnEarlierIncarnation() {
+  void trustDiskIsRefusedForADiskOfAnEarlierIncarnation() {
     SimDisk.Image image = second.disk.copyImage();
     second.losePower();
     second.startProcess();
@@ -115,7 +115,7 @@ class QuorumLossTest {
     first.killProcess();
     second.losePower();
     second.restartWithImage(image);
-    checkVouchIsRefused();
+    checkTrustDiskIsRefused();
   }
 
   private void commitWithoutSurvivor() {
@@ -123,10 +123,10 @@ class QuorumLossTest {
     cluster.commitValues(0, 10, 0);
   }
 
-  private void checkVouchIsRefused() {
+  private void checkTrustDiskIsRefused() {
     cluster.network.healPartitions();
     cluster.runForMs(2000);
-    assertThat(second.vouch().refusedGroupIds()).containsExactly(1);
+    assertThat(second.trustDisk().refusedGroupIds()).containsExactly(1);
     cluster.runForMs(5000);
     assertThat(cluster.findLeader(0)).isNull();
   }
@@ -137,7 +137,7 @@ class QuorumLossTest {
     assertThat(List.of(first, second)).allMatch(server -> server.hasRole(Role.RECOVERING));
     assertThat(first.findStatus().possibleLoss())
         .contains("servers [1, 2]", "after entry " + survivor.findStatus().lastIndex() + " ");
-    assertThat(first.vouch().refusedGroupIds()).containsExactly(1);
+    assertThat(first.trustDisk().refusedGroupIds()).containsExactly(1);
 
     cluster.stopMessageInvariants.run();
     cluster.model.truncateSlot(0, survivingValueCount);

@@ -95,8 +95,8 @@ final class RaftServer {
     cluster.servers.forEach(peer -> cluster.network.routeLink(peer.id, process));
   }
 
-  ClusterReply.Resumed vouch() {
-    return awaitReply(getHost()::vouchForServer);
+  ClusterReply.Resumed trustDisk() {
+    return awaitReply(getHost()::trustDisk);
   }
 
   ClusterReply.Resumed acceptLoss() {

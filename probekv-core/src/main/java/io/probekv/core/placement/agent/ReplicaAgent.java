@@ -1,0 +1,271 @@
+package io.probekv.core.placement.agent;
+
+import io.probekv.core.placement.group.PlacementGroup;
+import io.probekv.core.placement.map.MapRouter;
+import io.probekv.core.placement.report.RateMeter;
+import io.probekv.core.replication.EmptyGroup;
+import io.probekv.core.replication.LossEpochs;
+import io.probekv.core.replication.ReplicaHost;
+import io.probekv.core.runtime.Interval;
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage;
+import io.probekv.protocol.peer.PlacementMessage.GroupReport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes one loop's replicas for the map, and executes the placement leader's directives on
+ * them.
+ */
+final class ReplicaAgent {
+  /** A target that the placement leader stops repeating is abandoned. */
+  private static final long TARGET_TIMEOUT_MS = 2_000;
+
+  /** Far longer than the map takes to show that a server was added to a group. */
+  private static final long ORPHAN_TIMEOUT_MS = 30_000;
+
+  /** A replica that has no state at two checks in a row is not about to be forked. */
+  private static final long MISSING_CHECK_INTERVAL_MS = 1_000;
+
+  private record Target(List<Integer> replicas, long deadlineMs) {}
+
+  private final Loop loop;
+  private final ReplicaHost replicas;
+  private final LocalShards shards;
+  private final MapRouter router;
+  private final Map<Integer, Target> targets = new TreeMap<>();
+  private final Map<Integer, RateMeter> rateMeters = new HashMap<>();
+  private final Map<Integer, Long> orphanedSinceMs = new HashMap<>();
+  private final Interval missingCheckInterval = new Interval(MISSING_CHECK_INTERVAL_MS);
+  private Set<Integer> missingGroupIds = Set.of();
+
+  ReplicaAgent(Loop loop, ReplicaHost replicas, LocalShards shards, MapRouter router) {
+    this.loop = loop;
+    this.replicas = replicas;
+    this.shards = shards;
+    this.router = router;
+  }
+
+  /** Returns what a replica knows of its group, or null if it has no state yet. */
+  @Nullable ShardInfo describeGroup(ReplicaStatus status) {
+    LocalShards.SlotRange range =
+        status.groupId() == ClusterMap.PLACEMENT_GROUP_ID
+            ? new LocalShards.SlotRange(0, 0)
+            : shards.findRange(status.groupId());
+    Membership members = status.committedMembership();
+    if (range == null || members.voters().isEmpty()) {
+      return null;
+    }
+    boolean isLeaderKnown = status.leaderId() != 0;
+    return new ShardInfo(
+        status.groupId(),
+        range.firstSlot(),
+        range.endSlot(),
+        members.voters(),
+        isLeaderKnown ? status.leaderId() : members.voters().get(0),
+        members.learners(),
+        getConfigVersion(status),
+        isLeaderKnown ? status.term() : 0);
+  }
+
+  /** Only a leader's membership is certain to be from the epoch of its term. */
+  private static long getConfigVersion(ReplicaStatus status) {
+    return LossEpochs.encodeVersion(
+        status.role() == ReplicaStatus.Role.LEADER ? status.term() : 0,
+        status.committedMembership().index());
+  }
+
+  /** Returns the report of a group that this loop leads, or null for any other. */
+  @Nullable GroupReport createReport(ReplicaStatus status, ShardInfo group) {
+    if (status.role() != ReplicaStatus.Role.LEADER) {
+      rateMeters.remove(group.id());
+      return null;
+    }
+    long nowMs = loop.getMonotonicMs();
+    LongSupplier commitCount = () -> shards.getCommitCount(group.id());
+    RateMeter meter =
+        rateMeters.computeIfAbsent(group.id(), id -> new RateMeter(nowMs, commitCount.getAsLong()));
+    return new GroupReport(group, meter.measureRate(nowMs, commitCount), listCurrentVoters(status));
+  }
+
+  private static List<Integer> listCurrentVoters(ReplicaStatus status) {
+    List<Integer> voters = new ArrayList<>(List.of(status.serverId()));
+    for (ReplicaStatus.Follower follower : status.followers()) {
+      if (follower.isCaughtUp() && status.membership().isVoter(follower.serverId())) {
+        voters.add(follower.serverId());
+      }
+    }
+    return voters;
+  }
+
+  void handleDirective(PlacementMessage.Directive directive) {
+    ReplicaStatus status = replicas.findStatus(directive.groupId());
+    if (status == null || status.role() != ReplicaStatus.Role.LEADER) {
+      return;
+    }
+    if (directive instanceof PlacementMessage.Reconfigure change
+        && change.configVersion() == getConfigVersion(status)) {
+      if (change.targetReplicas().stream()
+          .anyMatch(id -> router.getClusterMap().findServer(id) == null)) {
+        router.reportStaleMap();
+        return;
+      }
+      targets.put(
+          change.groupId(),
+          new Target(change.targetReplicas(), loop.getMonotonicMs() + TARGET_TIMEOUT_MS));
+      advanceReconfiguration(status);
+    } else if (directive instanceof PlacementMessage.TransferLeader transfer
+        && transfer.term() == status.term()) {
+      replicas.transferLeadership(transfer.groupId(), transfer.targetServerId());
+    } else if (directive instanceof PlacementMessage.SplitShard split) {
+      shards.requestSplit(split.groupId(), split.splitSlot(), split.childShardId());
+    }
+  }
+
+  /**
+   * Takes the next step toward the group's target, if it has one: add, promote, transfer, remove.
+   */
+  void advanceReconfiguration(ReplicaStatus status) {
+    int groupId = status.groupId();
+    Target target = targets.get(groupId);
+    if (target == null
+        || status.role() != ReplicaStatus.Role.LEADER
+        || loop.getMonotonicMs() >= target.deadlineMs()) {
+      targets.remove(groupId);
+      return;
+    }
+    if (findLostChild(status) != null) {
+      return;
+    }
+    Membership members = status.membership();
+    int surplusLearnerId = findFirstNotIn(members.learners(), target.replicas());
+    int missingVoterId = findFirstNotIn(target.replicas(), members.voters());
+    if (surplusLearnerId != 0) {
+      replicas.removeMember(groupId, surplusLearnerId);
+    } else if (missingVoterId == 0) {
+      removeSurplusVoter(status, target.replicas());
+    } else if (members.isMember(missingVoterId)) {
+      replicas.promoteLearner(
+          groupId, missingVoterId, findFirstNotIn(members.voters(), target.replicas()));
+    } else {
+      replicas.addLearner(groupId, missingVoterId);
+    }
+  }
+
+  private void removeSurplusVoter(ReplicaStatus status, List<Integer> targetReplicas) {
+    int surplusVoterId = findFirstNotIn(status.membership().voters(), targetReplicas);
+    List<Integer> currentTargets = new ArrayList<>(targetReplicas);
+    currentTargets.retainAll(listCurrentVoters(status));
+    if (surplusVoterId == 0 || currentTargets.size() <= targetReplicas.size() / 2) {
+      return;
+    }
+    if (surplusVoterId == status.serverId()) {
+      replicas.transferLeadership(status.groupId(), currentTargets.get(currentTargets.size() - 1));
+    } else {
+      replicas.removeMember(status.groupId(), surplusVoterId);
+    }
+  }
+
+  private static int findFirstNotIn(List<Integer> serverIds, List<Integer> excluded) {
+    return serverIds.stream().filter(id -> !excluded.contains(id)).findFirst().orElse(0);
+  }
+
+  void repeatLostSplit(ReplicaStatus status) {
+    ShardInfo child = findLostChild(status);
+    if (child != null) {
+      shards.requestSplit(status.groupId(), child.firstSlot(), child.id());
+    }
+  }
+
+  /**
+   * Returns a child that the map shows, and whose split an accepted loss removed from the log. If
+   * its voters are all the parent's, it has no state left, or the parent would have the split.
+   */
+  private @Nullable ShardInfo findLostChild(ReplicaStatus status) {
+    if (status.role() != ReplicaStatus.Role.LEADER || !LossEpochs.isAfterLoss(status.term())) {
+      return null;
+    }
+    LocalShards.SlotRange range = shards.findRange(status.groupId());
+    if (range == null) {
+      return null;
+    }
+    ShardInfo child = router.getClusterMap().findShard(range.endSlot() - 1);
+    return child.id() != status.groupId()
+            && status.membership().voters().containsAll(child.replicas())
+        ? child
+        : null;
+  }
+
+  /**
+   * Starts the recovery of each group that the map assigns to this loop, and that has no state
+   * here. Usually a member's message does that first, but no member may have a replica left.
+   */
+  void createMissingReplicas() {
+    if (!missingCheckInterval.tryStart(loop.getMonotonicMs())) {
+      return;
+    }
+    Set<Integer> previousIds = missingGroupIds;
+    missingGroupIds = new HashSet<>();
+    for (ShardInfo group : router.getClusterMap().listGroups()) {
+      if (isAssignedGroup(loop, group) && !hasState(group.id())) {
+        missingGroupIds.add(group.id());
+        if (previousIds.contains(group.id())) {
+          replicas.createReplica(group.id(), group.listMembers());
+        }
+      }
+    }
+  }
+
+  private boolean hasState(int groupId) {
+    ReplicaStatus status = replicas.findStatus(groupId);
+    return status != null && status.appliedIndex() > 0;
+  }
+
+  static boolean isAssignedGroup(Loop loop, ShardInfo group) {
+    return group.id() % loop.getLoopCount() == loop.getLoopIndex()
+        && group.hasMember(loop.getServerId());
+  }
+
+  @Nullable EmptyGroup createEmptyGroup(int groupId) {
+    if (groupId == ClusterMap.PLACEMENT_GROUP_ID) {
+      ClusterMap map = router.getClusterMap();
+      return new EmptyGroup(
+          map.placementGroup(), PlacementGroup.KEY_RANGES, PlacementGroup.createInitialState(map));
+    }
+    ShardInfo shard = router.findGroup(groupId);
+    return shard == null ? null : shards.createEmptyGroup(shard);
+  }
+
+  /** Removes a replica that missed its own removal and has no former peer left to tell it so. */
+  void removeIfOrphaned(ReplicaStatus status) {
+    ShardInfo group = router.findGroup(status.groupId());
+    long configIndex = group == null ? 0 : LossEpochs.decodeIndex(group.configVersion());
+    if (group == null
+        || group.hasMember(status.serverId())
+        || configIndex < status.membership().index()) {
+      orphanedSinceMs.remove(status.groupId());
+    } else if (loop.getMonotonicMs()
+            - orphanedSinceMs.computeIfAbsent(group.id(), id -> loop.getMonotonicMs())
+        >= ORPHAN_TIMEOUT_MS) {
+      replicas.removeReplica(
+          group.id(), new Membership(configIndex, group.replicas(), group.learners()));
+    }
+  }
+
+  void forgetGroup(int groupId) {
+    targets.remove(groupId);
+    rateMeters.remove(groupId);
+    orphanedSinceMs.remove(groupId);
+  }
+}

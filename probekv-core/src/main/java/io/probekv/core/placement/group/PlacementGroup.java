@@ -1,0 +1,300 @@
+package io.probekv.core.placement.group;
+
+import static io.probekv.protocol.cluster.ClusterMap.PLACEMENT_GROUP_ID;
+
+import io.probekv.core.placement.ActiveVersion;
+import io.probekv.core.placement.PlacementSettings;
+import io.probekv.core.placement.map.ServerMap;
+import io.probekv.core.replication.LossEpochs;
+import io.probekv.core.replication.ReplicatedLog;
+import io.probekv.core.replication.StateMachine;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.MapDelta;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Codec;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of group 0: the cluster version, the map, and the counters of ids. */
+public final class PlacementGroup implements StateMachine {
+  /** A server that is further behind gets the whole map. */
+  private static final int MAX_RETAINED_DELTAS = 512;
+
+  /** Exceeds the ids that a lost log may have reserved for splits that no map shows yet. */
+  private static final int SKIPPED_SHARD_ID_COUNT = 1000;
+
+  private static final String DIRECTORY = "placement";
+  public static final List<KeyRange> KEY_RANGES =
+      List.of(StoreKeys.getMetadataRange(PLACEMENT_GROUP_ID, DIRECTORY));
+  private static final byte[] STATE_KEY =
+      StoreKeys.encodeMetadataKey(PLACEMENT_GROUP_ID, DIRECTORY + "/state");
+  private static final Codec<State> STATE_CODEC = Codec.of(State.class);
+  private static final Codec<Command> COMMAND_CODEC = Codec.of(Command.class);
+
+  /**
+   * The checkpointed state. The initial counts set the number of shards that a grown cluster needs.
+   */
+  record State(
+      int clusterVersion,
+      ClusterMap map,
+      int nextServerId,
+      int nextShardId,
+      int initialServerCount,
+      int initialShardCount) {}
+
+  private record Command(int clusterVersion, MapDelta delta, int nextShardId) {}
+
+  private final Loop loop;
+  private final ReplicatedLog log;
+  private final PlacementSettings settings;
+  private final ServerMap serverMap;
+  private final ActiveVersion activeVersion;
+  private final ArrayDeque<MapDelta> recentDeltas = new ArrayDeque<>();
+  private State state;
+  private @Nullable PlacementLeader leader;
+  private @Nullable MapRecovery recovery;
+  private @Nullable Runnable onProposalApplied;
+
+  public PlacementGroup(
+      Loop loop,
+      Store store,
+      ReplicatedLog log,
+      PlacementSettings settings,
+      ServerMap serverMap,
+      ActiveVersion activeVersion) {
+    this.loop = loop;
+    this.log = log;
+    this.settings = settings;
+    this.serverMap = serverMap;
+    this.activeVersion = activeVersion;
+    state =
+        STATE_CODEC.decode(
+            Objects.requireNonNull(store.get(STATE_KEY), "the store holds no placement state"));
+    activeVersion.raiseTo(state.clusterVersion());
+  }
+
+  public static StoreBatch createInitialState(ClusterMap map) {
+    int lastServerId = map.servers().get(map.servers().size() - 1).id();
+    return createBatch(
+        new State(
+            ClusterVersions.FIRST,
+            map,
+            lastServerId + 1,
+            getMaxShardId(map) + 1,
+            map.servers().size(),
+            map.shards().size()));
+  }
+
+  private static StoreBatch createBatch(State state) {
+    return writer -> writer.put(STATE_KEY, STATE_CODEC.encode(state));
+  }
+
+  State getState() {
+    return state;
+  }
+
+  ClusterMap getMap() {
+    return state.map();
+  }
+
+  /**
+   * Returns at least the state's version. It is higher if the group is new or has lost its log, and
+   * the next command then records it.
+   */
+  int getClusterVersion() {
+    return activeVersion.getClusterVersion();
+  }
+
+  public @Nullable PlacementLeader getLeader() {
+    return leader;
+  }
+
+  /** Returns non-null while this replica leads, but must first recover the map. */
+  public @Nullable MapRecovery getRecovery() {
+    return recovery;
+  }
+
+  /** Proposes the recovered map, with a version above all that the lost log can have had. */
+  public void advanceRecovery() {
+    ClusterMap newest =
+        recovery == null || onProposalApplied != null ? null : recovery.findNewestMap();
+    if (newest == null) {
+      return;
+    }
+    List<Integer> deletedServerIds =
+        getMap().servers().stream()
+            .map(ServerInfo::id)
+            .filter(id -> newest.findServer(id) == null)
+            .toList();
+    onProposalApplied = () -> {};
+    proposeDelta(
+        getClusterVersion(),
+        new MapDelta(getEpochVersion(), newest.servers(), deletedServerIds, newest.listGroups()),
+        Math.max(state.nextShardId(), getMaxShardId(newest) + 1) + SKIPPED_SHARD_ID_COUNT);
+  }
+
+  private long getEpochVersion() {
+    return LossEpochs.encodeVersion(log.getTerm(), 0);
+  }
+
+  private static int getMaxShardId(ClusterMap map) {
+    return map.shards().stream().mapToInt(ShardInfo::id).max().orElseThrow();
+  }
+
+  /** Returns the changes after {@code version}, or null if they are no longer retained. */
+  @Nullable List<MapDelta> findDeltasAfter(long version) {
+    long missingCount = getMap().version() - version;
+    if (missingCount <= 0) {
+      return List.of();
+    }
+    return missingCount > recentDeltas.size()
+        ? null
+        : recentDeltas.stream().skip(recentDeltas.size() - missingCount).toList();
+  }
+
+  /**
+   * Only one proposal is pending at a time, so each is validated against the state that it changes.
+   */
+  boolean canPropose() {
+    return leader != null && onProposalApplied == null;
+  }
+
+  void proposeServer(ServerInfo server, Runnable onApplied) {
+    propose(getClusterVersion(), List.of(server), List.of(), List.of(), 0, onApplied);
+  }
+
+  void proposeChanges(List<Integer> deletedServerIds, List<ShardInfo> groups, Runnable onApplied) {
+    propose(getClusterVersion(), List.of(), deletedServerIds, groups, 0, onApplied);
+  }
+
+  void proposeClusterVersion(int clusterVersion, Runnable onApplied) {
+    propose(clusterVersion, List.of(), List.of(), List.of(), 0, onApplied);
+  }
+
+  /** Reserves {@code count} consecutive shard ids and passes the first to {@code onReserved}. */
+  void reserveShardIds(int count, IntConsumer onReserved) {
+    int firstShardId = state.nextShardId();
+    propose(
+        getClusterVersion(),
+        List.of(),
+        List.of(),
+        List.of(),
+        count,
+        () -> onReserved.accept(firstShardId));
+  }
+
+  private void propose(
+      int clusterVersion,
+      List<ServerInfo> servers,
+      List<Integer> deletedServerIds,
+      List<ShardInfo> groups,
+      int reservedShardIdCount,
+      Runnable onApplied) {
+    if (!canPropose()) {
+      throw new IllegalStateException(
+          "the placement group cannot propose at version " + getMap().version());
+    }
+    onProposalApplied = onApplied;
+    MapDelta delta = new MapDelta(getMap().version() + 1, servers, deletedServerIds, groups);
+    proposeDelta(clusterVersion, delta, state.nextShardId() + reservedShardIdCount);
+  }
+
+  private void proposeDelta(int clusterVersion, MapDelta delta, int nextShardId) {
+    log.propose(COMMAND_CODEC.encode(new Command(clusterVersion, delta, nextShardId)));
+  }
+
+  @Override
+  public void applyCommand(long index, byte[] bytes) {
+    Command command = COMMAND_CODEC.decode(bytes);
+    activeVersion.raiseTo(command.clusterVersion());
+    MapDelta delta = command.delta();
+    boolean startsEpoch = LossEpochs.decodeIndex(delta.version()) == 0;
+    if (!startsEpoch && delta.version() != getMap().version() + 1) {
+      throw new IllegalStateException(
+          "map version "
+              + delta.version()
+              + " at index "
+              + index
+              + " does not follow "
+              + getMap().version());
+    }
+    int nextServerId =
+        delta.servers().stream()
+            .mapToInt(server -> server.id() + 1)
+            .reduce(state.nextServerId(), Math::max);
+    state =
+        new State(
+            Math.max(state.clusterVersion(), command.clusterVersion()),
+            getMap().withVersion(delta.version() - 1).applyDeltas(List.of(delta)),
+            nextServerId,
+            command.nextShardId(),
+            state.initialServerCount(),
+            state.initialShardCount());
+    if (recentDeltas.size() == MAX_RETAINED_DELTAS) {
+      recentDeltas.removeFirst();
+    }
+    recentDeltas.addLast(delta);
+    if (startsEpoch) {
+      // Every server needs the whole map.
+      recentDeltas.clear();
+      if (recovery != null) {
+        onLeadershipGained();
+      }
+    }
+    Runnable onApplied = onProposalApplied;
+    onProposalApplied = null;
+    if (onApplied != null) {
+      loop.runAtTurnEnd(onApplied);
+    }
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    if (getMap().version() < getEpochVersion()) {
+      recovery = new MapRecovery(loop, serverMap, getMap());
+    } else {
+      recovery = null;
+      leader = new PlacementLeader(loop, this, settings);
+    }
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    leader = null;
+    recovery = null;
+    onProposalApplied = null;
+  }
+
+  @Override
+  public StoreBatch takeCheckpoint() {
+    return createBatch(state);
+  }
+
+  @Override
+  public void onCheckpointWritten() {}
+
+  @Override
+  public boolean isBacklogged() {
+    return false;
+  }
+
+  @Override
+  public List<KeyRange> getKeyRanges() {
+    return KEY_RANGES;
+  }
+
+  @Override
+  public void close() {
+    onLeadershipLost();
+  }
+}

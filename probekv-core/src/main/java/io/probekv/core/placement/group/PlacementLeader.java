@@ -1,0 +1,213 @@
+package io.probekv.core.placement.group;
+
+import io.probekv.core.placement.PlacementSettings;
+import io.probekv.core.placement.map.IndexedMap;
+import io.probekv.core.placement.map.MembershipRules;
+import io.probekv.core.placement.planner.ActionTable;
+import io.probekv.core.placement.planner.LoadModel;
+import io.probekv.core.placement.planner.LoadPlanner;
+import io.probekv.core.placement.planner.RepairPlanner;
+import io.probekv.core.placement.planner.ReportTable;
+import io.probekv.core.placement.report.ReportIntervals;
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.MapDelta;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.cluster.ServerState;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage.ForwardedReply;
+import io.probekv.protocol.peer.PlacementMessage.ForwardedRequest;
+import io.probekv.protocol.peer.PlacementMessage.FullMap;
+import io.probekv.protocol.peer.PlacementMessage.GroupReport;
+import io.probekv.protocol.peer.PlacementMessage.ReportAccepted;
+import io.probekv.protocol.peer.PlacementMessage.RunningRelease;
+import io.probekv.protocol.peer.PlacementMessage.ServerReport;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leadership of the placement group: collects reports, answers requests and runs the planners.
+ *
+ * <p>Nothing here is replicated. A successor finds unfinished moves as groups with surplus members.
+ */
+public final class PlacementLeader {
+  private final Loop loop;
+  private final PlacementGroup group;
+  private final PlacementSettings settings;
+  private final ReportTable reports;
+  private final ActionTable actions;
+  private final LoadPlanner loadPlanner;
+  private final SplitPlanner splitPlanner;
+  private final UpgradeFinalizer finalizer;
+  private final Map<Integer, ShardInfo> unrecordedGroups = new TreeMap<>();
+  private final Map<Integer, Long> deletionMsByServer = new TreeMap<>();
+  private long lastPlanMs;
+
+  PlacementLeader(Loop loop, PlacementGroup group, PlacementSettings settings) {
+    this.loop = loop;
+    this.group = group;
+    this.settings = settings;
+    reports = new ReportTable(loop, settings);
+    actions = new ActionTable(loop, reports, settings);
+    loadPlanner = new LoadPlanner(loop, reports, actions, settings);
+    lastPlanMs = loop.getMonotonicMs();
+    splitPlanner = new SplitPlanner(loop, group, reports, actions);
+    finalizer = new UpgradeFinalizer(loop, group);
+  }
+
+  public void handleRelease(int from, RunningRelease answer) {
+    finalizer.recordRelease(from, answer);
+  }
+
+  public void handleReport(int from, ServerReport report) {
+    ClusterMap map = group.getMap();
+    if (map.findServer(from) == null) {
+      return;
+    }
+    reports.recordReport(from, report);
+    for (GroupReport groupReport : report.listGroups()) {
+      ShardInfo observed = groupReport.group();
+      if (map.isChangedBy(observed)) {
+        unrecordedGroups.merge(observed.id(), observed, ShardInfo::mergeWith);
+      }
+    }
+    List<MapDelta> deltas = group.findDeltasAfter(report.knownVersion());
+    if (deltas == null) {
+      loop.send(from, new FullMap(map));
+    }
+    loop.send(
+        from,
+        new ReportAccepted(deltas == null ? List.of() : deltas, loadPlanner.getSlowServers()));
+  }
+
+  public void handleRequest(int from, ForwardedRequest forwarded) {
+    Runnable retry = () -> handleRequest(from, forwarded);
+    Reply reply = null;
+    if (forwarded.request() instanceof ClusterRequest.Join join) {
+      reply = joinServer(join, retry);
+    } else if (forwarded.request() instanceof ClusterRequest.SetServerState change) {
+      reply = setServerState(change, retry);
+    } else if (forwarded.request() instanceof ClusterRequest.Split split) {
+      reply = splitPlanner.requestSplit(split.slot());
+    } else if (forwarded.request() instanceof ClusterRequest.FinalizeUpgrade upgrade) {
+      reply = finalizer.finalizeVersion(forwarded.requestId(), upgrade.clusterVersion(), retry);
+    }
+    if (reply != null) {
+      loop.send(from, new ForwardedReply(forwarded.requestId(), reply));
+    }
+  }
+
+  private @Nullable Reply joinServer(ClusterRequest.Join join, Runnable onApplied) {
+    ClusterMap map = group.getMap();
+    Reply reply = MembershipRules.answerJoin(map, group.getClusterVersion(), join);
+    if (reply != null) {
+      return reply;
+    }
+    if (map.servers().size() >= ClusterMap.MAX_SERVERS) {
+      return Reply.Failure.of(
+          ErrorCode.ERR,
+          Limits.describeExcess("server count", map.servers().size() + 1L, ClusterMap.MAX_SERVERS));
+    }
+    if (group.canPropose()) {
+      group.proposeServer(
+          new ServerInfo(group.getState().nextServerId(), join.zone(), join.address()), onApplied);
+    }
+    return null;
+  }
+
+  private @Nullable Reply setServerState(ClusterRequest.SetServerState change, Runnable onApplied) {
+    ServerInfo server = group.getMap().findServer(change.serverId());
+    if (server == null) {
+      boolean wasMember =
+          change.serverId() > 0 && change.serverId() < group.getState().nextServerId();
+      return wasMember && change.state() == ServerState.REMOVING
+          ? new Reply.Ok()
+          : Reply.Failure.of(ErrorCode.ERR, "server " + change.serverId() + " is not a member");
+    }
+    if (server.state() == change.state()) {
+      return new Reply.Ok();
+    }
+    if (server.state() == ServerState.REMOVING) {
+      return Reply.Failure.of(
+          ErrorCode.ERR, "server " + server.id() + " is being removed, which cannot be cancelled");
+    }
+    String refusal =
+        server.state() == ServerState.ACTIVE
+            ? MembershipRules.checkEvacuation(group.getMap(), server)
+            : null;
+    if (refusal != null) {
+      return Reply.Failure.of(ErrorCode.ERR, refusal);
+    }
+    if (group.canPropose()) {
+      group.proposeServer(server.withState(change.state()), onApplied);
+    }
+    return null;
+  }
+
+  public void tick() {
+    if (!group.canPropose()) {
+      return;
+    }
+    ClusterMap map = group.getMap();
+    List<ShardInfo> changes = unrecordedGroups.values().stream().filter(map::isChangedBy).toList();
+    unrecordedGroups.clear();
+    List<Integer> deletedServerIds = findDeletableServers(map.mergeGroups(changes));
+    if (changes.isEmpty() && deletedServerIds.isEmpty()) {
+      runPlanners();
+    } else {
+      group.proposeChanges(deletedServerIds, changes, this::runPlanners);
+    }
+  }
+
+  /**
+   * Returns the servers being removed that have held no replica for long enough to end their
+   * transactions.
+   */
+  private List<Integer> findDeletableServers(ClusterMap map) {
+    List<Integer> emptyServerIds =
+        map.servers().stream()
+            .filter(server -> server.state() == ServerState.REMOVING)
+            .map(ServerInfo::id)
+            .filter(id -> !actions.isReceiving(id) && !map.hasReplicaOn(id))
+            .toList();
+    deletionMsByServer.keySet().retainAll(emptyServerIds);
+    long nowMs = loop.getMonotonicMs();
+    emptyServerIds.forEach(
+        id -> deletionMsByServer.putIfAbsent(id, nowMs + ReportTable.getLivenessTimeoutMs(map)));
+    return deletionMsByServer.entrySet().stream()
+        .filter(entry -> nowMs >= entry.getValue())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void runPlanners() {
+    IndexedMap indexedMap = new IndexedMap(group.getMap());
+    ClusterMap map = indexedMap.getMap();
+    reports.updateLiveness(map);
+    actions.retireActions(indexedMap);
+    long elapsedMs = loop.getMonotonicMs() - lastPlanMs;
+    // A plan takes time proportional to the cluster's size, so its share of the loop is constant.
+    if (elapsedMs >= map.servers().size()) {
+      lastPlanMs += elapsedMs;
+      // Reports say nothing about a time in which this leader did not run.
+      planActions(map, Math.min(elapsedMs, ReportIntervals.getReportIntervalMs(map)));
+    }
+    actions.sendDirectives(indexedMap);
+    splitPlanner.sendDirectives();
+  }
+
+  private void planActions(ClusterMap map, long elapsedMs) {
+    LoadModel load = new LoadModel(map, reports, actions, settings.balance());
+    new RepairPlanner(map, reports, actions, load).planRepairs();
+    if (settings.isBalancingEnabled()) {
+      splitPlanner.planGrowthSplits();
+    }
+    loadPlanner.planActions(map, load, elapsedMs);
+  }
+}

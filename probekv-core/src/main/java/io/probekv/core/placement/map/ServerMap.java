@@ -1,0 +1,64 @@
+package io.probekv.core.placement.map;
+
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.MapDelta;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A server's newest map, kept on loop 0. It merges what it hears and answers other servers. */
+public final class ServerMap {
+  private final Loop loop;
+  private final Consumer<ClusterMap> onChanged;
+  private ClusterMap map;
+
+  public ServerMap(Loop loop, ClusterMap map, Consumer<ClusterMap> onChanged) {
+    this.loop = loop;
+    this.map = map;
+    this.onChanged = onChanged;
+  }
+
+  public ClusterMap getMap() {
+    return map;
+  }
+
+  public void mergeGroups(List<ShardInfo> observations) {
+    replaceMap(map.mergeGroups(observations));
+  }
+
+  public void mergeMap(ClusterMap other) {
+    replaceMap(map.mergeWith(other));
+  }
+
+  public void applyDeltas(List<MapDelta> deltas) {
+    replaceMap(map.applyDeltas(deltas));
+  }
+
+  public void handleFetchMap(int from, PlacementMessage.FetchMap request) {
+    if (map.version() > request.knownVersion()) {
+      loop.send(from, new PlacementMessage.FullMap(map));
+    }
+  }
+
+  public void handleFetchShards(int from, PlacementMessage.FetchShards request) {
+    List<ShardInfo> shards = new ArrayList<>();
+    for (int slot = request.firstSlot(); slot < Math.min(request.endSlot(), Key.SLOT_COUNT); ) {
+      ShardInfo shard = map.findShard(slot);
+      shards.add(shard);
+      slot = shard.endSlot();
+    }
+    loop.send(from, new PlacementMessage.KnownShards(shards));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An unchanged map is the same instance.
+  private void replaceMap(ClusterMap newMap) {
+    if (newMap != map) {
+      map = newMap;
+      onChanged.accept(newMap);
+    }
+  }
+}

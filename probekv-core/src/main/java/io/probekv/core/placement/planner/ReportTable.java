@@ -1,0 +1,351 @@
+package io.probekv.core.placement.planner;
+
+import io.probekv.core.placement.PlacementSettings;
+import io.probekv.core.placement.report.LoopMeter;
+import io.probekv.core.placement.report.RateMeter;
+import io.probekv.core.placement.report.ReportIntervals;
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.cluster.ServerState;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage.GroupReport;
+import io.probekv.protocol.peer.PlacementMessage.LoopReport;
+import io.probekv.protocol.peer.PlacementMessage.ServerReport;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the placement leader knows from reports: which servers run, what load costs on their loops,
+ * and each group's health and rate.
+ */
+public final class ReportTable {
+  private static final int MISSED_REPORT_LIMIT = 3;
+
+  /**
+   * A group's average rate falls this many times more slowly than it rises, so that a pause in
+   * traffic does not move replicas back next to hot shards.
+   */
+  private static final int RATE_DECAY_FACTOR = 25;
+
+  /** Added to both sides of a ratio of utilizations, whose noise is large when loops are idle. */
+  private static final int BASE_BUSY_PERCENT = 10;
+
+  /** Long enough for the reports of all servers that became saturated together to arrive. */
+  private static final long SATURATION_CONFIRMATION_MS = 500;
+
+  /** Up to this median utilization, a doubling of the load saturates no typical loop. */
+  private static final int SPARE_CAPACITY_PERCENT = 33;
+
+  private static final class ServerEntry {
+    @Nullable ServerReport report;
+    long reportMs;
+
+    /** The start of the silence that counts toward a rebuild. */
+    long silentSinceMs;
+
+    /** The first report since the server was last down, as this placement leader saw it. */
+    long upSinceMs;
+
+    long settlingUntilMs;
+    boolean isUp;
+    boolean isActive;
+
+    /** By loop, the average ratio of its utilization to the one that its load explains. */
+    double[] costRatios = {1};
+
+    boolean isOverloaded;
+
+    /** When the reports began to show a saturated loop, or {@link Long#MAX_VALUE}. */
+    long saturatedSinceMs = Long.MAX_VALUE;
+
+    long recentlySaturatedUntilMs;
+  }
+
+  private static final class GroupEntry {
+    long term;
+    int slotCount;
+    List<Integer> currentVoters = List.of();
+    int leaderId;
+    double commitsPerSecond = -1;
+    long rateUpdateMs;
+    long firstRateMs = Long.MAX_VALUE;
+
+    /** Lowers the average after a split. It falls so slowly that the parent would look hot. */
+    void recordSlotCount(int reportedCount) {
+      if (reportedCount < slotCount) {
+        commitsPerSecond *= (double) reportedCount / slotCount;
+      }
+      slotCount = reportedCount;
+    }
+
+    void recordRate(long sample, long nowMs, long riseTimeMs) {
+      firstRateMs = Math.min(firstRateMs, nowMs);
+      // A young average is a plain mean, so that it does not keep the noise of its first sample.
+      long timeConstantMs =
+          Math.min(
+              nowMs - firstRateMs,
+              sample > commitsPerSecond ? riseTimeMs : RATE_DECAY_FACTOR * riseTimeMs);
+      commitsPerSecond =
+          commitsPerSecond < 0
+              ? (double) sample
+              : Statistics.updateAverage(
+                  commitsPerSecond, (double) sample, nowMs - rateUpdateMs, timeConstantMs);
+      rateUpdateMs = nowMs;
+    }
+  }
+
+  private final Loop loop;
+  private final PlacementSettings settings;
+  private final Map<Integer, ServerEntry> servers = new HashMap<>();
+  private final Map<Integer, GroupEntry> groups = new HashMap<>();
+  private double medianPercent;
+  private boolean hasSpareCapacity;
+
+  public ReportTable(Loop loop, PlacementSettings settings) {
+    this.loop = loop;
+    this.settings = settings;
+  }
+
+  public static long getLivenessTimeoutMs(ClusterMap map) {
+    return MISSED_REPORT_LIMIT * ReportIntervals.getReportIntervalMs(map);
+  }
+
+  public void recordReport(int serverId, ServerReport report) {
+    ServerEntry server = getServer(serverId);
+    server.report = report;
+    server.reportMs = loop.getMonotonicMs();
+    server.silentSinceMs = server.reportMs;
+    if (!server.isUp) {
+      server.upSinceMs = server.reportMs;
+    }
+    if (server.costRatios.length != report.loops().size()) {
+      server.costRatios = new double[report.loops().size()];
+      Arrays.fill(server.costRatios, 1);
+    }
+    if (report.loops().stream().anyMatch(LoopReport::isSaturated)) {
+      server.saturatedSinceMs = Math.min(server.saturatedSinceMs, server.reportMs);
+      server.recentlySaturatedUntilMs = server.reportMs + settings.balance().settlingMs();
+    } else {
+      server.saturatedSinceMs = Long.MAX_VALUE;
+    }
+    report.listGroups().forEach(this::recordGroup);
+  }
+
+  private void recordGroup(GroupReport report) {
+    ShardInfo info = report.group();
+    GroupEntry group = getGroup(info.id());
+    if (info.term() < group.term) {
+      return;
+    }
+    long nowMs = loop.getMonotonicMs();
+    if (group.leaderId != 0 && group.leaderId != info.leaderHint()) {
+      getServer(group.leaderId).settlingUntilMs = nowMs + settings.balance().settlingMs();
+      getServer(info.leaderHint()).settlingUntilMs = nowMs + settings.balance().settlingMs();
+    }
+    group.recordSlotCount(info.getSlotCount());
+    group.term = info.term();
+    group.leaderId = info.leaderHint();
+    group.currentVoters = report.currentVoters();
+    if (report.commitsPerSecond() != RateMeter.UNKNOWN_RATE) {
+      group.recordRate(report.commitsPerSecond(), nowMs, settings.balance().settlingMs() / 3);
+    }
+  }
+
+  /**
+   * Decides which servers are up. Silence does not count toward a rebuild while several servers,
+   * and over a third of their zone, are down: the rest of the zone could not absorb their replicas.
+   */
+  public void updateLiveness(ClusterMap map) {
+    long nowMs = loop.getMonotonicMs();
+    long timeoutMs = getLivenessTimeoutMs(map);
+    servers.keySet().removeIf(id -> map.findServer(id) == null);
+    Map<String, List<ServerEntry>> serversByZone = new TreeMap<>();
+    for (ServerInfo info : map.servers()) {
+      ServerEntry server = getServer(info.id());
+      server.isUp = server.report != null && nowMs - server.reportMs < timeoutMs;
+      server.isActive = info.state() == ServerState.ACTIVE;
+      if (server.isActive) {
+        serversByZone.computeIfAbsent(info.zone(), zone -> new ArrayList<>()).add(server);
+      }
+    }
+    for (List<ServerEntry> zone : serversByZone.values()) {
+      long downCount = zone.stream().filter(server -> !server.isUp).count();
+      if (downCount > 1 && downCount * 3 > zone.size()) {
+        zone.forEach(server -> server.silentSinceMs = nowMs);
+      }
+    }
+  }
+
+  /**
+   * Compares each loop's utilization with the median. Batching makes utilization grow more slowly
+   * than load, so a loop with less load is expected to cost more for each unit.
+   */
+  void updateCostFactors(LoadModel load, long elapsedMs) {
+    medianPercent =
+        Statistics.computeMedian(
+            servers.keySet().stream()
+                .filter(this::isUp)
+                .mapToDouble(
+                    id ->
+                        getLoopReports(id).stream()
+                            .mapToInt(LoopReport::busyPercent)
+                            .average()
+                            .orElse(0)));
+    long saturatedCount =
+        servers.values().stream()
+            .filter(server -> server.isUp && server.saturatedSinceMs != Long.MAX_VALUE)
+            .count();
+    hasSpareCapacity =
+        medianPercent <= SPARE_CAPACITY_PERCENT
+            && saturatedCount <= Math.max(1, settings.detection().maxSlowShare() * servers.size());
+    servers.forEach(
+        (serverId, server) -> {
+          List<LoopReport> loops = getLoopReports(serverId);
+          server.isOverloaded = false;
+          for (int index = 0; index < loops.size(); index++) {
+            double loadRatio = load.getLoadRatio(serverId, index);
+            double expectedPercent = medianPercent * Math.max(loadRatio, Math.sqrt(loadRatio));
+            server.isOverloaded |=
+                Math.min(
+                        loops.get(index).busyPercent(),
+                        expectedPercent / (1 - settings.balance().minGain()))
+                    >= LoopMeter.SATURATED_PERCENT;
+            double ratio =
+                (loops.get(index).busyPercent() + BASE_BUSY_PERCENT)
+                    / (expectedPercent + BASE_BUSY_PERCENT);
+            server.costRatios[index] =
+                Statistics.updateAverage(
+                    server.costRatios[index], ratio, elapsedMs, settings.balance().settlingMs());
+          }
+        });
+  }
+
+  /**
+   * Returns how many times more than usual a unit of load costs on the shard's loop, for example
+   * because of reads or a slower machine. An excess within the planner's margin does not count.
+   */
+  double getCostFactor(int serverId, ShardInfo shard) {
+    double[] ratios = getServer(serverId).costRatios;
+    return Math.max(1, ratios[shard.id() % ratios.length] * (1 - settings.balance().minGain()));
+  }
+
+  /** Returns whether a loop is saturated by a load that would saturate a typical one too. */
+  boolean isOverloaded(int serverId) {
+    return getServer(serverId).isOverloaded;
+  }
+
+  /**
+   * Returns whether the shard's loop on {@code serverId} is saturated in a lightly loaded cluster.
+   */
+  boolean isSaturatedAlone(int serverId, ShardInfo shard) {
+    List<LoopReport> loops = getLoopReports(serverId);
+    return hasSpareCapacity
+        && !loops.isEmpty()
+        && loops.get(shard.id() % loops.size()).isSaturated()
+        && loop.getMonotonicMs() - SATURATION_CONFIRMATION_MS
+            >= getServer(serverId).saturatedSinceMs;
+  }
+
+  /** Returns whether a loop was saturated so recently that its cost factor may not show it yet. */
+  boolean wasRecentlySaturated(int serverId) {
+    return loop.getMonotonicMs() < getServer(serverId).recentlySaturatedUntilMs;
+  }
+
+  /** Returns how many times the median server's queue the server's utilization explains. */
+  double estimateQueueFactor(int serverId) {
+    int busyPercent =
+        getLoopReports(serverId).stream().mapToInt(LoopReport::busyPercent).max().orElse(0);
+    return (100 + BASE_BUSY_PERCENT - medianPercent) / (100 + BASE_BUSY_PERCENT - busyPercent);
+  }
+
+  /** Returns whether the server has recently gained or lost a leadership. */
+  boolean isSettling(int serverId) {
+    return loop.getMonotonicMs() < getServer(serverId).settlingUntilMs;
+  }
+
+  /** Returns the latest measurements by loop, or none if the server is down. */
+  List<LoopReport> getLoopReports(int serverId) {
+    ServerEntry server = getServer(serverId);
+    return server.isUp && server.report != null ? server.report.loops() : List.of();
+  }
+
+  boolean isUp(int serverId) {
+    return getServer(serverId).isUp;
+  }
+
+  /** Returns whether the server is active and has not been silent for the rebuild delay. */
+  boolean canKeepReplicas(int serverId) {
+    ServerEntry server = getServer(serverId);
+    return server.isActive
+        && (server.isUp
+            || loop.getMonotonicMs() - server.silentSinceMs < settings.rebuildDelayMs());
+  }
+
+  boolean canReceiveReplicas(int serverId) {
+    ServerEntry server = getServer(serverId);
+    return server.isActive && server.isUp && server.report != null && !server.report.isStopping();
+  }
+
+  /** Returns whether the server may receive leaders and replicas for load balancing. */
+  boolean isWarmedUp(int serverId) {
+    ServerEntry server = getServer(serverId);
+    return canReceiveReplicas(serverId)
+        && server.report != null
+        && Math.min(server.report.uptimeMs(), loop.getMonotonicMs() - server.upSinceMs)
+            >= settings.warmUpMs();
+  }
+
+  int getLoopCount(int serverId) {
+    return getServer(serverId).costRatios.length;
+  }
+
+  boolean hasRate(int groupId) {
+    return getGroup(groupId).commitsPerSecond >= 0;
+  }
+
+  double getCommitsPerSecond(int groupId) {
+    return Math.max(0, getGroup(groupId).commitsPerSecond);
+  }
+
+  /** Returns the voters that the group's running leader reported as responsive and caught up. */
+  List<Integer> getCurrentVoters(ShardInfo info) {
+    GroupEntry group = getGroup(info.id());
+    return group.term == info.term() && isUp(info.leaderHint()) ? group.currentVoters : List.of();
+  }
+
+  int countRunningVoters(ShardInfo info) {
+    int count = 0;
+    for (int serverId : info.replicas()) {
+      count += isUp(serverId) ? 1 : 0;
+    }
+    return count;
+  }
+
+  boolean hasRunningMajority(ShardInfo info) {
+    return countRunningVoters(info) > info.replicas().size() / 2;
+  }
+
+  public boolean isHealthy(ShardInfo info) {
+    return info.learners().isEmpty() && getCurrentVoters(info).containsAll(info.replicas());
+  }
+
+  private GroupEntry getGroup(int groupId) {
+    return groups.computeIfAbsent(groupId, id -> new GroupEntry());
+  }
+
+  private ServerEntry getServer(int serverId) {
+    ServerEntry server = servers.get(serverId);
+    if (server == null) {
+      server = new ServerEntry();
+      server.silentSinceMs = loop.getMonotonicMs();
+      servers.put(serverId, server);
+    }
+    return server;
+  }
+}

@@ -1,0 +1,15 @@
+package io.probekv.core.placement.planner;
+
+/**
+ * One comparison of a server with its peers.
+ *
+ * @param excess the server's figure as a multiple of its limit
+ * @param signal what was compared, for the log
+ * @param latencyMicros the latency that {@code status} shows for the server
+ * @param referenceMicros the same for a typical server
+ */
+record SlownessScore(double excess, String signal, double latencyMicros, double referenceMicros) {
+  SlownessScore selectWorse(SlownessScore other) {
+    return other.excess > excess ? other : this;
+  }
+}

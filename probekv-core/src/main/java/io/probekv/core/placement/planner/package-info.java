@@ -1,0 +1,5 @@
+/**
+ * Chooses replica moves and leadership transfers from the servers' reports. Nothing here is
+ * replicated.
+ */
+package io.probekv.core.placement.planner;
