@@ -142,10 +142,10 @@ final class Format1 {
   }
 
   @Tag(2)
-  private record Add(Key key, long delta, @Fixed long minStartTimestamp) implements KeyWrite {
+  private record Add(Key key, long delta, @Fixed long floor) implements KeyWrite {
     @Override
     public Write upgrade() {
-      return new Write.Add(key, delta, minStartTimestamp);
+      return new Write.Add(key, delta, floor);
     }
   }
 
