@@ -14,7 +14,8 @@
     <module>probekv-server</module>
     <module>probekv-bench</module>
     <module>probekv-cli</module>
-    <module>probekv-tests</module>
+    <module>probekv-sim</module>
+    <module>probekv-process-tests</module>
   </modules>
 
   <properties>
@@ -129,6 +130,11 @@
         <version>1.5.1</version>
       </dependency>
       <dependency>
+        <groupId>org.assertj</groupId>
+        <artifactId>assertj-core</artifactId>
+        <version>3.27.7</version>
+      </dependency>
+      <dependency>
         <groupId>org.awaitility</groupId>
         <artifactId>awaitility</artifactId>
         <version>4.4.0</version>
@@ -155,7 +161,6 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
     <dependency>
