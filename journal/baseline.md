@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `6840f73`, the first version that runs payments end to end. These checks
+The baseline is commit `6840f73`, the first version that runs payments end to end. These checks
 ran on six server processes on one 32-core virtual machine that other jobs shared.
 
 | Check | Result |

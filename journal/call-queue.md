@@ -19,7 +19,7 @@ it reads a socket. A backlog of new calls therefore delayed each step of each lo
 
 ## Each change in turn
 
-The command is in [performance.md](../docs/performance.md#a-spike-of-five-times-the-load). These are single runs on a machine whose other load
+The command is in [performance.md](../docs/performance.md#other-loads). These are single runs on a machine whose other load
 varied, some with shorter steps around the spike. The first ran at the busiest time, and failed payments before its spike.
 
 | Build | Merchants | Spike: committed/s | Failed calls: p50, p99 ms |
