@@ -3,6 +3,17 @@ package io.probekv.server.resp;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.RequestException;
+import io.probekv.server.resp.attempt.ClientIdentity;
+import io.probekv.server.resp.codec.ArgumentReader;
+import io.probekv.server.resp.codec.RespCommand;
+import io.probekv.server.resp.codec.RespValue;
+import io.probekv.server.resp.command.ConnectionCommands;
+import io.probekv.server.resp.command.DataCommand;
+import io.probekv.server.resp.command.DataCommandParser;
+import io.probekv.server.resp.command.Job;
+import io.probekv.server.resp.command.TransactionCommandParser;
+import io.probekv.server.resp.scan.KeyScan;
+import io.probekv.server.resp.scheduling.JobScheduler;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,7 @@ package io.probekv.server.resp;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.RequestException;
+import io.probekv.server.resp.command.DataCommand;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -14,6 +14,12 @@ import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.net.ChannelErrors;
 import io.probekv.server.net.LoopContext;
+import io.probekv.server.resp.attempt.ClientIdentity;
+import io.probekv.server.resp.codec.RespParser;
+import io.probekv.server.resp.codec.RespValue;
+import io.probekv.server.resp.command.ConnectionCommands;
+import io.probekv.server.resp.scheduling.JobScheduler;
+import io.probekv.server.resp.scheduling.RespService;
 import io.probekv.server.security.Role;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeoutException;
@@ -74,7 +80,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
             connectionId,
             Addresses.formatAddress(channel.remoteAddress()));
     this.scheduler = new JobScheduler(service, connectionId, this);
-    this.interpreter = new CommandInterpreter(connectionCommands, service.ageClock, scheduler);
+    this.interpreter = new CommandInterpreter(connectionCommands, service.getAgeClock(), scheduler);
     channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
     channel.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
     channel

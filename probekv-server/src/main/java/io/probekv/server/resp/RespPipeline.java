@@ -5,6 +5,8 @@ import io.probekv.core.node.Node;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.net.LoopContext;
+import io.probekv.server.resp.attempt.SessionAccess;
+import io.probekv.server.resp.scheduling.RespService;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +39,7 @@ public final class RespPipeline {
     this.node = node;
     return (senderId, message) -> {
       if (message instanceof TokenMessage tokenMessage) {
-        service.tokenRouter.handleMessage(senderId, tokenMessage);
+        service.getTokenRouter().handleMessage(senderId, tokenMessage);
       } else {
         node.handleMessage(senderId, message);
       }

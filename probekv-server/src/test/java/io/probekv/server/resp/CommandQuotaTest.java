@@ -3,6 +3,9 @@ package io.probekv.server.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.probekv.server.resp.codec.RespCommand;
+import io.probekv.server.resp.codec.RespParser;
+import io.probekv.server.resp.scheduling.RespService;
 import io.probekv.server.security.Role;
 import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;

@@ -2,6 +2,10 @@ package io.probekv.server.resp;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.probekv.server.resp.codec.RespValue;
+import io.probekv.server.resp.command.ConnectionCommands;
+import io.probekv.server.resp.scheduling.JobScheduler;
+import io.probekv.server.resp.scheduling.RespService;
 import io.probekv.server.security.Authenticator;
 import io.probekv.server.security.Role;
 import java.nio.charset.StandardCharsets;
@@ -20,7 +24,7 @@ final class FakeConnection implements JobScheduler.Output {
     ConnectionCommands commands = new ConnectionCommands(Authenticator.INSECURE, connectionId, "");
     commands.setUser("default", role);
     scheduler = new JobScheduler(service, connectionId, this);
-    interpreter = new CommandInterpreter(commands, service.ageClock, scheduler);
+    interpreter = new CommandInterpreter(commands, service.getAgeClock(), scheduler);
   }
 
   @Override

@@ -7,6 +7,8 @@ import io.probekv.protocol.WriteBuffer;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.server.resp.attempt.ClientIdentity;
+import io.probekv.server.resp.attempt.CoordinatorAccess;
 import io.probekv.server.security.Role;
 import java.util.ArrayDeque;
 import java.util.HashMap;

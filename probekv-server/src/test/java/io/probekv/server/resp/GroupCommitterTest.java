@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
+import io.probekv.server.resp.codec.RespParser;
+import io.probekv.server.resp.scheduling.RespService;
 import io.probekv.server.security.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -170,7 +172,7 @@ class GroupCommitterTest {
       coordinator.answerRequests();
       loop.advanceClock(1);
     }
-    assertThat(service.groupCommitter.isIdle()).isTrue();
+    assertThat(service.getAutocommitContext().getGroupCommitter().isIdle()).isTrue();
   }
 
   /** A connection that sends one command or one batch, and keeps the first word of each reply. */

@@ -11,6 +11,11 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.wire.MalformedMessageException;
+import io.probekv.server.resp.attempt.ClientIdentity;
+import io.probekv.server.resp.attempt.CoordinatorAccess;
+import io.probekv.server.resp.codec.RespCommand;
+import io.probekv.server.resp.codec.RespParser;
+import io.probekv.server.resp.scheduling.RespService;
 import io.probekv.server.security.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -112,8 +117,8 @@ public class RespFuzzTest {
     connection.scheduler.close();
     loop.advanceClock(RandomCoordinator.MAX_DELAY_MS);
     assertThat(coordinator.openCount).isZero();
-    assertThat(service.tokenTable.getOpenCount()).isZero();
-    assertThat(service.groupCommitter.isIdle()).isTrue();
+    assertThat(service.getTokenTable().getOpenCount()).isZero();
+    assertThat(service.getAutocommitContext().getGroupCommitter().isIdle()).isTrue();
     return coordinator.commitCount;
   }
 

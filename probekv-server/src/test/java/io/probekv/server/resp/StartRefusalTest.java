@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.TxnToken;
+import io.probekv.server.resp.codec.RespParser;
+import io.probekv.server.resp.scheduling.RespService;
 import io.probekv.server.security.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.Random;
@@ -33,7 +35,7 @@ class StartRefusalTest {
 
     assertThat(runCommand("TXN.COMMIT " + token + " SET a 1")).startsWith("+OK");
     assertThat(coordinator.getCommitCount()).isEqualTo(1);
-    assertThat(service.tokenTable.getOpenCount()).isZero();
+    assertThat(service.getTokenTable().getOpenCount()).isZero();
   }
 
   @Test

@@ -221,7 +221,7 @@ class SharedConnectionTest {
   }
 
   @Test
-  void beginAtASilentShardIsNotTakenForALockWaiter() {
+  void beginAtAnUnresponsiveShardIsNotTakenForALockWaiter() {
     int shardId = resp.cluster.getMap().findShard(Key.of("key0").getSlot()).id();
     Runnable removeFilter =
         resp.cluster

@@ -4,6 +4,12 @@ import io.probekv.core.node.Node;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.TokenMessage;
+import io.probekv.server.resp.attempt.SessionAccess;
+import io.probekv.server.resp.codec.RespCommand;
+import io.probekv.server.resp.codec.RespValue;
+import io.probekv.server.resp.command.ConnectionCommands;
+import io.probekv.server.resp.scheduling.JobScheduler;
+import io.probekv.server.resp.scheduling.RespService;
 import io.probekv.server.security.Authenticator;
 import io.probekv.server.security.Role;
 import io.probekv.sim.SimCluster;
@@ -66,7 +72,7 @@ final class SimRespCluster {
   int getOpenTokenCount() {
     return servicesByServerId.values().stream()
         .flatMap(List::stream)
-        .mapToInt(service -> service.tokenTable.getOpenCount())
+        .mapToInt(service -> service.getTokenTable().getOpenCount())
         .sum();
   }
 
@@ -93,7 +99,7 @@ final class SimRespCluster {
       loop.setMessageHandler(
           (senderId, message) -> {
             if (message instanceof TokenMessage tokenMessage) {
-              service.tokenRouter.handleMessage(senderId, tokenMessage);
+              service.getTokenRouter().handleMessage(senderId, tokenMessage);
             } else {
               node.handleMessage(senderId, message);
             }
@@ -150,7 +156,7 @@ final class SimRespCluster {
           new ConnectionCommands(Authenticator.INSECURE, connectionId, "");
       commands.setUser("default", Role.READ_WRITE);
       scheduler = new JobScheduler(service, connectionId, this);
-      interpreter = new CommandInterpreter(commands, service.ageClock, scheduler);
+      interpreter = new CommandInterpreter(commands, service.getAgeClock(), scheduler);
       closed = !process.isRunning();
     }
 

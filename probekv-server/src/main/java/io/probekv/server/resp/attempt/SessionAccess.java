@@ -1,0 +1,106 @@
+package io.probekv.server.resp.attempt;
+
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.txn.ClientOrigin;
+import io.probekv.core.txn.ClientSession;
+import io.probekv.core.txn.Coordinator;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.server.net.LoopContext;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one attempt in a {@link ClientSession} of its own, subject to its client's role. */
+public final class SessionAccess implements CoordinatorAccess {
+  /** {@code coordinatorSupplier} returns null until the server is a member of a cluster. */
+  public record SessionFactory(Loop loop, Supplier<@Nullable Coordinator> coordinatorSupplier)
+      implements Factory {
+    @Override
+    public CoordinatorAccess createAttempt(ClientIdentity client) {
+      return new SessionAccess(loop, coordinatorSupplier.get(), client);
+    }
+
+    @Override
+    public Reply.@Nullable Failure tryRefuseStart(int timeoutMs) {
+      Coordinator coordinator = coordinatorSupplier.get();
+      return coordinator == null ? null : coordinator.tryRefuseStart(timeoutMs);
+    }
+  }
+
+  private static final long ROLLBACK_REQUEST_ID = 0;
+  private static final long AWAITED_REQUEST_ID = 1;
+
+  private final Loop loop;
+  private final ClientIdentity client;
+  private final @Nullable ClientSession session;
+  private @Nullable Consumer<Reply> pendingCallback;
+
+  private SessionAccess(Loop loop, @Nullable Coordinator coordinator, ClientIdentity client) {
+    this.loop = loop;
+    this.client = client;
+    this.session =
+        coordinator == null
+            ? null
+            : coordinator.openSession(
+                this::handleReply, new ClientOrigin(client.user(), client.address()));
+    if (session != null) {
+      session.setQuota(client.quota());
+    }
+  }
+
+  @Override
+  public void sendRequest(TxnRequest request, Consumer<Reply> callback) {
+    pendingCallback = callback;
+    String denial = client.role().checkRequest(request);
+    if (denial != null) {
+      handleReply(AWAITED_REQUEST_ID, Reply.Failure.of(ErrorCode.ERR, denial));
+    } else if (session == null) {
+      handleReply(AWAITED_REQUEST_ID, LoopContext.NOT_STARTED);
+    } else {
+      session.handleRequest(AWAITED_REQUEST_ID, request);
+    }
+  }
+
+  @Override
+  public void omitDuration() {
+    if (session != null) {
+      session.omitDuration();
+    }
+  }
+
+  @Override
+  public void truncateValues() {
+    if (session != null) {
+      session.truncateValues();
+    }
+  }
+
+  @Override
+  public void sendRollback() {
+    if (session != null) {
+      session.handleRequest(ROLLBACK_REQUEST_ID, new TxnRequest.Rollback(HANDLE));
+    }
+  }
+
+  @Override
+  public boolean isOpen() {
+    return session != null && session.isOpen(HANDLE);
+  }
+
+  @Override
+  public boolean isQueuedForLock() {
+    return session != null && session.isQueuedForLock(HANDLE);
+  }
+
+  private void handleReply(long requestId, Reply reply) {
+    if (requestId == AWAITED_REQUEST_ID) {
+      Consumer<Reply> callback = Objects.requireNonNull(pendingCallback);
+      pendingCallback = null;
+      // Deferred, because the callback sends the next request and the coordinator is not reentrant.
+      loop.runAtTurnEnd(() -> callback.accept(reply));
+    }
+  }
+}

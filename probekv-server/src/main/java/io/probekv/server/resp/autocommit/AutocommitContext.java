@@ -1,0 +1,43 @@
+package io.probekv.server.resp.autocommit;
+
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.retry.RetryBudget;
+import io.probekv.protocol.retry.RetryPolicy;
+import io.probekv.server.resp.attempt.ClientIdentity;
+import io.probekv.server.resp.attempt.CoordinatorAccess;
+
+/** What one loop's commands share if each is a whole transaction that the server retries. */
+public final class AutocommitContext {
+  final Loop loop;
+  private final GroupCommitter groupCommitter;
+  private final CoordinatorAccess.Factory attempts;
+  private final RetryBudget retryBudget = new RetryBudget();
+
+  public AutocommitContext(Loop loop, CoordinatorAccess.Factory attempts) {
+    this.loop = loop;
+    this.attempts = attempts;
+    groupCommitter = new GroupCommitter(loop, this::createCommandAttempt);
+  }
+
+  public GroupCommitter getGroupCommitter() {
+    return groupCommitter;
+  }
+
+  /** Creates an attempt of a command that is a whole transaction, which its scheduler times. */
+  CoordinatorAccess createCommandAttempt(ClientIdentity client) {
+    CoordinatorAccess attempt = attempts.createAttempt(client);
+    attempt.omitDuration();
+    return attempt;
+  }
+
+  /** Returns the policy of a call that starts now; see {@link RetryPolicy.Settings}. */
+  RetryPolicy createRetryPolicy(
+      ClientIdentity client, int timeoutMs, int retryTimeoutMs, boolean idempotent) {
+    return new RetryPolicy(
+        new RetryPolicy.Settings(
+            client.name(), timeoutMs, retryTimeoutMs, Integer.MAX_VALUE, idempotent),
+        0,
+        loop.getMonotonicMicros(),
+        retryBudget);
+  }
+}

@@ -1,0 +1,196 @@
+package io.probekv.server.resp.autocommit;
+
+import static io.probekv.server.resp.attempt.CoordinatorAccess.HANDLE;
+
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.RequestException;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteBuffer;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.server.resp.attempt.CoordinatorAccess;
+import io.probekv.server.resp.codec.RespValue;
+import io.probekv.server.resp.command.DataCommand;
+import io.probekv.server.resp.command.KeyState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at plain commands. It reads all their keys in one request, so they see one state of
+ * each, and it reports no result or error before a commit has validated that read. If no command
+ * writes, it takes no locks. It ends in exactly one callback.
+ */
+final class PlainTransaction {
+  private static final Reply.Failure CANCELLED =
+      Reply.Failure.of(
+          ErrorCode.ABORTED, "a client of the shared transaction disconnected or gave up");
+
+  private final CoordinatorAccess coordinator;
+  private final List<DataCommand> commands;
+  private final Consumer<List<RespValue>> onSuccess;
+  private final Consumer<Reply.Failure> onFailure;
+  private boolean cancelled;
+
+  PlainTransaction(
+      CoordinatorAccess coordinator,
+      List<DataCommand> commands,
+      Consumer<List<RespValue>> onSuccess,
+      Consumer<Reply.Failure> onFailure) {
+    this.coordinator = coordinator;
+    this.commands = commands;
+    this.onSuccess = onSuccess;
+    this.onFailure = onFailure;
+  }
+
+  void start(TxnOptions options) {
+    List<Key> keys = new ArrayList<>();
+    boolean hasWrites = false;
+    boolean needsValues = false;
+    for (DataCommand command : commands) {
+      keys.addAll(command.readKeys());
+      needsValues |= command.needsValues();
+      hasWrites |= command.access() != DataCommand.Access.READ;
+    }
+    if (keys.isEmpty()) {
+      evaluateAndCommit(options, new TxnReply.Values(List.of(), 0));
+      return;
+    }
+    if (!needsValues) {
+      coordinator.truncateValues();
+    }
+    List<Key> requestedKeys =
+        needsValues || keys.size() > Limits.MAX_TRANSACTION_KEYS
+            ? keys
+            : List.copyOf(new LinkedHashSet<>(keys));
+    if (hasWrites) {
+      sendRequest(
+          new TxnRequest.Read(HANDLE, options, true, requestedKeys),
+          reply -> evaluateAndCommit(null, repeatValues((TxnReply.Values) reply, keys)));
+    } else {
+      sendRequest(
+          new TxnRequest.Get(requestedKeys, options.timeoutMs()),
+          reply -> evaluateCommands(repeatValues((TxnReply.Values) reply, keys)).report().run());
+    }
+  }
+
+  /** Returns a value for each of {@code keys}, given one for each distinct key or for all. */
+  private static TxnReply.Values repeatValues(TxnReply.Values read, List<Key> keys) {
+    if (read.values().size() == keys.size()) {
+      return read;
+    }
+    Map<Key, Integer> indexesByKey = new HashMap<>();
+    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    byte[] kinds = new byte[keys.size()];
+    long[] ttlsMs = new long[keys.size()];
+    for (int i = 0; i < keys.size(); i++) {
+      int index = indexesByKey.computeIfAbsent(keys.get(i), unused -> indexesByKey.size());
+      values.add(read.values().get(index));
+      kinds[i] = read.getKind(index).toByte();
+      ttlsMs[i] = read.getTtlMs(index);
+    }
+    return new TxnReply.Values(values, read.leaderId(), false, kinds, ttlsMs, null);
+  }
+
+  /** Fails the attempt with {@code ABORTED}, unless its commit can no longer be cancelled. */
+  void cancel() {
+    cancelled = true;
+    coordinator.sendRollback();
+  }
+
+  boolean isQueuedForLock() {
+    return coordinator.isQueuedForLock();
+  }
+
+  /** What to commit, and what to run once that has succeeded. */
+  private record Evaluation(WriteBuffer buffer, Runnable report) {}
+
+  private void evaluateAndCommit(@Nullable TxnOptions begin, TxnReply.Values stored) {
+    if (cancelled) {
+      onFailure.accept(CANCELLED);
+      return;
+    }
+    Evaluation evaluation = evaluateCommands(stored);
+    WriteBuffer buffer = evaluation.buffer();
+    sendRequest(
+        new TxnRequest.Commit(HANDLE, begin, buffer.getWrites(), buffer.getConditions()),
+        reply -> evaluation.report().run());
+  }
+
+  private Evaluation evaluateCommands(TxnReply.Values stored) {
+    WriteBuffer buffer = new WriteBuffer();
+    List<RespValue> replies = new ArrayList<>(commands.size());
+    int offset = 0;
+    long copiedBytes = 0;
+    for (byte[] value : stored.values()) {
+      copiedBytes += value == null ? 0 : value.length;
+    }
+    try {
+      for (DataCommand command : commands) {
+        WriteBuffer.View view = buffer.createView(command.readKeys());
+        // The coordinator bounds stored values, but a buffered value can be copied many times too.
+        for (Write write : view.writes()) {
+          copiedBytes +=
+              command.needsValues() && write instanceof Write.Put put ? put.value().length : 0;
+        }
+        if (copiedBytes > Limits.MAX_REPLY_BYTES) {
+          throw new RequestException(
+              ErrorCode.ERR,
+              Limits.describeExcess("reply size in bytes", copiedBytes, Limits.MAX_REPLY_BYTES));
+        }
+        replies.add(command.body().evaluate(listStates(view, stored, offset), buffer));
+        offset += command.readKeys().size();
+      }
+    } catch (RequestException e) {
+      return new Evaluation(
+          new WriteBuffer(), () -> onFailure.accept(Reply.Failure.of(e.getCode(), e.getMessage())));
+    }
+    return new Evaluation(buffer, () -> onSuccess.accept(replies));
+  }
+
+  /** Returns the keys of {@code view}, whose stored values start at {@code offset}. */
+  private static List<KeyState> listStates(
+      WriteBuffer.View view, TxnReply.Values stored, int offset) {
+    int keyCount = view.keys().size();
+    List<byte @Nullable []> values =
+        view.applyWrites(stored.values().subList(offset, offset + keyCount));
+    List<KeyState> states = new ArrayList<>(keyCount);
+    for (int i = 0; i < keyCount; i++) {
+      Write write = view.writes().isEmpty() ? null : view.writes().get(i);
+      byte[] value = values.get(i);
+      if (write instanceof Write.Put put) {
+        states.add(new KeyState(value, put.ttlMs(), put.kind()));
+      } else {
+        states.add(
+            new KeyState(
+                value,
+                value == null ? 0 : stored.getTtlMs(offset + i),
+                write == null ? stored.getKind(offset + i) : ValueKind.PLAIN));
+      }
+    }
+    return states;
+  }
+
+  private void sendRequest(TxnRequest request, Consumer<Reply> callback) {
+    coordinator.sendRequest(
+        request,
+        reply -> {
+          if (reply instanceof Reply.Failure failure) {
+            coordinator.sendRollback();
+            boolean isUnknown = failure.code() == ErrorCode.OUTCOME_UNKNOWN;
+            onFailure.accept(cancelled && !isUnknown ? CANCELLED : failure);
+          } else {
+            callback.accept(reply);
+          }
+        });
+  }
+}

@@ -1,0 +1,161 @@
+package io.probekv.server.resp.command;
+
+import static io.probekv.server.resp.codec.RespValue.encodeText;
+
+import io.probekv.core.txn.ClientQuota;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.RequestException;
+import io.probekv.server.resp.attempt.ClientIdentity;
+import io.probekv.server.resp.codec.ArgumentReader;
+import io.probekv.server.resp.codec.RespCommand;
+import io.probekv.server.resp.codec.RespValue;
+import io.probekv.server.security.Authenticator;
+import io.probekv.server.security.Role;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commands that stock clients send when they connect, and the connection settings that they
+ * change.
+ */
+public final class ConnectionCommands {
+  public static final RespValue NOT_AUTHENTICATED =
+      new RespValue.SimpleError("NOAUTH Authentication required.");
+  private static final RespValue WRONG_PASSWORD =
+      new RespValue.SimpleError("WRONGPASS invalid username-password pair");
+  private static final RespValue PONG = new RespValue.SimpleString("PONG");
+
+  /**
+   * Stock clients select features by this; it is the first version with HELLO and AUTH user names.
+   */
+  private static final String REDIS_VERSION = "6.0.0";
+
+  private final Authenticator authenticator;
+  private final long connectionId;
+  private final String address;
+  private final ClientQuota quota = new ClientQuota();
+  private @Nullable ClientIdentity client;
+  private String clientName = "";
+  private boolean resp3;
+
+  public ConnectionCommands(Authenticator authenticator, long connectionId, String address) {
+    this.address = address;
+    this.authenticator = authenticator;
+    this.connectionId = connectionId;
+  }
+
+  /** Returns null until the connection is authenticated. */
+  public @Nullable ClientIdentity getClient() {
+    return client;
+  }
+
+  public void setUser(String user, Role role) {
+    client = new ClientIdentity(user, role, clientName, address, quota);
+  }
+
+  public boolean isResp3() {
+    return resp3;
+  }
+
+  public RespValue executeCommand(RespCommand command) {
+    ArgumentReader arguments = new ArgumentReader(command);
+    RespValue reply =
+        switch (command.name()) {
+          case "PING" ->
+              arguments.hasNext() ? new RespValue.BulkString(arguments.readBytes("message")) : PONG;
+          case "ECHO" -> new RespValue.BulkString(arguments.readBytes("message"));
+          case "AUTH" ->
+              authenticateUser(
+                      command.arguments().size() > 1 ? arguments.readText("user") : "default",
+                      arguments)
+                  ? RespValue.OK
+                  : WRONG_PASSWORD;
+          case "HELLO" -> executeHello(arguments);
+          case "CLIENT" -> executeClient(arguments);
+          case "SELECT" -> {
+            arguments.readLong("database index", 0, 0);
+            yield RespValue.OK;
+          }
+          case "INFO" -> {
+            arguments.skipRemaining();
+            yield encodeText(
+                "# Server\r\nserver_name:probekv\r\nredis_version:"
+                    + REDIS_VERSION
+                    + "\r\nredis_mode:standalone\r\nloading:0\r\nrole:master\r\n");
+          }
+          default ->
+              throw new RequestException(ErrorCode.ERR, "unknown command '" + command.name() + "'");
+        };
+    arguments.requireEnd();
+    return reply;
+  }
+
+  private boolean authenticateUser(String user, ArgumentReader arguments) {
+    Role granted = authenticator.authenticate(user, arguments.readBytes("password"));
+    if (granted != null) {
+      setUser(user, granted);
+    }
+    return granted != null;
+  }
+
+  private void setClientName(String name) {
+    clientName = name;
+    if (client != null) {
+      setUser(client.user(), client.role());
+    }
+  }
+
+  private RespValue executeHello(ArgumentReader arguments) {
+    long version = arguments.hasNext() ? arguments.readLong("protocol version") : resp3 ? 3 : 2;
+    if (version != 2 && version != 3) {
+      arguments.skipRemaining();
+      return new RespValue.SimpleError("NOPROTO protocol version " + version + " is not 2 or 3");
+    }
+    boolean passwordAccepted = true;
+    while (arguments.hasNext() && passwordAccepted) {
+      switch (arguments.readKeyword("option")) {
+        case "AUTH" -> passwordAccepted = authenticateUser(arguments.readText("user"), arguments);
+        case "SETNAME" -> setClientName(arguments.readText("name"));
+        default -> throw arguments.createUnexpectedArgumentError();
+      }
+    }
+    arguments.skipRemaining();
+    if (!passwordAccepted || client == null) {
+      return passwordAccepted ? NOT_AUTHENTICATED : WRONG_PASSWORD;
+    }
+    resp3 = version == 3;
+    return new RespValue.Aggregate(
+        List.of(
+            encodeText("server"),
+            encodeText("probekv"),
+            encodeText("version"),
+            encodeText(REDIS_VERSION),
+            encodeText("proto"),
+            new RespValue.Int64(version),
+            encodeText("id"),
+            new RespValue.Int64(connectionId),
+            encodeText("mode"),
+            encodeText("standalone"),
+            encodeText("role"),
+            encodeText("master"),
+            encodeText("modules"),
+            new RespValue.Aggregate(List.of())),
+        true);
+  }
+
+  private RespValue executeClient(ArgumentReader arguments) {
+    return switch (arguments.readKeyword("subcommand")) {
+      case "ID" -> new RespValue.Int64(connectionId);
+      case "GETNAME" -> clientName.isEmpty() ? RespValue.NULL : encodeText(clientName);
+      case "SETNAME" -> {
+        setClientName(arguments.readText("name"));
+        yield RespValue.OK;
+      }
+      case "SETINFO" -> {
+        arguments.skipRemaining();
+        yield RespValue.OK;
+      }
+      default -> throw arguments.createUnexpectedArgumentError();
+    };
+  }
+}

@@ -1,0 +1,174 @@
+package io.probekv.server.resp.scheduling;
+
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.peer.TokenMessage;
+import io.probekv.protocol.peer.TxnToken;
+import io.probekv.server.resp.attempt.ClientIdentity;
+import io.probekv.server.resp.autocommit.AutocommitExecutor;
+import io.probekv.server.resp.autocommit.ExecuteCall;
+import io.probekv.server.resp.codec.RespValue;
+import io.probekv.server.resp.command.DataCommand;
+import io.probekv.server.resp.command.Job;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the jobs of one connection, and reports the reply of each. */
+final class JobRunner {
+  private final RespService service;
+  private final long connectionId;
+  private final BiConsumer<JobEntry, RespValue> onReply;
+  private final Consumer<List<JobEntry>> onBatchFailure;
+
+  /** {@code onBatchFailure} receives the entries that must be started again, one at a time. */
+  JobRunner(
+      RespService service,
+      long connectionId,
+      BiConsumer<JobEntry, RespValue> onReply,
+      Consumer<List<JobEntry>> onBatchFailure) {
+    this.service = service;
+    this.connectionId = connectionId;
+    this.onReply = onReply;
+    this.onBatchFailure = onBatchFailure;
+  }
+
+  /** Returns the failure of {@code begin} if the coordinator's start queue has no room, or null. */
+  Reply.@Nullable Failure tryRefuseStart(Job.Begin begin) {
+    return service.attempts.tryRefuseStart(begin.options().attemptOptions().timeoutMs());
+  }
+
+  /** Returns the job that answers {@code begin} with {@code failure}, and stores no outcome. */
+  static Job createRefusal(Job.Begin begin, Reply.Failure failure) {
+    TxnToken token = TxnToken.ofRefusal(begin.options().attemptOptions().age());
+    return new Job.Immediate(encodeBeginReply(token, failure));
+  }
+
+  /** Runs the plain commands of {@code entries}, which have the same client and access. */
+  void startBatch(List<JobEntry> entries) {
+    Iterator<JobEntry> unanswered = entries.iterator();
+    AutocommitExecutor executor =
+        new AutocommitExecutor(
+            service.getAutocommitContext(),
+            ((Job.Plain) entries.get(0).job).client(),
+            reply -> onReply.accept(unanswered.next(), reply));
+    List<DataCommand> commands = new ArrayList<>(entries.size());
+    entries.forEach(entry -> commands.add(((Job.Plain) entry.job).command()));
+    entries.get(0).attachExecutor(executor);
+    entries.get(entries.size() - 1).cancelTask = executor::cancel;
+    executor.executeBatch(
+        commands,
+        () -> {
+          entries.forEach(entry -> entry.failedBatch = executor);
+          onBatchFailure.accept(entries);
+        });
+  }
+
+  void startJob(JobEntry entry) {
+    Consumer<Reply> callback = reply -> onReply.accept(entry, RespValue.encodeReply(reply));
+    entry.lockWaitCheck =
+        () -> entry.token != null && service.getTokenTable().mayWaitForLock(entry.token);
+    if (entry.refusal != null) {
+      callback.accept(entry.refusal);
+    } else if (entry.failedBatch != null) {
+      entry.attachExecutor(entry.failedBatch);
+      entry.failedBatch.executeAlone(
+          ((Job.Plain) entry.job).command(), reply -> onReply.accept(entry, reply));
+    } else if (entry.job instanceof Job.Block block) {
+      createExecutor(entry, block.client()).executeBlock(block.commands());
+    } else if (entry.job instanceof Job.Scan scan) {
+      createExecutor(entry, scan.client()).executeScan(scan.scan());
+    } else if (entry.job instanceof Job.Begin begin) {
+      entry.token =
+          service
+              .getTokenRouter()
+              .beginTransaction(
+                  connectionId,
+                  begin.client(),
+                  begin.options(),
+                  reply ->
+                      onReply.accept(
+                          entry, encodeBeginReply(Objects.requireNonNull(entry.token), reply)));
+    } else if (entry.job instanceof Job.Execute execute) {
+      ExecuteCall call =
+          new ExecuteCall(
+              service.getAutocommitContext(),
+              execute,
+              service.loop.getMonotonicMs() - entry.arrivedAtMs,
+              callback);
+      entry.lockWaitCheck = call::isQueuedForLock;
+      entry.retries = call.start();
+      entry.cancelTask = entry.retries::cancel;
+    } else {
+      Job.Step step = (Job.Step) entry.job;
+      service
+          .getTokenRouter()
+          .executeStep(
+              connectionId,
+              step.client().user(),
+              step.token(),
+              step.step(),
+              reply -> callback.accept(step.syntaxError() == null ? reply : step.syntaxError()));
+    }
+  }
+
+  /** Aborts the transaction of {@code entry}, a step or another started {@code TXN.} command. */
+  void abortJob(JobEntry entry, Reply.Failure cause) {
+    if (entry.retries != null) {
+      entry.retries.abort(cause);
+      return;
+    }
+    ClientIdentity client =
+        entry.job instanceof Job.Begin begin ? begin.client() : ((Job.Step) entry.job).client();
+    service
+        .getTokenRouter()
+        .executeStep(
+            connectionId,
+            client.user(),
+            Objects.requireNonNull(entry.token),
+            new TokenMessage.Rollback(cause),
+            reply -> {});
+  }
+
+  /** Returns whether an open transaction may have sent its latest command on this connection. */
+  boolean hasOpenTransactions() {
+    return service.getTokenRouter().mayHaveTransactions(connectionId);
+  }
+
+  /**
+   * Aborts this loop's locking transactions whose latest command was on this connection, and
+   * returns whether there was one.
+   */
+  boolean tryAbortLockHolders(Reply.Failure cause) {
+    return service.getTokenTable().tryAbortLockHolders(connectionId, cause);
+  }
+
+  void closeConnection() {
+    service.getTokenRouter().closeConnection(connectionId);
+  }
+
+  private AutocommitExecutor createExecutor(JobEntry entry, ClientIdentity client) {
+    AutocommitExecutor executor =
+        new AutocommitExecutor(
+            service.getAutocommitContext(), client, reply -> onReply.accept(entry, reply));
+    entry.attachExecutor(executor);
+    entry.cancelTask = executor::cancel;
+    return executor;
+  }
+
+  private static RespValue encodeBeginReply(TxnToken token, Reply reply) {
+    if (reply instanceof Reply.Failure failure) {
+      // The client has no other way to learn the token, which carries the age.
+      String hint =
+          failure.code().isRetryable() ? "; begin again with RETRY " + token.format() : "";
+      return RespValue.encodeReply(Reply.Failure.of(failure.code(), failure.message() + hint));
+    }
+    List<RespValue> elements = RespValue.encodeValues((TxnReply.Values) reply);
+    elements.add(0, RespValue.encodeText(token.format()));
+    return new RespValue.Aggregate(elements);
+  }
+}

@@ -1,0 +1,59 @@
+package io.probekv.server.resp.scheduling;
+
+import io.probekv.core.runtime.HybridClock;
+import io.probekv.core.runtime.Loop;
+import io.probekv.server.resp.attempt.CoordinatorAccess;
+import io.probekv.server.resp.autocommit.AutocommitContext;
+import io.probekv.server.resp.token.TokenRouter;
+import io.probekv.server.resp.token.TokenTable;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+
+/** What the RESP connections of one loop share. It does no I/O, so it runs in the simulator too. */
+public final class RespService {
+  public final Loop loop;
+  final CommandMetrics metrics;
+  private final AutocommitContext autocommit;
+  final ReplyBudget replyBudget;
+  final CommandQuota.Pool commandPool;
+  private final TokenTable tokenTable;
+  private final TokenRouter tokenRouter;
+
+  /** Gives the ages of new transactions, which a token must contain from the start. */
+  private final HybridClock ageClock;
+
+  final CoordinatorAccess.Factory attempts;
+
+  /** {@code isMember} tells whether a server id is in the cluster map. */
+  public RespService(
+      Loop loop,
+      CoordinatorAccess.Factory attempts,
+      IntPredicate isMember,
+      RandomGenerator secureRandom) {
+    this.loop = loop;
+    this.attempts = attempts;
+    autocommit = new AutocommitContext(loop, attempts);
+    metrics = new CommandMetrics(loop);
+    replyBudget = new ReplyBudget(loop);
+    commandPool = new CommandQuota.Pool(loop);
+    tokenTable = new TokenTable(attempts);
+    tokenRouter = new TokenRouter(loop, tokenTable, isMember, secureRandom);
+    ageClock = new HybridClock(loop::getWallClockMicros);
+  }
+
+  public AutocommitContext getAutocommitContext() {
+    return autocommit;
+  }
+
+  public TokenTable getTokenTable() {
+    return tokenTable;
+  }
+
+  public TokenRouter getTokenRouter() {
+    return tokenRouter;
+  }
+
+  public HybridClock getAgeClock() {
+    return ageClock;
+  }
+}
