@@ -72,7 +72,7 @@ public final class LockTable<O extends LockOwner> {
     }
   }
 
-  public @Nullable LockMode getHeldMode(O owner, Key key) {
+  public @Nullable LockMode getHeldMode(LockOwner owner, Key key) {
     Lock lock = scheduler.locks.get(key);
     Hold hold = lock == null ? null : lock.findHold(owner);
     return hold == null ? null : hold.mode;

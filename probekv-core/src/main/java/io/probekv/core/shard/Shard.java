@@ -5,6 +5,12 @@ import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.shard.drain.DeferredMessages;
+import io.probekv.core.shard.leader.CommandLog;
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.leader.ShardEnvironment;
+import io.probekv.core.shard.read.SnapshotPins;
+import io.probekv.core.shard.report.ContentionSampler;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.KeyRange;
@@ -23,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * while it leads.
  */
 public final class Shard implements StateMachine {
-  /** Bounds one checkpoint, and with it the memory of a replica whose store falls behind. */
-  static final long MAX_DIRTY_BYTES = 32 << 20;
 
   private static final long MIN_BACKLOG_BYTES = 1 << 20;
 
@@ -33,6 +37,7 @@ public final class Shard implements StateMachine {
 
   private final int id;
   private final ShardEnvironment environment;
+  private final SnapshotPins pins;
   private final ShardState state;
   private final ReplicatedLog log;
   private final Runnable onClosed;
@@ -48,11 +53,13 @@ public final class Shard implements StateMachine {
   Shard(
       int id,
       ShardEnvironment environment,
+      SnapshotPins pins,
       ShardState state,
       ReplicatedLog log,
       Runnable onClosed) {
     this.id = id;
     this.environment = environment;
+    this.pins = pins;
     this.state = state;
     this.log = log;
     this.onClosed = onClosed;
@@ -111,16 +118,20 @@ public final class Shard implements StateMachine {
         state.getWrittenBytes(),
         state.getPreparedCount(),
         leader == null ? 0 : leader.getInDoubtCount(),
-        leader == null ? 0 : leader.getLocks().getTransactions().size(),
+        leader == null ? 0 : leader.getLocks().getRegistry().getTransactions().size(),
         state.countRetainedOutcomes(),
         leader == null ? List.of() : leader.getLocks().getHotKeys(),
-        leader == null ? null : leader.getLocks().findOldestBlocker());
+        leader == null
+            ? null
+            : ContentionSampler.findOldestBlocker(
+                leader.getLocks(), environment.loop.getMonotonicMs()));
   }
 
   @Override
   public void applyCommand(long index, byte[] command) {
     CommandLog.Proposal proposal = leader == null ? null : leader.getLog().takeProposal(index);
-    List<ShardCommand> commands = proposal == null ? decodeCommands(command) : proposal.commands;
+    List<ShardCommand> commands =
+        proposal == null ? decodeCommands(command) : proposal.getCommands();
     if (proposal != null) {
       state.prefetchCommits(commands);
     }
@@ -136,7 +147,7 @@ public final class Shard implements StateMachine {
         state.applyCommand(commands.get(i), log.getLastCommandAppendMicros());
       }
       if (proposal != null) {
-        proposal.callbacks.get(i).run();
+        proposal.runCallback(i);
       }
     }
   }
@@ -181,7 +192,7 @@ public final class Shard implements StateMachine {
   public void onLeadershipGained() {
     environment.clock.observeTimestamp(state.getCeiling());
     state.setLeading(true);
-    leader = new ShardLeader(new LeaderContext(id, environment, state, log));
+    leader = new ShardLeader(new LeaderContext(id, environment, state, log), pins);
     searches.announceLeadership();
   }
 
@@ -216,7 +227,7 @@ public final class Shard implements StateMachine {
   @Override
   public boolean isBacklogged() {
     long dirtyBytes = state.getData().getDirtyBytes();
-    return dirtyBytes > MAX_DIRTY_BYTES
+    return dirtyBytes > ShardData.MAX_DIRTY_BYTES
         || (dirtyBytes > MIN_BACKLOG_BYTES && state.getData().isBlockingEviction());
   }
 
@@ -286,7 +297,7 @@ public final class Shard implements StateMachine {
     }
     // Bulk writes are refused at twice this amount, which they reach before the periodic
     // checkpoint.
-    if (state.getData().getDirtyBytes() > MAX_DIRTY_BYTES / 4) {
+    if (state.getData().getDirtyBytes() > ShardData.MAX_DIRTY_BYTES / 4) {
       requestCheckpoint();
     }
     if (!isBacklogged()) {

@@ -10,6 +10,10 @@ import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.KeyPrefetcher;
 import io.probekv.core.shard.data.VersionCache;
+import io.probekv.core.shard.leader.ShardEnvironment;
+import io.probekv.core.shard.locking.DirectLocker;
+import io.probekv.core.shard.read.SnapshotPins;
+import io.probekv.core.shard.report.ContentionSampler;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
@@ -27,6 +31,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +41,7 @@ public final class ShardHost {
   private static final long TICK_MS = 25;
 
   private final ShardEnvironment environment;
+  private final SnapshotPins pins;
   private final ContentionSampler contention;
   private final KeyPrefetcher prefetcher;
   private final Int2ObjectLinkedOpenHashMap<Shard> shards = new Int2ObjectLinkedOpenHashMap<>();
@@ -54,6 +60,7 @@ public final class ShardHost {
             store, new VersionCache(cacheBytes), loop.getMeters(), loop::getMonotonicMicros);
     this.environment =
         new ShardEnvironment(loop, router, clock, keyLoader, isDiskFull, stripeSettings, flow);
+    pins = new SnapshotPins(loop, store, environment.readBudget);
     prefetcher = keyLoader.getPrefetcher();
     contention = new ContentionSampler(loop);
     loop.schedule(TICK_MS, this::tick);
@@ -70,6 +77,7 @@ public final class ShardHost {
         new Shard(
             shardId,
             environment,
+            pins,
             new ShardState(
                 shardId,
                 environment.keyLoader,
@@ -95,7 +103,7 @@ public final class ShardHost {
   }
 
   public int getPinnedSnapshotCount() {
-    return environment.pins.size();
+    return pins.size();
   }
 
   /**
@@ -123,16 +131,16 @@ public final class ShardHost {
 
   public void handleMessage(int senderId, ShardMessage message) {
     if (message instanceof ShardMessage.ReadPage read) {
-      environment.pins.readPage(read);
+      pins.readPage(read);
       return;
     }
-    if (message instanceof ShardMessage.ReadSnapshot read && environment.pins.tryReadKeys(read)) {
+    if (message instanceof ShardMessage.ReadSnapshot read && pins.tryReadKeys(read)) {
       return;
     }
     if (message instanceof ShardMessage.Release release) {
-      environment.pins.releasePins(release.txnId());
+      pins.releasePins(release.txnId());
     } else if (message instanceof ShardMessage.OwnerReport report) {
-      environment.pins.handleOwnerReport(report);
+      pins.handleOwnerReport(report);
     }
     Shard shard = shards.get(message.shardId());
     if (shard != null) {
@@ -179,8 +187,13 @@ public final class ShardHost {
     environment.loop.schedule(TICK_MS, this::tick);
     environment.clockHistory.recordSample();
     environment.readBudget.refill();
-    environment.pins.checkOwners();
-    contention.sampleShards(shards.values());
+    pins.checkOwners();
+    contention.sampleLocks(
+        shards.values().stream()
+            .map(Shard::getLeader)
+            .filter(Objects::nonNull)
+            .map(ShardLeader::getLocks)
+            .toList());
     shards.values().forEach(Shard::tick);
     long feedBytes =
         FeedLog.computeMaxBytes(

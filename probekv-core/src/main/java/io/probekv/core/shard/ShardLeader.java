@@ -1,5 +1,21 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.shard.commit.Participant;
+import io.probekv.core.shard.drain.Splitter;
+import io.probekv.core.shard.drain.TransferDrain;
+import io.probekv.core.shard.leader.CommandLog;
+import io.probekv.core.shard.leader.FeedService;
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.locking.DirectLocker;
+import io.probekv.core.shard.locking.LockService;
+import io.probekv.core.shard.read.ReadBarrier;
+import io.probekv.core.shard.read.ScanService;
+import io.probekv.core.shard.read.SnapshotPins;
+import io.probekv.core.shard.read.SnapshotReader;
+import io.probekv.core.shard.recovery.InDoubtResolver;
+import io.probekv.core.shard.recovery.OutcomeCollector;
+import io.probekv.core.shard.recovery.OwnerMonitor;
+import io.probekv.core.shard.recovery.UnresolvedReporter;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardLeader {
   private final LeaderContext context;
   private final LockService locks;
+  private final ReadBarrier barrier;
   private final SnapshotReader snapshots;
   private final ScanService scans;
   private final Participant participant;
@@ -19,16 +36,17 @@ final class ShardLeader {
   private final DirectLocker directLocker;
   private @Nullable TransferDrain drain;
 
-  ShardLeader(LeaderContext context) {
+  ShardLeader(LeaderContext context, SnapshotPins pins) {
     this.context = context;
     participant = new Participant(context);
     locks = participant.getLocks();
-    snapshots = new SnapshotReader(context, locks, participant.getVoter());
-    scans = new ScanService(context, snapshots);
+    barrier = new ReadBarrier(context, locks);
+    snapshots = new SnapshotReader(context, locks, participant.getVoter(), barrier);
+    scans = new ScanService(context, barrier, pins);
     resolver = new InDoubtResolver(context, participant);
     owners = new OwnerMonitor(context, locks, resolver);
     collector = new OutcomeCollector(context);
-    reporter = new UnresolvedReporter(context, locks);
+    reporter = new UnresolvedReporter(context, locks.getRegistry());
     splitter = new Splitter(context, participant);
     directLocker = new DirectLocker(context, locks, () -> drain != null || splitter.isSplitting());
     participant.restorePrepares();
@@ -55,7 +73,7 @@ final class ShardLeader {
   }
 
   void drainTransactions(Runnable onDrained) {
-    drain = new TransferDrain(context, locks, onDrained);
+    drain = new TransferDrain(context, locks.getRegistry(), onDrained);
     drain.pollTransactions();
   }
 
@@ -80,15 +98,15 @@ final class ShardLeader {
     } else if (message instanceof ShardMessage.Release release) {
       participant.releaseUnprepared(release);
     } else if (message instanceof ShardMessage.PermitMessage permit) {
-      locks.getAdmission().handleMessage(senderId, permit);
+      locks.getPermits().handleMessage(senderId, permit);
     } else if (message instanceof ShardMessage.CheckWaitDepth check) {
       locks.getDepthLimiter().checkWait(check);
     } else if (message instanceof ShardMessage.AbortDirectWait abort) {
-      locks.getDirectWaits().endWait(abort.txnId(), DirectWaits.Result.TOO_DEEP);
+      directLocker.abortWait(abort.txnId());
     } else if (message instanceof ShardMessage.Cancel cancel) {
-      participant.getVoter().cancelPrepare(cancel);
+      participant.getFencer().cancelPrepare(cancel);
     } else if (message instanceof ShardMessage.Withdraw withdraw) {
-      participant.getVoter().handleWithdrawal(withdraw);
+      participant.getFencer().handleWithdrawal(withdraw);
     } else if (message instanceof ShardMessage.QueryStripes query) {
       locks.getStripes().getPlanner().sendHint(senderId, query.loopIndex(), query.key());
     } else if (message instanceof ShardMessage.RefuseQueuedPrepare request) {
@@ -127,10 +145,10 @@ final class ShardLeader {
     locks.tick();
     participant.getVoter().abortStalledDependents();
     owners.checkOwners();
-    locks.getStripes().getPlanner().tick(context.endSlot);
+    locks.getStripes().getPlanner().tick(context.getEndSlot());
     collector.tick();
     splitter.tick();
-    snapshots.expireReads();
+    barrier.expireReads();
     scans.tick();
     context.expiry.tick();
     context.feed.tick();

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * from the store on the loop, so a missing load costs time and never a wrong value.
  */
 public final class ShardData {
+  /** Bounds one checkpoint, and with it the memory of a replica whose store falls behind. */
+  public static final long MAX_DIRTY_BYTES = 32 << 20;
+
   private static final long NO_LIMIT = Long.MAX_VALUE;
   private static final double NEAR_EVICTION_AGE = 0.75;
 

@@ -1,0 +1,194 @@
+package io.probekv.core.shard.admission;
+
+import io.probekv.core.flow.CongestedKeys;
+import io.probekv.core.flow.FlowSettings;
+import io.probekv.core.flow.UpgradeStorms;
+import io.probekv.core.lock.Hold;
+import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.LockOwner;
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.lock.Waiter;
+import io.probekv.core.runtime.Interval;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which keys are congested, and makes a transaction's first request for one wait for a
+ * permit, so that a backlog does not turn into thrashing. See journal/contention-admission.md.
+ */
+public final class ContentionAdmission {
+  /** The leader that owns the lock table. */
+  public interface Host extends PermitClient.Listener {
+    /** Returns the monotonic time at which {@code owner} reached this leader. */
+    long getCreatedMs(LockOwner owner);
+
+    /** Aborts the lock holders whose reads have waited for {@code key} for {@code minWaitMs}. */
+    void abortWaitingHolders(Key key, long minWaitMs);
+  }
+
+  /** Bounds a lock holder's wait while the pool refuses requests. Any deadlock is broken sooner. */
+  private static final long MAX_HOLDER_WAIT_MS = 2000;
+
+  /**
+   * Shorter lock timeouts limit thrashing by themselves, and deferring such requests only makes
+   * them fail.
+   */
+  private static final long MIN_LOCK_TIMEOUT_MS = 250;
+
+  private final Loop loop;
+  private final FlowSettings settings;
+  private final LockTable<?> table;
+  private final Host host;
+  private final PermitClient permits;
+  private final CongestedKeys congestedKeys = new CongestedKeys();
+  private final UpgradeStorms upgradeStorms = new UpgradeStorms();
+  private final Interval resendInterval = new Interval(PermitClient.RESEND_INTERVAL_MS);
+  private final long markRecoveryEndMs;
+
+  public ContentionAdmission(LeaderContext context, LockTable<?> table, Host host) {
+    this.loop = context.loop;
+    this.settings = context.environment.flow;
+    this.table = table;
+    this.host = host;
+    // A shard without commits has had no marks to lose.
+    markRecoveryEndMs =
+        loop.getMonotonicMs() + (context.state.getCommitCount() > 0 ? settings.burstWaitMs() : 0);
+    permits = new PermitClient(context, table, congestedKeys, markRecoveryEndMs, host);
+  }
+
+  public PermitClient getPermits() {
+    return permits;
+  }
+
+  public static String describeOverloadedKey(Key key) {
+    return "admits no new transaction to the lock queue of " + key;
+  }
+
+  /**
+   * Returns a key on which admission control refuses {@code call} a transaction's first lock, or
+   * null.
+   */
+  public @Nullable Key findOverloadedKey(ShardMessage.LockingCall call) {
+    if (call instanceof ShardMessage.Acquire acquire) {
+      for (Key key : acquire.keys()) {
+        if (!table.admitsFirstLock(key, call.options().age(), call.options().remainingMs())) {
+          return key;
+        }
+      }
+    } else {
+      for (Write write : ((ShardMessage.Prepare) call).writes()) {
+        if (!table.admitsFirstLock(
+            write.key(), call.options().age(), call.options().remainingMs())) {
+          return write.key();
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether {@code call} must wait for the {@link Host} before it requests its locks. */
+  public boolean deferCall(LockOwner transaction, ShardMessage.Acquire call) {
+    if (!isFirstLock(call) || call.options().timeoutMs() < MIN_LOCK_TIMEOUT_MS) {
+      return false;
+    }
+    for (Key key : call.keys()) {
+      boolean isExclusive = call.mode() == LockMode.EXCLUSIVE;
+      boolean isStalled = isExclusive && isStalled(key);
+      boolean isCongested =
+          isExclusive
+              ? congestedKeys.containsKey(key)
+              : !call.readsUncommitted() && upgradeStorms.containsKey(key);
+      // A repeated call may have its locks already.
+      if ((isStalled || isCongested) && !transaction.hasHolds()) {
+        congestedKeys.recordFirstLock(key);
+        return permits.requestPermit(call, host.getCreatedMs(transaction), key, !isStalled);
+      }
+    }
+    return false;
+  }
+
+  /**
+   * A first request for keys on several shards has a call on each, and all await one permit. With
+   * several pools only its first call does, because waits for two permits could form a cycle.
+   */
+  private boolean isFirstLock(ShardMessage.Acquire call) {
+    return call.waitId() == 1 || (call.options().first() && permits.getPoolCount() == 1);
+  }
+
+  /**
+   * Takes each request for a lock, before the lock table does. Only the Java client's retrying
+   * calls read uncommitted values. They end a storm by themselves, with exclusive locks in key
+   * order, so their upgrades do not count and their reads need no permit.
+   */
+  public void recordAccess(
+      LockOwner transaction, Key key, LockMode mode, boolean readsUncommitted) {
+    if (mode == LockMode.SHARED) {
+      upgradeStorms.recordRead(key);
+    } else if (transaction.hasHolds()
+        && !readsUncommitted
+        && table.getHeldMode(transaction, key) == LockMode.SHARED) {
+      Waiter head = Objects.requireNonNull(table.findLock(key)).getHead();
+      boolean isDeadlocked = head != null && head.isUpgrade() && head.getOwner() != transaction;
+      upgradeStorms.recordUpgrade(key, isDeadlocked, loop.getMonotonicMs());
+      if (upgradeStorms.containsKey(key)) {
+        congestedKeys.markKey(key, loop.getMonotonicMs());
+      }
+    }
+  }
+
+  public void recordRequest(ShardMessage.Acquire call, Key key, boolean isQueued) {
+    if (!call.options().first() && call.mode() == LockMode.EXCLUSIVE) {
+      recordExclusiveRequest(key, call.waitId(), isQueued);
+    }
+  }
+
+  /** {@code stepCount} counts the transaction's lock requests, with this one. */
+  public void recordExclusiveRequest(Key key, int stepCount, boolean isQueued) {
+    if (stepCount >= 3) {
+      congestedKeys.recordThirdLock(key, isQueued, loop.getMonotonicMs());
+    }
+  }
+
+  public void tick() {
+    long nowMs = loop.getMonotonicMs();
+    permits.tickOwnPool(nowMs);
+    if (!resendInterval.tryStart(nowMs)) {
+      return;
+    }
+    congestedKeys.removeExpiredKeys(nowMs);
+    upgradeStorms.removeExpiredKeys(nowMs);
+    if (permits.isOverloaded()) {
+      // Transactions that began before their keys were marked can hold most keys, and would thrash
+      // until their lock timeouts. Their retries need a permit.
+      congestedKeys
+          .listFirstLockKeys()
+          .forEach(key -> host.abortWaitingHolders(key, MAX_HOLDER_WAIT_MS));
+    }
+    permits.resendRequests(nowMs);
+  }
+
+  /**
+   * While locking thrashes, few transactions get far enough to mark a key, but most keys are held
+   * for long. A new leader gets the failover's whole backlog at once, so there any holder counts.
+   */
+  private boolean isStalled(Key key) {
+    Lock lock = table.findLock(key);
+    if (lock == null
+        || lock.getHoldCount() != 1
+        || lock.getWaiterCount() > PermitClient.MAX_QUEUE_LENGTH_WITH_PERMIT) {
+      return false;
+    }
+    Hold hold = lock.listHolds().get(0);
+    long nowMs = loop.getMonotonicMs();
+    long sinceMs = nowMs < markRecoveryEndMs ? nowMs : nowMs - settings.stallMs();
+    return hold.getMode() == LockMode.EXCLUSIVE
+        && host.getCreatedMs(hold.getOwner()) <= sinceMs
+        && (sinceMs == nowMs || !lock.hasHandoverSince(sinceMs * 1000));
+  }
+}

@@ -1,0 +1,336 @@
+package io.probekv.core.shard.admission;
+
+import io.probekv.core.flow.CongestedKeys;
+import io.probekv.core.flow.FlowSettings;
+import io.probekv.core.flow.PermitPool;
+import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.ShardMessage.PermitMessage;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests, renews and returns the permits of a leader's transactions. A shard may have too few
+ * congested keys for a limit of its own, so neighbouring shards share the {@link PermitPool} of one
+ * of their leaders. Until the pool reports that it is full, a call takes its permit without
+ * waiting.
+ */
+public final class PermitClient {
+  /** Receives the end of each deferral. */
+  public interface Listener {
+    void onCallAdmitted(ShardMessage.Acquire call);
+
+    void onCallRefused(ShardMessage.Acquire call, Key congestedKey);
+  }
+
+  /**
+   * Further back, a request returns its permit: the queue already admits one transaction at a time.
+   */
+  static final int MAX_QUEUE_LENGTH_WITH_PERMIT = 4;
+
+  static final long RESEND_INTERVAL_MS = PermitPool.LEASE_MS * 3 / 10;
+  private static final int SHARDS_PER_POOL = 128;
+
+  /** Bounds how long stalled transactions keep others out. */
+  private static final long MAX_RENEWAL_MS = 5000;
+
+  /**
+   * After this many rounds of resends without a reply, which exceeds an election, the shard also
+   * uses its own pool.
+   */
+  private static final int MAX_SILENT_ROUNDS = 7;
+
+  /** Keeps the queues of a few stalled keys from lowering the limit for all. */
+  private static final int MAX_CONFLICT_SAMPLE = 2;
+
+  /** A transaction that has, or waits for, a permit. */
+  private static final class Requester {
+    final ShardMessage.Acquire call;
+    final long createdMs;
+    final Key key;
+    final int poolShardId;
+
+    /** The time of its deferral, and then of its admission. */
+    long sinceMs;
+
+    int conflictSample = PermitMessage.NO_SAMPLE;
+
+    Requester(ShardMessage.Acquire call, long createdMs, Key key, int poolShardId) {
+      this.call = call;
+      this.createdMs = createdMs;
+      this.key = key;
+      this.sinceMs = createdMs;
+      this.poolShardId = poolShardId;
+    }
+
+    int takeConflictSample() {
+      int sample = conflictSample;
+      conflictSample = PermitMessage.NO_SAMPLE;
+      return sample;
+    }
+  }
+
+  private final LeaderContext context;
+  private final Loop loop;
+  private final FlowSettings settings;
+  private final LockTable<?> table;
+  private final CongestedKeys congestedKeys;
+  private final Listener listener;
+  private final PermitPool ownPool;
+  private final Map<TxnId, Requester> deferred = new LinkedHashMap<>();
+  private final Map<TxnId, Requester> admitted = new LinkedHashMap<>();
+  private int silentRoundCount;
+  private long poolFullUntilMs;
+  private long backlogUntilMs = Long.MIN_VALUE;
+  private long longBacklogUntilMs = Long.MIN_VALUE;
+  private long overloadedUntilMs = Long.MIN_VALUE;
+
+  /** No call presumes a free permit before {@code poolFullUntilMs}. */
+  PermitClient(
+      LeaderContext context,
+      LockTable<?> table,
+      CongestedKeys congestedKeys,
+      long poolFullUntilMs,
+      Listener listener) {
+    this.context = context;
+    this.loop = context.loop;
+    this.settings = context.environment.flow;
+    this.table = table;
+    this.congestedKeys = congestedKeys;
+    this.poolFullUntilMs = poolFullUntilMs;
+    this.listener = listener;
+    this.ownPool =
+        new PermitPool(
+            settings,
+            context.shardId,
+            (message, serverId) -> loop.send(serverId, message),
+            loop.getMonotonicMs());
+  }
+
+  /**
+   * Requests a permit for {@code call}, whose transaction reached this leader at {@code createdMs}.
+   * Returns whether it must wait for the {@link Listener}.
+   */
+  boolean requestPermit(
+      ShardMessage.Acquire call, long createdMs, Key key, boolean mayPresumePermit) {
+    Requester requester = new Requester(call, createdMs, key, findPoolShardId());
+    if (mayPresumePermit && presumesFreePermit()) {
+      takePermit(requester);
+      return false;
+    }
+    deferred.put(call.txnId(), requester);
+    sendRequest(requester);
+    return true;
+  }
+
+  /** Returns whether the pool has recently refused a request. */
+  boolean isOverloaded() {
+    return loop.getMonotonicMs() < overloadedUntilMs;
+  }
+
+  /** Returns whether {@code key} is congested, and its pool has recently had a backlog. */
+  public boolean hasBacklog(Key key) {
+    return loop.getMonotonicMs() < backlogUntilMs && congestedKeys.containsKey(key);
+  }
+
+  public boolean hasLongBacklog() {
+    return loop.getMonotonicMs() < longBacklogUntilMs;
+  }
+
+  /**
+   * Ends any deferral of {@code txnId}, which has other requests and so may be part of a deadlock.
+   */
+  public void admitWithoutPermit(TxnId txnId) {
+    Requester requester = deferred.get(txnId);
+    if (requester != null) {
+      releasePermit(txnId);
+      listener.onCallAdmitted(requester.call);
+    }
+  }
+
+  public boolean hasDeferredCalls() {
+    return !deferred.isEmpty();
+  }
+
+  /** Passes the congested key of each deferred call, and the monotonic time of its deferral. */
+  public void forEachDeferredCall(ObjLongConsumer<Key> action) {
+    deferred.values().forEach(requester -> action.accept(requester.key, requester.sinceMs));
+  }
+
+  /** Returns the permit of {@code txnId}, or cancels its request for one. */
+  public void releasePermit(TxnId txnId) {
+    if (!admitted.isEmpty()) {
+      sendRelease(admitted.remove(txnId));
+    }
+    if (!deferred.isEmpty()) {
+      sendRelease(deferred.remove(txnId));
+    }
+  }
+
+  public void handleMessage(int senderId, PermitMessage message) {
+    if (message instanceof PermitMessage.RequestPermit request) {
+      ownPool.requestPermit(senderId, request, loop.getMonotonicMs());
+    } else if (message instanceof PermitMessage.ReleasePermit release) {
+      ownPool.releasePermit(release, loop.getMonotonicMs());
+    } else if (message instanceof PermitMessage.PoolFull notice) {
+      recordFullPool(notice.backlog());
+    } else {
+      handleReply((PermitMessage.PermitReply) message);
+    }
+  }
+
+  void tickOwnPool(long nowMs) {
+    ownPool.tick(nowMs);
+  }
+
+  /**
+   * Repeats the unanswered requests and renews the permits, once per {@link #RESEND_INTERVAL_MS}.
+   */
+  void resendRequests(long nowMs) {
+    if (!deferred.isEmpty() && silentRoundCount < MAX_SILENT_ROUNDS) {
+      silentRoundCount++;
+    }
+    for (Requester requester : deferred.values()) {
+      if (nowMs - requester.sinceMs >= RESEND_INTERVAL_MS) {
+        sendRequest(requester);
+      }
+    }
+    for (Requester requester : admitted.values()) {
+      long elapsedMs = nowMs - requester.sinceMs;
+      if (nowMs - requester.createdMs >= RESEND_INTERVAL_MS && elapsedMs < MAX_RENEWAL_MS) {
+        sendToPool(createRequest(requester, true));
+      }
+    }
+  }
+
+  int getPoolCount() {
+    int shardCount = context.environment.router.getClusterMap().shards().size();
+    return Math.max(1, Integer.highestOneBit(shardCount / SHARDS_PER_POOL));
+  }
+
+  private PermitMessage.RequestPermit createRequest(Requester requester, boolean isAdmitted) {
+    return new PermitMessage.RequestPermit(
+        requester.poolShardId,
+        context.shardId,
+        requester.call.txnId(),
+        requester.call.options().age(),
+        requester.call.options().remainingMs(),
+        congestedKeys.getFirstLockKeyCount(),
+        isAdmitted,
+        requester.takeConflictSample());
+  }
+
+  private void handleReply(PermitMessage.PermitReply reply) {
+    if (reply.senderShardId() != context.shardId) {
+      silentRoundCount = 0;
+    }
+    Requester requester = deferred.get(reply.txnId());
+    if (requester == null) {
+      return;
+    }
+    if (reply.hasBacklog()) {
+      recordFullPool(PermitMessage.Backlog.SHORT);
+      congestedKeys.recordBacklog(requester.key, loop.getMonotonicMs());
+    }
+    if (reply.status() == PermitMessage.Status.GRANTED) {
+      admitRequester(requester);
+    } else if (reply.status() == PermitMessage.Status.REFUSED) {
+      overloadedUntilMs = loop.getMonotonicMs() + settings.maxBurstMs();
+      listener.onCallRefused(requester.call, requester.key);
+    }
+  }
+
+  /** The local limit bounds a burst that arrives before the pool's notice. */
+  private boolean presumesFreePermit() {
+    return deferred.isEmpty()
+        && loop.getMonotonicMs() >= poolFullUntilMs
+        && admitted.size() < PermitPool.computeMinLimit(congestedKeys.getFirstLockKeyCount());
+  }
+
+  private void recordFullPool(PermitMessage.Backlog backlog) {
+    long untilMs = loop.getMonotonicMs() + PermitPool.LEASE_MS;
+    poolFullUntilMs = Math.max(poolFullUntilMs, untilMs);
+    backlogUntilMs = backlog == PermitMessage.Backlog.NONE ? backlogUntilMs : untilMs;
+    longBacklogUntilMs = backlog == PermitMessage.Backlog.LONG ? untilMs : longBacklogUntilMs;
+  }
+
+  /** Counts {@code requester} against the pool's limit without waiting for its reply. */
+  private void takePermit(Requester requester) {
+    if (countSerialWaiters(requester) < MAX_QUEUE_LENGTH_WITH_PERMIT) {
+      admitted.put(requester.call.txnId(), requester);
+      sendToPool(createRequest(requester, true));
+    }
+  }
+
+  private void admitRequester(Requester requester) {
+    TxnId txnId = requester.call.txnId();
+    deferred.remove(txnId);
+    requester.sinceMs = loop.getMonotonicMs();
+    admitted.put(txnId, requester);
+    listener.onCallAdmitted(requester.call);
+    Lock lock = table.findLock(requester.key);
+    if (countSerialWaiters(requester) > MAX_QUEUE_LENGTH_WITH_PERMIT) {
+      releasePermit(txnId);
+    } else {
+      requester.conflictSample =
+          lock == null
+              ? 0
+              : lock.listWaiters(waiter -> waiter.getOwner().mayBlockOthers(), MAX_CONFLICT_SAMPLE)
+                  .size();
+    }
+  }
+
+  /** Returns the length of the requester's queue, or 0 for readers, which it grants together. */
+  private int countSerialWaiters(Requester requester) {
+    Lock lock = table.findLock(requester.key);
+    return lock == null || requester.call.mode() == LockMode.SHARED ? 0 : lock.getWaiterCount();
+  }
+
+  private void sendRequest(Requester requester) {
+    PermitMessage.RequestPermit request = createRequest(requester, false);
+    sendToPool(request);
+
+    if (silentRoundCount == MAX_SILENT_ROUNDS && requester.poolShardId != context.shardId) {
+      ownPool.requestPermit(loop.getServerId(), request, loop.getMonotonicMs());
+    }
+  }
+
+  private void sendRelease(@Nullable Requester requester) {
+    if (requester != null) {
+      PermitMessage.ReleasePermit release =
+          new PermitMessage.ReleasePermit(
+              requester.poolShardId,
+              context.shardId,
+              requester.call.txnId(),
+              requester.takeConflictSample());
+      sendToPool(release);
+      ownPool.releasePermit(release, loop.getMonotonicMs());
+    }
+  }
+
+  private void sendToPool(PermitMessage message) {
+    int leaderId = context.getLeaderId(message.shardId());
+    if (leaderId != 0) {
+      loop.send(leaderId, message);
+    }
+  }
+
+  /**
+   * Divides the slots into equal ranges, and returns the first shard of the range in which this
+   * shard ends.
+   */
+  private int findPoolShardId() {
+    ClusterMap map = context.environment.router.getClusterMap();
+    int rangeSlotCount = Key.SLOT_COUNT / getPoolCount();
+    return map.findShard((context.getEndSlot() - 1) / rangeSlotCount * rangeSlotCount).id();
+  }
+}

@@ -1,0 +1,195 @@
+package io.probekv.core.shard.commit;
+
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.locking.ShardTransaction;
+import io.probekv.core.shard.locking.TransactionRegistry;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.core.shard.state.ShardState;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.Vote;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses attempts to commit, by logging fences. An attempt, which its start timestamp identifies,
+ * gets one vote from every leader of the shard, however often and late its prepare arrives.
+ */
+public final class AttemptFencer {
+  private static final Vote.Refused CANCELLED =
+      new Vote.Refused(
+          ErrorCode.UNAVAILABLE, "had not prepared the transaction when it was cancelled");
+  private static final Vote.Refused REPEATED_DECLINE =
+      new Vote.Refused(ErrorCode.UNAVAILABLE, "declined the transaction, but its reply was lost");
+  private static final int MAX_UNAPPLIED_FENCES = 10_000;
+
+  /** Further listeners are dropped; their senders ask again. */
+  private static final int MAX_FENCE_LISTENERS = 4;
+
+  private record AttemptId(TxnId txnId, long startTimestamp) {}
+
+  private final LeaderContext context;
+  private final ShardState state;
+  private final TransactionRegistry registry;
+  private final Voter voter;
+
+  /** The fences that are in the log and not yet applied, each with the listeners for its vote. */
+  private final Map<AttemptId, List<Consumer<Vote>>> unappliedFences = new HashMap<>();
+
+  AttemptFencer(LeaderContext context, TransactionRegistry registry, Voter voter) {
+    this.context = context;
+    this.state = context.state;
+    this.registry = registry;
+    this.voter = voter;
+  }
+
+  void refusePrepare(ShardMessage.Prepare request, Vote.Refused refusal) {
+    if (refusal.code() == ErrorCode.CONDITION_FAILED) {
+      declinePrepare(request, refusal.message());
+      return;
+    }
+    forceVote(
+        new ShardCommand.Fence(request.txnId(), request.startTimestamp(), refusal),
+        vote -> voter.sendVote(request, vote, false));
+  }
+
+  /** A decline reports a read, so the writes of every later leader must follow its timestamp. */
+  private void declinePrepare(ShardMessage.Prepare request, String violation) {
+    Vote declined = new Vote.Declined(context.raiseCeilingToClock(), violation);
+    forceVote(
+        new ShardCommand.Fence(request.txnId(), request.startTimestamp(), REPEATED_DECLINE),
+        vote -> voter.sendVote(request, vote.equals(REPEATED_DECLINE) ? declined : vote, false));
+  }
+
+  /** Refuses the attempt {@code request}, which is not logged, so that it can be repeated. */
+  void withdrawPrepare(
+      ShardTransaction transaction, ShardMessage.Prepare request, Vote.Withdrawn cause) {
+    abortAttempt(transaction, request.startTimestamp());
+    forceVote(
+        new ShardCommand.Fence(request.txnId(), request.startTimestamp(), Voter.WITHDRAWN),
+        vote -> voter.sendVote(request, vote.equals(Voter.WITHDRAWN) ? cause : vote, false));
+  }
+
+  /** Answers once a late copy of the attempt's prepare would be refused. */
+  public void handleWithdrawal(ShardMessage.Withdraw withdraw) {
+    long startTimestamp = withdraw.startTimestamp();
+    ShardTransaction transaction = registry.findTransaction(withdraw.txnId());
+    if (transaction != null
+        && transaction.getWithdrawnTimestamp() < startTimestamp
+        && transaction.getStartTimestamp() <= startTimestamp) {
+      abortAttempt(transaction, startTimestamp);
+    }
+    forceVote(
+        new ShardCommand.Fence(withdraw.txnId(), startTimestamp, Voter.WITHDRAWN),
+        vote -> voter.sendVote(withdraw, vote, false));
+  }
+
+  /**
+   * Returns the transaction {@code txnId}, without any attempt before {@code startTimestamp}. A
+   * coordinator starts an attempt only after a durable refusal of the one before.
+   */
+  @Nullable ShardTransaction endEarlierAttempt(TxnId txnId, long startTimestamp) {
+    ShardTransaction transaction = registry.findTransaction(txnId);
+    long currentTimestamp = transaction == null ? 0 : transaction.getStartTimestamp();
+    if (transaction == null || currentTimestamp == 0 || currentTimestamp >= startTimestamp) {
+      return transaction;
+    }
+    abortAttempt(transaction, currentTimestamp);
+    return transaction.isReleased() ? null : transaction;
+  }
+
+  /** Aborts the attempts up to {@code startTimestamp}, and keeps the read locks if it can. */
+  private void abortAttempt(ShardTransaction transaction, long startTimestamp) {
+    if (transaction.hasAbortedDependency()
+        || transaction.releasesEarly()
+        || transaction.getPhase() == ShardTransaction.Phase.ABORTING) {
+      voter.decideTransaction(transaction.getTxnId(), ShardMessage.ABORTED);
+      return;
+    }
+    voter.logOutcome(transaction, ShardMessage.ABORTED);
+    registry.releaseAttempt(transaction, startTimestamp);
+    transaction.notifyVoteListeners(Voter.WITHDRAWN);
+  }
+
+  public void cancelPrepare(ShardMessage.Cancel cancel) {
+    ShardTransaction transaction = registry.findTransaction(cancel.txnId());
+    if (transaction != null && transaction.getPrepare() == null) {
+      registry.releaseTransaction(transaction);
+    }
+    forceVote(
+        new ShardCommand.Fence(cancel.txnId(), cancel.startTimestamp(), CANCELLED),
+        vote -> voter.sendVote(cancel, vote, false));
+  }
+
+  /**
+   * Returns whether {@code request} was received before or is obsolete, and repeats the vote if
+   * there is one.
+   */
+  boolean answerRepeatedPrepare(
+      @Nullable ShardTransaction transaction, ShardMessage.Prepare request) {
+    if ((transaction != null && transaction.getStartTimestamp() > request.startTimestamp())
+        || (!unappliedFences.isEmpty()
+            && unappliedFences.containsKey(
+                new AttemptId(request.txnId(), request.startTimestamp())))) {
+      return true;
+    }
+    // The lost response may have carried a blocking notice, so the repeated one always does.
+    if (transaction != null
+        && (transaction.getPhase() == ShardTransaction.Phase.PREPARING
+            || transaction.isVotePending())) {
+      if (transaction.getRequest() == null) {
+        transaction.addVoteListener(vote -> voter.sendVote(request, vote, true));
+      }
+      return true;
+    }
+    Vote vote = state.findVote(request.txnId(), request.startTimestamp());
+    if (vote != null) {
+      voter.sendVote(request, vote, true);
+    }
+    return vote != null;
+  }
+
+  /**
+   * Passes this shard's vote to {@code onVote}, after logging {@code fence} if it has none. There
+   * may be no answer while the vote is pending; the sender asks again.
+   */
+  public void forceVote(ShardCommand.Fence fence, Consumer<Vote> onVote) {
+    ShardTransaction transaction = endEarlierAttempt(fence.txnId(), fence.startTimestamp());
+    if (transaction != null && transaction.getStartTimestamp() > fence.startTimestamp()) {
+      onVote.accept(Voter.WITHDRAWN);
+      return;
+    }
+    if (transaction != null && transaction.isVotePending()) {
+      transaction.addVoteListener(onVote);
+      return;
+    }
+    if (transaction != null
+        && transaction.getPrepare() == null
+        && transaction.getWithdrawnTimestamp() < fence.startTimestamp()) {
+      registry.releaseTransaction(transaction);
+    }
+    Vote vote = state.findVote(fence.txnId(), fence.startTimestamp());
+    if (vote != null) {
+      onVote.accept(vote);
+      return;
+    }
+    AttemptId attemptId = new AttemptId(fence.txnId(), fence.startTimestamp());
+    List<Consumer<Vote>> listeners = unappliedFences.get(attemptId);
+    if (listeners != null && listeners.size() < MAX_FENCE_LISTENERS) {
+      listeners.add(onVote);
+    } else if (listeners == null && unappliedFences.size() < MAX_UNAPPLIED_FENCES) {
+      unappliedFences.put(attemptId, new ArrayList<>(List.of(onVote)));
+      context.log.appendCommand(
+          fence,
+          () ->
+              Objects.requireNonNull(unappliedFences.remove(attemptId))
+                  .forEach(listener -> listener.accept(fence.vote())));
+    }
+  }
+}

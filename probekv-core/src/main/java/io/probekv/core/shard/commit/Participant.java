@@ -1,0 +1,262 @@
+package io.probekv.core.shard.commit;
+
+import io.probekv.core.flow.Costs;
+import io.probekv.core.shard.admission.ContentionAdmission;
+import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.drain.Splitter;
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.leader.ShardEnvironment;
+import io.probekv.core.shard.locking.LockService;
+import io.probekv.core.shard.locking.LockedReader;
+import io.probekv.core.shard.locking.ShardTransaction;
+import io.probekv.core.shard.locking.TransactionRegistry;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.core.shard.state.ShardState;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.Vote;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard leader's side of two-phase locking: admits calls, and completes them once their locks are
+ * granted.
+ */
+public final class Participant implements LockService.Listener {
+
+  /** Bulk writes are refused while this much of the log is unapplied: others wait behind it. */
+  private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
+
+  private final LeaderContext context;
+  private final ShardEnvironment environment;
+  private final ShardState state;
+  private final LockService locks;
+  private final TransactionRegistry registry;
+  private final LockedReader reader;
+  private final Voter voter;
+  private final AttemptFencer fencer;
+  private IntOpenHashSet unresolvedShardIds = new IntOpenHashSet();
+
+  public Participant(LeaderContext context) {
+    this.context = context;
+    this.environment = context.environment;
+    this.state = context.state;
+    this.locks = new LockService(context, this);
+    this.registry = locks.getRegistry();
+    this.reader = new LockedReader(context, locks);
+    this.voter = new Voter(context, locks);
+    this.fencer = new AttemptFencer(context, registry, voter);
+  }
+
+  public Voter getVoter() {
+    return voter;
+  }
+
+  public AttemptFencer getFencer() {
+    return fencer;
+  }
+
+  public LockService getLocks() {
+    return locks;
+  }
+
+  /**
+   * Refuses new transactions with any of {@code shardIds}, which already leave too many in doubt.
+   */
+  public void setUnresolvedShards(IntOpenHashSet shardIds) {
+    unresolvedShardIds = shardIds;
+  }
+
+  /**
+   * Takes the locks of the transactions that earlier leaders prepared. It must precede every call.
+   */
+  public void restorePrepares() {
+    Set<TxnId> decided = new HashSet<>();
+    for (ShardCommand.Outcome outcome : state.listUnloggedOutcomes()) {
+      decided.add(outcome.txnId());
+      context.log.appendLazily(outcome);
+    }
+    for (ShardCommand.Prepare prepare : state.listPrepares()) {
+      if (!decided.contains(prepare.txnId())) {
+        // Restoring an earlier prepare may have committed it, which resolves this one's dependency.
+        ShardCommand.Prepare current = state.getPrepare(prepare.txnId());
+        ShardTransaction transaction = registry.restoreTransaction(current);
+        locks.getStripes().recordPrepare(transaction, current.writes());
+        voter.restoreVote(transaction, current);
+      }
+    }
+  }
+
+  public void handleLockingCall(ShardMessage.LockingCall call) {
+    ShardTransaction transaction = findTransaction(call);
+    if (isRepeatedCall(transaction, call)) {
+      return;
+    }
+    int maxSlot = LeaderContext.getMaxSlot(call);
+    Vote.Refused refusal =
+        maxSlot >= context.getEndSlot()
+            ? new Vote.Refused(ErrorCode.UNAVAILABLE, environment.reportMovedSlots(call))
+            : findRefusal(transaction, call);
+    if (refusal != null) {
+      failCall(transaction, call, refusal);
+      return;
+    }
+    if (transaction == null) {
+      transaction =
+          registry.addTransaction(call.txnId(), call.options().age(), call.options().label());
+    }
+    if (call instanceof ShardMessage.Prepare request) {
+      // Its vote, and every write that follows a decline, must be later than all of its reads.
+      context.clock.observeTimestamp(request.startTimestamp());
+      transaction.startAttempt(request);
+    }
+    locks.acquireLocks(transaction, call, maxSlot);
+  }
+
+  /** Fails {@code call} with {@code ABORTED}, unless it repeats an earlier call. */
+  public void refuseCall(ShardMessage.LockingCall call, String reason) {
+    ShardTransaction transaction = findTransaction(call);
+    if (!isRepeatedCall(transaction, call)) {
+      failCall(transaction, call, new Vote.Refused(ErrorCode.ABORTED, reason));
+    }
+  }
+
+  public void refuseQueuedPrepare(TxnId txnId) {
+    ShardTransaction transaction = registry.findTransaction(txnId);
+    if (transaction != null && transaction.getPhase() == ShardTransaction.Phase.PREPARING) {
+      locks.failTransaction(transaction, ErrorCode.ABORTED, Splitter.REFUSAL_REASON);
+    }
+  }
+
+  public void releaseUnprepared(ShardMessage.Release release) {
+    ShardTransaction transaction = registry.findTransaction(release.txnId());
+    if (transaction != null && transaction.getPrepare() == null) {
+      registry.releaseTransaction(transaction);
+    }
+  }
+
+  @Override
+  public void onCallGranted(ShardTransaction transaction, ShardMessage.LockingCall call) {
+    if (call instanceof ShardMessage.Acquire acquire) {
+      reader.sendValues(transaction, acquire);
+      return;
+    }
+    ShardMessage.Prepare request = (ShardMessage.Prepare) call;
+    List<Key> refusedKeys = locks.getStripes().listRefusedKeys(transaction, request);
+    if (refusedKeys.isEmpty()) {
+      voter.logPrepare(transaction, request);
+    } else {
+      fencer.withdrawPrepare(transaction, request, new Vote.Withdrawn(null, refusedKeys));
+    }
+  }
+
+  @Override
+  public void onCallFailed(ShardMessage.LockingCall call, ErrorCode code, String reason) {
+    if (call instanceof ShardMessage.Prepare request) {
+      fencer.refusePrepare(request, new Vote.Refused(code, reason));
+    } else {
+      environment.rejectCall(call, code, reason);
+    }
+  }
+
+  @Override
+  public void onPrepareBlocked(
+      ShardTransaction transaction, ShardMessage.Prepare request, Vote.Withdrawn cause) {
+    fencer.withdrawPrepare(transaction, request, cause);
+  }
+
+  private @Nullable ShardTransaction findTransaction(ShardMessage.LockingCall call) {
+    return call instanceof ShardMessage.Prepare request
+        ? fencer.endEarlierAttempt(call.txnId(), request.startTimestamp())
+        : registry.findTransaction(call.txnId());
+  }
+
+  /**
+   * Returns whether {@code call} is already in progress or obsolete, and repeats the vote if there
+   * is one.
+   */
+  private boolean isRepeatedCall(
+      @Nullable ShardTransaction transaction, ShardMessage.LockingCall call) {
+    if (call instanceof ShardMessage.Prepare request) {
+      return fencer.answerRepeatedPrepare(transaction, request);
+    }
+    if (transaction != null && transaction.getPhase() != ShardTransaction.Phase.READING) {
+      // Either the call is obsolete, or this leader missed the withdrawal of the attempt.
+      environment.rejectCall(call, ErrorCode.UNAVAILABLE, LockService.LOCKS_LOST);
+      return true;
+    }
+    return transaction != null && transaction.findWait(call.waitId()) != null;
+  }
+
+  private void failCall(
+      @Nullable ShardTransaction transaction, ShardMessage.LockingCall call, Vote.Refused refusal) {
+    if (transaction != null) {
+      registry.releaseTransaction(transaction);
+    }
+    onCallFailed(call, refusal.code(), refusal.message());
+  }
+
+  private Vote.@Nullable Refused findRefusal(
+      @Nullable ShardTransaction transaction, ShardMessage.LockingCall call) {
+    if (call instanceof ShardMessage.Prepare request) {
+      String reason = findPrepareRefusalReason(transaction, request);
+      if (reason != null) {
+        return new Vote.Refused(ErrorCode.UNAVAILABLE, reason);
+      }
+    }
+    String excess = findExcessCost(transaction, call);
+    if (excess != null) {
+      return new Vote.Refused(ErrorCode.OVERLOADED, excess);
+    }
+    if (transaction != null || !call.options().first()) {
+      return null;
+    }
+    Key overloadedKey = locks.getAdmission().findOverloadedKey(call);
+    return overloadedKey == null
+        ? null
+        : new Vote.Refused(
+            ErrorCode.OVERLOADED, ContentionAdmission.describeOverloadedKey(overloadedKey));
+  }
+
+  private @Nullable String findExcessCost(
+      @Nullable ShardTransaction transaction, ShardMessage.LockingCall call) {
+    long costBytes = Costs.estimateMessage(call);
+    boolean isBulkWrite = costBytes >= Costs.BULK_BYTES && call instanceof ShardMessage.Prepare;
+    if (isBulkWrite && context.replica.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
+      return "has more than " + MAX_UNAPPLIED_BYTES + " bytes waiting for replication";
+    }
+    if (isBulkWrite && state.getData().isStoreBehind(ShardData.MAX_DIRTY_BYTES / 2)) {
+      return "has too many writes waiting for its store";
+    }
+    // A transaction with locks on another shard is not new.
+    long heldBytes =
+        transaction != null ? transaction.getChargedBytes() : call.options().first() ? 0 : 1;
+    return context.loop.getMemory().findRefusal(heldBytes, costBytes);
+  }
+
+  private @Nullable String findPrepareRefusalReason(
+      @Nullable ShardTransaction transaction, ShardMessage.Prepare request) {
+
+    if (request.lockToken() != 0
+        && (transaction == null || transaction.getLockToken() != request.lockToken())) {
+      return LockService.LOCKS_LOST;
+    }
+    if (!request.writes().isEmpty() && environment.isDiskFull.getAsBoolean()) {
+      // A refusal must be logged, so the coordinator is told to send no more prepares for a while.
+      environment.sendLocation(request, CoordinatorMessage.Location.DISK_FULL);
+      return "refuses writes because its leader's disk is full";
+    }
+    for (int shardId : request.participants()) {
+      if (unresolvedShardIds.contains(shardId)) {
+        return "has too many transactions in doubt because shard " + shardId + " does not vote";
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,133 @@
+package io.probekv.core.shard.commit;
+
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.locking.ShardTransaction;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.Condition;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a prepare request whose locks are all granted into its log record. */
+final class PrepareBuilder {
+  /** Up to this many writes, comparing keys is cheaper than building a set. */
+  private static final int MAX_LINEAR_SEARCH = 8;
+
+  private final ShardMessage.Prepare request;
+  private final LeaderContext context;
+  private final List<Write> writes;
+  private final List<ShardCommand.Replacement> replacements = new ArrayList<>(0);
+  private final List<Key> readKeys = new ArrayList<>(0);
+  private @Nullable Set<Key> writtenKeys;
+  private int payloadBytes;
+
+  PrepareBuilder(ShardMessage.Prepare request, LeaderContext context) {
+    this.request = request;
+    this.context = context;
+    this.writes = new ArrayList<>(request.writes().size());
+  }
+
+  /**
+   * Evaluates the conditions, and the adds that escrow did not grant. Returns why one fails, or
+   * null.
+   */
+  @Nullable String resolveWrites(ShardTransaction transaction, LockTable<ShardTransaction> table) {
+    for (Condition condition : request.conditions()) {
+      String violation =
+          condition.findViolation(
+              StoredValues.decodeValue(
+                  context.expiry.readLocked(request.txnId(), condition.key())));
+      if (violation != null) {
+        return violation;
+      }
+    }
+    for (Write write : request.writes()) {
+      payloadBytes += write.getSizeBytes();
+      if (write instanceof Write.Add add
+          && table.getHeldMode(transaction, add.key()) == LockMode.EXCLUSIVE) {
+        String failure = resolveAdd(add, context.expiry.readLocked(request.txnId(), add.key()));
+        if (failure != null) {
+          return failure;
+        }
+      } else {
+        writes.add(write);
+      }
+    }
+    if (request.lockToken() != 0 || !request.conditions().isEmpty()) {
+      table.forEachHeldLock(
+          transaction,
+          (key, mode) -> {
+            if (!isWritten(key)) {
+              readKeys.add(key);
+              payloadBytes += key.getBytes().length;
+            }
+          });
+    }
+    return null;
+  }
+
+  int getPayloadBytes() {
+    return payloadBytes;
+  }
+
+  ShardCommand.Prepare buildPrepare(List<ShardTransaction> dependencies) {
+    List<TxnId> dependencyIds = dependencies.isEmpty() ? List.of() : new ArrayList<>();
+    for (ShardTransaction writer : dependencies) {
+      // The log's order already enforces a dependency on a prepare that is also its commit.
+      if (!Objects.requireNonNull(writer.getPrepare()).isCommit()) {
+        dependencyIds.add(writer.getTxnId());
+      }
+    }
+    return new ShardCommand.Prepare(
+        request.txnId(),
+        request.options().age(),
+        request.startTimestamp(),
+        context.clock.nextTimestamp(),
+        context.expiry.readPrepareTime(writes),
+        request.participants(),
+        writes,
+        replacements,
+        readKeys,
+        dependencyIds);
+  }
+
+  private @Nullable String resolveAdd(Write.Add add, byte @Nullable [] stored) {
+    byte[] value = StoredValues.decodeValue(stored);
+    String violation = add.findViolation(value);
+    if (violation != null) {
+      return violation;
+    }
+    replacements.add(
+        new ShardCommand.Replacement(
+            add.key(),
+            Decimals.formatLong(Decimals.parseLong(value).orElseThrow() + add.delta()),
+            StoredValues.getExpiry(stored)));
+    return null;
+  }
+
+  private boolean isWritten(Key key) {
+    if (request.writes().size() > MAX_LINEAR_SEARCH) {
+      if (writtenKeys == null) {
+        writtenKeys = new HashSet<>(request.writes().stream().map(Write::key).toList());
+      }
+      return writtenKeys.contains(key);
+    }
+    for (Write write : request.writes()) {
+      if (write.key().equals(key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

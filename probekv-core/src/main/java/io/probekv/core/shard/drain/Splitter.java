@@ -1,0 +1,200 @@
+package io.probekv.core.shard.drain;
+
+import io.probekv.core.runtime.Interval;
+import io.probekv.core.runtime.ShardBroadcast;
+import io.probekv.core.shard.commit.Participant;
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.locking.LockService;
+import io.probekv.core.shard.locking.ShardTransaction;
+import io.probekv.core.shard.locking.TransactionRegistry;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proposes a split once nothing is locked in the slots that move.
+ *
+ * <pre>
+ * DRAINING  defers calls for a transaction's first lock there, and lets the others finish
+ * ABORTING  after the drain timeout, refuses those calls and aborts what is not prepared everywhere
+ * FORKING   after the proposal, defers calls until the map has the child, so that one retry succeeds
+ * </pre>
+ *
+ * <p>Only a transaction that stays in doubt ends an attempt without a split. See
+ * journal/hot-split.md.
+ */
+public final class Splitter {
+  public static final String REFUSAL_REASON = "aborted the transaction for a shard split";
+
+  /** Bounds the delay of deferred calls, whose wait the deadlock detector cannot see. */
+  private static final long DRAIN_TIMEOUT_MS = 100;
+
+  /** Bounds the delay of calls that wait for the child, which starts after a flush of the store. */
+  private static final long FORK_TIMEOUT_MS = 500;
+
+  /** Bounds how long calls are refused while prepared transactions get their outcomes. */
+  private static final long ABORT_TIMEOUT_MS = 2000;
+
+  private static final long ABORT_REPEAT_MS = 250;
+  private static final long RETRY_DELAY_MS = 2000;
+
+  /** Deferral ends at the first tick with this many deferred calls. */
+  private static final int MAX_DEFERRED_CALLS = 50_000;
+
+  private enum Phase {
+    DRAINING,
+    ABORTING,
+    FORKING
+  }
+
+  private final LeaderContext context;
+  private final Participant participant;
+  private final LockService locks;
+  private final TransactionRegistry registry;
+  private final List<ShardMessage.LockingCall> deferredCalls = new ArrayList<>();
+  private final Interval abortInterval = new Interval(ABORT_REPEAT_MS);
+  private ShardCommand.@Nullable Split pendingSplit;
+  private Phase phase = Phase.DRAINING;
+  private long deadlineMs;
+
+  /** Below the leader's own end slot if an accepted loss has removed a split from the log. */
+  private int mappedEndSlot;
+
+  private long nextAttemptMs = Long.MIN_VALUE;
+
+  /**
+   * A transaction that outlasted the last attempt. Another attempt before it ends would only refuse
+   * more calls.
+   */
+  private @Nullable ShardTransaction blocker;
+
+  public Splitter(LeaderContext context, Participant participant) {
+    this.context = context;
+    this.participant = participant;
+    this.locks = participant.getLocks();
+    this.registry = locks.getRegistry();
+    mappedEndSlot = readMappedEndSlot();
+  }
+
+  public void requestSplit(ShardCommand.Split split) {
+    long nowMs = context.loop.getMonotonicMs();
+    if (pendingSplit == null
+        && split.splitSlot() > context.state.getFirstSlot()
+        && split.splitSlot() < context.getEndSlot()
+        && nowMs >= nextAttemptMs
+        && (blocker == null || blocker.isReleased())) {
+      pendingSplit = split;
+      blocker = null;
+      phase = Phase.DRAINING;
+      deadlineMs = nowMs + DRAIN_TIMEOUT_MS;
+      tick();
+    }
+  }
+
+  public boolean isSplitting() {
+    return pendingSplit != null;
+  }
+
+  /** Returns whether {@code call} was deferred or refused. */
+  public boolean interceptCall(ShardMessage.LockingCall call) {
+    if (mappedEndSlot < context.getEndSlot() && usesSlotOfLostChild(call)) {
+      participant.refuseCall(call, REFUSAL_REASON);
+      return true;
+    }
+    if (pendingSplit == null || LeaderContext.getMaxSlot(call) < pendingSplit.splitSlot()) {
+      return false;
+    }
+    ShardTransaction transaction = registry.findTransaction(call.txnId());
+    if (transaction != null && transaction.getMaxSlot() >= pendingSplit.splitSlot()) {
+      return false;
+    }
+    if (phase == Phase.ABORTING) {
+      participant.refuseCall(call, REFUSAL_REASON);
+    } else {
+      deferredCalls.add(call);
+    }
+    return true;
+  }
+
+  /** A transaction that is prepared here and waits for the child's vote would block its split. */
+  private boolean usesSlotOfLostChild(ShardMessage.LockingCall call) {
+    ShardTransaction transaction = registry.findTransaction(call.txnId());
+    int maxSlot =
+        Math.max(
+            LeaderContext.getMaxSlot(call), transaction == null ? 0 : transaction.getMaxSlot());
+    return maxSlot >= mappedEndSlot && maxSlot < context.getEndSlot();
+  }
+
+  private int readMappedEndSlot() {
+    return context
+        .environment
+        .router
+        .getClusterMap()
+        .findShard(context.state.getFirstSlot())
+        .endSlot();
+  }
+
+  public void tick() {
+    mappedEndSlot = readMappedEndSlot();
+    ShardCommand.Split split = pendingSplit;
+    if (split == null) {
+      return;
+    }
+    long nowMs = context.loop.getMonotonicMs();
+    boolean isDue = nowMs >= deadlineMs || deferredCalls.size() >= MAX_DEFERRED_CALLS;
+    if (phase != Phase.FORKING) {
+      advanceDrain(split, isDue, nowMs);
+    } else if (isDue
+        || context.environment.router.getClusterMap().findShard(split.splitSlot()).id()
+            != context.shardId) {
+      endAttempt(nowMs);
+    }
+  }
+
+  private void advanceDrain(ShardCommand.Split split, boolean isDue, long nowMs) {
+    List<ShardTransaction> remaining =
+        registry.getTransactions().stream()
+            .filter(transaction -> transaction.getMaxSlot() >= split.splitSlot())
+            .toList();
+    if (remaining.isEmpty()) {
+      context.proposeSplit(split);
+      phase = Phase.FORKING;
+      deadlineMs = nowMs + FORK_TIMEOUT_MS;
+    } else if (phase == Phase.ABORTING && isDue) {
+      blocker = remaining.get(0);
+      endAttempt(nowMs);
+    } else if (isDue) {
+      phase = Phase.ABORTING;
+      deadlineMs = nowMs + ABORT_TIMEOUT_MS;
+      deferredCalls.forEach(call -> participant.refuseCall(call, REFUSAL_REASON));
+      deferredCalls.clear();
+    } else if (phase == Phase.ABORTING && abortInterval.tryStart(nowMs)) {
+      remaining.forEach(this::abortTransaction);
+    }
+  }
+
+  private void endAttempt(long nowMs) {
+    pendingSplit = null;
+    nextAttemptMs = nowMs + RETRY_DELAY_MS;
+    deferredCalls.forEach(participant::handleLockingCall);
+    deferredCalls.clear();
+  }
+
+  private void abortTransaction(ShardTransaction transaction) {
+    if (transaction.getPrepare() == null) {
+      locks.failTransaction(transaction, ErrorCode.ABORTED, REFUSAL_REASON);
+      return;
+    }
+    for (int shardId : transaction.getPrepare().participants()) {
+      if (shardId != context.shardId) {
+        ShardBroadcast.sendToReplicas(
+            context.loop,
+            context.environment.router,
+            new ShardMessage.RefuseQueuedPrepare(shardId, transaction.getTxnId()));
+      }
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.probekv.core.shard.drain;
+
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.locking.ShardTransaction;
+import io.probekv.core.shard.locking.TransactionRegistry;
+import io.probekv.protocol.peer.ShardMessage;
+
+/**
+ * Delays a leadership transfer until the transactions that would lose locks in it have prepared or
+ * ended. See journal/failure-at-peak.md.
+ */
+public final class TransferDrain {
+  /** Bounds the delay of deferred calls. A transaction that is already this old is not awaited. */
+  private static final long TIMEOUT_MS = 100;
+
+  /**
+   * Transactions with locks on other shards are admitted for this long, because the deadlock
+   * detector cannot see a deferred call.
+   */
+  private static final long LOCK_HOLDER_ADMISSION_MS = 20;
+
+  private final LeaderContext context;
+  private final TransactionRegistry registry;
+  private final Runnable onDrained;
+  private final long startMs;
+
+  public TransferDrain(LeaderContext context, TransactionRegistry registry, Runnable onDrained) {
+    this.context = context;
+    this.registry = registry;
+    this.onDrained = onDrained;
+    startMs = context.loop.getMonotonicMs();
+  }
+
+  /**
+   * Returns whether {@code message} would start a transaction that the transfer aborts. Prepares
+   * survive a transfer.
+   */
+  public boolean shouldDefer(ShardMessage message) {
+    return message instanceof ShardMessage.Acquire acquire
+        && registry.findTransaction(acquire.txnId()) == null
+        && (acquire.options().first() || getElapsedMs() >= LOCK_HOLDER_ADMISSION_MS);
+  }
+
+  /** Runs {@code onDrained} now or later, unless the leadership ends first. */
+  public void pollTransactions() {
+    if (context.log.isClosed()) {
+      return;
+    }
+    if (getElapsedMs() < TIMEOUT_MS
+        && registry.getTransactions().stream().anyMatch(this::isAwaited)) {
+      context.loop.schedule(1, this::pollTransactions);
+    } else {
+      context.log.flushCommands();
+      onDrained.run();
+    }
+  }
+
+  private boolean isAwaited(ShardTransaction transaction) {
+    return transaction.getPrepare() == null
+        && transaction.getCreatedMs() > startMs - TIMEOUT_MS
+        && (transaction.getRequest() == null || transaction.getRequest().lockToken() != 0);
+  }
+
+  private long getElapsedMs() {
+    return context.loop.getMonotonicMs() - startMs;
+  }
+}

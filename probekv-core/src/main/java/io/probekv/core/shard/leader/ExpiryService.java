@@ -1,0 +1,248 @@
+package io.probekv.core.shard.leader;
+
+import io.probekv.core.shard.data.ExpiryCutoff;
+import io.probekv.core.shard.data.KeyLoader;
+import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.core.shard.state.ShardState;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Expires a leader's keys by logging {@link ExpiryCutoff}s. A cutoff is ordered like a transaction
+ * that deletes them, and it skips the values that a lock holder has read.
+ *
+ * <p>Lock holders use the last proposed cutoff without waiting, because their prepare or the
+ * confirmation of their locks follows it in the log. See journal/shard-time.md.
+ */
+public final class ExpiryService {
+  /**
+   * Bounds how late expiry is for a snapshot whose timestamp another shard chose, and for how long
+   * a follower keeps a reading of the shard time that reached it late.
+   */
+  private static final long CUTOFF_PERIOD_MS = 100;
+
+  /** Bounds the size of a cutoff. Further locked keys delay the whole shard's expiry instead. */
+  private static final int MAX_LOCKED_KEYS = 64;
+
+  private static final long MAX_OVERDUE_MICROS = 1_000_000;
+
+  /** A key with an expiry time that lock holders have read. */
+  private static final class LockedKey {
+    final Key key;
+    final long expiry;
+    int readerCount;
+
+    LockedKey(Key key, long expiry) {
+      this.key = key;
+      this.expiry = expiry;
+    }
+  }
+
+  private final ShardEnvironment environment;
+  private final CommandLog log;
+  private final ShardState state;
+  private final Map<Key, LockedKey> lockedKeys = new HashMap<>();
+  private final TreeSet<LockedKey> lockedKeysByExpiry =
+      new TreeSet<>(
+          Comparator.comparingLong((LockedKey locked) -> locked.expiry)
+              .thenComparing(locked -> locked.key));
+  private final Map<TxnId, Set<LockedKey>> lockedKeysByReader = new HashMap<>();
+
+  /** Earlier leaders' prepares. Nothing expires before they end, or their keys count as locked. */
+  private final ArrayDeque<TxnId> restoredPrepares = new ArrayDeque<>();
+
+  private final ArrayDeque<ExpiryCutoff> unappliedCutoffs = new ArrayDeque<>();
+  private boolean hasLoadedRestoredKeys;
+  private ExpiryCutoff cutoff;
+  private long cutoffProposedMs;
+  private Runnable onCutoffApplied = () -> {};
+
+  ExpiryService(ShardEnvironment environment, ShardState state, CommandLog log) {
+    this.environment = environment;
+    this.log = log;
+    this.state = state;
+    cutoff = state.getData().getExpiryHistory().getLatest();
+    cutoffProposedMs = environment.loop.getMonotonicMs();
+    state.listPrepares().forEach(prepare -> restoredPrepares.add(prepare.txnId()));
+  }
+
+  public void setCutoffListener(Runnable listener) {
+    onCutoffApplied = listener;
+  }
+
+  /** Returns the {@code shardTime} of a prepare with {@code writes}. */
+  public long readPrepareTime(List<Write> writes) {
+    for (int i = 0; i < writes.size(); i++) {
+      if (writes.get(i) instanceof Write.Put put && put.ttlMs() != 0) {
+        return state.readShardTime();
+      }
+    }
+    return ShardCommand.Prepare.NO_SHARD_TIME;
+  }
+
+  /**
+   * Returns the committed value of {@code key}, or null if it is missing or has expired. It does
+   * not expire before {@link #releaseKeys} is called for {@code readerId}, which must hold its
+   * lock.
+   */
+  public byte @Nullable [] readLocked(TxnId readerId, Key key) {
+    byte[] stored = state.getData().readLatest(key);
+    long expiry = StoredValues.getExpiry(stored);
+    if (expiry == StoredValues.NO_EXPIRY) {
+      return stored;
+    }
+    if (expireIfDue(key, expiry)) {
+      return null;
+    }
+    LockedKey locked = lockedKeys.computeIfAbsent(key, unused -> new LockedKey(key, expiry));
+    if (lockedKeysByReader.computeIfAbsent(readerId, unused -> new HashSet<>()).add(locked)
+        && locked.readerCount++ == 0) {
+      lockedKeysByExpiry.add(locked);
+    }
+    return stored;
+  }
+
+  /**
+   * Proposes a cutoff if the value of {@code key} with the time {@code expiry} is due, and returns
+   * whether it has expired.
+   */
+  public boolean expireIfDue(Key key, long expiry) {
+    if (expiry != StoredValues.NO_EXPIRY
+        && !cutoff.isExpired(key, expiry)
+        && !lockedKeys.containsKey(key)
+        && expiry <= state.readShardTime()) {
+      proposeCutoff();
+    }
+    return cutoff.isExpired(key, expiry);
+  }
+
+  /**
+   * Returns {@code requested}, or {@code EXCLUSIVE} if {@code readerId} must wait for the current
+   * readers of an overdue key. Overlapping readers would otherwise keep it from ever expiring.
+   */
+  public LockMode chooseLockMode(TxnId readerId, Key key, LockMode requested) {
+    LockedKey locked = lockedKeys.isEmpty() ? null : lockedKeys.get(key);
+    boolean mustWait =
+        locked != null
+            && locked.expiry + MAX_OVERDUE_MICROS <= state.readShardTime()
+            && !lockedKeysByReader.getOrDefault(readerId, Set.of()).contains(locked);
+    return mustWait ? LockMode.EXCLUSIVE : requested;
+  }
+
+  /** Lets those keys that {@code readerId} has read and that are {@code isUnlocked} expire. */
+  public void releaseKeys(TxnId readerId, Predicate<Key> isUnlocked) {
+    Set<LockedKey> keys = lockedKeysByReader.isEmpty() ? null : lockedKeysByReader.get(readerId);
+    if (keys == null) {
+      return;
+    }
+    for (LockedKey locked : List.copyOf(keys)) {
+      if (isUnlocked.test(locked.key) && keys.remove(locked) && --locked.readerCount == 0) {
+        lockedKeys.remove(locked.key);
+        lockedKeysByExpiry.remove(locked);
+      }
+    }
+    if (keys.isEmpty()) {
+      lockedKeysByReader.remove(readerId);
+    }
+  }
+
+  /** Returns whether every cutoff at or before {@code timestamp} is applied. */
+  public boolean isAppliedUpTo(long timestamp) {
+    return unappliedCutoffs.isEmpty() || unappliedCutoffs.element().timestamp() > timestamp;
+  }
+
+  /** Loads the keys of the restored prepares, to learn which of them have an expiry time. */
+  private void lockRestoredKeys() {
+    hasLoadedRestoredKeys = true;
+    List<Key> uncachedKeys =
+        state
+            .getData()
+            .findUncachedKeys(
+                restoredPrepares.stream()
+                    .flatMap(txnId -> listUndecidedKeys(txnId).stream())
+                    .toList());
+    KeyLoader.Listener onLoaded =
+        isComplete -> {
+          if (isComplete && !log.isClosed()) {
+            for (TxnId txnId : List.copyOf(restoredPrepares)) {
+              listUndecidedKeys(txnId).forEach(key -> readLocked(txnId, key));
+            }
+            restoredPrepares.clear();
+          }
+        };
+    if (uncachedKeys.isEmpty()) {
+      onLoaded.onLoaded(true);
+    } else {
+      state.getData().loadKeys(uncachedKeys, onLoaded);
+    }
+  }
+
+  private List<Key> listUndecidedKeys(TxnId txnId) {
+    if (!state.isUndecided(txnId)) {
+      return List.of();
+    }
+    ShardCommand.Prepare prepare = state.getPrepare(txnId);
+    List<Key> keys = new ArrayList<>(prepare.readKeys());
+    prepare.writes().forEach(write -> keys.add(write.key()));
+    prepare.replacements().forEach(replacement -> keys.add(replacement.key()));
+    return keys;
+  }
+
+  public void tick() {
+    if (!hasLoadedRestoredKeys && !restoredPrepares.isEmpty() && state.hasExpiringKeys()) {
+      lockRestoredKeys();
+    }
+    long elapsedMs = environment.loop.getMonotonicMs() - cutoffProposedMs;
+    if (elapsedMs >= CUTOFF_PERIOD_MS && unappliedCutoffs.isEmpty()) {
+      proposeCutoff();
+    }
+  }
+
+  /** Expires every key that is due and not locked. */
+  public void proposeCutoff() {
+    while (!restoredPrepares.isEmpty() && !state.isUndecided(restoredPrepares.element())) {
+      restoredPrepares.remove();
+    }
+    if (!restoredPrepares.isEmpty() || !state.hasExpiringKeys() || log.isClosed()) {
+      return;
+    }
+    long shardTime = state.readShardTime();
+    List<ExpiryCutoff.LockedValue> dueValues = new ArrayList<>(0);
+    for (LockedKey locked : lockedKeysByExpiry) {
+      if (locked.expiry > shardTime) {
+        break;
+      }
+      if (dueValues.size() == MAX_LOCKED_KEYS) {
+        shardTime = locked.expiry - 1;
+        break;
+      }
+      dueValues.add(new ExpiryCutoff.LockedValue(locked.key, locked.expiry));
+    }
+    if (shardTime == cutoff.shardTime() && dueValues.equals(cutoff.lockedValues())) {
+      return;
+    }
+    cutoff = new ExpiryCutoff(environment.clock.nextTimestamp(), shardTime, dueValues);
+    cutoffProposedMs = environment.loop.getMonotonicMs();
+    unappliedCutoffs.add(cutoff);
+    log.appendCommand(
+        new ShardCommand.Expire(cutoff),
+        () -> {
+          unappliedCutoffs.remove();
+          onCutoffApplied.run();
+        });
+  }
+}

@@ -1,0 +1,110 @@
+package io.probekv.core.shard.leader;
+
+import io.probekv.core.replication.ReplicatedLog;
+import io.probekv.core.runtime.HybridClock;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.core.shard.state.ShardState;
+import io.probekv.protocol.Condition;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.List;
+
+/**
+ * One uninterrupted period in which a replica leads, and what the leader's parts share during it.
+ */
+public final class LeaderContext {
+  public final int shardId;
+  public final ShardEnvironment environment;
+  public final Loop loop;
+  public final HybridClock clock;
+  public final ShardState state;
+  public final ReplicatedLog replica;
+  public final CommandLog log;
+  public final ExpiryService expiry;
+  public final FeedService feed;
+  private int endSlot;
+
+  public LeaderContext(
+      int shardId, ShardEnvironment environment, ShardState state, ReplicatedLog replica) {
+    this.shardId = shardId;
+    this.environment = environment;
+    this.loop = environment.loop;
+    this.clock = environment.clock;
+    this.state = state;
+    this.replica = replica;
+    this.log = new CommandLog(loop, replica, environment.delayedProposals);
+    this.endSlot = state.getEndSlot();
+    this.expiry = new ExpiryService(environment, state, log);
+    this.feed = new FeedService(shardId, environment, state, log);
+  }
+
+  /** Returns the end of the slots that this leader serves, which a proposed split has lowered. */
+  public int getEndSlot() {
+    return endSlot;
+  }
+
+  /** Proposes {@code split}, and stops serving the slots that it moves. */
+  public void proposeSplit(ShardCommand.Split split) {
+    endSlot = split.splitSlot();
+    // The reads that released the last locks may still wait for a ceiling, which the child needs.
+    raiseCeilingToClock();
+    log.appendCommand(split, CommandLog.NO_CALLBACK);
+  }
+
+  /** Returns whether the shard still has {@code slot}, and otherwise rejects {@code call}. */
+  public boolean checkSlot(ShardMessage.Call call, int slot) {
+    if (slot >= endSlot) {
+      environment.rejectCall(call, ErrorCode.UNAVAILABLE, environment.reportMovedSlots(call));
+    }
+    return slot < endSlot;
+  }
+
+  /**
+   * Logs the current timestamp as the ceiling, and returns it. Once a later command is applied, no
+   * leader of these slots assigns an earlier one.
+   */
+  public long raiseCeilingToClock() {
+    long timestamp = clock.nextTimestamp();
+    log.appendLazily(new ShardCommand.RaiseCeiling(timestamp));
+    return timestamp;
+  }
+
+  /**
+   * Returns the presumed leader of {@code targetShardId}, or 0. The router can be wrong even about
+   * this shard.
+   */
+  public int getLeaderId(int targetShardId) {
+    return targetShardId == shardId
+        ? loop.getServerId()
+        : environment.router.getLeader(targetShardId);
+  }
+
+  /**
+   * Returns the highest slot that {@code call} locks. A split moves only a shard's highest slots.
+   */
+  public static int getMaxSlot(ShardMessage.LockingCall call) {
+    if (call instanceof ShardMessage.Acquire acquire) {
+      return getMaxSlot(acquire.keys());
+    }
+    int maxSlot = 0;
+    ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
+    for (Write write : prepare.writes()) {
+      maxSlot = Math.max(maxSlot, write.key().getSlot());
+    }
+    for (Condition condition : prepare.conditions()) {
+      maxSlot = Math.max(maxSlot, condition.key().getSlot());
+    }
+    return maxSlot;
+  }
+
+  public static int getMaxSlot(List<Key> keys) {
+    int maxSlot = 0;
+    for (Key key : keys) {
+      maxSlot = Math.max(maxSlot, key.getSlot());
+    }
+    return maxSlot;
+  }
+}

@@ -1,0 +1,85 @@
+package io.probekv.core.shard.locking;
+
+import io.probekv.core.lock.Waiter;
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that wait for admission, for a load or for locks, in the order of their deadlines. */
+final class CallWaits {
+  private final Loop loop;
+  private final WithdrawnWaits withdrawnWaits = new WithdrawnWaits();
+  private final TreeSet<ShardTransaction.Wait> waitsByDeadline =
+      new TreeSet<>(
+          Comparator.comparingLong((ShardTransaction.Wait wait) -> wait.deadlineMs)
+              .thenComparingLong(wait -> wait.transaction.lockToken)
+              .thenComparingInt(wait -> wait.call.waitId()));
+
+  CallWaits(Loop loop) {
+    this.loop = loop;
+  }
+
+  ShardTransaction.Wait addWait(ShardTransaction transaction, ShardMessage.LockingCall call) {
+    ShardTransaction.Wait wait =
+        new ShardTransaction.Wait(
+            transaction, call, loop.getMonotonicMs() + call.options().timeoutMs());
+    wait.withdrawnWait = withdrawnWaits.removeEntry(call.txnId());
+    transaction.waits.add(wait);
+    waitsByDeadline.add(wait);
+    return wait;
+  }
+
+  void removeWait(ShardTransaction.Wait wait) {
+    wait.transaction.waits.remove(wait);
+    waitsByDeadline.remove(wait);
+  }
+
+  void removeWaits(ShardTransaction transaction) {
+    if (!transaction.waits.isEmpty()) {
+      transaction.waits.forEach(waitsByDeadline::remove);
+      transaction.waits.clear();
+    }
+  }
+
+  /** Lets {@code wait} withdraw its attempt after {@code timeoutMs}, instead of timing out. */
+  void scheduleWithdrawal(ShardTransaction.Wait wait, long timeoutMs) {
+    setDeadline(wait, loop.getMonotonicMs() + timeoutMs, true);
+  }
+
+  /**
+   * Returns the key that blocks {@code wait}, whose withdrawal is due. If no transaction blocks it,
+   * it gets its lock timeout instead, and the result is null.
+   */
+  @Nullable Key tryWithdrawWait(ShardTransaction.Wait wait) {
+    List<Waiter> waiters = wait.transaction.listWaiters();
+    if (waiters.isEmpty()) {
+      // An earlier withdrawal of this tick has granted its locks, or it waits for no transaction.
+      setDeadline(wait, wait.deadlineMs + wait.call.options().timeoutMs(), false);
+      return null;
+    }
+    withdrawnWaits.addEntry(waiters.get(0));
+    return waiters.get(0).getLock().getKey();
+  }
+
+  /** Returns the wait with the earliest deadline if that is at most {@code nowMs}, or null. */
+  ShardTransaction.@Nullable Wait findExpiredWait(long nowMs) {
+    return waitsByDeadline.isEmpty() || waitsByDeadline.first().deadlineMs > nowMs
+        ? null
+        : waitsByDeadline.first();
+  }
+
+  void removeExpiredWithdrawals(long nowMs) {
+    withdrawnWaits.removeExpiredEntries(nowMs);
+  }
+
+  private void setDeadline(ShardTransaction.Wait wait, long deadlineMs, boolean isWithdrawable) {
+    waitsByDeadline.remove(wait);
+    wait.isWithdrawable = isWithdrawable;
+    wait.deadlineMs = deadlineMs;
+    waitsByDeadline.add(wait);
+  }
+}

@@ -1,0 +1,265 @@
+package io.probekv.core.shard.locking;
+
+import io.probekv.core.flow.Costs;
+import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.shard.leader.CallLoader;
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.leader.ValueAttributes;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.AttemptIdentity;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Grants the locks that a client requests at this leader instead of at its coordinator, which saves
+ * two hops. A refused request is repeated through the coordinator, where the deadlock detector
+ * expects every wait to start. Under a backlog, a request for a congested key first waits briefly
+ * in {@link DirectWaits}.
+ *
+ * <p>The coordinator learns of a grant from the client's next request. If that never comes, the
+ * {@code OwnerMonitor} releases the locks.
+ */
+public final class DirectLocker {
+  public static final Reply REFUSED =
+      Reply.Failure.of(ErrorCode.ABORTED, "request these locks through the coordinator");
+
+  /** Larger values are read under the budgets of the usual path. */
+  private static final int MAX_VALUE_BYTES = 4 << 10;
+
+  private final LeaderContext context;
+  private final LockService locks;
+  private final TransactionRegistry registry;
+  private final ShardData data;
+  private final CallLoader loader;
+  private final BooleanSupplier isDraining;
+
+  /** Each refuses one request whose keys are being loaded. Clients do not resend these requests. */
+  private final Set<Runnable> loadRefusals = new LinkedHashSet<>();
+
+  /** {@code isDraining} tells whether a split or a transfer waits for the locks to end. */
+  public DirectLocker(LeaderContext context, LockService locks, BooleanSupplier isDraining) {
+    this.isDraining = isDraining;
+    this.context = context;
+    this.locks = locks;
+    this.registry = locks.getRegistry();
+    data = context.state.getData();
+    loader = new CallLoader(context);
+  }
+
+  public void tryLock(TxnRequest.TryLock request, Consumer<Reply> onReply) {
+    if (!servesKeys(request.keys()) || isDraining.getAsBoolean()) {
+      onReply.accept(REFUSED);
+      return;
+    }
+    List<Key> uncachedKeys = data.findUncachedKeys(request.keys());
+    if (uncachedKeys.isEmpty()) {
+      lockCachedKeys(request, onReply);
+    } else {
+      Runnable refusal = () -> onReply.accept(REFUSED);
+      loadRefusals.add(refusal);
+      loader.loadKeys(
+          uncachedKeys,
+          LeaderContext.getMaxSlot(request.keys()),
+          Limits.MAX_REPLY_BYTES,
+          result -> {
+            if (!loadRefusals.remove(refusal)) {
+              return;
+            }
+            if (result == CallLoader.Result.LOADED && canGrantKeys(request.keys())) {
+              lockCachedKeys(request, onReply);
+            } else {
+              refusal.run();
+            }
+          });
+    }
+  }
+
+  /** Ends the direct wait of {@code txnId}, which exceeds the limit on the depth of waits. */
+  public void abortWait(TxnId txnId) {
+    locks.getDirectWaits().endWait(txnId, DirectWaits.Result.TOO_DEEP);
+  }
+
+  /** Refuses the requests that wait. A closed replica never ends its loads. */
+  public void close() {
+    loadRefusals.forEach(Runnable::run);
+    loadRefusals.clear();
+    locks.getDirectWaits().cancelWaits(Long.MAX_VALUE);
+  }
+
+  private boolean servesKeys(List<Key> keys) {
+    return !context.log.isClosed()
+        && keys.stream()
+            .allMatch(
+                key ->
+                    key.getSlot() >= context.state.getFirstSlot()
+                        && key.getSlot() < context.getEndSlot());
+  }
+
+  /** During a wait, a drain may have started, and the keys may have been evicted. */
+  private boolean canGrantKeys(List<Key> keys) {
+    return !isDraining.getAsBoolean() && data.findUncachedKeys(keys).isEmpty();
+  }
+
+  private void lockCachedKeys(TxnRequest.TryLock request, Consumer<Reply> onReply) {
+    if (!admitsRequest(request)) {
+      onReply.accept(REFUSED);
+      return;
+    }
+    if (request.attempt().readsUncommitted()) {
+      request.keys().forEach(locks.getEarlyRelease()::releaseRequestedLock);
+    }
+    boolean isFree =
+        request.keys().stream().allMatch(key -> locks.getTable().findLock(key) == null);
+    if (!canReadValues(request) || !(isFree || mayWait(request))) {
+      onReply.accept(REFUSED);
+      return;
+    }
+    ShardTransaction transaction = recordRequest(request, !isFree);
+    if (isFree) {
+      LockMode mode = request.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED;
+      request
+          .keys()
+          .forEach(key -> locks.getTable().acquire(transaction, DirectWaits.WAIT_ID, key, mode));
+      onReply.accept(readValues(transaction, request));
+    } else {
+      Key key = request.keys().get(0);
+      locks
+          .getDirectWaits()
+          .startWait(
+              transaction,
+              key,
+              result -> onReply.accept(createReply(transaction, request, result)));
+      locks.getDetector().onRequestQueued(transaction, DirectWaits.WAIT_ID, null);
+      locks.getDepthLimiter().onHolderQueued(key);
+    }
+  }
+
+  private boolean admitsRequest(TxnRequest.TryLock request) {
+    TxnId txnId = request.attempt().txnId();
+    ShardTransaction transaction = registry.findTransaction(txnId);
+    long heldBytes = transaction == null ? 0 : transaction.charge.getBytes();
+    return (transaction == null
+            || (transaction.phase == ShardTransaction.Phase.READING
+                && transaction.reservedAdd == null
+                && transaction.waits.isEmpty()
+                && !locks.getDirectWaits().isWaiting(txnId)))
+        && context.environment.router.getClusterMap().findServer(txnId.serverId()) != null
+        && context.loop.getMemory().findRefusal(heldBytes, Costs.estimateKeys(request.keys()))
+            == null;
+  }
+
+  private boolean mayWait(TxnRequest.TryLock request) {
+    Key key = request.keys().get(0);
+    ShardTransaction transaction = registry.findTransaction(request.attempt().txnId());
+    // The holder's write will be ahead of the attempt's age.
+    return request.attempt().readsUncommitted()
+        && request.exclusive()
+        && request.keys().size() == 1
+        && locks.getPermits().hasBacklog(key)
+        && (transaction == null || locks.getTable().getHeldMode(transaction, key) == null);
+  }
+
+  private ShardTransaction recordRequest(TxnRequest.TryLock request, boolean isQueued) {
+    AttemptIdentity attempt = request.attempt();
+    ShardTransaction transaction = registry.findTransaction(attempt.txnId());
+    if (transaction == null) {
+      transaction = registry.addTransaction(attempt.txnId(), attempt.getAge(), request.label());
+    }
+    transaction.chargeRead(request.keys());
+    transaction.maxSlot = Math.max(transaction.maxSlot, LeaderContext.getMaxSlot(request.keys()));
+    transaction.readsUncommitted = attempt.readsUncommitted();
+    for (Key key : request.keys()) {
+      locks.getStripes().getPlanner().recordLock(key);
+      if (request.exclusive()) {
+        locks.getAdmission().recordExclusiveRequest(key, request.stepCount(), isQueued);
+      }
+    }
+    return transaction;
+  }
+
+  private Reply createReply(
+      ShardTransaction transaction, TxnRequest.TryLock request, DirectWaits.Result result) {
+    if (result == DirectWaits.Result.TOO_DEEP) {
+      if (!transaction.hasHolds()) {
+        // The coordinator does not know this shard, so its rollback would not reach it.
+        registry.releaseTransaction(transaction);
+      }
+      return new Reply.Failure(
+          ErrorCode.ABORTED, ShardMessage.CheckWaitDepth.ABORT_REASON, transaction.getAge(), null);
+    }
+    // After a refusal the lock stays, and serves the same request from the coordinator.
+    return result == DirectWaits.Result.GRANTED
+            && servesKeys(request.keys())
+            && canGrantKeys(request.keys())
+            && canReadValues(request)
+        ? readValues(transaction, request)
+        : REFUSED;
+  }
+
+  private Reply readValues(ShardTransaction transaction, TxnRequest.TryLock request) {
+    ValueAttributes attributes = new ValueAttributes(context.state, request.keys().size());
+    List<byte @Nullable []> values = new ArrayList<>(request.keys().size());
+    boolean isAheadOfAge = false;
+    for (Key key : request.keys()) {
+      isAheadOfAge |= isAheadOfAge(key, request.attempt());
+      values.add(
+          StoredValues.decodeValue(
+              attributes.recordValue(locks.getEarlyRelease().readLatest(transaction, key))));
+    }
+    transaction.readSerial = locks.getTable().getLastSerial();
+    return new TxnReply.Locked(
+        new TxnReply.Values(
+            values,
+            context.loop.getServerId(),
+            isAheadOfAge,
+            attributes.getKinds(),
+            attributes.getTtlsMs(),
+            null),
+        isAheadOfAge ? -transaction.lockToken : transaction.lockToken);
+  }
+
+  /**
+   * The coordinator never learns this shard's clock from a direct grant. So it must treat a value
+   * that may be later than the attempt's age like an undecided one.
+   */
+  private boolean isAheadOfAge(Key key, AttemptIdentity attempt) {
+    return locks.getEarlyRelease().hasUncommittedWrite(key)
+        || data.mayHaveChangedAfter(key, attempt.getAge());
+  }
+
+  private boolean canReadValues(TxnRequest.TryLock request) {
+    AttemptIdentity attempt = request.attempt();
+    return request.keys().stream()
+        .allMatch(
+            key ->
+                hasSimpleValue(key) && (attempt.readsUncommitted() || !isAheadOfAge(key, attempt)));
+  }
+
+  /** A striped counter needs its coordinator, and an expiry is a change with a later timestamp. */
+  private boolean hasSimpleValue(Key key) {
+    Write.Put put = locks.getEarlyRelease().findUncommittedPut(key);
+    byte[] stored = data.readLatest(key);
+    return !locks.getStripes().isPart(key)
+        && (put == null
+            || (put.kind() != ValueKind.STRIPED && put.value().length <= MAX_VALUE_BYTES))
+        && (stored == null
+            || (stored.length <= MAX_VALUE_BYTES
+                && StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY));
+  }
+}

@@ -1,0 +1,152 @@
+package io.probekv.core.shard.locking;
+
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.stripe.StripePlanner;
+import io.probekv.protocol.Condition;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.StripedCounter;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Function;
+
+/**
+ * A shard leader's checks of the writes to striped counters, which keep the invariants of {@link
+ * StripedCounter}. They run once the write's lock is granted, when no other transaction can remove
+ * the counter's stripes.
+ */
+public final class StripeGuard {
+  private final ShardData data;
+  private final LockTable<ShardTransaction> table;
+  private final Function<Key, OptionalLong> readCounter;
+  private final Map<Key, Integer> stripeCounts;
+  private final StripePlanner planner;
+
+  /**
+   * The undecided transactions that add stripes, by home key. Those stripes may have credits before
+   * this shard learns the outcome, so the key already counts as striped.
+   */
+  private final Map<Key, ShardTransaction> pendingAdditions = new HashMap<>();
+
+  /** {@code readCounter} returns the value on which escrow decides adds to a key. */
+  StripeGuard(
+      LeaderContext context,
+      LockTable<ShardTransaction> table,
+      Function<Key, OptionalLong> readCounter) {
+    this.table = table;
+    this.readCounter = readCounter;
+    data = context.state.getData();
+    stripeCounts = data.getStripeIndex().getStripeCounts();
+    planner =
+        new StripePlanner(
+            context.loop,
+            context.environment.router,
+            context.environment.stripeSettings,
+            stripeCounts,
+            readCounter);
+  }
+
+  public StripePlanner getPlanner() {
+    return planner;
+  }
+
+  /** Returns whether {@code key} may hold only a part of a counter. */
+  boolean isPart(Key key) {
+    return key.isStripe()
+        || (!stripeCounts.isEmpty() && stripeCounts.containsKey(key))
+        || hasPendingAddition(key);
+  }
+
+  /** Returns the value on which escrow decides adds to the part {@code key}, or empty for none. */
+  OptionalLong readPart(Key key) {
+    byte[] stored = data.readLatest(key);
+    byte[] value = StoredValues.decodeValue(stored);
+    if (value == null) {
+      return OptionalLong.empty();
+    }
+    long number =
+        StoredValues.getKind(stored) == ValueKind.STRIPED
+            ? StripedCounter.decodeValue(value).homeValue()
+            : Decimals.parseLong(value).orElseThrow();
+    if (key.isStripe()) {
+      return OptionalLong.of(StripedCounter.STRIPE_BIAS + number);
+    }
+    return StripedCounter.isValidHomeValue(number) ? OptionalLong.of(number) : OptionalLong.empty();
+  }
+
+  /** Takes note of the {@code writes} that {@code transaction} has in the log. */
+  public void recordPrepare(ShardTransaction transaction, List<Write> writes) {
+    for (int i = 0; i < writes.size(); i++) {
+      if (writes.get(i) instanceof Write.AddStripes addition) {
+        pendingAdditions.values().removeIf(other -> other.released);
+        pendingAdditions.put(addition.key(), transaction);
+      }
+    }
+  }
+
+  /** Returns the keys that {@code request} may not write or check as it does. */
+  public List<Key> listRefusedKeys(ShardTransaction transaction, ShardMessage.Prepare request) {
+    List<Key> keys = new ArrayList<>(0);
+    for (Write write : request.writes()) {
+      if (!isAllowed(transaction, write)) {
+        keys.add(write.key());
+      }
+    }
+    for (Condition condition : request.conditions()) {
+      if (isPart(condition.key())) {
+        keys.add(condition.key());
+      }
+    }
+    return keys;
+  }
+
+  private boolean hasPendingAddition(Key key) {
+    ShardTransaction transaction = pendingAdditions.isEmpty() ? null : pendingAdditions.get(key);
+    if (transaction != null && transaction.released) {
+      pendingAdditions.remove(key);
+      return false;
+    }
+    return transaction != null;
+  }
+
+  private boolean isAllowed(ShardTransaction transaction, Write write) {
+    Key key = write.key();
+    if (write instanceof Write.AddStripes addition) {
+      return canAddStripes(transaction, addition);
+    }
+    if (!isPart(key)) {
+      return true;
+    }
+    if (write instanceof Write.Add add) {
+      // Escrow may accept an add to a part, but only the whole counter can decline one.
+      return StripedCounter.canAddToHome(add)
+          && table.getHeldMode(transaction, key) == LockMode.ADD;
+    }
+    return key.isStripe() || transaction.readStripedKeys.contains(key);
+  }
+
+  /** The home value and its pending adds must be within the bounds of a striped counter. */
+  private boolean canAddStripes(ShardTransaction transaction, Write.AddStripes addition) {
+    Key key = addition.key();
+    byte[] stored = data.readLatest(key);
+    return table.getHeldMode(transaction, key) == LockMode.ADD
+        && stored != null
+        && StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY
+        && !hasPendingAddition(key)
+        && stripeCounts.getOrDefault(key, 0) == addition.currentCount()
+        && StripedCounter.isValidHomeValue(readCounter.apply(key).orElse(Long.MAX_VALUE))
+        && Objects.requireNonNull(table.findLock(key)).listHolds().stream()
+            .allMatch(hold -> StripedCounter.isValidDelta(hold.getDelta()));
+  }
+}

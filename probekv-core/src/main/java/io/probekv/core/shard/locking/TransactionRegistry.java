@@ -1,0 +1,141 @@
+package io.probekv.core.shard.locking;
+
+import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.MemoryCharge;
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.shard.admission.PermitClient;
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's transactions: creates and finds them, and frees everything that they hold. */
+public final class TransactionRegistry {
+  private final LeaderContext context;
+  private final LockTable<ShardTransaction> table;
+  private final CallWaits waits;
+  private final DirectWaits directWaits;
+  private final PermitClient permits;
+  private final Map<TxnId, ShardTransaction> transactions = new LinkedHashMap<>();
+  private long nextLockToken;
+
+  TransactionRegistry(
+      LeaderContext context,
+      LockTable<ShardTransaction> table,
+      CallWaits waits,
+      DirectWaits directWaits,
+      PermitClient permits) {
+    this.context = context;
+    this.table = table;
+    this.waits = waits;
+    this.directWaits = directWaits;
+    this.permits = permits;
+    nextLockToken = (context.loop.getRandom().nextLong() >>> 2) + 1;
+  }
+
+  /** Returns a view of the transactions, oldest first. */
+  public Collection<ShardTransaction> getTransactions() {
+    return transactions.values();
+  }
+
+  public @Nullable ShardTransaction findTransaction(TxnId txnId) {
+    return transactions.get(txnId);
+  }
+
+  public ShardTransaction addTransaction(TxnId txnId, long age, String label) {
+    ShardTransaction transaction =
+        new ShardTransaction(
+            txnId,
+            age,
+            label,
+            nextLockToken++,
+            context.loop.getMonotonicMs(),
+            new MemoryCharge(context.loop.getMemory()));
+    transactions.put(txnId, transaction);
+    return transaction;
+  }
+
+  /** Adds the transaction that an earlier leader prepared, with all of its locks. */
+  public ShardTransaction restoreTransaction(ShardCommand.Prepare prepare) {
+    ShardTransaction transaction = addTransaction(prepare.txnId(), prepare.age(), "");
+    transaction.prepare = prepare;
+    transaction.charge.setBytes(
+        Costs.estimateOperations(prepare.writes()) + Costs.estimateKeys(prepare.readKeys()));
+    transaction.maxSlot = context.getEndSlot() - 1;
+    for (Write write : prepare.writes()) {
+      Write.Add add = write.asAdd();
+      if (add != null) {
+        table.restoreLock(transaction, add.key(), LockMode.ADD, add.delta(), add.floor());
+      } else {
+        table.restoreLock(transaction, write.key(), LockMode.EXCLUSIVE, 0, Write.NO_FLOOR);
+      }
+    }
+    prepare
+        .replacements()
+        .forEach(
+            entry ->
+                table.restoreLock(transaction, entry.key(), LockMode.EXCLUSIVE, 0, Write.NO_FLOOR));
+    prepare
+        .readKeys()
+        .forEach(key -> table.restoreLock(transaction, key, LockMode.SHARED, 0, Write.NO_FLOOR));
+    return transaction;
+  }
+
+  /** Forgets the unprepared {@code transaction} and frees its locks. */
+  public void releaseTransaction(ShardTransaction transaction) {
+    if (transaction.prepare != null) {
+      throw new IllegalStateException(
+          "transaction "
+              + transaction.getTxnId()
+              + " is prepared, so only its outcome may release it");
+    }
+    releaseDecidedTransaction(transaction);
+  }
+
+  /** Forgets {@code transaction}, whose outcome is known, and frees its locks. */
+  public void releaseDecidedTransaction(ShardTransaction transaction) {
+    transaction.released = true;
+    transaction.charge.setBytes(0);
+    transactions.remove(transaction.getTxnId());
+    waits.removeWaits(transaction);
+    directWaits.endWait(transaction.getTxnId(), DirectWaits.Result.CANCELLED);
+    permits.releasePermit(transaction.getTxnId());
+    context.expiry.releaseKeys(transaction.getTxnId(), key -> true);
+    table.releaseAll(transaction);
+    transaction.notifyReleaseListeners();
+  }
+
+  /**
+   * Frees the locks that {@code transaction} took for its aborted attempts up to {@code
+   * startTimestamp}, and keeps those that have served reads.
+   */
+  public void releaseAttempt(ShardTransaction transaction, long startTimestamp) {
+    transaction.resetAttempt(startTimestamp);
+    if (transaction.readSerial == 0) {
+      releaseTransaction(transaction);
+      return;
+    }
+    waits.removeWaits(transaction);
+    table.releaseAfter(transaction, transaction.readSerial);
+    context.expiry.releaseKeys(
+        transaction.getTxnId(), key -> table.getHeldMode(transaction, key) == null);
+    transaction.notifyReleaseListeners();
+  }
+
+  /** Sends the coordinators of unanswered calls to look for the next leader. */
+  void close() {
+    for (ShardTransaction transaction : transactions.values()) {
+      transaction.charge.setBytes(0);
+      permits.releasePermit(transaction.getTxnId());
+      transaction.waits.forEach(wait -> context.environment.redirectCall(wait.call));
+      if (transaction.isVotePending() && transaction.request != null) {
+        context.environment.redirectCall(transaction.request);
+      }
+    }
+  }
+}

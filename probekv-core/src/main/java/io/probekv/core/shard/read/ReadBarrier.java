@@ -1,0 +1,186 @@
+package io.probekv.core.shard.read;
+
+import io.probekv.core.runtime.HybridClock;
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.leader.ShardEnvironment;
+import io.probekv.core.shard.locking.LockService;
+import io.probekv.core.shard.locking.ShardTransaction;
+import io.probekv.core.shard.locking.TransactionRegistry;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Delays a read until no commit can still appear at or before its timestamp.
+ *
+ * <p>The reader has moved the clock past the timestamp, so later prepares commit after it. It waits
+ * here for the replicated ceiling to reach it, so later leaders' prepares do too, and for the
+ * outcome of the writers that were prepared at or before it.
+ */
+public final class ReadBarrier {
+  /**
+   * How far the ceiling leads a timestamp that is already ahead of the physical time. A new
+   * leader's clock jumps to the ceiling, and repeated full leads would add up.
+   */
+  private static final long MIN_CEILING_LEAD_MICROS = 50_000;
+
+  private static final long READ_TIMEOUT_MS = 3000;
+
+  /** Calls that wait for one log entry. Coordinators resend theirs while replication is stalled. */
+  private static final int MAX_CEILING_WAITERS = 20_000;
+
+  /**
+   * A read that waits for the outcome of prepared writers. It registers with one writer at a time,
+   * the newest first, because a hot counter has thousands.
+   */
+  private final class BlockedRead implements ShardTransaction.ReleaseListener {
+    private final ShardMessage.Call call;
+    private final ArrayDeque<ShardTransaction> writers;
+    private final Runnable continuation;
+    private final long deadlineMs = context.loop.getMonotonicMs() + READ_TIMEOUT_MS;
+
+    private BlockedRead(
+        ShardMessage.Call call, ArrayDeque<ShardTransaction> writers, Runnable continuation) {
+      this.call = call;
+      this.writers = writers;
+      this.continuation = continuation;
+    }
+
+    @Override
+    public void onLocksReleased() {
+      while (!writers.isEmpty()
+          && (writers.getLast().isReleased() || writers.getLast().getPrepare() == null)) {
+        writers.removeLast();
+      }
+      if (writers.isEmpty()) {
+        blockedReads.remove(this);
+        continuation.run();
+      } else {
+        awaitLastWriter();
+      }
+    }
+
+    private void awaitLastWriter() {
+      writers.getLast().addReleaseListener(this);
+    }
+  }
+
+  private final LeaderContext context;
+  private final ShardEnvironment environment;
+  private final LockService locks;
+  private final TransactionRegistry registry;
+  private final Set<BlockedRead> blockedReads = new LinkedHashSet<>();
+  private List<Runnable> ceilingWaiters = new ArrayList<>();
+  private boolean raisingCeiling;
+
+  public ReadBarrier(LeaderContext context, LockService locks) {
+    this.context = context;
+    this.environment = context.environment;
+    this.locks = locks;
+    this.registry = locks.getRegistry();
+    context.expiry.setCutoffListener(this::wakeCeilingWaiters);
+  }
+
+  /** Waits until the applied log fixes the ceiling and the expiry cutoff for {@code timestamp}. */
+  void awaitCeiling(ShardMessage.Call call, long timestamp, Runnable continuation) {
+    long ceiling = context.state.getCeiling();
+    long leadMicros =
+        Math.max(
+            MIN_CEILING_LEAD_MICROS,
+            context.clock.getPhysicalMicros() + HybridClock.MAX_LEAD_MICROS - timestamp);
+    // Raising it at half of the lead keeps a steady stream of reads from ever waiting.
+    if (!raisingCeiling && ceiling < timestamp + leadMicros / 2) {
+      raisingCeiling = true;
+      context.log.appendCommand(
+          new ShardCommand.RaiseCeiling(timestamp + leadMicros),
+          () -> {
+            raisingCeiling = false;
+            wakeCeilingWaiters();
+          });
+    }
+    if (timestamp <= ceiling && context.expiry.isAppliedUpTo(timestamp)) {
+      continuation.run();
+    } else if (ceilingWaiters.size() < MAX_CEILING_WAITERS) {
+      ceilingWaiters.add(() -> awaitCeiling(call, timestamp, continuation));
+    } else {
+      environment.rejectCall(
+          call,
+          ErrorCode.OVERLOADED,
+          "has the limit of " + MAX_CEILING_WAITERS + " reads waiting for replication");
+    }
+  }
+
+  /**
+   * Waits for the writers of {@code keys} (of any key, if empty) that were prepared at or before
+   * {@code timestamp}.
+   */
+  void awaitWriters(ShardMessage.Call call, List<Key> keys, long timestamp, Runnable continuation) {
+    ArrayDeque<ShardTransaction> writers = new ArrayDeque<>(0);
+    Consumer<ShardTransaction> addIfPrepared =
+        transaction -> {
+          if (transaction.getPrepare() != null
+              && transaction.getPrepare().timestamp() <= timestamp) {
+            writers.add(transaction);
+          }
+        };
+    if (keys.isEmpty()) {
+      registry.getTransactions().forEach(addIfPrepared);
+    }
+    for (Key key : keys) {
+      locks.getEarlyRelease().forEachWriter(key, addIfPrepared);
+      locks
+          .getTable()
+          .forEachHolder(
+              key,
+              holder -> {
+                if (locks.getTable().getHeldMode(holder, key) != LockMode.SHARED) {
+                  addIfPrepared.accept(holder);
+                }
+              });
+    }
+    awaitOutcomes(call, writers, continuation);
+  }
+
+  void awaitOutcomes(
+      ShardMessage.Call call, ArrayDeque<ShardTransaction> writers, Runnable continuation) {
+    if (writers.isEmpty()) {
+      continuation.run();
+      return;
+    }
+    BlockedRead read = new BlockedRead(call, writers, continuation);
+    blockedReads.add(read);
+    read.awaitLastWriter();
+  }
+
+  public void expireReads() {
+    for (Iterator<BlockedRead> iterator = blockedReads.iterator(); iterator.hasNext(); ) {
+      BlockedRead read = iterator.next();
+      if (read.deadlineMs > context.loop.getMonotonicMs()) {
+        return;
+      }
+      iterator.remove();
+      read.writers.getLast().removeReleaseListener(read);
+      environment.rejectCall(
+          read.call,
+          ErrorCode.UNAVAILABLE,
+          "did not learn the outcome of a transaction on a requested key within "
+              + READ_TIMEOUT_MS
+              + " ms");
+    }
+  }
+
+  private void wakeCeilingWaiters() {
+    List<Runnable> waiters = ceilingWaiters;
+    ceilingWaiters = new ArrayList<>();
+    waiters.forEach(Runnable::run);
+  }
+}

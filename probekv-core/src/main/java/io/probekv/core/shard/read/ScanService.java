@@ -1,0 +1,242 @@
+package io.probekv.core.shard.read;
+
+import io.probekv.core.shard.data.PinnedSnapshot;
+import io.probekv.core.shard.data.RetainedSnapshot;
+import io.probekv.core.shard.data.RetainedSnapshots;
+import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.data.SnapshotTooOldException;
+import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.shard.leader.CommandLog;
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.leader.ShardEnvironment;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.StripedKey;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard leader's side of scans: it pins their snapshots, and has the replicas retain those of
+ * long ones.
+ *
+ * <p>Retention takes two log records. From the first on, each replica keeps the values that it
+ * replaces. The second has those that were replaced until then, which only the leader's cache
+ * holds. See journal/scan-restarts.md.
+ */
+public final class ScanService {
+  /** Bounds the second log record. */
+  private static final int MAX_EARLIER_BYTES = 4 << 20;
+
+  private final LeaderContext context;
+  private final ShardEnvironment environment;
+  private final ReadBarrier barrier;
+  private final SnapshotPins pins;
+  private final ShardData data;
+  private final RetainedSnapshots retainedSnapshots;
+
+  /** At or after every prepare of an earlier leader. */
+  private final long leadershipTimestamp;
+
+  private final Set<CallId> startingCalls = new HashSet<>();
+
+  /** A new leader grants each snapshot a whole lease. */
+  private final Map<Long, Long> leaseEndsMsBySnapshot = new HashMap<>();
+
+  public ScanService(LeaderContext context, ReadBarrier barrier, SnapshotPins pins) {
+    this.context = context;
+    this.barrier = barrier;
+    this.pins = pins;
+    environment = context.environment;
+    data = context.state.getData();
+    retainedSnapshots = data.getRetainedSnapshots();
+    leadershipTimestamp = context.clock.getLatestTimestamp();
+    retainedSnapshots.listSnapshots().forEach(this::renewLease);
+  }
+
+  public void pinSnapshot(ShardMessage.PinSnapshot pin) {
+    RetainedSnapshot retained =
+        retainedSnapshots.findSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
+    Runnable pinAfterCheckpoint =
+        () -> context.replica.requestCheckpoint(() -> addPin(pin, retained));
+    if (retained != null) {
+      pinAfterCheckpoint.run();
+    } else if (!pin.isResumed()) {
+      awaitCommits(pin, pin.timestamp(), pinAfterCheckpoint);
+    } else if (context.checkSlot(pin, pin.endSlot() - 1)) {
+      context.replica.confirmLeadership(() -> rejectUnretainedSnapshot(pin));
+    }
+  }
+
+  private void addPin(ShardMessage.PinSnapshot pin, @Nullable RetainedSnapshot retained) {
+    if (context.log.isClosed() || !context.checkSlot(pin, pin.endSlot() - 1)) {
+      return;
+    }
+    try {
+      List<StripedKey> stripedKeys =
+          retained != null
+              ? retained.stripedKeys()
+              : data.listStripedKeys(pin.timestamp(), pin.firstSlot(), pin.endSlot());
+      PinnedSnapshot snapshot =
+          retained != null
+              ? retainedSnapshots.pinSnapshot(retained)
+              : data.pinSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
+      if (snapshot == null) {
+        rejectUnretainedSnapshot(pin);
+      } else if (pins.addPin(pin, snapshot)) {
+        environment.sendResponse(
+            new CoordinatorMessage.Pinned(pin.txnId(), pin.waitId(), stripedKeys));
+      } else {
+        environment.rejectCall(
+            pin,
+            ErrorCode.OVERLOADED,
+            "already serves the limit of " + SnapshotPins.MAX_PIN_COUNT + " scans");
+      }
+    } catch (SnapshotTooOldException e) {
+      environment.rejectOldSnapshot(pin, e);
+    }
+  }
+
+  private void rejectUnretainedSnapshot(ShardMessage.PinSnapshot pin) {
+    environment.rejectCall(
+        pin,
+        ErrorCode.ABORTED,
+        "has not retained the scan's snapshot at timestamp " + pin.timestamp());
+  }
+
+  /** Beyond a limit it completes {@code call} too, because the scan still has its pins. */
+  public void retainSnapshot(ShardMessage.RetainSnapshot call) {
+    // An earlier leader may have applied the outcomes of its prepares ahead of the log.
+    awaitCommits(call, Math.max(call.timestamp(), leadershipTimestamp), () -> startSnapshot(call));
+  }
+
+  private void startSnapshot(ShardMessage.RetainSnapshot call) {
+    CallId callId = new CallId(call.txnId(), call.waitId());
+    if (startingCalls.contains(callId) || !context.checkSlot(call, call.endSlot() - 1)) {
+      return;
+    }
+    if (retainedSnapshots.findSnapshot(call.timestamp(), call.firstSlot(), call.endSlot()) != null
+        || retainedSnapshots.listSnapshots().size() == RetainedSnapshots.MAX_COUNT) {
+      environment.completeCall(call, call.timestamp());
+      return;
+    }
+    RetainedSnapshot snapshot =
+        new RetainedSnapshot(
+            context.clock.nextTimestamp(),
+            call.timestamp(),
+            call.firstSlot(),
+            call.endSlot(),
+            null,
+            List.of());
+    Runnable finishCall =
+        () -> {
+          startingCalls.remove(callId);
+          if (context.checkSlot(call, call.endSlot() - 1)) {
+            environment.completeCall(call, call.timestamp());
+          }
+        };
+    startingCalls.add(callId);
+    renewLease(snapshot);
+    context.log.appendCommand(
+        new ShardCommand.StartSnapshot(snapshot),
+        () -> context.log.appendCommand(createCompletion(call, snapshot.id()), finishCall));
+  }
+
+  /** Returns the command that completes the started snapshot {@code id}, or else drops it. */
+  private ShardCommand createCompletion(ShardMessage.RetainSnapshot call, long id) {
+    long timestamp = call.timestamp();
+    if (call.endSlot() > context.getEndSlot()) {
+      return new ShardCommand.DropSnapshot(id);
+    }
+    try {
+      Map<Key, byte @Nullable []> valuesByKey =
+          data.readEarlierValues(timestamp, call.firstSlot(), call.endSlot());
+      for (int i = 0; i < call.counters().size(); i++) {
+        Key counter = call.counters().get(i);
+        if (StoredValues.getKind(data.readAt(counter, timestamp)) == ValueKind.STRIPED) {
+          valuesByKey.put(
+              counter,
+              StoredValues.encodeValue(
+                  Objects.requireNonNull(call.counterValues().get(i)),
+                  StoredValues.NO_EXPIRY,
+                  ValueKind.PLAIN));
+        }
+      }
+      long sizeBytes = 0;
+      for (Key key : valuesByKey.keySet()) {
+        byte[] value = valuesByKey.get(key);
+        sizeBytes += key.getBytes().length + (value == null ? 0 : value.length);
+      }
+      if (sizeBytes > MAX_EARLIER_BYTES) {
+        return new ShardCommand.DropSnapshot(id);
+      }
+      List<StripedKey> stripedKeys =
+          data.listStripedKeys(timestamp, call.firstSlot(), call.endSlot()).stream()
+              .filter(striped -> !call.counters().contains(striped.key()))
+              .toList();
+      return new ShardCommand.CompleteSnapshot(
+          new RetainedSnapshot(
+              id,
+              timestamp,
+              call.firstSlot(),
+              call.endSlot(),
+              data.getExpiryHistory().getCutoffAt(timestamp),
+              stripedKeys),
+          List.copyOf(valuesByKey.keySet()),
+          new ArrayList<>(valuesByKey.values()));
+    } catch (SnapshotTooOldException e) {
+      return new ShardCommand.DropSnapshot(id);
+    }
+  }
+
+  public void setLease(ShardMessage.SetSnapshotLease lease) {
+    for (RetainedSnapshot snapshot : retainedSnapshots.listSnapshots()) {
+      if (snapshot.timestamp() == lease.timestamp()) {
+        if (lease.isHeld()) {
+          renewLease(snapshot);
+        } else {
+          dropSnapshot(snapshot.id());
+        }
+      }
+    }
+  }
+
+  public void tick() {
+    if (!leaseEndsMsBySnapshot.isEmpty()) {
+      leaseEndsMsBySnapshot.entrySet().stream()
+          .filter(lease -> lease.getValue() <= context.loop.getMonotonicMs())
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(this::dropSnapshot);
+    }
+  }
+
+  private void renewLease(RetainedSnapshot snapshot) {
+    leaseEndsMsBySnapshot.put(
+        snapshot.id(), context.loop.getMonotonicMs() + ShardMessage.SetSnapshotLease.DURATION_MS);
+  }
+
+  private void dropSnapshot(long id) {
+    if (leaseEndsMsBySnapshot.remove(id) != null) {
+      context.log.appendCommand(new ShardCommand.DropSnapshot(id), CommandLog.NO_CALLBACK);
+    }
+  }
+
+  /**
+   * Waits until every commit at or before {@code timestamp} is applied, and appended to the log.
+   */
+  private void awaitCommits(ShardMessage.Call call, long timestamp, Runnable continuation) {
+    context.clock.observeTimestamp(timestamp);
+    barrier.awaitCeiling(
+        call, timestamp, () -> barrier.awaitWriters(call, List.of(), timestamp, continuation));
+  }
+}

@@ -1,0 +1,262 @@
+package io.probekv.core.shard.read;
+
+import io.probekv.core.runtime.Interval;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.shard.data.PinnedSnapshot;
+import io.probekv.core.shard.leader.ReadBudget;
+import io.probekv.core.storage.Store;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The snapshots that scans have pinned on one loop. A pin outlives leader changes, moves and
+ * splits.
+ */
+public final class SnapshotPins {
+  static final int MAX_PIN_COUNT = 4096;
+
+  private static final long CHECK_PERIOD_MS = 5000;
+  private static final int MAX_UNANSWERED_CHECKS = 3;
+
+  /** Pages that are read at once. Each occupies a thread, and up to 2 MiB. */
+  private static final int MAX_ACTIVE_READS = 4;
+
+  private record ReadResult(CoordinatorMessage.Response response, long sizeBytes) {}
+
+  private static final class Owner {
+    /** The reads that are queued or active, by wait id. A resent one is ignored. */
+    final Set<Integer> pendingWaitIds = new HashSet<>();
+
+    int activeReadCount;
+    boolean isReleased;
+
+    final Map<Integer, PinnedSnapshot> snapshotsByWaitId = new HashMap<>();
+    final Map<Integer, ShardMessage.PinSnapshot> pinsByWaitId = new HashMap<>();
+    final int shardId;
+    int unansweredCheckCount;
+
+    Owner(int shardId) {
+      this.shardId = shardId;
+    }
+  }
+
+  private final Loop loop;
+  private final Store store;
+  private final ReadBudget readBudget;
+  private final Map<TxnId, Owner> owners = new LinkedHashMap<>();
+  private final Interval checkInterval = new Interval(CHECK_PERIOD_MS);
+  private final ArrayDeque<Runnable> queuedReads = new ArrayDeque<>();
+  private int activeReadCount;
+  private int pinCount;
+
+  public SnapshotPins(Loop loop, Store store, ReadBudget readBudget) {
+    this.store = store;
+    this.readBudget = readBudget;
+    this.loop = loop;
+  }
+
+  public int size() {
+    return pinCount;
+  }
+
+  /**
+   * Takes over {@code snapshot}, which serves {@code pin}. Returns false if the limit is reached.
+   */
+  boolean addPin(ShardMessage.PinSnapshot pin, PinnedSnapshot snapshot) {
+    boolean isPinned = findSnapshot(pin.txnId(), pin.waitId()) != null;
+    if (isPinned || pinCount == MAX_PIN_COUNT) {
+      snapshot.close();
+      return isPinned;
+    }
+    Owner owner = owners.computeIfAbsent(pin.txnId(), unused -> new Owner(pin.shardId()));
+    owner.snapshotsByWaitId.put(pin.waitId(), snapshot);
+    owner.pinsByWaitId.put(pin.waitId(), pin);
+    pinCount++;
+    return true;
+  }
+
+  public void readPage(ShardMessage.ReadPage read) {
+    PinnedSnapshot snapshot = findSnapshot(read.txnId(), read.pinWaitId());
+    if (snapshot == null) {
+      loop.send(
+          read.txnId().serverId(),
+          new CoordinatorMessage.Rejected(
+              read.txnId(),
+              read.waitId(),
+              ErrorCode.UNAVAILABLE,
+              "lost the scan's snapshot on server " + loop.getServerId()));
+      return;
+    }
+    queueRead(read, () -> collectPage(snapshot, read));
+  }
+
+  /**
+   * Serves {@code read} if its transaction has pinned its keys here for a scan of many slots. The
+   * version cache may no longer have the snapshot. Returns false if it has not.
+   */
+  public boolean tryReadKeys(ShardMessage.ReadSnapshot read) {
+    Owner owner = owners.isEmpty() ? null : owners.get(read.txnId());
+    if (owner == null || read.mode() != ShardMessage.SnapshotMode.READ_AT) {
+      return false;
+    }
+    for (Map.Entry<Integer, ShardMessage.PinSnapshot> entry : owner.pinsByWaitId.entrySet()) {
+      if (coversRead(entry.getValue(), read)) {
+        PinnedSnapshot snapshot =
+            Objects.requireNonNull(owner.snapshotsByWaitId.get(entry.getKey()));
+        queueRead(read, () -> collectValues(snapshot, read));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A scan of one hash tag leaves its reads to the leader, whose stripe planner counts them. */
+  private static boolean coversRead(ShardMessage.PinSnapshot pin, ShardMessage.ReadSnapshot read) {
+    return pin.timestamp() == read.timestamp()
+        && pin.endSlot() - pin.firstSlot() > 1
+        && read.keys().stream()
+            .allMatch(key -> key.getSlot() >= pin.firstSlot() && key.getSlot() < pin.endSlot());
+  }
+
+  /** {@code reader} runs off the loop. */
+  private void queueRead(ShardMessage.Call read, Supplier<ReadResult> reader) {
+    Owner owner = Objects.requireNonNull(owners.get(read.txnId()));
+    if (owner.pendingWaitIds.add(read.waitId())) {
+      queuedReads.add(() -> startRead(owner, read, reader));
+      startQueuedReads();
+    }
+  }
+
+  private void startQueuedReads() {
+    while (activeReadCount < MAX_ACTIVE_READS && !queuedReads.isEmpty()) {
+      queuedReads.remove().run();
+    }
+  }
+
+  private void startRead(Owner owner, ShardMessage.Call read, Supplier<ReadResult> reader) {
+    if (owner.isReleased) {
+      return;
+    }
+    activeReadCount++;
+    owner.activeReadCount++;
+    store.read(
+        reader,
+        result -> {
+          activeReadCount--;
+          owner.activeReadCount--;
+          owner.pendingWaitIds.remove(read.waitId());
+          if (owner.isReleased) {
+            closeIfIdle(owner);
+          } else if (readBudget.trySpend(result.sizeBytes(), result.sizeBytes())) {
+            // Otherwise the coordinator sends the call again, which keeps a long scan alive.
+            loop.send(read.txnId().serverId(), result.response());
+          }
+          startQueuedReads();
+        });
+  }
+
+  private static ReadResult collectPage(PinnedSnapshot snapshot, ShardMessage.ReadPage read) {
+    PinnedSnapshot.Page page =
+        snapshot.readPage(
+            read.prefix(), read.bounds(), read.cursor(), read.endSlot(), read.limit());
+    long pageBytes =
+        page.entries().stream()
+            .mapToLong(entry -> entry.key().getBytes().length + entry.value().length)
+            .sum();
+    return new ReadResult(
+        new CoordinatorMessage.PageRead(
+            read.txnId(), read.waitId(), page.entries(), page.nextCursor()),
+        pageBytes);
+  }
+
+  private static ReadResult collectValues(PinnedSnapshot snapshot, ShardMessage.ReadSnapshot read) {
+    int keyCount = read.keys().size();
+    List<byte @Nullable []> values = new ArrayList<>(keyCount);
+    byte[] kinds = new byte[keyCount];
+    long[] ttlsMs = new long[keyCount];
+    long valueBytes = 0;
+    for (int i = 0; i < keyCount; i++) {
+      ScanEntry entry = snapshot.readEntry(read.keys().get(i));
+      values.add(entry == null ? null : entry.value());
+      kinds[i] = (entry == null ? ValueKind.PLAIN : entry.kind()).toByte();
+      ttlsMs[i] = entry == null ? 0 : entry.ttlMs();
+      valueBytes += entry == null ? 0 : entry.value().length;
+      if (valueBytes > Limits.MAX_REPLY_BYTES) {
+        String excess =
+            Limits.describeExcess("reply size in bytes", valueBytes, Limits.MAX_REPLY_BYTES);
+        return new ReadResult(
+            new CoordinatorMessage.Rejected(read.txnId(), read.waitId(), ErrorCode.ERR, excess), 0);
+      }
+    }
+    return new ReadResult(
+        new CoordinatorMessage.Completed(
+            read.txnId(), read.waitId(), read.timestamp(), values, kinds, ttlsMs),
+        valueBytes);
+  }
+
+  public void releasePins(TxnId txnId) {
+    Owner owner = owners.remove(txnId);
+    if (owner != null) {
+      owner.isReleased = true;
+      closeIfIdle(owner);
+    }
+  }
+
+  private void closeIfIdle(Owner owner) {
+    if (owner.activeReadCount == 0) {
+      pinCount -= owner.snapshotsByWaitId.size();
+      owner.snapshotsByWaitId.values().forEach(PinnedSnapshot::close);
+    }
+  }
+
+  public void checkOwners() {
+    if (!checkInterval.tryStart(loop.getMonotonicMs())) {
+      return;
+    }
+    new LinkedHashMap<>(owners)
+        .forEach(
+            (txnId, owner) -> {
+              if (owner.unansweredCheckCount++ == MAX_UNANSWERED_CHECKS) {
+                releasePins(txnId);
+              } else {
+                loop.send(
+                    txnId.serverId(),
+                    new CoordinatorMessage.CheckOwners(
+                        txnId.loopIndex(),
+                        owner.shardId,
+                        List.of(new CoordinatorMessage.OwnerStatus(txnId, new int[0]))));
+              }
+            });
+  }
+
+  public void handleOwnerReport(ShardMessage.OwnerReport report) {
+    report.ended().forEach(this::releasePins);
+    for (TxnId txnId : report.active()) {
+      Owner owner = owners.get(txnId);
+      if (owner != null) {
+        owner.unansweredCheckCount = 0;
+      }
+    }
+  }
+
+  private @Nullable PinnedSnapshot findSnapshot(TxnId txnId, int waitId) {
+    Owner owner = owners.get(txnId);
+    return owner == null ? null : owner.snapshotsByWaitId.get(waitId);
+  }
+}

@@ -1,0 +1,138 @@
+package io.probekv.core.shard.report;
+
+import io.probekv.core.lock.Hold;
+import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.Waiter;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.shard.locking.LockService;
+import io.probekv.core.shard.locking.ShardTransaction;
+import io.probekv.protocol.ContentionReport;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.cluster.ShardStats;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Samples the lock queues of one loop's leaders into a {@link ContentionHistory}. Each waiting
+ * request counts for one sampling interval, so requests that do not wait cost nothing.
+ */
+public final class ContentionSampler {
+  private static final int MAX_KEYS_PER_SHARD = 16;
+
+  /** After a longer pause of the loop, the waiters need not have waited for their locks. */
+  private static final long MAX_INTERVAL_MS = 100;
+
+  /** The requests that wait for one key, in its queue or for admission to it. */
+  private record Backlog(Key key, int waiterCount, long sinceMs) {
+    Backlog mergeWith(Backlog other) {
+      return new Backlog(key, waiterCount + other.waiterCount, Math.min(sinceMs, other.sinceMs));
+    }
+  }
+
+  private final Loop loop;
+  private final ContentionHistory history = new ContentionHistory();
+  private long lastSampleMs;
+
+  public ContentionSampler(Loop loop) {
+    this.loop = loop;
+  }
+
+  public List<ContentionReport> listReports() {
+    return history.listReports();
+  }
+
+  public void sampleLocks(List<LockService> lockServices) {
+    long nowMs = loop.getMonotonicMs();
+    long intervalMs = Math.min(nowMs - lastSampleMs, MAX_INTERVAL_MS);
+    lastSampleMs = nowMs;
+    history.advanceTime(nowMs);
+    for (LockService locks : lockServices) {
+      for (Backlog backlog : listLongestBacklogs(locks)) {
+        history.addSample(
+            createSample(backlog, locks.getTable().findLock(backlog.key()), intervalMs));
+      }
+    }
+  }
+
+  /**
+   * Returns the oldest holder of a lock that has waiters at the monotonic {@code nowMs}, or null.
+   */
+  public static ShardStats.@Nullable Blocker findOldestBlocker(LockService locks, long nowMs) {
+    ShardStats.Blocker oldest = null;
+    for (Lock lock : locks.getTable().getContendedLocks()) {
+      for (Hold hold : lock.listHolds()) {
+        ShardTransaction holder = (ShardTransaction) hold.getOwner();
+        long ageMs = nowMs - holder.getCreatedMs();
+        if (oldest == null || ageMs > oldest.ageMs()) {
+          oldest =
+              new ShardStats.Blocker(
+                  holder.getTxnId(),
+                  holder.getLabel(),
+                  lock.getKey().getHomeKey(),
+                  ageMs,
+                  lock.getWaiterCount());
+        }
+      }
+    }
+    return oldest;
+  }
+
+  private static List<Backlog> listLongestBacklogs(LockService locks) {
+    if (locks.getTable().getWaitingOwnerCount() == 0 && !locks.getPermits().hasDeferredCalls()) {
+      return List.of();
+    }
+    Map<Key, Backlog> backlogsByKey = new LinkedHashMap<>();
+    for (Lock lock : locks.getTable().getContendedLocks()) {
+      long sinceMs = ShardTransaction.getWaitStartMs(Objects.requireNonNull(lock.getHead()));
+      backlogsByKey.put(lock.getKey(), new Backlog(lock.getKey(), lock.getWaiterCount(), sinceMs));
+    }
+    locks
+        .getPermits()
+        .forEachDeferredCall(
+            (key, sinceMs) ->
+                backlogsByKey.merge(key, new Backlog(key, 1, sinceMs), Backlog::mergeWith));
+    return backlogsByKey.values().stream()
+        .sorted(Comparator.comparingInt(Backlog::waiterCount).reversed())
+        .limit(MAX_KEYS_PER_SHARD)
+        .toList();
+  }
+
+  private ContentionReport createSample(Backlog backlog, @Nullable Lock lock, long intervalMs) {
+    long nowMs = loop.getMonotonicMs();
+    long unixMs = loop.getWallClockMicros() / 1000;
+    long waitMs = backlog.waiterCount() * intervalMs;
+    ShardTransaction holder = lock == null ? null : findBlocker(lock);
+    return new ContentionReport(
+        backlog.key().getHomeKey(),
+        waitMs,
+        nowMs - backlog.sinceMs(),
+        unixMs,
+        backlog.waiterCount(),
+        unixMs,
+        unixMs,
+        holder == null
+            ? List.of()
+            : List.of(
+                new ContentionReport.Blocker(
+                    holder.getLabel(),
+                    waitMs,
+                    nowMs - holder.getCreatedMs(),
+                    holder.getTxnId(),
+                    unixMs)));
+  }
+
+  /** Returns the earliest holder, other than one that heads the queue to upgrade its own hold. */
+  private static @Nullable ShardTransaction findBlocker(Lock lock) {
+    Waiter head = lock.getHead();
+    for (Hold hold : lock.listHolds()) {
+      if (head == null || hold.getOwner() != head.getOwner()) {
+        return (ShardTransaction) hold.getOwner();
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,2 @@
+/** Samples the lock queues for the contention report. */
+package io.probekv.core.shard.report;
