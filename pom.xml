@@ -10,6 +10,7 @@
   <modules>
     <module>probekv-protocol</module>
     <module>probekv-core</module>
+    <module>probekv-transport</module>
     <module>probekv-client</module>
     <module>probekv-server</module>
     <module>probekv-bench</module>
@@ -72,6 +73,11 @@
       <dependency>
         <groupId>io.probekv</groupId>
         <artifactId>probekv-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.probekv</groupId>
+        <artifactId>probekv-transport</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.probekv</groupId>
+      <artifactId>probekv-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.probekv</groupId>
       <artifactId>probekv-server</artifactId>
     </dependency>
     <dependency>

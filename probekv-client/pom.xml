@@ -16,11 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.probekv</groupId>
-      <artifactId>probekv-protocol</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
+      <artifactId>probekv-transport</artifactId>
     </dependency>
   </dependencies>
 
@@ -75,7 +71,7 @@
             <configuration>
               <doclint>all,-missing</doclint>
               <quiet>true</quiet>
-              <excludePackageNames>io.probekv.client.transport</excludePackageNames>
+              <excludePackageNames>io.probekv.client.internal</excludePackageNames>
               <javadocExecutable>${java.home}/bin/javadoc</javadocExecutable>
             </configuration>
             <executions>

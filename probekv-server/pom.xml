@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.probekv</groupId>
-      <artifactId>probekv-client</artifactId>
+      <artifactId>probekv-transport</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

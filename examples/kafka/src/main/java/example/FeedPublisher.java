@@ -1,5 +1,6 @@
 package example;
 
+import io.probekv.client.ScanPage;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -84,7 +85,7 @@ public final class FeedPublisher {
     long timestamp = 0;
     try (Transaction snapshot = client.beginTransaction(TransactionOptions.READ_ONLY)) {
       for (byte[] position = {}; position != null; ) {
-        TxnReply.Page page = snapshot.scanPage(Key.of(prefix), position, 500);
+        ScanPage page = snapshot.scanPage(Key.of(prefix), position, 500);
         timestamp = page.snapshotTimestamp();
         position = page.nextCursor();
         sendCommit(

@@ -1,5 +1,6 @@
 package example;
 
+import io.probekv.client.ScanPage;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
@@ -59,7 +60,7 @@ public final class LedgerReconciler {
           transaction -> {
             Map<Key, byte[]> values = new HashMap<>();
             for (byte[] position = {}; ; ) {
-              TxnReply.Page page = transaction.scanPage(prefix, position, 10_000);
+              ScanPage page = transaction.scanPage(prefix, position, 10_000);
               page.entries().stream()
                   .filter(entry -> entry.ttlMs() == 0)
                   .forEach(entry -> values.put(entry.key(), entry.value()));

@@ -2,7 +2,6 @@ package io.probekv.cli;
 
 import static io.probekv.cli.OptionChecks.requireRange;
 
-import io.probekv.client.transport.Addresses;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.PlacementSettings;
 import io.probekv.core.stripe.StripeSettings;
@@ -12,6 +11,7 @@ import io.probekv.server.ServerSettings;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.net.Listener;
 import io.probekv.server.storage.StorageSettings;
+import io.probekv.transport.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;

@@ -1,14 +1,15 @@
 package io.probekv.cli;
 
 import io.probekv.client.ClientOptions;
-import io.probekv.client.ProbeKvClient;
-import io.probekv.client.ProbeKvException;
-import io.probekv.client.ServerConnection;
+import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.transport.ClusterDiscovery;
+import io.probekv.transport.RequestFailedException;
+import io.probekv.transport.ServerConnection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -44,12 +45,10 @@ public record ServerReplies<R extends Reply>(
    */
   public static <R extends Reply> ServerReplies<R> queryMembers(
       ClusterMap map, ClientOptions options, Request request, Class<R> replyType) {
-    ClientOptions pinnedOptions =
-        options.withClusterId(ClusterMap.formatClusterId(map.clusterId()));
     List<Reply> replies =
         ServerConnection.sendToAll(
             map.servers().stream().map(ServerInfo::address).toList(),
-            pinnedOptions,
+            Conversions.toConnectionOptions(options).withClusterId(map.clusterId()),
             request,
             REPLY_TIMEOUT);
     ServerReplies<R> result = new ServerReplies<>(map, new TreeMap<>(), new TreeMap<>());
@@ -82,9 +81,9 @@ public record ServerReplies<R extends Reply>(
 
   public static ClusterMap fetchMap(List<String> addresses, ClientOptions options)
       throws IOException {
-    try (ProbeKvClient client = ProbeKvClient.connect(String.join(",", addresses), options)) {
-      return client.getClusterMap();
-    } catch (ProbeKvException e) {
+    try {
+      return ClusterDiscovery.fetchMap(addresses, Conversions.toConnectionOptions(options));
+    } catch (RequestFailedException e) {
       throw new IOException(e.getMessage(), e);
     }
   }

@@ -140,12 +140,12 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
    * @param cursor empty or {@link SlotCursor#ofRange} for the first page, then the previous page's
    *     {@code nextCursor}
    */
-  public CompletableFuture<TxnReply.Page> scanPage(Key prefix, byte[] cursor, int limit) {
+  public CompletableFuture<ScanPage> scanPage(Key prefix, byte[] cursor, int limit) {
     return scanPage(prefix, ScanBounds.NONE, cursor, limit);
   }
 
   /** Reads one page within {@code bounds}, which need a prefix with a hash tag. */
-  public CompletableFuture<TxnReply.Page> scanPage(
+  public CompletableFuture<ScanPage> scanPage(
       Key prefix, ScanBounds bounds, byte[] cursor, int limit) {
     Objects.requireNonNull(bounds, "bounds is null; use ScanBounds.NONE");
     byte[] copiedCursor =
@@ -158,7 +158,11 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
         SlotCursor.isLimited(copiedCursor) ? SlotCursor.getSlot(copiedCursor) : prefix.getSlot(),
         List.of(prefix),
         (handle, begin) -> new TxnRequest.Scan(handle, begin, prefix, copiedCursor, limit, bounds),
-        TxnReply.Page.class::cast);
+        reply -> toScanPage((TxnReply.Page) reply));
+  }
+
+  private static ScanPage toScanPage(TxnReply.Page page) {
+    return new ScanPage(page.entries(), page.nextCursor(), page.snapshotTimestamp());
   }
 
   @Override

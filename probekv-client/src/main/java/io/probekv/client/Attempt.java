@@ -8,6 +8,8 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.retry.RetryPolicy;
+import io.probekv.transport.ClientThreads;
+import io.probekv.transport.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -536,7 +538,9 @@ final class Attempt {
       return selected.getCloseCause();
     }
     if (isFirst) {
-      return selected.startThrottle.findRefusal(loop.getNowMicros(), loop.getRuntime().getRandom());
+      return selected
+          .getStartThrottle()
+          .findRefusal(loop.getNowMicros(), loop.getRuntime().getRandom());
     }
     return selected.isResponsive()
         ? null
@@ -555,7 +559,7 @@ final class Attempt {
             abandonable,
             reply -> {
               if (isFirst) {
-                coordinator.startThrottle.recordFirstReply(reply, loop.getNowMicros());
+                coordinator.getStartThrottle().recordFirstReply(reply, loop.getNowMicros());
               }
               deliverReply(sentHandle, callback, reply);
             });

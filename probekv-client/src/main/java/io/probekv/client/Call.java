@@ -1,9 +1,11 @@
 package io.probekv.client;
 
+import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.retry.RetryBudget;
 import io.probekv.protocol.retry.RetryPolicy;
+import io.probekv.transport.ClientThreads;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -100,14 +102,14 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
         tasks.take().run();
       }
     } catch (InterruptedException e) {
-      call.stop(ClientThreads.INTERRUPTED);
+      call.stop(BlockingCalls.INTERRUPTED);
       call.result.exceptionally(failure -> null).join();
       Thread.currentThread().interrupt();
     }
     Throwable failure = call.finalFailure;
     if (failure != null) {
       throw ClientThreads.throwUnchecked(
-          failure == call.functionFailure ? failure : ClientThreads.addStackTrace(failure));
+          failure == call.functionFailure ? failure : BlockingCalls.addStackTrace(failure));
     }
     return call.result.join();
   }
@@ -150,7 +152,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
       return;
     }
     if (functionExecutor != loop && Thread.currentThread().isInterrupted()) {
-      stop(ClientThreads.INTERRUPTED);
+      stop(BlockingCalls.INTERRUPTED);
     }
     ClientThreads.runOnCompletion(
         returned,
@@ -178,7 +180,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
     functionFailure = failure;
     Attempt attempt = transaction.getAttempt();
     if (failure instanceof ProbeKvException abort && abort.isRetryable()) {
-      attempt.stop(abort.toFailure());
+      attempt.stop(Conversions.toFailure(abort));
     }
     if (!transaction.endManaged(/* commits= */ failure == null) && failure == null) {
       functionFailure =
@@ -202,7 +204,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
     if (abort != null) {
       delayMicros =
           retries.recordFailure(
-              abort.toFailure(), loop.getNowMicros(), loop.getRuntime().getRandom());
+              Conversions.toFailure(abort), loop.getNowMicros(), loop.getRuntime().getRandom());
     }
     try {
       if (failure instanceof ProbeKvException reported) {
@@ -217,7 +219,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
     } else if (stopCause != null && abort.isRetryable()) {
       failCall(stopCause, abort);
     } else if (stopCause != null || delayMicros == RetryPolicy.NO_RETRY) {
-      failCall(abort.toFailure(), abort);
+      failCall(Conversions.toFailure(abort), abort);
     } else {
       scheduleRetry(abort, delayMicros);
     }
@@ -291,7 +293,8 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
       loop.getCallQueue().recordOverload();
     }
     Reply.Failure reported = retries.getFinalFailure(failure, loop.getNowMicros());
-    boolean isCause = cause instanceof ProbeKvException last && reported.equals(last.toFailure());
+    boolean isCause =
+        cause instanceof ProbeKvException last && reported.equals(Conversions.toFailure(last));
     ProbeKvException error = new ProbeKvException(reported, isCause ? null : cause, false);
     if (functionFailure != null && !(functionFailure instanceof ProbeKvException)) {
       error.addSuppressed(functionFailure);

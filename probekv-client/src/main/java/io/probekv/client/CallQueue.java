@@ -1,6 +1,7 @@
 package io.probekv.client;
 
 import io.probekv.protocol.client.Reply;
+import io.probekv.transport.ClientThreads;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -6,6 +6,10 @@ import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.retry.RetryBudget;
 import io.probekv.protocol.retry.RetryPolicy;
+import io.probekv.transport.ClientRuntime;
+import io.probekv.transport.ClientThreads;
+import io.probekv.transport.Connection;
+import io.probekv.transport.ConnectionOptions;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +34,7 @@ final class ClientLoop implements Executor {
   private static final long MAX_REFRESH_INTERVAL_MS = 30_000;
 
   private final ClientRuntime runtime;
-  private final ClientOptions options;
+  private final ConnectionOptions options;
   private final List<String> seeds;
   private final long clusterId;
   private final Map<String, ServerEndpoint> endpointsByAddress = new HashMap<>();
@@ -47,7 +51,10 @@ final class ClientLoop implements Executor {
   private volatile boolean closed;
 
   ClientLoop(
-      ClientRuntime runtime, ClientOptions options, List<String> seeds, RoutingTable routingTable) {
+      ClientRuntime runtime,
+      ConnectionOptions options,
+      List<String> seeds,
+      RoutingTable routingTable) {
 
     this.runtime = runtime;
     this.options = options;

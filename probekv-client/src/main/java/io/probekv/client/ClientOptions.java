@@ -1,11 +1,11 @@
 package io.probekv.client;
 
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.probekv.protocol.Printable;
+import io.probekv.transport.ClientTls;
+import io.probekv.transport.ConnectionOptions;
 import java.nio.file.Path;
 import java.time.Duration;
-import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +25,16 @@ public record ClientOptions(
     Duration failoverTimeout,
     Duration connectionTimeout,
     int maxPendingTransactions,
-    @Nullable SslContext sslContext,
+    @Nullable SSLContext sslContext,
     long clusterId) {
   public static final ClientOptions DEFAULT =
-      new ClientOptions(2, Duration.ofSeconds(1), Duration.ofSeconds(10), 500_000, null, 0);
+      new ClientOptions(
+          2,
+          ConnectionOptions.DEFAULT.failoverTimeout(),
+          ConnectionOptions.DEFAULT.connectionTimeout(),
+          500_000,
+          null,
+          0);
 
   public ClientOptions {
     Arguments.requireRange("threadCount", threadCount, 1, 256);
@@ -59,7 +65,8 @@ public record ClientOptions(
         threadCount, failoverTimeout, connectionTimeout, value, sslContext, clusterId);
   }
 
-  public ClientOptions withSslContext(@Nullable SslContext value) {
+  /** Enables TLS 1.3 with the keys and trust of {@code value}. Host names are always verified. */
+  public ClientOptions withSslContext(@Nullable SSLContext value) {
     return new ClientOptions(
         threadCount, failoverTimeout, connectionTimeout, maxPendingTransactions, value, clusterId);
   }
@@ -86,17 +93,6 @@ public record ClientOptions(
    * {@code directory}.
    */
   public ClientOptions withCredentials(Path directory) {
-    try {
-      return withSslContext(
-          SslContextBuilder.forClient()
-              .protocols("TLSv1.3")
-              .trustManager(directory.resolve("ca.crt").toFile())
-              .keyManager(
-                  directory.resolve("tls.crt").toFile(), directory.resolve("tls.key").toFile())
-              .build());
-    } catch (SSLException e) {
-      throw new IllegalArgumentException(
-          "cannot load the credentials in " + directory + ": " + e.getMessage(), e);
-    }
+    return withSslContext(ClientTls.loadContext(directory).context());
   }
 }

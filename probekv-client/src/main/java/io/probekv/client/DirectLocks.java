@@ -7,6 +7,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.transport.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

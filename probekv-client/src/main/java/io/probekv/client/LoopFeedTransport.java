@@ -1,6 +1,6 @@
 package io.probekv.client;
 
-import io.probekv.client.feed.FeedTransport;
+import io.probekv.client.internal.FeedTransport;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
@@ -8,6 +8,8 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
+import io.probekv.transport.ClientThreads;
+import io.probekv.transport.Connection;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -65,7 +67,7 @@ final class LoopFeedTransport implements FeedTransport {
 
   @Override
   public <T> T awaitResult(Supplier<CompletableFuture<T>> operation, Runnable onInterrupt) {
-    return ClientThreads.awaitResult(operation, onInterrupt);
+    return BlockingCalls.awaitResult(operation, onInterrupt);
   }
 
   @Override

@@ -4,7 +4,9 @@ import io.netty.channel.EventLoopGroup;
 import io.probekv.client.feed.FeedAdmin;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.Subscription;
-import io.probekv.client.transport.Addresses;
+import io.probekv.client.internal.Conversions;
+import io.probekv.client.internal.MergedSubscription;
+import io.probekv.client.internal.ShardFeedAdmin;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
@@ -15,6 +17,12 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.transport.ClientRuntime;
+import io.probekv.transport.ClientThreads;
+import io.probekv.transport.ClusterDiscovery;
+import io.probekv.transport.ConnectionOptions;
+import io.probekv.transport.NettyRuntime;
+import io.probekv.transport.RequestFailedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -53,9 +61,10 @@ public final class ProbeKvClient implements AutoCloseable {
       ClusterMap map,
       ClientOptions options) {
     RoutingTable routingTable = new RoutingTable(map);
+    ConnectionOptions connectionOptions = Conversions.toConnectionOptions(options);
     this.loops =
         runtimes.stream()
-            .map(runtime -> new ClientLoop(runtime, options, seeds, routingTable))
+            .map(runtime -> new ClientLoop(runtime, connectionOptions, seeds, routingTable))
             .toList();
     this.stopThreads = stopThreads;
     this.maxPendingTransactions = options.maxPendingTransactions();
@@ -75,12 +84,14 @@ public final class ProbeKvClient implements AutoCloseable {
   public static ProbeKvClient connect(String addresses, ClientOptions options) {
     List<String> seeds =
         Arrays.stream(addresses.split(",", -1)).map(String::strip).distinct().toList();
-    seeds.forEach(Addresses::parseAddress);
+    ClusterMap map;
+    try {
+      map = ClusterDiscovery.fetchMap(seeds, Conversions.toConnectionOptions(options));
+    } catch (RequestFailedException e) {
+      throw new ProbeKvException(e.getFailure(), null, true);
+    }
     EventLoopGroup eventLoops = ClientThreads.createLoops(options.threadCount());
     try {
-      ClusterMap map =
-          ClientThreads.awaitResult(
-              new ClusterDiscovery(eventLoops.next(), seeds, options)::fetchMap);
       List<ClientRuntime> runtimes = new ArrayList<>();
       for (int i = 0; i < options.threadCount(); i++) {
         runtimes.add(new NettyRuntime(eventLoops.next(), options.sslContext()));
@@ -303,15 +314,15 @@ public final class ProbeKvClient implements AutoCloseable {
    *     that.
    */
   public Subscription subscribe(FeedOptions options) {
-    return ClientThreads.awaitResult(() -> subscribeAsync(options));
+    return BlockingCalls.awaitResult(() -> subscribeAsync(options));
   }
 
   public CompletableFuture<Subscription> subscribeAsync(FeedOptions options) {
-    return Subscription.open(new LoopFeedTransport(selectLoop()), options);
+    return MergedSubscription.open(new LoopFeedTransport(selectLoop()), options);
   }
 
   public FeedAdmin getFeedAdmin() {
-    return new FeedAdmin(new LoopFeedTransport(selectLoop()));
+    return new ShardFeedAdmin(new LoopFeedTransport(selectLoop()));
   }
 
   /** Returns the newest map that the client has seen, which may be stale. */

@@ -20,8 +20,13 @@ public final class ProbeKvException extends RuntimeException {
     this(Reply.Failure.of(code, detail));
   }
 
+  public ProbeKvException(
+      ErrorCode code, String detail, long age, @Nullable DeadlockCycle cycle, int retryAfterMs) {
+    this(new Reply.Failure(code, detail, age, cycle, retryAfterMs));
+  }
+
   /** Wraps a reply without a stack trace, which would show only the client's event loop. */
-  public ProbeKvException(Reply.Failure failure) {
+  ProbeKvException(Reply.Failure failure) {
     this(failure, null, false);
   }
 
@@ -36,6 +41,11 @@ public final class ProbeKvException extends RuntimeException {
 
   public ErrorCode getCode() {
     return code;
+  }
+
+  /** Returns the message without its leading code. */
+  public String getDetail() {
+    return detail;
   }
 
   /** Returns the wait cycle if the code is {@code DEADLOCK}, otherwise null. */
@@ -59,9 +69,5 @@ public final class ProbeKvException extends RuntimeException {
   /** Returns the delay before which a retry of {@code OVERLOADED} is futile, otherwise zero. */
   public Duration getRetryAfter() {
     return Duration.ofMillis(retryAfterMs);
-  }
-
-  public Reply.Failure toFailure() {
-    return new Reply.Failure(code, detail, age, cycle, retryAfterMs);
   }
 }

@@ -1,6 +1,9 @@
 package io.probekv.client;
 
 import io.probekv.protocol.wire.Handshake;
+import io.probekv.transport.ClientRuntime;
+import io.probekv.transport.Connection;
+import io.probekv.transport.ConnectionOptions;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -14,12 +17,12 @@ import java.util.Map;
 final class ServerEndpoint {
   private final ClientRuntime runtime;
   private final String address;
-  private final ClientOptions options;
+  private final ConnectionOptions options;
   private final long clusterId;
   private final Map<Integer, Connection> connectionsByLoopIndex = new HashMap<>();
   private final BitSet recentlyReconnectedLoops = new BitSet();
 
-  ServerEndpoint(ClientRuntime runtime, String address, ClientOptions options, long clusterId) {
+  ServerEndpoint(ClientRuntime runtime, String address, ConnectionOptions options, long clusterId) {
     this.runtime = runtime;
     this.address = address;
     this.options = options;

@@ -4,7 +4,6 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.client.TxnReply;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +25,7 @@ public final class Transaction implements TransactionWriter, AutoCloseable {
 
   Transaction(AsyncTransaction delegate) {
     this.delegate = delegate;
-    this.onInterrupt = () -> delegate.getAttempt().stop(ClientThreads.INTERRUPTED);
+    this.onInterrupt = () -> delegate.getAttempt().stop(BlockingCalls.INTERRUPTED);
   }
 
   /**
@@ -89,7 +88,7 @@ public final class Transaction implements TransactionWriter, AutoCloseable {
   }
 
   /** Reads one page, as {@link AsyncTransaction#scanPage} does. */
-  public TxnReply.Page scanPage(Key prefix, byte[] cursor, int limit) {
+  public ScanPage scanPage(Key prefix, byte[] cursor, int limit) {
     return awaitResult(() -> delegate.scanPage(prefix, cursor, limit));
   }
 
@@ -102,7 +101,7 @@ public final class Transaction implements TransactionWriter, AutoCloseable {
     try {
       byte[] cursor = {};
       while (cursor != null) {
-        TxnReply.Page page = scanPage(Key.of(prefix), cursor, SCAN_PAGE_KEYS);
+        ScanPage page = scanPage(Key.of(prefix), cursor, SCAN_PAGE_KEYS);
         page.entries().forEach(consumer);
         cursor = page.nextCursor();
       }
@@ -121,7 +120,7 @@ public final class Transaction implements TransactionWriter, AutoCloseable {
     do {
       byte[] cursor = nextCursor;
       int pageLimit = Math.min(SCAN_PAGE_KEYS, limit - entries.size());
-      TxnReply.Page page =
+      ScanPage page =
           awaitResult(() -> delegate.scanPage(Key.of(prefix), bounds, cursor, pageLimit));
       entries.addAll(page.entries());
       nextCursor = page.nextCursor();
@@ -146,7 +145,7 @@ public final class Transaction implements TransactionWriter, AutoCloseable {
 
   /** Discards the writes and releases the locks. Does nothing after {@link #commit()}. */
   public void rollback() {
-    ClientThreads.awaitResult(delegate::rollback);
+    BlockingCalls.awaitResult(delegate::rollback);
   }
 
   /** Starts {@link #rollback()} without waiting for it. */
@@ -160,6 +159,6 @@ public final class Transaction implements TransactionWriter, AutoCloseable {
   }
 
   <T extends @Nullable Object> T awaitResult(Supplier<CompletableFuture<T>> operation) {
-    return ClientThreads.awaitResult(operation, onInterrupt);
+    return BlockingCalls.awaitResult(operation, onInterrupt);
   }
 }

@@ -3,23 +3,28 @@ package io.probekv.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.handler.ssl.DelegatingSslContext;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.probekv.client.feed.FeedTransport;
+import io.probekv.client.internal.FeedTransport;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.testprogram.MinimalProgram;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLContextSpi;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLServerSocketFactory;
+import javax.net.ssl.SSLSessionContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,7 +46,7 @@ class BackgroundErrorTest extends FakeClusterFixture {
                 Collectors.partitioningBy(
                     entry ->
                         entry.matches(
-                            ".*(/netty-|/jspecify-|/target/classes|/probekv-protocol-).*"),
+                            ".*(/netty-|/jspecify-|/target/classes|/probekv-(protocol|transport)-).*"),
                     Collectors.joining(File.pathSeparator)));
     runMinimalProgram(
         directory,
@@ -107,18 +112,49 @@ class BackgroundErrorTest extends FakeClusterFixture {
 
   @Test
   void errorWhileConnectingIsReported() throws Exception {
-    SslContext failing =
-        new DelegatingSslContext(SslContextBuilder.forClient().build()) {
-          @Override
-          protected void initEngine(SSLEngine engine) {
-            throw new NoClassDefFoundError("scripted");
-          }
-        };
+    SSLContext failing = new SSLContext(new FailingSslContextSpi(), null, "TLS") {};
 
     assertThatThrownBy(
             () ->
                 ProbeKvClient.connect(
                     leader.getAddress(), ClientOptions.DEFAULT.withSslContext(failing)))
         .hasMessageContaining("scripted");
+  }
+
+  private static final class FailingSslContextSpi extends SSLContextSpi {
+    @Override
+    protected SSLEngine engineCreateSSLEngine(String host, int port) {
+      throw new NoClassDefFoundError("scripted");
+    }
+
+    @Override
+    protected SSLEngine engineCreateSSLEngine() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    protected void engineInit(KeyManager[] keys, TrustManager[] trust, SecureRandom random) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    protected SSLSocketFactory engineGetSocketFactory() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    protected SSLServerSocketFactory engineGetServerSocketFactory() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    protected SSLSessionContext engineGetServerSessionContext() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    protected SSLSessionContext engineGetClientSessionContext() {
+      throw new UnsupportedOperationException();
+    }
   }
 }

@@ -9,6 +9,10 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.wire.Handshake;
+import io.probekv.transport.ClientRuntime;
+import io.probekv.transport.ClientThreads;
+import io.probekv.transport.ConnectionOptions;
+import io.probekv.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -32,7 +36,7 @@ class CallQueueTest {
 
   private final ManualRuntime runtime = new ManualRuntime();
   private final ClientLoop loop =
-      new ClientLoop(runtime, ClientOptions.DEFAULT, List.of(), new RoutingTable(MAP));
+      new ClientLoop(runtime, ConnectionOptions.DEFAULT, List.of(), new RoutingTable(MAP));
   private LongSummaryStatistics successMicros = new LongSummaryStatistics();
   private LongSummaryStatistics refusalMicros = new LongSummaryStatistics();
   private int pendingCount;

@@ -11,6 +11,7 @@ import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.transport.ClientThreads;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,6 +3,7 @@ package io.probekv.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.client.Reply;
+import io.probekv.transport.StartThrottle;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 

@@ -26,7 +26,8 @@ final class LayeringTest {
   @Test
   void modulesDependOnlyOnLowerLayers() {
     var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
-    for (String name : List.of("protocol", "core", "client", "server", "bench", "cli")) {
+    for (String name :
+        List.of("protocol", "core", "transport", "client", "server", "bench", "cli")) {
       layers = layers.layer(name).definedBy("io.probekv." + name + "..");
     }
     layers
@@ -34,12 +35,14 @@ final class LayeringTest {
         .mayNotAccessAnyLayer()
         .whereLayer("core")
         .mayOnlyAccessLayers("protocol")
-        .whereLayer("client")
+        .whereLayer("transport")
         .mayOnlyAccessLayers("protocol")
+        .whereLayer("client")
+        .mayOnlyAccessLayers("protocol", "transport")
         .whereLayer("server")
-        .mayOnlyAccessLayers("protocol", "core", "client")
+        .mayOnlyAccessLayers("protocol", "core", "transport")
         .whereLayer("bench")
-        .mayOnlyAccessLayers("protocol", "client")
+        .mayOnlyAccessLayers("protocol", "transport", "client")
         .check(CLASSES);
   }
 

@@ -2,7 +2,7 @@ package io.probekv.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.client.transport.Addresses;
+import io.probekv.transport.Addresses;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;

@@ -9,7 +9,6 @@ import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.FileTrees;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.cli.cluster.LocalServer;
-import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.StoreKeys;
@@ -24,6 +23,7 @@ import io.probekv.server.storage.ServerStorage;
 import io.probekv.server.storage.StorageSettings;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
+import io.probekv.transport.ConnectionOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -243,7 +243,7 @@ final class DamagedFilesTest {
                     server.address(),
                     List.of(cluster.getServer(2).address()),
                     false,
-                    () -> ClientOptions.DEFAULT))) {
+                    () -> ConnectionOptions.DEFAULT))) {
       assertThat(bootstrapper.awaitMembership().isBootstrapping()).isFalse();
       try (ServerStorage storage =
               ServerStorage.open(

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
@@ -15,13 +14,14 @@ import io.probekv.cli.cluster.LoopbackPorts;
 import io.probekv.cli.status.ClusterReport;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
-import io.probekv.client.ServerConnection;
-import io.probekv.client.transport.Addresses;
+import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.server.security.CredentialDirectory;
 import io.probekv.server.security.Role;
+import io.probekv.transport.Addresses;
+import io.probekv.transport.ServerConnection;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -40,7 +40,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.SSLContext;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -108,11 +108,8 @@ final class SecureClusterTest {
     Path userFile = directory.resolve("server/users.txt");
     String users = Files.readString(userFile);
     CredentialDirectory.open(directory).addUser("temporary", Role.READ_WRITE);
-    SslContext certificate = createOptions("temporary").sslContext();
-    SslContext anonymous =
-        SslContextBuilder.forClient()
-            .trustManager(directory.resolve("server/ca.crt").toFile())
-            .build();
+    SSLContext certificate = createOptions("temporary").sslContext();
+    SSLContext anonymous = createAnonymousContext();
     try (Jedis byPassword = connectResp(anonymous);
         Jedis otherUser = connectResp(createOptions("read-write").sslContext())) {
       await()
@@ -120,7 +117,9 @@ final class SecureClusterTest {
           .until(() -> byPassword.auth("temporary", readPassword("temporary")).equals("OK"));
       try (Jedis byCertificate = connectResp(certificate);
           ServerConnection binary =
-              ServerConnection.open(cluster.getServer(1).address(), createOptions("temporary"))) {
+              ServerConnection.open(
+                  cluster.getServer(1).address(),
+                  Conversions.toConnectionOptions(createOptions("temporary")))) {
         List<ThrowingCallable> requests =
             List.of(
                 byPassword::ping,
@@ -189,7 +188,9 @@ final class SecureClusterTest {
     InetSocketAddress address = Addresses.parseAddress(cluster.getServer(1).address());
     try (var socket =
             (javax.net.ssl.SSLSocket)
-                getSocketFactory(createOptions("admin").sslContext())
+                createOptions("admin")
+                    .sslContext()
+                    .getSocketFactory()
                     .createSocket(address.getHostString(), address.getPort());
         var renewed = Files.newInputStream(directory.resolve("server/tls.crt"))) {
       assertThat(socket.getSession().getPeerCertificates()[0])
@@ -303,10 +304,7 @@ final class SecureClusterTest {
 
   @Test
   void respNeedsPasswordOrCertificateAndEnforcesRole() throws IOException {
-    SslContext anonymous =
-        SslContextBuilder.forClient()
-            .trustManager(directory.resolve("server/ca.crt").toFile())
-            .build();
+    SSLContext anonymous = createAnonymousContext();
     try (Jedis jedis = connectResp(anonymous)) {
       assertThatThrownBy(() -> jedis.get("resp")).hasMessageStartingWith("NOAUTH");
       assertThatThrownBy(() -> jedis.auth("admin", readPassword("read-only")))
@@ -339,14 +337,18 @@ final class SecureClusterTest {
     return Files.readString(directory.resolve("users/" + user + "/password")).strip();
   }
 
-  private static SSLSocketFactory getSocketFactory(SslContext context) {
-    return ((JdkSslContext) context).context().getSocketFactory();
+  private static SSLContext createAnonymousContext() throws IOException {
+    return ((JdkSslContext)
+            SslContextBuilder.forClient()
+                .trustManager(directory.resolve("server/ca.crt").toFile())
+                .build())
+        .context();
   }
 
-  private static Jedis connectResp(SslContext context) throws IOException {
+  private static Jedis connectResp(SSLContext context) throws IOException {
     InetSocketAddress address = Addresses.parseAddress(cluster.getServer(1).respAddress());
     Socket socket =
-        getSocketFactory(context).createSocket(address.getHostString(), address.getPort());
+        context.getSocketFactory().createSocket(address.getHostString(), address.getPort());
     socket.setSoTimeout(30_000);
     return new Jedis(() -> socket);
   }
@@ -372,7 +374,9 @@ final class SecureClusterTest {
         new Handshake.Peer(clusterId, 99, 0, "a", 1, cluster.getServer(2).address());
     InetSocketAddress address = Addresses.parseAddress(cluster.getServer(1).address());
     try (Socket socket =
-        getSocketFactory(options.sslContext())
+        options
+            .sslContext()
+            .getSocketFactory()
             .createSocket(address.getHostString(), address.getPort())) {
       RawFrames.sendFrame(socket, frame -> Handshake.write(frame, handshake));
       socket.setSoTimeout(closeTimeoutMs);

@@ -2,8 +2,6 @@ package io.probekv.server;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
-import io.probekv.client.ClientOptions;
-import io.probekv.client.transport.Addresses;
 import io.probekv.core.node.Node;
 import io.probekv.core.node.ServerContext;
 import io.probekv.core.placement.ActiveVersion;
@@ -33,6 +31,7 @@ import io.probekv.server.storage.DataDirectory;
 import io.probekv.server.storage.ServerStorage;
 import io.probekv.server.storage.StorageSettings;
 import io.probekv.server.warmup.WarmUp;
+import io.probekv.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -105,7 +104,7 @@ public final class Server {
                 settings.advertisedAddress(),
                 settings.seeds(),
                 settings.allowsNewZone(),
-                () -> ClientOptions.DEFAULT.withSslContext(authenticator.getDialContext())));
+                authenticator::createConnectionOptions));
     loops =
         ServerLoop.startLoops(settings.loopCount(), monitor.getMeters()).stream()
             .map(loop -> new LoopContext(loop, authenticator, this::handleAdminRequest))

@@ -26,7 +26,7 @@ public final class SimClusterClients {
   /** Runs the simulation until {@code call} ends, and returns its result or throws its failure. */
   public <T> T awaitResult(CompletableFuture<T> call) {
     cluster.getSimulator().runUntil("the call's end", 60_000, call::isDone);
-    return ClientThreads.awaitResult(() -> call);
+    return BlockingCalls.awaitResult(() -> call);
   }
 
   private SimClient.Link openLink(String address, ReplySink replies, Runnable onReset) {

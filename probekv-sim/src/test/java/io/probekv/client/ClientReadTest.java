@@ -7,7 +7,6 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Outcome;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.client.TxnReply;
 import io.probekv.sim.SimTransaction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,9 +34,9 @@ class ClientReadTest extends SimClientFixture {
             });
     AsyncTransaction transaction = awaitResult(started);
 
-    TxnReply.Page first = awaitResult(transaction.scanPage(PREFIX, new byte[0], 1));
+    ScanPage first = awaitResult(transaction.scanPage(PREFIX, new byte[0], 1));
     simulator.runForMs(36_000);
-    TxnReply.Page second = awaitResult(transaction.scanPage(PREFIX, first.nextCursor(), 10));
+    ScanPage second = awaitResult(transaction.scanPage(PREFIX, first.nextCursor(), 10));
     simulator.runForMs(36_000);
     finished.complete(null);
     awaitResult(call);

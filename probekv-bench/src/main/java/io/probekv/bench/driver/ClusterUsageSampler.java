@@ -5,7 +5,7 @@ import io.probekv.bench.measure.Metrics;
 import io.probekv.bench.measure.UsageSampler;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
-import io.probekv.client.ServerConnection;
+import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
@@ -13,6 +13,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.transport.ServerConnection;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -86,7 +87,10 @@ public final class ClusterUsageSampler implements UsageSampler, AutoCloseable {
         () -> {
           List<Reply> replies =
               ServerConnection.sendToAll(
-                  addresses, options, new InspectRequest.GetStatus(), TIMEOUT);
+                  addresses,
+                  Conversions.toConnectionOptions(options),
+                  new InspectRequest.GetStatus(),
+                  TIMEOUT);
           Map<String, InspectReply.Status> statuses = new HashMap<>();
           for (int i = 0; i < replies.size(); i++) {
             if (replies.get(i) instanceof InspectReply.Status status) {

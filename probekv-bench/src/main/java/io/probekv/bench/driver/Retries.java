@@ -1,6 +1,7 @@
 package io.probekv.bench.driver;
 
 import io.probekv.client.ProbeKvException;
+import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.retry.RetryBudget;
@@ -72,7 +73,7 @@ public final class Retries {
             attempt,
             failure -> {
               options.abortListener().accept(failure);
-              return failure.toFailure();
+              return Conversions.toFailure(failure);
             })
         .thenApply(
             result -> {

@@ -4,8 +4,10 @@ import io.probekv.bench.driver.JavaOperations;
 import io.probekv.client.Operations;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
+import io.probekv.client.ScanPage;
 import io.probekv.client.Transaction;
 import io.probekv.client.TransactionOptions;
+import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
@@ -31,10 +33,10 @@ final class JavaExecutor implements RequestExecutor {
     try {
       return callClient(request);
     } catch (ProbeKvException e) {
-      return e.toFailure();
+      return Conversions.toFailure(e);
     } catch (CompletionException e) {
       if (e.getCause() instanceof ProbeKvException cause) {
-        return cause.toFailure();
+        return Conversions.toFailure(cause);
       }
       throw e;
     }
@@ -59,7 +61,9 @@ final class JavaExecutor implements RequestExecutor {
           read.exclusive() ? open.getAllForUpdate(read.keys()) : open.getAll(read.keys()), 0);
     }
     if (request instanceof TxnRequest.Scan scan) {
-      return resolveTransaction(scan.begin()).scanPage(scan.prefix(), scan.cursor(), scan.limit());
+      ScanPage page =
+          resolveTransaction(scan.begin()).scanPage(scan.prefix(), scan.cursor(), scan.limit());
+      return new TxnReply.Page(page.entries(), page.nextCursor(), page.snapshotTimestamp());
     }
     if (request instanceof TxnRequest.Commit commit) {
       return commitTransaction(resolveTransaction(commit.begin()), commit);

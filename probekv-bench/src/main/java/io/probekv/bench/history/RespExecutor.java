@@ -1,11 +1,11 @@
 package io.probekv.bench.history;
 
-import io.netty.handler.ssl.JdkSslContext;
 import io.probekv.bench.driver.TargetErrors;
 import io.probekv.bench.resp.RespCommand;
 import io.probekv.bench.resp.RespPool;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvException;
+import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
@@ -57,9 +57,7 @@ final class RespExecutor implements RequestExecutor {
     DefaultJedisClientConfig.Builder builder =
         DefaultJedisClientConfig.builder().timeoutMillis(TIMEOUT_MS);
     if (options.sslContext() != null) {
-      builder
-          .ssl(true)
-          .sslSocketFactory(((JdkSslContext) options.sslContext()).context().getSocketFactory());
+      builder.ssl(true).sslSocketFactory(options.sslContext().getSocketFactory());
     }
     config = builder.build();
   }
@@ -73,7 +71,7 @@ final class RespExecutor implements RequestExecutor {
       if (e.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
         close();
       }
-      return e.toFailure();
+      return Conversions.toFailure(e);
     }
   }
 
@@ -150,7 +148,7 @@ final class RespExecutor implements RequestExecutor {
       callServer(commit, losesReply);
       return new Reply.Ok();
     } catch (ProbeKvException e) {
-      return e.toFailure();
+      return Conversions.toFailure(e);
     }
   }
 

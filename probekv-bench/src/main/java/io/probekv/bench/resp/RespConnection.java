@@ -11,6 +11,7 @@ import io.netty.handler.codec.redis.FullBulkStringRedisMessage;
 import io.netty.handler.codec.redis.RedisMessage;
 import io.probekv.bench.driver.TargetErrors;
 import io.probekv.client.ProbeKvException;
+import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import java.util.ArrayDeque;
@@ -120,7 +121,7 @@ final class RespConnection extends SimpleChannelInboundHandler<RedisMessage> {
       pipeline.result.complete(pipeline.values);
     } else {
       pipeline.result.completeExceptionally(
-          TargetErrors.wrapError(new ProbeKvException(TargetErrors.parseRespError(error))));
+          TargetErrors.wrapError(Conversions.toException(TargetErrors.parseRespError(error))));
     }
   }
 

@@ -20,11 +20,12 @@ import io.probekv.bench.driver.Retries;
 import io.probekv.bench.driver.Target;
 import io.probekv.bench.driver.TargetErrors;
 import io.probekv.client.ProbeKvException;
-import io.probekv.client.transport.Addresses;
+import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.retry.RetryBudget;
+import io.probekv.transport.Addresses;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -166,8 +167,8 @@ public final class RespPool implements AutoCloseable {
     void recordResult(@Nullable Throwable error) {
       if (error != null
           && TargetErrors.unwrapError(error) instanceof ProbeKvException failure
-          && failure.toFailure().isStartRefusal()
-          && !failure.toFailure().equals(POOL_REFUSAL)) {
+          && Conversions.toFailure(failure).isStartRefusal()
+          && !Conversions.toFailure(failure).equals(POOL_REFUSAL)) {
         overloadedUntilNanos = System.nanoTime() + OVERLOAD_TIMEOUT_NANOS;
       }
     }
@@ -199,7 +200,7 @@ public final class RespPool implements AutoCloseable {
     private void checkWait(long queuedNanos) {
       long nowNanos = System.nanoTime();
       if (nowNanos - queuedNanos > OVERLOAD_WAIT_NANOS && nowNanos - overloadedUntilNanos < 0) {
-        throw TargetErrors.wrapError(new ProbeKvException(POOL_REFUSAL));
+        throw TargetErrors.wrapError(Conversions.toException(POOL_REFUSAL));
       }
       Retries.checkPoolTimeout(queuedNanos);
     }

@@ -7,11 +7,13 @@ import io.probekv.bench.measure.Metrics;
 import io.probekv.bench.measure.RunRecorder;
 import io.probekv.bench.payments.PaymentFactory;
 import io.probekv.bench.payments.PaymentWorkload;
-import io.probekv.client.ServerConnection;
+import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.transport.RequestFailedException;
+import io.probekv.transport.ServerConnection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -104,6 +106,8 @@ public final class HotCounterScenarios {
                 connection.call(
                     new TxnRequest.Read(1, TxnOptions.DEFAULT, true, List.of(key)),
                     TxnReply.Values.class);
+              } catch (RequestFailedException e) {
+                throw new ProbeKvException(e.getCode(), e.getFailure().message());
               }
               recorder.countEvent("disconnects.holding_lock", arrivalNanos);
             }),

@@ -3,14 +3,15 @@ package io.probekv.cli.admin;
 import io.probekv.cli.ConnectOptions;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
-import io.probekv.client.ProbeKvException;
-import io.probekv.client.ServerConnection;
+import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.transport.RequestFailedException;
+import io.probekv.transport.ServerConnection;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -47,11 +48,15 @@ final class AdminClient {
     }
   }
 
+  private ServerConnection openConnection() {
+    return ServerConnection.open(addresses.getFirst(), Conversions.toConnectionOptions(options));
+  }
+
   <R extends Reply> R callServer(ClusterRequest request, Class<R> replyType) {
     for (int attempt = 1; ; attempt++) {
-      try (ServerConnection connection = ServerConnection.open(addresses.getFirst(), options)) {
+      try (ServerConnection connection = openConnection()) {
         return connection.call(request, replyType);
-      } catch (ProbeKvException e) {
+      } catch (RequestFailedException e) {
         if (e.getCode() == ErrorCode.ERR || attempt >= addresses.size()) {
           throw e;
         }
@@ -75,7 +80,7 @@ final class AdminClient {
         if (connections.size() == MAX_OPEN_CONNECTIONS) {
           connections.remove().close();
         }
-        connections.add(ServerConnection.open(addresses.getFirst(), options));
+        connections.add(openConnection());
         addresses.addLast(addresses.removeFirst());
         var unused =
             connections
@@ -106,7 +111,7 @@ final class AdminClient {
       connections.forEach(ServerConnection::close);
     }
     if (reply instanceof Reply.Failure failure) {
-      throw new ProbeKvException(failure);
+      throw new RequestFailedException(failure);
     }
   }
 

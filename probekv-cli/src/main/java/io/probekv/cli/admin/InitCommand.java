@@ -4,7 +4,6 @@ import io.probekv.cli.ConnectOptions;
 import io.probekv.cli.OptionChecks;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
-import io.probekv.server.bootstrap.ClusterInitializer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

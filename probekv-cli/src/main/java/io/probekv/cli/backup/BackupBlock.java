@@ -1,8 +1,8 @@
 package io.probekv.cli.backup;
 
+import io.probekv.client.ScanPage;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ValueKind;
-import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
@@ -42,7 +42,7 @@ public sealed interface BackupBlock {
       implements BackupBlock {
     private static final Codec<Entries> CODEC = Codec.of(Entries.class);
 
-    static Keys ofPage(int rangeIndex, int pageIndex, TxnReply.Page page) {
+    static Keys ofPage(int rangeIndex, int pageIndex, ScanPage page) {
       List<BackupEntry> entries = page.entries().stream().map(BackupEntry::fromScanEntry).toList();
       return new Keys(
           rangeIndex,

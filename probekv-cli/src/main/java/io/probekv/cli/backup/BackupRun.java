@@ -2,17 +2,16 @@ package io.probekv.cli.backup;
 
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
-import io.probekv.client.feed.FeedBatch;
+import io.probekv.client.ScanPage;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.FeedSummary;
 import io.probekv.client.feed.Subscription;
+import io.probekv.client.internal.EntryBatch;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.ScanEntry;
-import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.feed.FeedEntry;
-import io.probekv.protocol.feed.FeedFilter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.security.SecureRandom;
@@ -143,10 +142,10 @@ final class BackupRun {
     long endTimestamp =
         isContinuous ? Long.MAX_VALUE : isResumed ? SnapshotScanner.readTimestamp(client) : 0;
     FeedOptions options =
-        new FeedOptions(
-            new FeedCursor(state.header().clusterId(), state.resolvedTimestamp()),
-            FeedFilter.ALL,
-            state.header().backupId());
+        FeedOptions.DEFAULT
+            .withCursor(
+                new FeedCursor(state.header().clusterId(), state.resolvedTimestamp()).toString())
+            .withLeaseId(state.header().backupId());
     ExecutorService thread = Executors.newSingleThreadExecutor();
     try (Subscription subscription = client.subscribe(options)) {
       Future<Boolean> snapshot =
@@ -174,7 +173,7 @@ final class BackupRun {
             scanner -> {
               keyCount.set(0);
               for (int pageIndex = 0; ; pageIndex++) {
-                TxnReply.Page page = Objects.requireNonNull(scanner.readPage());
+                ScanPage page = Objects.requireNonNull(scanner.readPage());
                 if (rangeIndex == SlotRanges.findIndex(RestoreMarker.PREFIX)) {
                   page.entries().forEach(BackupRun::refuseRestoreMarker);
                 }
@@ -201,7 +200,7 @@ final class BackupRun {
       if (isStopRequested && endTimestamp == Long.MAX_VALUE) {
         endTimestamp = SnapshotScanner.readTimestamp(client);
       }
-      FeedBatch batch = subscription.poll(POLL_TIMEOUT);
+      EntryBatch batch = (EntryBatch) subscription.poll(POLL_TIMEOUT);
       bufferedEntries.addAll(batch.getEntries());
       batch.getEntries().forEach(entry -> bufferedBytes += entry.getSizeBytes());
       if (snapshot.isDone()) {

@@ -1,11 +1,11 @@
 package io.probekv.cli.backup;
 
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ScanPage;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanEntry;
-import io.probekv.protocol.client.TxnReply;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -100,7 +100,7 @@ final class RestoreAudit {
   }
 
   private Totals checkRange(SnapshotScanner scanner, ProgressReporter progress) throws IOException {
-    for (TxnReply.Page page; (page = scanner.readPage()) != null; ) {
+    for (ScanPage page; (page = scanner.readPage()) != null; ) {
       for (ScanEntry entry : page.entries()) {
         if (!marker.isOwnKey(entry.key())) {
           checkEntry(BackupEntry.fromScanEntry(entry));

@@ -1,11 +1,11 @@
 package io.probekv.cli.backup;
 
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ScanPage;
 import io.probekv.client.Transaction;
 import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
-import io.probekv.protocol.client.TxnReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -55,11 +55,11 @@ final class SnapshotScanner {
   }
 
   /** Returns the first page with any key that starts with {@code prefix}, or else the last. */
-  static TxnReply.Page readFirstKeys(ProbeKvClient client, Key prefix) {
+  static ScanPage readFirstKeys(ProbeKvClient client, Key prefix) {
     return client.runTransaction(
         OPTIONS,
         transaction -> {
-          TxnReply.Page page = transaction.scanPage(prefix, new byte[0], 1000);
+          ScanPage page = transaction.scanPage(prefix, new byte[0], 1000);
           while (page.entries().isEmpty() && page.nextCursor() != null) {
             page = transaction.scanPage(prefix, page.nextCursor(), 1000);
           }
@@ -74,11 +74,11 @@ final class SnapshotScanner {
   }
 
   /** Returns the next page, which may be empty, or null after the last one. */
-  TxnReply.@Nullable Page readPage() {
+  @Nullable ScanPage readPage() {
     if (cursor == null) {
       return null;
     }
-    TxnReply.Page page = transaction.scanPage(prefix, cursor, Limits.MAX_SCAN_PAGE_KEYS);
+    ScanPage page = transaction.scanPage(prefix, cursor, Limits.MAX_SCAN_PAGE_KEYS);
     cursor = page.nextCursor();
     return page;
   }

@@ -18,8 +18,9 @@ import io.probekv.bench.resp.RespTarget;
 import io.probekv.bench.run.Environment;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
-import io.probekv.client.ServerConnection;
+import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.transport.ServerConnection;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -61,7 +62,8 @@ final class TargetResources implements AutoCloseable {
   ServerConnection openServerConnection() {
     List<ServerInfo> servers = getClient().getClusterMap().servers();
     return ServerConnection.open(
-        servers.get(ThreadLocalRandom.current().nextInt(servers.size())).address(), clientOptions);
+        servers.get(ThreadLocalRandom.current().nextInt(servers.size())).address(),
+        Conversions.toConnectionOptions(clientOptions));
   }
 
   Environment createEnvironment(

@@ -3,9 +3,10 @@ package io.probekv.cli.check;
 import io.probekv.cli.cluster.FileTrees;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.cli.cluster.LocalServer;
-import io.probekv.client.ServerConnection;
+import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.transport.ServerConnection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -185,7 +186,9 @@ final class LocalFaults {
 
   private void splitShard(LocalServer target) {
     try (ServerConnection connection =
-        ServerConnection.open(target.address(), cluster.getSettings().createClientOptions())) {
+        ServerConnection.open(
+            target.address(),
+            Conversions.toConnectionOptions(cluster.getSettings().createClientOptions()))) {
       log.accept(
           "SPLIT returned "
               + connection

@@ -7,6 +7,7 @@ import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.Subscription;
+import io.probekv.client.internal.EntryBatch;
 import io.probekv.protocol.Printable;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -68,7 +69,7 @@ public final class ChangesCommand implements Callable<Integer> {
       for (long timestamp = subscription.getStartCursor().timestamp(); ; ) {
         FeedBatch batch = pollBatch(subscription, timestamp, warnings);
         timestamp = batch.getResolvedTimestamp();
-        if (!batch.getEntries().isEmpty()
+        if (!((EntryBatch) batch).getEntries().isEmpty()
             || timestamp - printedTimestamp >= IDLE_LINE_INTERVAL_MICROS) {
           writer.writeBatch(batch);
           printedTimestamp = timestamp;

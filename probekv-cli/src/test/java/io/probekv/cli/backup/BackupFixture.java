@@ -1,10 +1,10 @@
 package io.probekv.cli.backup;
 
+import io.probekv.client.ScanPage;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.feed.FeedEntry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -45,7 +45,7 @@ abstract class BackupFixture {
               .sorted(Comparator.comparing(ScanEntry::key))
               .toList();
       destination.writeBlock(
-          BackupBlock.Keys.ofPage(rangeIndex, 0, new TxnReply.Page(page, null, START + offset)));
+          BackupBlock.Keys.ofPage(rangeIndex, 0, new ScanPage(page, null, START + offset)));
     }
   }
 

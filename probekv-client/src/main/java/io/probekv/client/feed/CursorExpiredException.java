@@ -4,7 +4,7 @@ package io.probekv.client.feed;
 public final class CursorExpiredException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  CursorExpiredException(long cursorTimestamp, long startTimestamp) {
+  public CursorExpiredException(long cursorTimestamp, long startTimestamp) {
     super(
         "the cursor, at "
             + FeedCursor.toInstant(cursorTimestamp)

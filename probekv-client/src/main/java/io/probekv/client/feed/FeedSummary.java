@@ -1,8 +1,6 @@
 package io.probekv.client.feed;
 
-import io.probekv.protocol.feed.FeedStatus;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * The state of a cluster's change feed.
@@ -19,14 +17,4 @@ public record FeedSummary(
     int leaseCount,
     long startTimestamp,
     long resolvedTimestamp,
-    long storedBytes) {
-  static FeedSummary ofStatuses(List<FeedStatus> statuses) {
-    return new FeedSummary(
-        Duration.ofMillis(statuses.stream().mapToLong(FeedStatus::retentionMs).min().orElseThrow()),
-        statuses.stream().allMatch(FeedStatus::isRecording),
-        statuses.stream().mapToInt(FeedStatus::leaseCount).max().orElseThrow(),
-        statuses.stream().mapToLong(FeedStatus::startTimestamp).max().orElseThrow(),
-        statuses.stream().mapToLong(FeedStatus::resolvedTimestamp).min().orElseThrow(),
-        statuses.stream().mapToLong(FeedStatus::storedBytes).sum());
-  }
-}
+    long storedBytes) {}

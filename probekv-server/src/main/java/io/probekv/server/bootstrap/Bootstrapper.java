@@ -1,7 +1,6 @@
 package io.probekv.server.bootstrap;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.probekv.client.ServerConnection;
 import io.probekv.core.placement.map.MembershipRules;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Printable;
@@ -17,6 +16,7 @@ import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.storage.DataDirectory;
 import io.probekv.server.storage.ServerIdentity;
+import io.probekv.transport.ServerConnection;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;

@@ -1,6 +1,6 @@
 package io.probekv.server.bootstrap;
 
-import io.probekv.client.ClientOptions;
+import io.probekv.transport.ConnectionOptions;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -17,7 +17,7 @@ public record JoinSettings(
     String address,
     List<String> seeds,
     boolean allowsNewZone,
-    Supplier<ClientOptions> options) {
+    Supplier<ConnectionOptions> options) {
   public JoinSettings {
     seeds = seeds.stream().filter(seed -> !seed.equals(address)).toList();
   }

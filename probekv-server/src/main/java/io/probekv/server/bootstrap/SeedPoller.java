@@ -1,8 +1,5 @@
 package io.probekv.server.bootstrap;
 
-import io.probekv.client.ProbeKvClient;
-import io.probekv.client.ProbeKvException;
-import io.probekv.client.ServerConnection;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.ClusterReply;
@@ -14,6 +11,9 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.server.storage.ServerIdentity;
+import io.probekv.transport.ClusterDiscovery;
+import io.probekv.transport.RequestFailedException;
+import io.probekv.transport.ServerConnection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +68,7 @@ final class SeedPoller {
         return joinCluster(seed, connection, assigned.plan());
       }
       unassignedSeeds.add(seed);
-    } catch (ProbeKvException e) {
+    } catch (RequestFailedException e) {
       if (e.getCode() == ErrorCode.ERR) {
         throw e;
       }
@@ -81,7 +81,10 @@ final class SeedPoller {
   private @Nullable MembershipFile joinCluster(
       String seed, ServerConnection connection, BootstrapPlan plan) {
     boolean isPlanned = plan.nonces().contains(nonce);
-    ClusterMap map = isPlanned ? plan.map() : discoverMap();
+    ClusterMap map =
+        isPlanned
+            ? plan.map()
+            : ClusterDiscovery.fetchMap(settings.seeds(), settings.options().get());
     if (map.clusterId() != plan.map().clusterId()) {
       logFailure(
           seed,
@@ -115,15 +118,6 @@ final class SeedPoller {
         new ServerInfo(joined.serverId(), settings.zone(), settings.address()),
         joined.map(),
         plan);
-  }
-
-  /** Returns the map of the cluster on which the seeds agree, as a client would find it. */
-  private ClusterMap discoverMap() {
-    try (ProbeKvClient client =
-        ProbeKvClient.connect(
-            String.join(",", settings.seeds()), settings.options().get().withThreadCount(1))) {
-      return client.getClusterMap();
-    }
   }
 
   private void checkZone(ClusterMap map) {

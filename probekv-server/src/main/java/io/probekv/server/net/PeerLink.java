@@ -1,7 +1,6 @@
 package io.probekv.server.net;
 
 import io.netty.channel.Channel;
-import io.probekv.client.transport.FrameWriter;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.DropPolicy;
 import io.probekv.core.flow.MemoryCharge;
@@ -12,6 +11,7 @@ import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.server.loop.ServerLoop;
+import io.probekv.transport.FrameWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

@@ -3,10 +3,11 @@ package io.probekv.server.security;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.probekv.protocol.Printable;
 import io.probekv.server.loop.FatalErrors;
+import io.probekv.transport.ConnectionOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -121,8 +122,15 @@ public final class Authenticator {
   }
 
   /** Returns the context of connections to other servers, or null without TLS. */
-  public @Nullable SslContext getDialContext() {
+  public @Nullable JdkSslContext getDialContext() {
     return watcher == null ? null : getCredentials().dialContext();
+  }
+
+  /** Returns the options for a request to another server, with the current credentials. */
+  public ConnectionOptions createConnectionOptions() {
+    JdkSslContext dialContext = getDialContext();
+    return ConnectionOptions.DEFAULT.withSslContext(
+        dialContext == null ? null : dialContext.context());
   }
 
   /** Makes an accepted connection use TLS, if the server does. */

@@ -1,10 +1,11 @@
 package io.probekv.server.security;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import io.probekv.client.ClientOptions;
+import io.probekv.transport.ClientTls;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ServerCredentials(
     SslContext acceptContext,
-    SslContext dialContext,
+    JdkSslContext dialContext,
     List<X509Certificate> chain,
     List<X509Certificate> authorities,
     UserFile users,
@@ -60,7 +61,7 @@ record ServerCredentials(
             .clientAuth(ClientAuth.OPTIONAL)
             .protocols("TLSv1.3")
             .build(),
-        Objects.requireNonNull(ClientOptions.DEFAULT.withCredentials(directory).sslContext()),
+        ClientTls.loadContext(directory),
         chain,
         authorities,
         UserFile.readFrom(directory.resolve(UserFile.NAME)),

@@ -3,7 +3,6 @@ package io.probekv.server.bootstrap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.probekv.client.ClientOptions;
 import io.probekv.core.placement.map.InitialMap;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
@@ -17,6 +16,7 @@ import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.server.storage.DataDirectory;
 import io.probekv.server.storage.ServerIdentity;
+import io.probekv.transport.ConnectionOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +43,8 @@ class BootstrapperTest {
   private Bootstrapper createBootstrapper(String zone) throws IOException {
     return new Bootstrapper(
         dataDirectory,
-        new JoinSettings(zone, SERVER.address(), List.of(), false, () -> ClientOptions.DEFAULT));
+        new JoinSettings(
+            zone, SERVER.address(), List.of(), false, () -> ConnectionOptions.DEFAULT));
   }
 
   private ClusterRequest.Initialize initializeCluster() throws IOException {

@@ -10,8 +10,8 @@ import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.Subscription;
+import io.probekv.client.internal.EntryBatch;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.Simulator;
 import java.io.ByteArrayOutputStream;
@@ -60,7 +60,10 @@ public final class SimBackup {
     }
     new SimClusterClients(cluster)
         .awaitResult(client.getFeedAdmin().setLeaseAsync(BACKUP_ID, true));
-    copyChanges(client.subscribeAsync(new FeedOptions(start, FeedFilter.ALL, BACKUP_ID)).join());
+    copyChanges(
+        client
+            .subscribeAsync(FeedOptions.DEFAULT.withCursor(start.toString()).withLeaseId(BACKUP_ID))
+            .join());
     for (int i = 0; i < CONCURRENT_RANGES; i++) {
       simulator.scheduleMs(simulator.getRandom().nextLong(3000), this::copyNextRange);
     }
@@ -150,7 +153,7 @@ public final class SimBackup {
         batch -> {
           BackupBlock.Changes.ofEntries(
                   destination.getState().resolvedTimestamp(),
-                  batch.getEntries(),
+                  ((EntryBatch) batch).getEntries(),
                   batch.getResolvedTimestamp())
               .forEach(this::writeBlock);
           simulator.scheduleMs(500, () -> copyChanges(subscription));

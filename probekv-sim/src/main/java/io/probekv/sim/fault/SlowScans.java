@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.bench.history.FeedAudit;
 import io.probekv.client.AsyncTransaction;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ScanPage;
 import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanEntry;
-import io.probekv.protocol.client.TxnReply;
 import io.probekv.sim.Simulator;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -50,7 +50,7 @@ final class SlowScans {
     }
 
     /** {@code page} is null after a failure. */
-    void handlePage(TxnReply.Page page) {
+    void handlePage(ScanPage page) {
       long pauseMs = simulator.getRandom().nextLong(MAX_PAUSE_MS);
       if (page == null) {
         failedCount += pageCount > 0 ? 1 : 0;

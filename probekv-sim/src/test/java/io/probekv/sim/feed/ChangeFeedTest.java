@@ -4,6 +4,7 @@ import static io.probekv.sim.SimTransaction.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.probekv.client.ScanPage;
 import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.CursorExpiredException;
 import io.probekv.client.feed.FeedCommit;
@@ -16,9 +17,7 @@ import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -204,7 +203,7 @@ final class ChangeFeedTest extends FeedFixture {
     commitWrites(createAdd(firstKey, 1), createAdd(secondKey, 1));
     byte[] cursor = SlotCursor.ofRange(firstKey.getSlot(), firstKey.getSlot() + 1);
 
-    TxnReply.Page page =
+    ScanPage page =
         clients.awaitResult(
             client.runTransactionAsync(
                 TransactionOptions.READ_ONLY,
@@ -305,7 +304,7 @@ final class ChangeFeedTest extends FeedFixture {
   @Test
   void leaseRecordsOnlyForItsHolderAndEndsWhenReleased() {
     clients.awaitResult(client.getFeedAdmin().setLeaseAsync(7, true));
-    Subscription subscription = subscribe(new FeedOptions(null, FeedFilter.ALL, 7));
+    Subscription subscription = subscribe(FeedOptions.DEFAULT.withLeaseId(7));
     var unused = startTransfer();
 
     assertThat(pollText(subscription, 1000)).containsExactly(describeTransfer());

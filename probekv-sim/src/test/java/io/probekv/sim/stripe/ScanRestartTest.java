@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.probekv.client.AsyncTransaction;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
+import io.probekv.client.ScanPage;
 import io.probekv.client.SimClusterClients;
 import io.probekv.client.TransactionOptions;
 import io.probekv.core.node.NodeSettings;
@@ -56,8 +57,7 @@ final class ScanRestartTest extends StripeFixture {
     }
 
     void readPage() {
-      TxnReply.Page page =
-          clients.awaitResult(transaction.scanPage(prefix, bounds, cursor, PAGE_KEYS));
+      ScanPage page = clients.awaitResult(transaction.scanPage(prefix, bounds, cursor, PAGE_KEYS));
       page.entries()
           .forEach(
               entry ->

@@ -1,4 +1,4 @@
-package io.probekv.client;
+package io.probekv.transport;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
@@ -14,9 +14,9 @@ import java.util.concurrent.Executors;
  * Looks up host names, which can block for seconds, outside the event loops. Each name has at most
  * one lookup, on its own thread, so a slow name delays no other.
  */
-final class HostResolver {
+public final class HostResolver {
   /** A blocking lookup. */
-  interface Lookup {
+  public interface Lookup {
     InetAddress findAddress(String host) throws UnknownHostException;
   }
 
@@ -29,7 +29,7 @@ final class HostResolver {
   private final Map<String, CompletableFuture<InetAddress>> pendingByHost =
       new ConcurrentHashMap<>();
 
-  HostResolver(Lookup lookup) {
+  public HostResolver(Lookup lookup) {
     this.lookup = lookup;
   }
 

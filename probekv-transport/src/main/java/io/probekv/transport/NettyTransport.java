@@ -1,7 +1,6 @@
-package io.probekv.client;
+package io.probekv.transport;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
@@ -11,10 +10,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.probekv.client.transport.FrameDecoder;
-import io.probekv.client.transport.FrameWriter;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.RequestException;
@@ -29,7 +25,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketOption;
 import java.nio.channels.SocketChannel;
 import java.util.Objects;
-import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Transport} over TCP, with optional TLS. */
@@ -99,8 +95,8 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
 
   private void connectResolved(InetSocketAddress resolved) {
     // In handlerAdded, Netty would only log an error and leave the connection silent.
-    SslContext sslContext = runtime.sslContext();
-    sslHandler = sslContext == null ? null : createSslHandler(sslContext);
+    SSLContext sslContext = runtime.sslContext();
+    sslHandler = sslContext == null ? null : ClientTls.createHandler(sslContext, address);
     ChannelFuture connecting =
         new Bootstrap()
             .group(runtime.eventLoop())
@@ -202,16 +198,6 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
     if (sslHandler != null) {
       context.pipeline().addFirst(sslHandler);
     }
-  }
-
-  private SslHandler createSslHandler(SslContext sslContext) {
-    SslHandler handler =
-        sslContext.newHandler(ByteBufAllocator.DEFAULT, address.getHostString(), address.getPort());
-    // Netty 4.1 does not verify host names by default.
-    SSLParameters parameters = handler.engine().getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    handler.engine().setSSLParameters(parameters);
-    return handler;
   }
 
   @Override

@@ -1,4 +1,4 @@
-package io.probekv.client.transport;
+package io.probekv.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

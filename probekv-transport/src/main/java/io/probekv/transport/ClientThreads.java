@@ -1,4 +1,4 @@
-package io.probekv.client;
+package io.probekv.transport;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -6,22 +6,16 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
-import java.util.Arrays;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The client's event loop threads, and the boundary between them and blocking callers. */
-final class ClientThreads {
-  static final Reply.Failure CLIENT_CLOSED =
+/** The event loop threads of outgoing connections, and the errors of their tasks. */
+public final class ClientThreads {
+  public static final Reply.Failure CLIENT_CLOSED =
       Reply.Failure.of(ErrorCode.ERR, "the client is closed");
-  static final Reply.Failure INTERRUPTED =
-      Reply.Failure.of(ErrorCode.ERR, "the calling thread was interrupted");
 
   private ClientThreads() {}
 
@@ -32,7 +26,7 @@ final class ClientThreads {
   }
 
   @SuppressWarnings("deprecation") // Netty 4.1 lacks the replacement of NioEventLoopGroup.
-  static EventLoopGroup createLoops(int threadCount) {
+  public static EventLoopGroup createLoops(int threadCount) {
     DefaultThreadFactory factory =
         new DefaultThreadFactory("probekv-client", true) {
           @Override
@@ -43,20 +37,20 @@ final class ClientThreads {
     return new io.netty.channel.nio.NioEventLoopGroup(threadCount, factory);
   }
 
-  static void stopLoops(EventLoopGroup loops) {
+  public static void stopLoops(EventLoopGroup loops) {
     Future<?> termination = loops.shutdownGracefully(0, 5, TimeUnit.SECONDS);
     if (!(Thread.currentThread() instanceof LoopThread)) {
       termination.syncUninterruptibly();
     }
   }
 
-  static void logError(Throwable error) {
-    System.getLogger(ProbeKvClient.class.getName())
+  public static void logError(Throwable error) {
+    System.getLogger(ClientThreads.class.getName())
         .log(System.Logger.Level.ERROR, "A task of the probekv client failed", error);
   }
 
   /** Wraps a task whose errors would otherwise stay in a future that nobody reads. */
-  static Runnable logErrors(Runnable task) {
+  public static Runnable logErrors(Runnable task) {
     return () -> {
       try {
         task.run();
@@ -66,61 +60,20 @@ final class ClientThreads {
     };
   }
 
-  static void requireBlockingAllowed() {
+  public static void requireBlockingAllowed() {
     if (Thread.currentThread() instanceof LoopThread) {
       throw new IllegalStateException(
           "a blocking call on the client's event loop would never return; use the asynchronous form");
     }
   }
 
-  /** Starts {@code operation} and waits for it, through any interrupt. */
-  static <T extends @Nullable Object> T awaitResult(Supplier<CompletableFuture<T>> operation) {
-    return awaitResult(operation, () -> {});
-  }
-
-  /**
-   * Starts {@code operation} and waits for it. An interrupt runs {@code onInterrupt} and stays set.
-   * It does not end the wait, which would lose a commit's outcome.
-   */
-  static <T extends @Nullable Object> T awaitResult(
-      Supplier<CompletableFuture<T>> operation, Runnable onInterrupt) {
-    requireBlockingAllowed();
-    if (Thread.currentThread().isInterrupted()) {
-      onInterrupt.run();
-    }
-    CompletableFuture<T> result = operation.get();
-    try {
-      try {
-        return result.get();
-      } catch (InterruptedException e) {
-        onInterrupt.run();
-        Thread.currentThread().interrupt();
-        return result.join();
-      }
-    } catch (ExecutionException | CompletionException e) {
-      throw throwUnchecked(addStackTrace(Objects.requireNonNullElse(e.getCause(), e)));
-    }
-  }
-
-  /**
-   * Returns a copy of a {@link ProbeKvException} with this thread's stack, or else {@code failure}.
-   */
-  static Throwable addStackTrace(Throwable failure) {
-    if (!(failure instanceof ProbeKvException error)) {
-      return failure;
-    }
-    Throwable copy = new ProbeKvException(error.toFailure(), error.getCause(), true);
-    Arrays.stream(error.getSuppressed()).forEach(copy::addSuppressed);
-    return copy;
-  }
-
   /** Throws {@code failure} as it is, since a Kotlin or Scala function may throw a checked one. */
   @SuppressWarnings("unchecked")
-  static <E extends Throwable> RuntimeException throwUnchecked(Throwable failure) throws E {
+  public static <E extends Throwable> RuntimeException throwUnchecked(Throwable failure) throws E {
     throw (E) failure;
   }
 
-  static Throwable unwrapFailure(Throwable failure) {
+  public static Throwable unwrapFailure(Throwable failure) {
     return failure instanceof CompletionException && failure.getCause() != null
         ? failure.getCause()
         : failure;
@@ -131,7 +84,7 @@ final class ClientThreads {
    * In overload that costs more than the refused attempt.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The actions report through other futures.
-  static <T extends @Nullable Object> void runOnCompletion(
+  public static <T extends @Nullable Object> void runOnCompletion(
       CompletableFuture<T> future, BiConsumer<? super T, @Nullable Throwable> action) {
     future.handle(
         (value, failure) -> {

@@ -1,19 +1,19 @@
-package io.probekv.client;
+package io.probekv.transport;
 
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
-import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.wire.Handshake;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The production {@link ClientRuntime}. {@code sslContext} is null for plain TCP. */
-record NettyRuntime(EventLoop eventLoop, @Nullable SslContext sslContext, HostResolver resolver)
+public record NettyRuntime(
+    EventLoop eventLoop, @Nullable SSLContext sslContext, HostResolver resolver)
     implements ClientRuntime {
-  NettyRuntime(EventLoop eventLoop, @Nullable SslContext sslContext) {
+  public NettyRuntime(EventLoop eventLoop, @Nullable SSLContext sslContext) {
     this(eventLoop, sslContext, HostResolver.SYSTEM);
   }
 

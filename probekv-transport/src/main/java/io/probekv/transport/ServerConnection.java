@@ -1,8 +1,7 @@
-package io.probekv.client;
+package io.probekv.transport;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.probekv.client.transport.Addresses;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
@@ -25,7 +24,7 @@ public final class ServerConnection implements AutoCloseable {
   private final Connection connection;
   private final Future<?> timer;
 
-  private ServerConnection(String address, ClientOptions options) {
+  private ServerConnection(String address, ConnectionOptions options) {
     connection = CompletableFuture.supplyAsync(() -> connect(loop, address, options), loop).join();
     timer =
         loop.scheduleWithFixedDelay(
@@ -36,11 +35,11 @@ public final class ServerConnection implements AutoCloseable {
   }
 
   public static ServerConnection open(String address) {
-    return open(address, ClientOptions.DEFAULT);
+    return open(address, ConnectionOptions.DEFAULT);
   }
 
   /** Starts to connect to {@code HOST:PORT}. If that fails, requests get {@code UNAVAILABLE}. */
-  public static ServerConnection open(String address, ClientOptions options) {
+  public static ServerConnection open(String address, ConnectionOptions options) {
     Addresses.parseAddress(address);
     return new ServerConnection(address, options);
   }
@@ -50,7 +49,7 @@ public final class ServerConnection implements AutoCloseable {
    * order. A server that has not replied after {@code timeout} gets {@code UNAVAILABLE}.
    */
   public static List<Reply> sendToAll(
-      List<String> addresses, ClientOptions options, Request request, Duration timeout) {
+      List<String> addresses, ConnectionOptions options, Request request, Duration timeout) {
     ClientThreads.requireBlockingAllowed();
     addresses.forEach(Addresses::parseAddress);
     Reply timeoutFailure =
@@ -72,7 +71,7 @@ public final class ServerConnection implements AutoCloseable {
     }
   }
 
-  private static Connection connect(EventLoop loop, String address, ClientOptions options) {
+  private static Connection connect(EventLoop loop, String address, ConnectionOptions options) {
     return new Connection(
         new NettyRuntime(loop, options.sslContext()),
         address,
@@ -100,11 +99,14 @@ public final class ServerConnection implements AutoCloseable {
     return reply;
   }
 
-  /** Sends {@code request} and waits for its reply. A failure throws {@link ProbeKvException}. */
+  /**
+   * Sends {@code request} and waits for its reply. A failure throws {@link RequestFailedException}.
+   */
   public <R extends Reply> R call(Request request, Class<R> replyType) {
-    Reply reply = ClientThreads.awaitResult(() -> send(request));
+    ClientThreads.requireBlockingAllowed();
+    Reply reply = send(request).join();
     if (reply instanceof Reply.Failure failure) {
-      throw new ProbeKvException(failure, null, true);
+      throw new RequestFailedException(failure);
     }
     return replyType.cast(reply);
   }

@@ -1,4 +1,4 @@
-package io.probekv.client.feed;
+package io.probekv.client.internal;
 
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * What the feed classes use of one client loop. Not part of the public API. Other threads may call
- * only {@link #createResult}, {@link #execute}, {@link #awaitResult} and {@link #getClusterMap}.
+ * What the feed classes use of one client loop. Other threads may call only {@link #createResult},
+ * {@link #execute}, {@link #awaitResult} and {@link #getClusterMap}.
  */
 public interface FeedTransport {
   /** Receives the answer to one request, on the loop. */

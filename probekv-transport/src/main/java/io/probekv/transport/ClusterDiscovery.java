@@ -1,6 +1,7 @@
-package io.probekv.client;
+package io.probekv.transport;
 
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
@@ -11,8 +12,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
@@ -22,27 +25,41 @@ import java.util.concurrent.TimeUnit;
  * failover timeout must agree. It asks one more seed on every failure, and on every tick until one
  * has answered.
  */
-final class ClusterDiscovery {
+public final class ClusterDiscovery {
   private static final int INITIAL_SEED_COUNT = 5;
   private static final int MAX_REPORTED_FAILURES = 5;
 
   private final EventLoop loop;
   private final List<String> seeds;
-  private final ClientOptions options;
+  private final ConnectionOptions options;
   private final List<Connection> connections = new ArrayList<>();
   private final List<Reply.Failure> failures = new ArrayList<>();
   private final CompletableFuture<ClusterMap> result = new CompletableFuture<>();
   private final Map<String, ClusterMap> mapsBySeed = new TreeMap<>();
   private long msSinceFirstAnswer;
 
-  ClusterDiscovery(EventLoop loop, List<String> seeds, ClientOptions options) {
+  private ClusterDiscovery(EventLoop loop, List<String> seeds, ConnectionOptions options) {
     this.loop = loop;
-    this.seeds = new ArrayList<>(seeds);
+    this.seeds = new ArrayList<>(Set.copyOf(seeds));
     this.options = options;
     Collections.shuffle(this.seeds);
   }
 
-  CompletableFuture<ClusterMap> fetchMap() {
+  /** Blocks until {@code seeds} agree on a map, or throws {@link RequestFailedException}. */
+  public static ClusterMap fetchMap(List<String> seeds, ConnectionOptions options) {
+    ClientThreads.requireBlockingAllowed();
+    seeds.forEach(Addresses::parseAddress);
+    EventLoopGroup loops = ClientThreads.createLoops(1);
+    try {
+      return new ClusterDiscovery(loops.next(), seeds, options).askSeeds().join();
+    } catch (CompletionException e) {
+      throw ClientThreads.throwUnchecked(ClientThreads.unwrapFailure(e));
+    } finally {
+      ClientThreads.stopLoops(loops);
+    }
+  }
+
+  private CompletableFuture<ClusterMap> askSeeds() {
     Future<?> timer =
         loop.scheduleWithFixedDelay(
             () -> runStep(this::tick), 0, Connection.TICK_MS, TimeUnit.MILLISECONDS);
@@ -125,9 +142,8 @@ final class ClusterDiscovery {
     } else if (clusterCount > 1) {
       List<String> descriptions = new ArrayList<>();
       mapsBySeed.forEach((seed, map) -> descriptions.add(describeSeed(seed, map)));
-      result.completeExceptionally(
-          new ProbeKvException(
-              ErrorCode.ERR, "the listed servers disagree: " + String.join("; ", descriptions)));
+      failDiscovery(
+          ErrorCode.ERR, "the listed servers disagree: " + String.join("; ", descriptions));
     } else {
       reportFailures();
     }
@@ -141,9 +157,12 @@ final class ClusterDiscovery {
     boolean refused = failures.stream().anyMatch(failure -> failure.code() == ErrorCode.ERR);
     List<String> reasons =
         failures.stream().limit(MAX_REPORTED_FAILURES).map(Reply.Failure::message).toList();
-    result.completeExceptionally(
-        new ProbeKvException(
-            refused ? ErrorCode.ERR : ErrorCode.UNAVAILABLE,
-            "cannot connect: " + String.join("; ", reasons)));
+    failDiscovery(
+        refused ? ErrorCode.ERR : ErrorCode.UNAVAILABLE,
+        "cannot connect: " + String.join("; ", reasons));
+  }
+
+  private void failDiscovery(ErrorCode code, String message) {
+    result.completeExceptionally(new RequestFailedException(Reply.Failure.of(code, message)));
   }
 }

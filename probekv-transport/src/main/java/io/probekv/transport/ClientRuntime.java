@@ -1,13 +1,13 @@
-package io.probekv.client;
+package io.probekv.transport;
 
 import io.probekv.protocol.wire.Handshake;
 import java.util.random.RandomGenerator;
 
 /**
- * The thread, clock, random source and network of one {@link ClientLoop}. The simulator has its own
- * implementation.
+ * The thread, clock, random source and network of one event loop of a client. The simulator has its
+ * own implementation.
  */
-interface ClientRuntime {
+public interface ClientRuntime {
   boolean isOnLoop();
 
   /**

@@ -1,4 +1,4 @@
-package io.probekv.client.transport;
+package io.probekv.transport;
 
 import io.netty.util.NetUtil;
 import io.probekv.protocol.Printable;

@@ -1,10 +1,10 @@
-package io.probekv.client;
+package io.probekv.transport;
 
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 
 /** An ordered stream of requests to one server, and of its replies. Used only on its loop. */
-interface Transport {
+public interface Transport {
   /** Receives the events of one transport, on its loop. */
   interface Listener {
     void onConnected();

@@ -1,4 +1,4 @@
-package io.probekv.client;
+package io.probekv.transport;
 
 import io.probekv.protocol.client.Reply;
 import java.util.random.RandomGenerator;
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * refusal costs the server two packets, so at many times its capacity it would do little else. See
  * journal/congestion.md.
  */
-final class StartThrottle {
+public final class StartThrottle {
   /** The coordinator gets this many starts for each that it accepts, so that the rate can rise. */
   private static final double SENT_PER_ACCEPTED = 1.5;
 
@@ -30,7 +30,7 @@ final class StartThrottle {
   private double acceptedCount;
 
   /** Returns the failure of a transaction that must not be sent, or null if it is to be sent. */
-  Reply.@Nullable Failure findRefusal(long nowMicros, RandomGenerator random) {
+  public Reply.@Nullable Failure findRefusal(long nowMicros, RandomGenerator random) {
     if (lastRefusal == null) {
       return null;
     }
@@ -49,7 +49,7 @@ final class StartThrottle {
   }
 
   /** Takes the reply to a transaction's first request. */
-  void recordFirstReply(Reply reply, long nowMicros) {
+  public void recordFirstReply(Reply reply, long nowMicros) {
     if (reply instanceof Reply.Failure failure && failure.isStartRefusal()) {
       lastRefusal =
           new Reply.Failure(failure.code(), failure.message(), 0, null, failure.retryAfterMs());

@@ -1,8 +1,7 @@
-package io.probekv.server.bootstrap;
+package io.probekv.cli.admin;
 
 import io.probekv.client.ClientOptions;
-import io.probekv.client.ProbeKvException;
-import io.probekv.client.ServerConnection;
+import io.probekv.client.internal.Conversions;
 import io.probekv.core.placement.map.InitialMap;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterReply;
@@ -14,6 +13,8 @@ import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.transport.RequestFailedException;
+import io.probekv.transport.ServerConnection;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
@@ -226,9 +227,10 @@ public final class ClusterInitializer {
   private <R extends Reply> R callServer(String address, Request request, Class<R> replyType)
       throws InterruptedException {
     while (true) {
-      try (ServerConnection connection = ServerConnection.open(address, options)) {
+      try (ServerConnection connection =
+          ServerConnection.open(address, Conversions.toConnectionOptions(options))) {
         return connection.call(request, replyType);
-      } catch (ProbeKvException e) {
+      } catch (RequestFailedException e) {
         if (e.getCode() == ErrorCode.ERR || System.nanoTime() - deadlineNanos >= 0) {
           throw e;
         }

@@ -1,4 +1,4 @@
-package io.probekv.client;
+package io.probekv.transport;
 
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.RequestException;
@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * writable. Until then they are not encoded, and their failure is definite. See
  * journal/client-unsent-bytes.md.
  */
-final class Connection implements Transport.Listener {
-  static final long TICK_MS = 50;
+public final class Connection implements Transport.Listener {
+  public static final long TICK_MS = 50;
 
   /**
    * The share of the failover timeout after which silence causes a ping. In a congested cluster
@@ -38,10 +38,10 @@ final class Connection implements Transport.Listener {
   private record PendingRequest(
       long id, Request request, boolean abandonable, Consumer<Reply> callback) {}
 
-  final StartThrottle startThrottle = new StartThrottle();
+  private final StartThrottle startThrottle = new StartThrottle();
 
   private final String address;
-  private final ClientOptions options;
+  private final ConnectionOptions options;
   private final Transport transport;
   private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
   private final Map<Long, Request> unwrittenRequests = new LinkedHashMap<>();
@@ -63,10 +63,10 @@ final class Connection implements Transport.Listener {
    * Starts to connect. Unless {@code presumedResponsive}, the server counts as unresponsive until
    * its first reply.
    */
-  Connection(
+  public Connection(
       ClientRuntime runtime,
       String address,
-      ClientOptions options,
+      ConnectionOptions options,
       Handshake.Client handshake,
       boolean presumedResponsive) {
 
@@ -77,20 +77,24 @@ final class Connection implements Transport.Listener {
     transport.connect();
   }
 
-  int getServerLoopCount() {
+  public int getServerLoopCount() {
     return Math.max(1, serverLoopCount);
   }
 
-  String getAddress() {
+  public StartThrottle getStartThrottle() {
+    return startThrottle;
+  }
+
+  public String getAddress() {
     return address;
   }
 
-  boolean isResponsive() {
+  public boolean isResponsive() {
     return responsive;
   }
 
   /** Returns why the connection closed, or null while it is open. */
-  Reply.@Nullable Failure getCloseCause() {
+  public Reply.@Nullable Failure getCloseCause() {
     return closeCause;
   }
 
@@ -98,7 +102,7 @@ final class Connection implements Transport.Listener {
    * Sends {@code request} with the current batch, and returns its id. If {@code abandonable}, it
    * fails at the failover timeout instead of the connection timeout.
    */
-  long send(Request request, boolean abandonable, Consumer<Reply> callback) {
+  public long send(Request request, boolean abandonable, Consumer<Reply> callback) {
     long requestId = ++lastRequestId;
     if (closeCause != null) {
       callback.accept(closeCause);
@@ -114,17 +118,17 @@ final class Connection implements Transport.Listener {
   }
 
   /** Drops a request, without its callback, if it has not been written. */
-  boolean tryWithdraw(long requestId) {
+  public boolean tryWithdraw(long requestId) {
     return unwrittenRequests.remove(requestId) != null && pendingRequests.remove(requestId) != null;
   }
 
   /** Returns whether {@link #send} would write a request at once. */
-  boolean isWritable() {
+  public boolean isWritable() {
     return established && unwrittenRequests.isEmpty() && transport.isWritable();
   }
 
   /** Returns whether the request {@code requestId}, or a later one, has been written. */
-  boolean mayHaveWritten(long requestId) {
+  public boolean mayHaveWritten(long requestId) {
     return requestId <= lastWrittenRequestId;
   }
 
@@ -147,7 +151,7 @@ final class Connection implements Transport.Listener {
   }
 
   /** Advances failure detection by {@link #TICK_MS}. */
-  void tick() {
+  public void tick() {
     if (closeCause != null || (established && pendingRequests.isEmpty())) {
       return;
     }
@@ -164,7 +168,7 @@ final class Connection implements Transport.Listener {
     }
   }
 
-  void close(Reply.Failure cause) {
+  public void close(Reply.Failure cause) {
     if (closeCause == null) {
       closeCause = cause;
       responsive = false;
@@ -202,7 +206,7 @@ final class Connection implements Transport.Listener {
     }
   }
 
-  static boolean hasWrites(Request request) {
+  public static boolean hasWrites(Request request) {
     return request instanceof TxnRequest.Execute
         || (request instanceof TxnRequest.Commit commit && !commit.writes().isEmpty());
   }

@@ -1,4 +1,4 @@
-package io.probekv.client.feed;
+package io.probekv.client.internal;
 
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedPosition;

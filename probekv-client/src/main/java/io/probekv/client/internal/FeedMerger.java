@@ -1,11 +1,16 @@
-package io.probekv.client.feed;
+package io.probekv.client.internal;
 
 import io.probekv.client.ProbeKvException;
+import io.probekv.client.feed.CursorExpiredException;
+import io.probekv.client.feed.FeedBatch;
+import io.probekv.client.feed.FeedCursor;
+import io.probekv.client.feed.FeedOptions;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.feed.FeedEntry;
+import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.protocol.feed.FeedPosition;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
@@ -34,6 +39,7 @@ final class FeedMerger {
 
   private final FeedTransport transport;
   private final FeedOptions options;
+  private final FeedFilter filter;
   private final Map<Integer, ShardStream> streamsByFirstSlot = new TreeMap<>();
   private FeedCursor cursor;
   private int fetchingCount;
@@ -45,6 +51,7 @@ final class FeedMerger {
   FeedMerger(FeedTransport transport, FeedOptions options, FeedCursor cursor) {
     this.transport = transport;
     this.options = options;
+    filter = new FeedFilter(options.prefix(), options.partitionIndex(), options.partitionCount());
     this.cursor = cursor;
     FeedPosition position = FeedPosition.createAfter(cursor.timestamp());
     for (ShardInfo shard : transport.getClusterMap().shards()) {
@@ -114,7 +121,7 @@ final class FeedMerger {
       stream.drainEntries(timestamp, entries);
     }
     entries.sort(FeedEntry::compareEntries);
-    FeedBatch batch = new FeedBatch(entries, cursor);
+    FeedBatch batch = new EntryBatch(entries, cursor);
     List.copyOf(streamsByFirstSlot.values()).forEach(this::fetchBacklog);
     if (!poll.complete(batch)) {
       stop(new IllegalStateException("a poll was cancelled while its batch was delivered"));
@@ -143,7 +150,7 @@ final class FeedMerger {
     fetchingCount++;
     transport.sendRequest(
         stream.firstSlot,
-        new FeedRequest.Read(options.leaseId(), stream.position, options.filter(), pageBytes),
+        new FeedRequest.Read(options.leaseId(), stream.position, filter, pageBytes),
         new FeedTransport.Listener() {
           @Override
           public void onResult(FeedReply.Result result) {
@@ -156,7 +163,7 @@ final class FeedMerger {
           public boolean onFailure(Reply.Failure cause) {
             delayReason = cause.message();
             if (cause.code() == ErrorCode.ERR) {
-              stop(new ProbeKvException(cause));
+              stop(Conversions.toException(cause));
             }
             return failure == null;
           }

@@ -1,6 +1,5 @@
-package io.probekv.client.feed;
+package io.probekv.client.internal;
 
-import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
@@ -66,7 +65,7 @@ final class ShardRound {
           @Override
           public boolean onFailure(Reply.Failure failure) {
             if (failure.code() == ErrorCode.ERR || transport.getNowMicros() >= deadlineMicros) {
-              result.completeExceptionally(new ProbeKvException(failure));
+              result.completeExceptionally(Conversions.toException(failure));
             }
             return !result.isDone();
           }

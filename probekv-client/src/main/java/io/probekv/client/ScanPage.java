@@ -1,0 +1,15 @@
+package io.probekv.client;
+
+import io.probekv.protocol.ScanEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of a scan.
+ *
+ * @param entries may be fewer than the limit, or none, before the scan has ended
+ * @param nextCursor the cursor of the next page, or null if the scan has ended
+ * @param snapshotTimestamp the scan sees exactly the commits at or before it
+ */
+public record ScanPage(
+    List<ScanEntry> entries, byte @Nullable [] nextCursor, long snapshotTimestamp) {}

@@ -1,0 +1,33 @@
+package io.probekv.client.internal;
+
+import io.probekv.client.ClientOptions;
+import io.probekv.client.ProbeKvException;
+import io.probekv.protocol.client.Reply;
+import io.probekv.transport.ConnectionOptions;
+
+/** Converts the types of the public API to those of the protocol and the transport. */
+public final class Conversions {
+  private Conversions() {}
+
+  public static ConnectionOptions toConnectionOptions(ClientOptions options) {
+    return new ConnectionOptions(
+        options.failoverTimeout(),
+        options.connectionTimeout(),
+        options.sslContext(),
+        options.clusterId());
+  }
+
+  public static Reply.Failure toFailure(ProbeKvException error) {
+    return new Reply.Failure(
+        error.getCode(),
+        error.getDetail(),
+        error.getAge(),
+        error.getCycle(),
+        (int) error.getRetryAfter().toMillis());
+  }
+
+  public static ProbeKvException toException(Reply.Failure failure) {
+    return new ProbeKvException(
+        failure.code(), failure.message(), failure.age(), failure.cycle(), failure.retryAfterMs());
+  }
+}

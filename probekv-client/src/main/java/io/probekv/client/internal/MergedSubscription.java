@@ -1,0 +1,86 @@
+package io.probekv.client.internal;
+
+import io.probekv.client.ProbeKvException;
+import io.probekv.client.feed.FeedBatch;
+import io.probekv.client.feed.FeedCursor;
+import io.probekv.client.feed.FeedOptions;
+import io.probekv.client.feed.Subscription;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.feed.FeedRequest;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Subscription}, which passes its calls to a {@link FeedMerger} on the client's loop.
+ */
+public final class MergedSubscription implements Subscription {
+  private static final Duration MAX_POLL_TIMEOUT = Duration.ofDays(365);
+
+  private final FeedTransport transport;
+  private final FeedMerger merger;
+  private final FeedCursor startCursor;
+
+  private MergedSubscription(FeedTransport transport, FeedOptions options, FeedCursor startCursor) {
+    this.transport = transport;
+    this.startCursor = startCursor;
+    merger = new FeedMerger(transport, options, startCursor);
+    transport.execute(merger::tick);
+  }
+
+  public static CompletableFuture<Subscription> open(FeedTransport transport, FeedOptions options) {
+    long clusterId = transport.getClusterMap().clusterId();
+    FeedCursor cursor = options.cursor();
+    if (cursor == null) {
+      return new ShardFeedAdmin(transport)
+          .awaitStart()
+          .thenApply(
+              summary -> {
+                if (summary.retention().isZero() && options.leaseId() == FeedRequest.NO_LEASE) {
+                  throw FeedMerger.createFeedOffError();
+                }
+                return new MergedSubscription(
+                    transport, options, new FeedCursor(clusterId, summary.resolvedTimestamp()));
+              });
+    }
+    if (cursor.clusterId() != clusterId) {
+      throw new IllegalArgumentException(
+          "the cursor is of cluster "
+              + ClusterMap.formatClusterId(cursor.clusterId())
+              + ", but this is cluster "
+              + ClusterMap.formatClusterId(clusterId));
+    }
+    return CompletableFuture.completedFuture(new MergedSubscription(transport, options, cursor));
+  }
+
+  @Override
+  public FeedCursor getStartCursor() {
+    return startCursor;
+  }
+
+  @Override
+  public FeedBatch poll(Duration timeout) {
+    return transport.awaitResult(() -> pollAsync(timeout), this::close);
+  }
+
+  @Override
+  public CompletableFuture<FeedBatch> pollAsync(Duration timeout) {
+    long timeoutMicros =
+        1000 * (timeout.compareTo(MAX_POLL_TIMEOUT) < 0 ? timeout : MAX_POLL_TIMEOUT).toMillis();
+    CompletableFuture<FeedBatch> batch = transport.createResult();
+    transport.execute(() -> merger.startPoll(batch, timeoutMicros));
+    return batch;
+  }
+
+  @Override
+  public @Nullable String findDelayReason() {
+    return merger.findDelayReason();
+  }
+
+  @Override
+  public void close() {
+    transport.execute(
+        () -> merger.stop(new ProbeKvException(ErrorCode.ERR, "the subscription is closed")));
+  }
+}

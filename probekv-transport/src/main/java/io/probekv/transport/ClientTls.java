@@ -1,0 +1,51 @@
+package io.probekv.transport;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
+
+/** Mutual TLS for the side that opens a connection. */
+public final class ClientTls {
+  private static final String PROTOCOL = "TLSv1.3";
+
+  private ClientTls() {}
+
+  /**
+   * Reads the PEM files {@code ca.crt}, {@code tls.crt} and {@code tls.key} in {@code directory}.
+   */
+  public static JdkSslContext loadContext(Path directory) {
+    try {
+      return (JdkSslContext)
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
+              .protocols(PROTOCOL)
+              .trustManager(directory.resolve("ca.crt").toFile())
+              .keyManager(
+                  directory.resolve("tls.crt").toFile(), directory.resolve("tls.key").toFile())
+              .build();
+    } catch (SSLException e) {
+      throw new IllegalArgumentException(
+          "cannot load the credentials in " + directory + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Returns a handler that verifies the server's certificate against the host of {@code address}.
+   */
+  static SslHandler createHandler(SSLContext context, InetSocketAddress address) {
+    SSLEngine engine = context.createSSLEngine(address.getHostString(), address.getPort());
+    engine.setUseClientMode(true);
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setProtocols(new String[] {PROTOCOL});
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    engine.setSSLParameters(parameters);
+    return new SslHandler(engine);
+  }
+}
