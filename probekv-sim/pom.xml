@@ -9,10 +9,6 @@
   <artifactId>probekv-sim</artifactId>
   <description>The deterministic simulator and the tests that run in virtual time</description>
 
-  <properties>
-    <errorprone.checks>-Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:ExcludedClasses=io.probekv</errorprone.checks>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.probekv</groupId>

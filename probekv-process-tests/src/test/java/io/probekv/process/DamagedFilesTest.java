@@ -21,7 +21,7 @@ import io.probekv.server.storage.DataDirectory;
 import io.probekv.server.storage.ServerIdentity;
 import io.probekv.server.storage.ServerStorage;
 import io.probekv.server.storage.StorageSettings;
-import io.probekv.sim.SimNetwork;
+import io.probekv.sim.SimLoop;
 import io.probekv.sim.Simulator;
 import io.probekv.transport.ConnectionOptions;
 import java.io.IOException;
@@ -250,8 +250,7 @@ final class DamagedFilesTest {
                   directory, 1, settings, new SimpleMeterRegistry(), fatalErrors::add);
           StoreView view = storage.openStore(Runnable::run).openView()) {
         LogStore log =
-            storage.openLogStore(
-                new SimNetwork(new Simulator(1)).startProcess(1, 1).getLoop(0), task -> {});
+            storage.openLogStore(SimLoop.startIsolatedLoop(new Simulator(1), 1), task -> {});
         List<byte[]> keys = new ArrayList<>();
         view.scan(StoreKeys.getDataRange(0, Key.SLOT_COUNT), (key, value) -> keys.add(key));
         assertThat(fatalErrors).isEmpty();

@@ -1,5 +1,7 @@
 package io.probekv.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.core.txn.ReplySink;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Request;
@@ -78,7 +80,7 @@ public final class SimClient {
     @Override
     public Runnable startTimer(long delayMicros, Runnable task) {
       AtomicReference<Runnable> pending = new AtomicReference<>(task);
-      schedule(delayMicros, () -> pending.get().run());
+      schedule(delayMicros, () -> requireNonNull(pending.get()).run());
       return () -> pending.set(() -> {});
     }
 

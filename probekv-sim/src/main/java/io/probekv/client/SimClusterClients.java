@@ -6,7 +6,6 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimConnection;
 import io.probekv.sim.SimLoop;
-import io.probekv.sim.SimNetwork;
 import java.util.concurrent.CompletableFuture;
 
 /** Creates production clients of a {@link SimCluster}. Partitions do not affect their links. */
@@ -16,7 +15,7 @@ public final class SimClusterClients {
 
   public SimClusterClients(SimCluster cluster) {
     this.cluster = cluster;
-    clientLoop = new SimNetwork(cluster.getSimulator()).startProcess(0, 1).getLoop(0);
+    clientLoop = SimLoop.startIsolatedLoop(cluster.getSimulator(), 0);
   }
 
   public ProbeKvClient createClient(ClusterMap map) {

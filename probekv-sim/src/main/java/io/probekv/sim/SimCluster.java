@@ -1,6 +1,10 @@
 package io.probekv.sim;
 
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
 import io.probekv.core.node.NodeSettings;
+import io.probekv.core.placement.PlacementSettings;
 import io.probekv.core.placement.map.InitialMap;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.ClusterReply;
@@ -28,6 +32,26 @@ public final class SimCluster {
   public record Settings(int serverCount, int shardCount, int loopCount, NodeSettings node) {
     public Settings(int serverCount, int shardCount) {
       this(serverCount, shardCount, 1, NodeSettings.DEFAULT);
+    }
+
+    /** Disables load balancing, whose leader transfers abort queued transactions. */
+    public Settings withoutBalancing() {
+      PlacementSettings placement = node.placement();
+      return withPlacement(
+          new PlacementSettings(
+              placement.rebuildDelayMs(),
+              placement.warmUpMs(),
+              placement.balanceIntervalMs(),
+              false));
+    }
+
+    /** Disables load balancing, and delays the rebuilding of lost replicas by an hour. */
+    public Settings withStaticPlacement() {
+      return withPlacement(new PlacementSettings(3_600_000, 0, 0, false));
+    }
+
+    private Settings withPlacement(PlacementSettings placement) {
+      return new Settings(serverCount, shardCount, loopCount, node.withPlacement(placement));
     }
   }
 
@@ -101,7 +125,7 @@ public final class SimCluster {
   }
 
   public SimServer getServer(int serverId) {
-    return servers.get(serverId);
+    return requireNonNull(servers.get(serverId));
   }
 
   public List<SimServer> getServers() {
@@ -135,6 +159,20 @@ public final class SimCluster {
     return leader == null ? 0 : leader.serverId();
   }
 
+  /** Returns the server of {@link #findLeaderStatus}, which must exist. */
+  public SimServer getLeader(int groupId) {
+    return getServer(getLeaderId(groupId));
+  }
+
+  /** Sums a counter over its tags and over the last process of each server. */
+  public long sumCounters(String name) {
+    return (long)
+        servers.values().stream()
+            .flatMap(server -> server.getProcess().getMeters().find(name).counters().stream())
+            .mapToDouble(Counter::count)
+            .sum();
+  }
+
   /** Returns a key that starts with {@code name} and is on {@code shardId}. */
   public Key findKey(int shardId, String name) {
     ClusterMap map = getMap();
@@ -147,7 +185,8 @@ public final class SimCluster {
 
   /** Starts an empty server with the identity that a {@link ClusterRequest.Join} returned. */
   public SimServer addServer(ClusterReply.Joined joined) {
-    SimServer server = createServer(joined.map().findServer(joined.serverId()), joined.map());
+    SimServer server =
+        createServer(requireNonNull(joined.map().findServer(joined.serverId())), joined.map());
     server.start();
     return server;
   }
@@ -167,14 +206,9 @@ public final class SimCluster {
    * Polls {@code findProblem} until it returns null, and throws with its last result at the
    * timeout.
    */
-  public void waitUntilResolved(String category, long timeoutMs, Supplier<String> findProblem) {
-    long deadlineMs = simulator.getNowMs() + timeoutMs;
-    for (String problem = findProblem.get(); problem != null; problem = findProblem.get()) {
-      if (simulator.getNowMs() >= deadlineMs) {
-        throw new AssertionError(category + ": after " + timeoutMs + " ms, " + problem);
-      }
-      simulator.runForMs(POLL_INTERVAL_MS);
-    }
+  public void waitUntilResolved(
+      String category, long timeoutMs, Supplier<@Nullable String> findProblem) {
+    simulator.pollUntilResolved(category, timeoutMs, POLL_INTERVAL_MS, findProblem);
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's ordered connection to one coordinator. Partitions between servers do not affect it.
@@ -20,12 +21,13 @@ public final class SimConnection {
   private static final long DELAY_MICROS = 150;
   private static final Reply CLOSED =
       Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the connection is closed");
+
+  private record Endpoint(SimLoop loop, Node node, ClientSession session) {}
+
   private final Simulator simulator;
   private final Consumer<SimConnection> onClosed;
   private final Map<Long, Consumer<Reply>> pendingRequests = new LinkedHashMap<>();
-  private SimLoop loop;
-  private Node node;
-  private ClientSession session;
+  private @Nullable Endpoint endpoint;
   private long nextId = 1;
 
   SimConnection(Simulator simulator, Consumer<SimConnection> onClosed) {
@@ -34,7 +36,7 @@ public final class SimConnection {
   }
 
   public boolean isOpen() {
-    return node != null;
+    return endpoint != null;
   }
 
   public SimTransaction beginTransaction() {
@@ -55,17 +57,24 @@ public final class SimConnection {
   public void sendRequest(Request request, Consumer<Reply> onReply) {
     long requestId = nextId++;
     pendingRequests.put(requestId, onReply);
-    Node receiver = node;
+    Endpoint receiver = endpoint;
     if (receiver == null) {
       deliverReply(requestId, CLOSED);
     } else if (request instanceof TxnRequest txnRequest) {
-      loop.scheduleMicros(DELAY_MICROS, () -> session.handleRequest(requestId, txnRequest));
+      receiver
+          .loop()
+          .scheduleMicros(
+              DELAY_MICROS, () -> receiver.session().handleRequest(requestId, txnRequest));
     } else {
-      loop.scheduleMicros(
-          DELAY_MICROS,
-          () ->
-              receiver.handleClusterRequest(
-                  (ClusterRequest) request, reply -> deliverReply(requestId, reply)));
+      receiver
+          .loop()
+          .scheduleMicros(
+              DELAY_MICROS,
+              () ->
+                  receiver
+                      .node()
+                      .handleClusterRequest(
+                          (ClusterRequest) request, reply -> deliverReply(requestId, reply)));
     }
   }
 
@@ -74,18 +83,17 @@ public final class SimConnection {
    * OUTCOME_UNKNOWN}.
    */
   public void close() {
-    if (isOpen()) {
-      node = null;
+    Endpoint receiver = endpoint;
+    if (receiver != null) {
+      endpoint = null;
       onClosed.accept(this);
-      loop.scheduleMicros(DELAY_MICROS, session::close);
+      receiver.loop().scheduleMicros(DELAY_MICROS, receiver.session()::close);
       pendingRequests.keySet().forEach(requestId -> deliverReply(requestId, CLOSED));
     }
   }
 
-  void attachNode(SimLoop nodeLoop, Node receiver) {
-    loop = nodeLoop;
-    node = receiver;
-    session = receiver.getCoordinator().openSession(this::deliverReply);
+  void attachNode(SimLoop loop, Node node) {
+    endpoint = new Endpoint(loop, node, node.getCoordinator().openSession(this::deliverReply));
   }
 
   private void deliverReply(long requestId, Reply reply) {

@@ -41,6 +41,11 @@ public final class SimLoop implements Loop {
     this.random = simulator.getRandom().split();
   }
 
+  /** Starts a process with one loop and no peers, for a client or for a single component. */
+  public static SimLoop startIsolatedLoop(Simulator simulator, int serverId) {
+    return new SimNetwork(simulator).startProcess(serverId, 1).getLoop(0);
+  }
+
   public void setMessageHandler(MessageHandler handler) {
     this.handler = handler;
   }

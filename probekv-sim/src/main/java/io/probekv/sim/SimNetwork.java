@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Connects simulated processes, with delay, loss, duplication, reordering and partitions. */
 public final class SimNetwork {
@@ -20,7 +21,7 @@ public final class SimNetwork {
   private static final class Link {
     long lastArrivalMicros;
     int blockCount;
-    SimProcess receiver;
+    @Nullable SimProcess receiver;
   }
 
   private final Simulator simulator;

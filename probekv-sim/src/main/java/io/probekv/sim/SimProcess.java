@@ -16,9 +16,9 @@ public final class SimProcess {
   private final List<SimLoop> loops = new ArrayList<>();
   private final MeterRegistry meters = new SimpleMeterRegistry();
 
-  /** Random, so that comparing monotonic times of different processes fails. */
   private final Counter discardedStates = meters.counter("probekv.replication.states.discarded");
 
+  /** Random, so that comparing monotonic times of different processes fails. */
   private final long monotonicOffsetMicros;
 
   private long clockSkewMicros;

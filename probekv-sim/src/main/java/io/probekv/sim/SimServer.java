@@ -1,5 +1,7 @@
 package io.probekv.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.core.node.Node;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.node.ServerContext;
@@ -34,7 +36,7 @@ public final class SimServer {
   private int loopCount;
   private long clockSkewMs;
   private Supplier<CpuModel> cpuModels = () -> CpuModel.INFINITE;
-  private SimProcess process;
+  private @Nullable SimProcess process;
   private List<Node> nodes = List.of();
 
   public SimServer(
@@ -70,7 +72,7 @@ public final class SimServer {
 
   /** Returns the current or, after a crash, the last process. */
   public SimProcess getProcess() {
-    return process;
+    return requireNonNull(process);
   }
 
   public boolean isRunning() {
@@ -96,6 +98,10 @@ public final class SimServer {
     return isRunning() ? getNode(shardId).getShardHost().findShard(shardId) : null;
   }
 
+  public Shard getShard(int shardId) {
+    return requireNonNull(findShard(shardId));
+  }
+
   public @Nullable ReplicaStatus findStatus(int groupId) {
     return isRunning() ? getNode(groupId).getReplicaHost().findStatus(groupId) : null;
   }
@@ -107,7 +113,7 @@ public final class SimServer {
   /** Gives each loop of this and every later process a model from {@code models}. */
   public void setCpuModels(Supplier<CpuModel> models) {
     cpuModels = models;
-    process.getLoops().forEach(loop -> loop.setCpuModel(models.get()));
+    getProcess().getLoops().forEach(loop -> loop.setCpuModel(models.get()));
   }
 
   /** Sets the number of loops for the next start. */
@@ -141,7 +147,7 @@ public final class SimServer {
   /** Makes the wall clock jump. The skew outlives a restart. */
   public void setClockSkewMs(long skewMs) {
     clockSkewMs = skewMs;
-    process.setClockSkewMs(skewMs);
+    getProcess().setClockSkewMs(skewMs);
   }
 
   /** Starts the server from its disk, unless it is running. */
@@ -168,7 +174,7 @@ public final class SimServer {
     SimConnection connection = new SimConnection(network.getSimulator(), connections::remove);
     if (isRunning()) {
       connections.add(connection);
-      connection.attachNode(process.getLoop(loopIndex % nodes.size()), getNode(loopIndex));
+      connection.attachNode(getProcess().getLoop(loopIndex % nodes.size()), getNode(loopIndex));
     }
     return connection;
   }
@@ -212,7 +218,7 @@ public final class SimServer {
 
   private void crash(boolean isPowerLoss) {
     if (isRunning()) {
-      process.crash();
+      getProcess().crash();
       disk.crash(isPowerLoss);
       if (!isPowerLoss) {
         network.refuseConnections(getId());

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimTransaction {
   private final SimConnection connection;
   private final long handle;
-  private TxnOptions begin;
+  private @Nullable TxnOptions begin;
 
   SimTransaction(SimConnection connection, long handle, TxnOptions options) {
     this.connection = connection;
@@ -66,7 +66,7 @@ public final class SimTransaction {
     return connection.sendRequest(new TxnRequest.Rollback(handle));
   }
 
-  private TxnOptions takeBegin() {
+  private @Nullable TxnOptions takeBegin() {
     TxnOptions options = begin;
     begin = null;
     return options;

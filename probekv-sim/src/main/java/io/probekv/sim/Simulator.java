@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A virtual clock and an event queue on one thread. The seed determines the whole run. */
 public final class Simulator {
@@ -25,7 +26,7 @@ public final class Simulator {
   private long nowMicros;
   private long nextSequence;
   private long eventDigest;
-  private Consumer<String> traceOutput;
+  private @Nullable Consumer<String> traceOutput;
 
   public Simulator(long seed) {
     this.seed = seed;
@@ -93,6 +94,21 @@ public final class Simulator {
       event.task.run();
     }
     return true;
+  }
+
+  /**
+   * Calls {@code findProblem} every {@code intervalMs} until it returns null, and throws with its
+   * last result at the timeout. It suits conditions that cost too much to check after every event.
+   */
+  public void pollUntilResolved(
+      String category, long timeoutMs, long intervalMs, Supplier<@Nullable String> findProblem) {
+    long deadlineMs = getNowMs() + timeoutMs;
+    for (String problem = findProblem.get(); problem != null; problem = findProblem.get()) {
+      if (getNowMs() >= deadlineMs) {
+        throw new AssertionError(category + ": after " + timeoutMs + " ms, " + problem);
+      }
+      runForMs(intervalMs);
+    }
   }
 
   public boolean drawBoolean(double probability) {

@@ -1,7 +1,5 @@
 package io.probekv.client;
 
-import io.probekv.core.node.NodeSettings;
-import io.probekv.core.placement.PlacementSettings;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.Simulator;
@@ -15,10 +13,9 @@ abstract class SimClientFixture {
   private final SimClusterClients clients;
 
   SimClientFixture(int serverCount, int shardCount) {
-    NodeSettings settings =
-        NodeSettings.DEFAULT.withPlacement(new PlacementSettings(3_600_000, 0, 0, false));
     cluster =
-        SimCluster.startCluster(1, new SimCluster.Settings(serverCount, shardCount, 1, settings));
+        SimCluster.startCluster(
+            1, new SimCluster.Settings(serverCount, shardCount).withStaticPlacement());
     simulator = cluster.getSimulator();
     clients = new SimClusterClients(cluster);
     client = createClient(cluster.getMap());

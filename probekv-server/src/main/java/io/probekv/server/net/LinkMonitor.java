@@ -10,7 +10,7 @@ import io.probekv.protocol.peer.ShardMessage;
  * Detects a connection that delivers nothing, seconds before TCP does. Pings accompany only
  * messages that a delay causes, so ordinary commits pay for none.
  */
-final class LinkMonitor {
+public final class LinkMonitor {
   private static final long REPLY_TIMEOUT_MS = 200;
 
   /** Replicas answer each other several times a second. */
@@ -23,7 +23,7 @@ final class LinkMonitor {
   private volatile long lastInputMs;
 
   /** Returns whether a ping must accompany {@code message}, and if so records it as sent. */
-  boolean tryStartPing(PeerMessage message, long nowMs) {
+  public boolean tryStartPing(PeerMessage message, long nowMs) {
     long inputAgeMs = nowMs - lastInputMs;
     boolean isDue =
         firstPingMs != NOT_WAITING
@@ -37,11 +37,11 @@ final class LinkMonitor {
     return true;
   }
 
-  void recordReply() {
+  public void recordReply() {
     firstPingMs = NOT_WAITING;
   }
 
-  void recordInput(long nowMs) {
+  public void recordInput(long nowMs) {
     if (nowMs != lastInputMs) {
       lastInputMs = nowMs;
     }

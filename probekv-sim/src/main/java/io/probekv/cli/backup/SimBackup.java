@@ -1,5 +1,6 @@
 package io.probekv.cli.backup;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.bench.history.FeedAudit;
@@ -28,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A continuous backup of a simulated cluster. It drives the production scans, feed, file format and
@@ -45,7 +47,7 @@ public final class SimBackup {
   private final BackupDestination destination = new StreamDestination("memory", output);
   private final ArrayDeque<Integer> ranges =
       new ArrayDeque<>(SlotRanges.listIndexes(SnapshotScanner.ALL_KEYS));
-  private Throwable failure;
+  private @Nullable Throwable failure;
 
   /** Starts to copy changes after {@code start}, and the ranges a little later. */
   public SimBackup(SimCluster cluster, ProbeKvClient client, FeedCursor start) {
@@ -186,7 +188,8 @@ public final class SimBackup {
                 return CompletableFuture.completedFuture(block);
               }
               writeBlock(block);
-              return copyPages(transaction, rangeIndex, pageIndex + 1, page.nextCursor());
+              return copyPages(
+                  transaction, rangeIndex, pageIndex + 1, requireNonNull(page.nextCursor()));
             });
   }
 

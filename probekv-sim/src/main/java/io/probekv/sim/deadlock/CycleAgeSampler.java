@@ -1,5 +1,7 @@
 package io.probekv.sim.deadlock;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.shard.Shard;
@@ -51,7 +53,8 @@ final class CycleAgeSampler {
             table -> table.getContendedLocks().forEach(lock -> collectConflicts(lock, conflicts)));
     firstSeenMs.keySet().retainAll(conflicts);
     conflicts.forEach(conflict -> firstSeenMs.putIfAbsent(conflict, nowMs));
-    conflicts.removeIf(conflict -> nowMs - firstSeenMs.get(conflict) < longestCycleMs);
+    conflicts.removeIf(
+        conflict -> nowMs - requireNonNull(firstSeenMs.get(conflict)) < longestCycleMs);
     if (retainCyclicPart(conflicts)) {
       longestCycleMs += INTERVAL_MS;
     }

@@ -1,9 +1,9 @@
 package io.probekv.sim.deadlock;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
-import io.probekv.core.placement.PlacementSettings;
 import io.probekv.core.txn.TxnSettings;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
@@ -108,19 +108,8 @@ final class DeadlockFixture {
 
   private static SimCluster.Settings createFixedSettings(
       int serverCount, int shardCount, TxnSettings txn) {
-    PlacementSettings defaults = PlacementSettings.DEFAULT;
-    return new SimCluster.Settings(
-        serverCount,
-        shardCount,
-        1,
-        NodeSettings.DEFAULT
-            .withTxn(txn)
-            .withPlacement(
-                new PlacementSettings(
-                    defaults.rebuildDelayMs(),
-                    defaults.warmUpMs(),
-                    defaults.balanceIntervalMs(),
-                    false)));
+    return new SimCluster.Settings(serverCount, shardCount, 1, NodeSettings.DEFAULT.withTxn(txn))
+        .withoutBalancing();
   }
 
   /** Begins a transaction on a random server. Each is younger than those begun before it. */
@@ -144,7 +133,7 @@ final class DeadlockFixture {
   }
 
   int getInitialLeaderId(Key key) {
-    return initialLeaderIds.get(initialMap.findShard(key.getSlot()).id());
+    return requireNonNull(initialLeaderIds.get(initialMap.findShard(key.getSlot()).id()));
   }
 
   int drawServerId() {

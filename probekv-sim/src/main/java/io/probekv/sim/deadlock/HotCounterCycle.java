@@ -1,5 +1,7 @@
 package io.probekv.sim.deadlock;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.core.lock.LockTable;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
@@ -164,17 +166,13 @@ final class HotCounterCycle {
     for (Key heldCounter : counters) {
       int shardId = fixture.cluster.getMap().findShard(heldCounter.getSlot()).id();
       LockTable<?> table =
-          fixture
-              .cluster
-              .getServer(fixture.cluster.getLeaderId(shardId))
-              .findShard(shardId)
-              .getLockTable();
+          requireNonNull(fixture.cluster.getLeader(shardId).getShard(shardId).getLockTable());
       fixture.simulator.runUntil(
           holderCount + " holders",
           5000,
           () ->
               table.findLock(heldCounter) != null
-                  && table.findLock(heldCounter).getHoldCount() >= holderCount);
+                  && requireNonNull(table.findLock(heldCounter)).getHoldCount() >= holderCount);
     }
     deliverRequests();
   }

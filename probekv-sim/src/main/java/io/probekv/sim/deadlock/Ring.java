@@ -1,5 +1,6 @@
 package io.probekv.sim.deadlock;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.DeadlockCycle;
@@ -81,7 +82,9 @@ final class Ring {
                     .toList()
                     .toString())
         .containsExactly(expected);
-    assertThat(members.get(youngestIndex).getFailure().cycle().members())
+    assertThat(
+            requireNonNull(requireNonNull(members.get(youngestIndex).getFailure()).cycle())
+                .members())
         .extracting(DeadlockCycle.Member::key)
         .containsExactlyInAnyOrderElementsOf(keys);
     return resolutionMs;

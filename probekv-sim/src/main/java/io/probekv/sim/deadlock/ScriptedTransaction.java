@@ -9,6 +9,7 @@ import io.probekv.sim.SimTransaction;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt that a scenario drives step by step. */
 final class ScriptedTransaction {
@@ -72,11 +73,11 @@ final class ScriptedTransaction {
   }
 
   /** Returns the first failure, or null if there has been none. */
-  Reply.Failure getFailure() {
+  Reply.@Nullable Failure getFailure() {
     return outcome.getNow(null) instanceof Reply.Failure failure ? failure : null;
   }
 
-  ErrorCode getErrorCode() {
+  @Nullable ErrorCode getErrorCode() {
     return getFailure() == null ? null : getFailure().code();
   }
 

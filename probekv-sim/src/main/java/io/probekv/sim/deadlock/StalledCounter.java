@@ -1,5 +1,6 @@
 package io.probekv.sim.deadlock;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.deadlock.ShardDetector;
@@ -13,13 +14,13 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ProbeAttachment;
 import io.probekv.sim.SimLoop;
-import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One lock table and its detector, with scripted coordinators: 500 stalled add holders, a
@@ -36,7 +37,7 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
   record Result(long messagesPerSecond, long nanosPerAdd) {}
 
   private final Simulator simulator = new Simulator(1);
-  private final SimLoop loop = new SimNetwork(simulator).startProcess(1, 1).getLoop(0);
+  private final SimLoop loop = SimLoop.startIsolatedLoop(simulator, 1);
   private final LockTable<LockOwner> table = new LockTable<>(loop, this);
   private final Map<TxnId, LockOwner> ownersByTxnId = new LinkedHashMap<>();
   private final ShardDetector detector = new ShardDetector(loop, 1, table, this);
@@ -93,7 +94,8 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
         runTick();
       }
     }
-    assertThat(table.findLock(KEY).getWaiterCount()).isEqualTo(WAITER_COUNT + 1 + writerCount);
+    assertThat(requireNonNull(table.findLock(KEY)).getWaiterCount())
+        .isEqualTo(WAITER_COUNT + 1 + writerCount);
     owners.forEach(owner -> table.releaseAll(owner));
     assertThat(table.getLocks()).isEmpty();
     return new Result(
@@ -102,7 +104,7 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
   }
 
   @Override
-  public LockOwner findOwner(TxnId txnId) {
+  public @Nullable LockOwner findOwner(TxnId txnId) {
     return ownersByTxnId.get(txnId);
   }
 

@@ -1,5 +1,7 @@
 package io.probekv.sim.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.core.storage.DamagedStorageException;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
@@ -11,6 +13,7 @@ import io.probekv.sim.Simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One server's disk, which outlives its processes. It holds the production log and a simulated
@@ -37,7 +40,7 @@ public final class SimDisk {
   private SimLogFiles files;
   private SimStoreData storeData;
   private SimSyncCounter counter = new SimSyncCounter();
-  private SimProcess process;
+  private @Nullable SimProcess process;
   private long extraLatencyMicros;
   private long extraStoreReadMicros;
   private boolean full;
@@ -58,7 +61,7 @@ public final class SimDisk {
     this.simulator = simulator;
     this.random = simulator.getRandom().split();
     this.settings = settings;
-    wipe();
+    clearData();
   }
 
   /**
@@ -135,7 +138,8 @@ public final class SimDisk {
       return;
     }
     byte[] bytes =
-        files.segments.get(files.segments.firstKey() + random.nextInt(files.segments.size()));
+        requireNonNull(
+            files.segments.get(files.segments.firstKey() + random.nextInt(files.segments.size())));
     int length = bytes.length;
     while (length > 1 && bytes[length - 1] == 0) {
       length--;
@@ -201,7 +205,7 @@ public final class SimDisk {
   }
 
   private void scheduleIo(long maxMicros, long addedMicros, Runnable task) {
-    SimProcess owner = process;
+    SimProcess owner = requireNonNull(process);
     simulator.scheduleMicros(
         random.nextLong(maxMicros / 10, maxMicros) + extraLatencyMicros + addedMicros,
         () -> {
@@ -225,7 +229,8 @@ public final class SimDisk {
   }
 
   private SharedLog openLog() {
-    return new SharedLog(files, counter, settings, process.getLoops().size(), random);
+    return new SharedLog(
+        files, counter, settings, requireNonNull(process).getLoops().size(), random);
   }
 
   private void clearData() {

@@ -1,11 +1,14 @@
 package io.probekv.sim.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.core.storage.log.LogFiles;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Segment files in memory. Deleted files are recycled, and a power loss drops or tears unsynced
@@ -19,7 +22,7 @@ final class SimLogFiles implements LogFiles {
   private final ArrayDeque<UnsyncedWrite> unsyncedWrites = new ArrayDeque<>();
   private final int segmentBytes;
   private final BooleanSupplier isFull;
-  private byte[] recycledFile;
+  private byte @Nullable [] recycledFile;
 
   SimLogFiles(int segmentBytes, BooleanSupplier isFull) {
     this.segmentBytes = segmentBytes;
@@ -67,7 +70,7 @@ final class SimLogFiles implements LogFiles {
 
   @Override
   public boolean writeBytes(int segment, int offset, byte[] source, int length) {
-    byte[] file = segments.get(segment);
+    byte[] file = requireNonNull(segments.get(segment));
     if (offset + length > file.length) {
       if (isFull.getAsBoolean()) {
         return false;

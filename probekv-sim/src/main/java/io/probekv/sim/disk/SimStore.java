@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's handle on a simulated store. Batches are expanded after a delay, as on the real writer
@@ -31,7 +32,7 @@ final class SimStore implements Store {
   }
 
   @Override
-  public byte[] get(byte[] key) {
+  public byte @Nullable [] get(byte[] key) {
     return data.get(key);
   }
 
@@ -43,7 +44,7 @@ final class SimStore implements Store {
 
   /** RocksDB's own filters know an absent key. Every value is on the disk. */
   @Override
-  public Lookup findInMemory(byte[] key) {
+  public @Nullable Lookup findInMemory(byte[] key) {
     return data.get(key) == null ? Lookup.ABSENT : null;
   }
 

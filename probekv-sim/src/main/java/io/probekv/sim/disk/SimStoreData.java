@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of a simulated store: what reads see, what is durable, and the batches in between.
@@ -34,7 +35,7 @@ final class SimStoreData {
       entries = new TreeMap<>(source);
     }
 
-    byte[] get(byte[] key) {
+    byte @Nullable [] get(byte[] key) {
       byte[] value = entries.get(key);
       return value == null ? null : value.clone();
     }
@@ -47,7 +48,7 @@ final class SimStoreData {
     return copy;
   }
 
-  byte[] get(byte[] key) {
+  byte @Nullable [] get(byte[] key) {
     return visible.get(key);
   }
 
@@ -110,7 +111,7 @@ final class SimStoreData {
       private boolean closed;
 
       @Override
-      public byte[] get(byte[] key) {
+      public byte @Nullable [] get(byte[] key) {
         requireOpen();
         return version.get(key);
       }

@@ -1,5 +1,7 @@
 package io.probekv.sim.explore;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.probekv.protocol.DeadlockCycle;
@@ -86,7 +88,7 @@ final class TransitionCache {
       return createComponent(state.componentIndex());
     }
     Component component = replayState(state.parent());
-    component.runTurn(state.lastInput());
+    component.runTurn(requireNonNull(state.lastInput()));
     return component;
   }
 

@@ -1,5 +1,7 @@
 package io.probekv.sim.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.core.shard.Shard;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ReplicaStatus;
@@ -125,7 +127,10 @@ final class AcceptLossScenario {
       coverage.addCount("accepted losses", groupIds.size());
       groupIds.forEach(this::forgetCommits);
       if (groupIds.stream()
-          .anyMatch(id -> server.findStatus(id).possibleLoss().contains("no server has a copy"))) {
+          .anyMatch(
+              id ->
+                  requireNonNull(requireNonNull(server.findStatus(id)).possibleLoss())
+                      .contains("no server has a copy"))) {
         coverage.addCount("accepted losses of every copy", 1);
       }
       server.openConnection(0).sendRequest(new ClusterRequest.AcceptLoss(groupIds), reply -> {});

@@ -1,5 +1,7 @@
 package io.probekv.sim.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.core.txn.TxnSettings;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
@@ -110,7 +112,7 @@ final class AttemptFaults {
 
   /** A coordinator may take a deposed leader, which has an earlier attempt, for the current one. */
   private void sendToEarlierLeaders(int coordinatorId, ShardMessage.Decide decide) {
-    callsByTransaction.get(decide.txnId()).stream()
+    requireNonNull(callsByTransaction.get(decide.txnId())).stream()
         .filter(call -> call.message().getRoutingKey() == decide.shardId())
         .map(Envelope::to)
         .distinct()

@@ -11,6 +11,7 @@ import io.probekv.sim.SimServer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one attempt's requests as the Java client does: a later lock goes straight to a server that
@@ -20,7 +21,7 @@ final class DirectLockRouter {
   private final SimCluster cluster;
   private final SimConnection coordinator;
   private final List<DirectGrant> grants = new ArrayList<>();
-  private AttemptIdentity identity;
+  private @Nullable AttemptIdentity identity;
 
   DirectLockRouter(SimCluster cluster, SimConnection coordinator) {
     this.cluster = cluster;
@@ -39,7 +40,7 @@ final class DirectLockRouter {
     List<SimServer> leaders =
         cluster.getServers().stream()
             .filter(
-                server -> server.findShard(shardId) != null && server.findShard(shardId).isLeader())
+                server -> server.findShard(shardId) != null && server.getShard(shardId).isLeader())
             .toList();
     SimServer leader =
         cluster.getSimulator().drawElement(leaders.isEmpty() ? cluster.getServers() : leaders);

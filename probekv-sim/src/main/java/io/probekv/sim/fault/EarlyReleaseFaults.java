@@ -1,5 +1,7 @@
 package io.probekv.sim.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -54,7 +56,8 @@ final class EarlyReleaseFaults {
       lastAcquires.put(acquire.txnId(), acquire);
     } else if (envelope.message() instanceof CoordinatorMessage.Granted granted
         && granted.hasDependencies()) {
-      dependencyShardIds.put(granted.txnId(), lastAcquires.get(granted.txnId()).shardId());
+      dependencyShardIds.put(
+          granted.txnId(), requireNonNull(lastAcquires.get(granted.txnId())).shardId());
     } else if (envelope.message() instanceof ShardMessage.Prepare prepare) {
       boolean isDependent = dependencyShardIds.remove(prepare.txnId(), prepare.shardId());
       if (isDependent) {

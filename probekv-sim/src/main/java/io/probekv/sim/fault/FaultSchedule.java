@@ -1,5 +1,7 @@
 package io.probekv.sim.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimProcess;
 import io.probekv.sim.SimServer;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Injects overlapping faults from a random subset of all kinds. Load comes in bursts at the start
@@ -67,7 +70,8 @@ final class FaultSchedule {
     long maxGapMs = 500L << random.nextInt(4);
     load.startClient(Integer.MAX_VALUE, 400);
     FaultSequences.Scheduler scheduler =
-        (name, target, durationMs) -> startFault(faultsByName.get(name), target, durationMs);
+        (name, target, durationMs) ->
+            startFault(requireNonNull(faultsByName.get(name)), target, durationMs);
     FaultSequences sequences = new FaultSequences(cluster, load, scheduler);
     ShardSequences shardSequences = createShardSequences(scheduler);
 
@@ -100,7 +104,7 @@ final class FaultSchedule {
   }
 
   /** Returns null unless the seed concentrates on early lock release or on commit attempts. */
-  private ShardSequences createShardSequences(FaultSequences.Scheduler scheduler) {
+  private @Nullable ShardSequences createShardSequences(FaultSequences.Scheduler scheduler) {
     ShardSequences sequences = new ShardSequences(cluster, load, scheduler);
     if (EarlyReleaseFaults.isSelectedBy(simulator.getSeed())) {
       new EarlyReleaseFaults(cluster, sequences::setTarget).start();

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consumers that divide the change feed among themselves during the faults. They pause, and restart
@@ -48,7 +49,7 @@ final class FeedLoad {
     FeedOptions options;
     Subscription subscription;
     long resolvedTimestamp;
-    Throwable failure;
+    @Nullable Throwable failure;
 
     Reader(FeedOptions options) {
       this.options = options.withCursor(startCursor.toString());

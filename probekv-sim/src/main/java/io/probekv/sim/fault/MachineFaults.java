@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Crashes, pauses, clock jumps and disk faults. */
 final class MachineFaults {
@@ -25,7 +26,7 @@ final class MachineFaults {
    * The server that last lost synced data. The guarantees cover only a minority, so no other loses
    * any until it has recovered.
    */
-  private SimServer damagedServer;
+  private @Nullable SimServer damagedServer;
 
   MachineFaults(SimCluster cluster) {
     this.cluster = cluster;

@@ -1,5 +1,7 @@
 package io.probekv.sim.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimCluster;
@@ -47,7 +49,7 @@ final class MessageTriggers {
    * Passes the next message of {@code type} to {@code trigger}, which returns whether it is sent.
    */
   void armTrigger(Class<?> type, Predicate<Envelope> trigger) {
-    states.get(type).triggers.add(trigger);
+    requireNonNull(states.get(type)).triggers.add(trigger);
   }
 
   /** Returns a uniform sample of the earlier messages of each type. */
@@ -56,7 +58,7 @@ final class MessageTriggers {
   }
 
   private boolean observeMessage(Envelope envelope) {
-    TypeState state = states.get(envelope.message().getClass());
+    TypeState state = requireNonNull(states.get(envelope.message().getClass()));
     if (state.messageCount++ == 0) {
       observedTypes.add(envelope.message().getClass());
     }

@@ -11,6 +11,7 @@ import io.probekv.sim.Simulator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delays a withdrawal until the other participants suspect the coordinator, so that their recovery
@@ -100,7 +101,7 @@ final class SlowCoordinatorFaults {
   }
 
   /** Returns null if this withdrawal starts no stall. */
-  private Long drawStallEndMs() {
+  private @Nullable Long drawStallEndMs() {
     long durationMs = drawLongDelayMs(stallProbability);
     if (durationMs == 0) {
       return null;

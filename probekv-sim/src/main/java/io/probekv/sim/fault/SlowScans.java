@@ -1,5 +1,6 @@
 package io.probekv.sim.fault;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.bench.history.FeedAudit;
@@ -59,7 +60,7 @@ final class SlowScans {
         entries.addAll(page.entries());
         timestamps.add(page.snapshotTimestamp());
         if (page.nextCursor() != null) {
-          simulator.scheduleMs(pauseMs, () -> readPage(page.nextCursor()));
+          simulator.scheduleMs(pauseMs, () -> readPage(requireNonNull(page.nextCursor())));
           return;
         }
         finishedScans.add(this);

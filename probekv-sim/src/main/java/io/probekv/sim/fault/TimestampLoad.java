@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats two sequences on fresh keys during the faults, each of which a snapshot could contradict.
@@ -229,7 +230,7 @@ final class TimestampLoad {
   }
 
   private void readKey(
-      SimConnection connection, TxnOptions begin, Key key, Consumer<String> onValue) {
+      SimConnection connection, @Nullable TxnOptions begin, Key key, Consumer<String> onValue) {
     sendRequest(
         connection,
         new TxnRequest.Read(1, begin, false, List.of(key)),
@@ -245,7 +246,10 @@ final class TimestampLoad {
   }
 
   private void commitWrites(
-      SimConnection connection, TxnOptions begin, List<Write> writes, Runnable onCommitted) {
+      SimConnection connection,
+      @Nullable TxnOptions begin,
+      List<Write> writes,
+      Runnable onCommitted) {
     sendRequest(
         connection,
         new TxnRequest.Commit(1, begin, writes),

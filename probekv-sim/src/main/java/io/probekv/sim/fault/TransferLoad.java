@@ -1,5 +1,6 @@
 package io.probekv.sim.fault;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Decimals;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Transfers among a few counters, which stay checkable after earlier ones were lost or partly
@@ -34,11 +36,11 @@ final class TransferLoad {
   private static final long TIMEOUT_MS = 60_000;
 
   private static final class Transfer {
-    Key receipt;
+    @Nullable Key receipt;
     int payerIndex;
     int payeeIndex;
     long amount;
-    Reply reply;
+    @Nullable Reply reply;
   }
 
   private final SimCluster cluster;
@@ -120,7 +122,8 @@ final class TransferLoad {
     for (int index = 0; index < checkedTransfers.size(); index++) {
       Transfer transfer = checkedTransfers.get(index);
       boolean isApplied = values.get(ACCOUNT_COUNT + index) != null;
-      if (SimTransaction.getErrorCode(transfer.reply) != ErrorCode.OUTCOME_UNKNOWN) {
+      if (SimTransaction.getErrorCode(requireNonNull(transfer.reply))
+          != ErrorCode.OUTCOME_UNKNOWN) {
         assertThat(isApplied)
             .as("server %d finds %s after %s", server.getId(), transfer.receipt, transfer.reply)
             .isEqualTo(transfer.reply instanceof Reply.Ok);
@@ -191,7 +194,7 @@ final class TransferLoad {
     if (isChecking && locksReceipts && simulator.drawBoolean(0.9)) {
       commitAfterRead(
           connection,
-          transfer.receipt,
+          requireNonNull(transfer.receipt),
           unused -> new Write.Add(payer, debit, Write.NO_FLOOR),
           writes,
           onReply);

@@ -1,5 +1,7 @@
 package io.probekv.sim.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -9,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fails as soon as a message contradicts the earlier votes or decisions of an attempt to commit,
@@ -25,8 +28,8 @@ final class VoteChecker implements Predicate<Envelope> {
     final AttemptId id;
     final IntList participants;
     final Map<Integer, Vote> firstVotesByShard = new HashMap<>();
-    Envelope abortEvidence;
-    Envelope commitEvidence;
+    @Nullable Envelope abortEvidence;
+    @Nullable Envelope commitEvidence;
 
     AttemptState(AttemptId id, int[] participants) {
       this.id = id;
@@ -55,7 +58,10 @@ final class VoteChecker implements Predicate<Envelope> {
     } else if (envelope.message() instanceof ShardMessage.Withdraw withdraw) {
       recordCall(withdraw, getAttempt(withdraw.txnId(), withdraw.startTimestamp()));
     } else if (envelope.message() instanceof CoordinatorMessage.Voted voted) {
-      checkVote(votersByCall.get(new Call(voted.txnId(), voted.waitId())), voted.vote(), envelope);
+      checkVote(
+          requireNonNull(votersByCall.get(new Call(voted.txnId(), voted.waitId()))),
+          voted.vote(),
+          envelope);
     } else if (envelope.message() instanceof ShardMessage.VoteReport report) {
       AttemptState attempt = getAttempt(report.txnId(), report.startTimestamp());
       checkVote(new Voter(attempt, report.senderShardId()), report.vote(), envelope);
@@ -75,7 +81,7 @@ final class VoteChecker implements Predicate<Envelope> {
   }
 
   /** Other refusals may follow a vote to commit, because they pass on another shard's refusal. */
-  static boolean isDependencyRefusal(Vote vote) {
+  static boolean isDependencyRefusal(@Nullable Vote vote) {
     return vote instanceof Vote.Refused refused && refused.message().contains("previous writer");
   }
 
@@ -92,7 +98,7 @@ final class VoteChecker implements Predicate<Envelope> {
     votersByCall.put(new Call(call.txnId(), call.waitId()), new Voter(attempt, call.shardId()));
   }
 
-  private void checkVote(Voter voter, Vote vote, Envelope envelope) {
+  private void checkVote(Voter voter, @Nullable Vote vote, Envelope envelope) {
     AttemptState attempt = voter.attempt();
     if (vote instanceof Vote.Prepared || isDependencyRefusal(vote)) {
       Vote first = attempt.firstVotesByShard.putIfAbsent(voter.shardId(), vote);

@@ -1,8 +1,11 @@
 package io.probekv.sim.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one machine sends a TCP acknowledgement without data. As in Linux, one follows the
@@ -20,7 +23,7 @@ final class AckModel {
   /** The receiving side of the connection with one machine. */
   static final class State {
     private final Machine peer;
-    private Class<?> lastReceivedType;
+    private @Nullable Class<?> lastReceivedType;
     private long lastReceivedMicros = Long.MIN_VALUE / 2;
     private long quickAckUntilMicros;
     private long ackDueMicros = NEVER;
@@ -93,7 +96,7 @@ final class AckModel {
 
   private void sendAck(State state) {
     clearPendingAck(state);
-    machine.sendAck(state.peer, state.lastReceivedType);
+    machine.sendAck(state.peer, requireNonNull(state.lastReceivedType));
   }
 
   private static void clearPendingAck(State state) {

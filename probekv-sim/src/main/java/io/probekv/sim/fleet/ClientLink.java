@@ -9,6 +9,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.sim.SimLoop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's connection to a {@link FleetServer}. As in TCP, nothing is delivered after a lost
@@ -35,7 +36,7 @@ final class ClientLink implements SimClient.Link {
   // Used on the server's machine.
   private long receivedRequestCount;
   private long sentReplyCount;
-  private ClientSession session;
+  private @Nullable ClientSession session;
 
   ClientLink(
       Machine clientMachine,

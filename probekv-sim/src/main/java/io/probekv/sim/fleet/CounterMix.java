@@ -1,5 +1,7 @@
 package io.probekv.sim.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -72,8 +74,8 @@ record CounterMix(
   }
 
   long computeMeanDebit() {
-    double creditRate = rates.get(Operation.CREDIT);
-    double debitRate = rates.get(Operation.DEBIT);
+    double creditRate = requireNonNull(rates.get(Operation.CREDIT));
+    double debitRate = requireNonNull(rates.get(Operation.DEBIT));
     double pairRate = pairShare * (creditRate + debitRate);
     return (long) (balance.debitRatio * MEAN_CREDIT * (creditRate + pairRate) / debitRate);
   }

@@ -1,5 +1,6 @@
 package io.probekv.sim.fleet;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.bench.driver.Accounts;
@@ -102,7 +103,7 @@ final class CounterRun {
     client
         .getSimulator()
         .scheduleMicros(
-            (long) (1e6 * random.nextExponential() / mix.rates().get(type)),
+            (long) (1e6 * random.nextExponential() / requireNonNull(mix.rates().get(type))),
             () -> {
               if (!isStopped) {
                 RandomGenerator operationRandom = random.split();
@@ -239,7 +240,7 @@ final class CounterRun {
         fleet
             .getServer(shard.leaderHint())
             .server
-            .findShard(shard.id())
+            .getShard(shard.id())
             .readAppliedValue(counter.key());
     return Decimals.parseLong(value).isEmpty();
   }

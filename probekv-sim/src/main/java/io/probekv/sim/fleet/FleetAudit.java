@@ -12,6 +12,7 @@ import io.probekv.sim.placement.SimPayments;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the replicas of an idle {@link SimFleet} with what its clients were told. As a {@link
@@ -76,7 +77,7 @@ final class FleetAudit implements Target {
   @Override
   public void close() {}
 
-  private byte[] readValue(Key key) {
+  private byte @Nullable [] readValue(Key key) {
     return SimPayments.readValue(map, this::getServer, key);
   }
 

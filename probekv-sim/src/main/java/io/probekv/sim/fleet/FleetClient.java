@@ -8,7 +8,6 @@ import io.probekv.client.SimClient;
 import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.sim.SimLoop;
-import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.placement.DeltaAttempt;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -42,7 +41,7 @@ final class FleetClient implements Target {
     this.machine = machine;
     this.simulator = machine.simulator;
     this.accounts = accounts;
-    loop = new SimNetwork(simulator).startProcess(0, 1).getLoop(0);
+    loop = SimLoop.startIsolatedLoop(simulator, 0);
     machine.attachLoop(loop);
     client =
         new SimClient(

@@ -1,5 +1,7 @@
 package io.probekv.sim.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.server.loop.NetworkDelayFilter;
 import io.probekv.server.loop.RecentTurns;
 import io.probekv.server.loop.ServerLoop;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A simulated machine with its own clock, one loop thread and one first-in, first-out packet
@@ -85,7 +88,7 @@ final class Machine implements CpuModel {
   private final List<Packet> turnPackets = new ArrayList<>();
   private final List<Packet> sentPackets = new ArrayList<>();
   private TrafficCounts traffic = new TrafficCounts();
-  private SimLoop loop;
+  private @Nullable SimLoop loop;
   private double turnWorkMicros;
   private long loopBusyUntilMicros;
   private long packetsBusyUntilMicros;
@@ -120,7 +123,7 @@ final class Machine implements CpuModel {
   }
 
   void submitTask(Runnable task) {
-    loop.submitTask(task);
+    requireNonNull(loop).submitTask(task);
   }
 
   boolean isServer() {
@@ -162,7 +165,7 @@ final class Machine implements CpuModel {
       turnPackets.add(packet);
       traffic.getRow(type).dataPacketCount++;
     }
-    socket.lastPacket.payloads.addAll(payloads);
+    requireNonNull(socket.lastPacket).payloads.addAll(payloads);
   }
 
   void sendAck(Machine receiver, Class<?> acknowledgedType) {

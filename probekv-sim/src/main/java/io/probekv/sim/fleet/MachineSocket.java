@@ -1,12 +1,15 @@
 package io.probekv.sim.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.LinkPing;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.server.net.SimLinkMonitor;
+import io.probekv.server.net.LinkMonitor;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One machine's end of its connection with another. It imitates the packet gap, the deferred
@@ -21,12 +24,12 @@ final class MachineSocket {
   final AckModel.State ackState;
 
   /** The latest packet with data, or null. */
-  Machine.Packet lastPacket;
+  Machine.@Nullable Packet lastPacket;
 
   private final Machine machine;
   private final List<Runnable> pendingPayloads = new ArrayList<>(2);
-  private SimLinkMonitor monitor = new SimLinkMonitor();
-  private Class<?> pendingType;
+  private LinkMonitor monitor = new LinkMonitor();
+  private @Nullable Class<?> pendingType;
   private boolean isPendingDeferred;
   private long dueMicros = NOT_DUE;
   private long lastFlushMicros = Long.MIN_VALUE / 2;
@@ -64,7 +67,7 @@ final class MachineSocket {
   void reset() {
     pendingPayloads.clear();
     dueMicros = NOT_DUE;
-    monitor = new SimLinkMonitor();
+    monitor = new LinkMonitor();
   }
 
   private void sendPing(Runnable peerTask) {
@@ -97,7 +100,7 @@ final class MachineSocket {
 
   private void flushPayloads() {
     if (!pendingPayloads.isEmpty()) {
-      machine.sendPayloads(this, pendingType, pendingPayloads);
+      machine.sendPayloads(this, requireNonNull(pendingType), pendingPayloads);
       pendingPayloads.clear();
       dueMicros = NOT_DUE;
       lastFlushMicros = machine.simulator.getNowMicros();

@@ -40,7 +40,7 @@ final class RecoveryRun {
   private final SplittableRandom random;
   private final Disturbance disturbance;
   private final SimFleet fleet;
-  private String description;
+  private String description = "";
 
   /** Consecutive seeds have different kinds of disturbance. */
   RecoveryRun(long seed) {

@@ -1,5 +1,7 @@
 package io.probekv.sim.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockOwner;
@@ -62,7 +64,9 @@ final class AlternativePolicy {
     for (ShardInfo shard : cluster.getMap().shards()) {
       int leaderId = cluster.getLeaderId(shard.id());
       sites.add(
-          new Site(leaderId, cluster.getServer(leaderId).findShard(shard.id()).getLockTable()));
+          new Site(
+              leaderId,
+              requireNonNull(cluster.getServer(leaderId).getShard(shard.id()).getLockTable())));
     }
     cluster.getNetwork().addFilter(envelope -> !(envelope.message() instanceof DetectorMessage));
   }

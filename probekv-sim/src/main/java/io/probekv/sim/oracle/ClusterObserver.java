@@ -1,5 +1,7 @@
 package io.probekv.sim.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockOwner;
@@ -194,7 +196,7 @@ final class ClusterObserver {
   private boolean isAwaited(Waiter waiter) {
     TxnId txnId = waiter.getOwner().getTxnId();
     return isActive(txnId)
-        && !activeTransactions.get(txnId).answeredWaitIds().get(waiter.getWaitId());
+        && !requireNonNull(activeTransactions.get(txnId)).answeredWaitIds().get(waiter.getWaitId());
   }
 
   private void recordSentMessage(Envelope envelope) {
@@ -219,7 +221,9 @@ final class ClusterObserver {
     if (message instanceof CoordinatorMessage.Response response
         && !(message instanceof CoordinatorMessage.Redirect)
         && isActive(response.txnId())) {
-      activeTransactions.get(response.txnId()).answeredWaitIds().set(response.waitId());
+      requireNonNull(activeTransactions.get(response.txnId()))
+          .answeredWaitIds()
+          .set(response.waitId());
     }
   }
 }

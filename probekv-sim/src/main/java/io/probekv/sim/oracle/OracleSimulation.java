@@ -99,9 +99,11 @@ final class OracleSimulation {
     }
     findings.addCount(Findings.Count.SPLITS, cluster.getMap().shards().size() - initialShardCount);
     findings.addCount(Findings.Count.TERM_CHANGES, sumTerms() - initialTermSum);
-    findings.addCount(Findings.Count.QUEUE_REORDERS, sumCounter("probekv.deadlock.reorders"));
     findings.addCount(
-        Findings.Count.FAILED_VALIDATIONS, sumCounter("probekv.deadlock.validations.failed"));
+        Findings.Count.QUEUE_REORDERS, cluster.sumCounters("probekv.deadlock.reorders"));
+    findings.addCount(
+        Findings.Count.FAILED_VALIDATIONS,
+        cluster.sumCounters("probekv.deadlock.validations.failed"));
     return findings;
   }
 
@@ -129,13 +131,6 @@ final class OracleSimulation {
                         status -> termsByShard.merge(status.groupId(), status.term(), Math::max)));
     termsByShard.remove(ClusterMap.PLACEMENT_GROUP_ID);
     return termsByShard.values().stream().mapToLong(Long::longValue).sum();
-  }
-
-  /** Omits the counts of killed processes. */
-  private long sumCounter(String name) {
-    return cluster.getServers().stream()
-        .mapToLong(server -> (long) server.getProcess().getMeters().counter(name).count())
-        .sum();
   }
 
   @Override

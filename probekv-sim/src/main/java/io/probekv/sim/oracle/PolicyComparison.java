@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.node.NodeSettings;
-import io.probekv.core.placement.PlacementSettings;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.Simulator;
@@ -45,14 +44,9 @@ final class PolicyComparison {
 
   PolicyComparison(long seed, ComparisonWorkload workload, Policy policy) {
     this.workload = workload;
-    PlacementSettings defaults = PlacementSettings.DEFAULT;
-    PlacementSettings withoutBalancing =
-        new PlacementSettings(
-            defaults.rebuildDelayMs(), defaults.warmUpMs(), defaults.balanceIntervalMs(), false);
     cluster =
         SimCluster.startCluster(
-            seed,
-            new SimCluster.Settings(6, 6, 1, NodeSettings.DEFAULT.withPlacement(withoutBalancing)));
+            seed, new SimCluster.Settings(6, 6, 1, NodeSettings.DEFAULT).withoutBalancing());
     observer = new ClusterObserver(cluster);
     RandomGenerator planRandom = new Random(seed);
     clients =

@@ -1,5 +1,7 @@
 package io.probekv.sim.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
@@ -43,7 +45,7 @@ final class VictimChecker {
     findings.addCount(Findings.Count.ATTEMPTS, 1);
     findings.addCount(classifyOutcome(reply), 1);
     if (reply instanceof Reply.Failure failure && failure.code() == ErrorCode.DEADLOCK) {
-      checkVictim(txnId, failure.cycle());
+      checkVictim(requireNonNull(txnId), requireNonNull(failure.cycle()));
     }
     witnessesByVictim.remove(txnId);
     wasOnCycleAtAbort.remove(txnId);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a benchmark transaction. A key stores its account's difference from the initial
@@ -33,7 +34,7 @@ public final class DeltaAttempt implements TargetTransaction {
     this.writtenAccountIds = writtenAccountIds;
   }
 
-  public static long parseBalance(Accounts accounts, int accountId, byte[] value) {
+  public static long parseBalance(Accounts accounts, int accountId, byte @Nullable [] value) {
     return accounts.getKind(accountId).getInitialBalance()
         + Decimals.parseLong(value).orElseThrow();
   }

@@ -10,7 +10,6 @@ import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimConnection;
 import io.probekv.sim.SimServer;
 import java.util.Locale;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -54,17 +53,10 @@ public final class FleetSimulation implements Runnable {
   @Option(names = "--seed")
   long seed = 1;
 
-  private SimCluster cluster;
-  private SimPayments payments;
-
-  public static void main(String[] arguments) {
-    System.exit(new CommandLine(new FleetSimulation()).execute(arguments));
-  }
-
   @Override
   public void run() {
     int initialCount = growSeconds > 0 ? 3 : serverCount;
-    cluster =
+    SimCluster cluster =
         SimCluster.startCluster(
             seed,
             new SimCluster.Settings(
@@ -73,29 +65,29 @@ public final class FleetSimulation implements Runnable {
                 loopCount,
                 NodeSettings.DEFAULT.withCacheBytes(1 << 20)));
     if (growSeconds > 0) {
-      growCluster();
+      growCluster(cluster);
     }
     cluster.getSimulator().runForMs(10_000);
     printTraffic(
         "idle", new TrafficSample(cluster, 10_000), "server and second", 10.0 * serverCount);
-    payments = new SimPayments(cluster, FLEET_ACCOUNTS);
-    measurePayments("initial placement");
+    SimPayments payments = new SimPayments(cluster, FLEET_ACCOUNTS);
+    measurePayments(cluster, payments, "initial placement");
     if (balanceSeconds > 0) {
       printTraffic(
           "while balancing",
           new TrafficSample(cluster, balanceSeconds * 1000L),
           "server and second",
           (double) balanceSeconds * serverCount);
-      measurePayments("after balancing");
+      measurePayments(cluster, payments, "after balancing");
     }
     if (killsZone) {
-      killZone();
+      killZone(cluster, payments);
     }
     payments.stopAndAudit();
     System.out.println("audit of " + payments.getCommitCount() + " payments: PASS");
   }
 
-  private void growCluster() {
+  private void growCluster(SimCluster cluster) {
     SimConnection connection = cluster.openConnection(1);
     for (int i = 3; i < serverCount; i++) {
       ClusterRequest join =
@@ -110,7 +102,7 @@ public final class FleetSimulation implements Runnable {
               + " s: "
               + map.shards().size()
               + " shards, "
-              + PlacementFixture.sumCounters(cluster, "probekv.placement.moves")
+              + cluster.sumCounters("probekv.placement.moves")
               + " moves");
       printDistribution(
           "replicas",
@@ -123,30 +115,30 @@ public final class FleetSimulation implements Runnable {
     }
   }
 
-  private void measurePayments(String title) {
+  private void measurePayments(SimCluster cluster, SimPayments payments, String title) {
     payments.setRate(rate);
     cluster.getSimulator().runForMs(100);
     payments.getTarget().takeLatenciesMicros();
     long startCount = payments.getCommitCount();
     TrafficSample sample = new TrafficSample(cluster, measureMs);
     printTraffic(title, sample, "payment", (double) (payments.getCommitCount() - startCount));
-    printLatencies();
+    printLatencies(cluster, payments);
     payments.setRate(rate / 10.0);
   }
 
-  private void killZone() {
-    String zone = cluster.getServer(cluster.getLeaderId(ClusterMap.PLACEMENT_GROUP_ID)).getZone();
+  private void killZone(SimCluster cluster, SimPayments payments) {
+    String zone = cluster.getLeader(ClusterMap.PLACEMENT_GROUP_ID).getZone();
     cluster.getServers().stream()
         .filter(server -> server.getZone().equals(zone))
         .forEach(SimServer::cutPower);
     System.out.println("zone " + zone + " lost power; each following second:");
     for (int second = 0; second < 8; second++) {
       cluster.getSimulator().runForMs(1000);
-      printLatencies();
+      printLatencies(cluster, payments);
     }
   }
 
-  private void printLatencies() {
+  private void printLatencies(SimCluster cluster, SimPayments payments) {
     long[] latencies = payments.getTarget().takeLatenciesMicros();
     System.out.printf(
         Locale.ROOT,
@@ -154,8 +146,8 @@ public final class FleetSimulation implements Runnable {
         latencies.length,
         latencies[latencies.length / 2] / 1000.0,
         latencies[(int) (latencies.length * 0.99)] / 1000.0,
-        PlacementFixture.sumCounters(cluster, "probekv.placement.moves"),
-        PlacementFixture.sumCounters(cluster, "probekv.placement.leader.transfers"));
+        cluster.sumCounters("probekv.placement.moves"),
+        cluster.sumCounters("probekv.placement.leader.transfers"));
   }
 
   private static void printTraffic(

@@ -1,6 +1,5 @@
 package io.probekv.sim.placement;
 
-import io.micrometer.core.instrument.Counter;
 import io.probekv.bench.driver.Accounts;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.PlacementSettings;
@@ -38,16 +37,8 @@ final class PlacementFixture {
     payments.setRate(50);
   }
 
-  static long sumCounters(SimCluster cluster, String name) {
-    return (long)
-        cluster.getServers().stream()
-            .flatMap(server -> server.getProcess().getMeters().find(name).counters().stream())
-            .mapToDouble(Counter::count)
-            .sum();
-  }
-
   long countMoves() {
-    return sumCounters(cluster, "probekv.placement.moves");
+    return cluster.sumCounters("probekv.placement.moves");
   }
 
   Reply sendRequest(ClusterRequest request) {

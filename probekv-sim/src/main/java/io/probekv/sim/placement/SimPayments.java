@@ -22,6 +22,7 @@ import io.probekv.sim.Simulator;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The benchmark's payments mix as Poisson arrivals on the virtual clock, with a per-account audit.
@@ -111,7 +112,8 @@ public final class SimPayments {
   }
 
   /** Returns a balance in decimal, including its stripes, or null if {@code key} does not exist. */
-  public static byte[] readBalance(ClusterMap map, IntFunction<SimServer> serverLookup, Key key) {
+  public static byte @Nullable [] readBalance(
+      ClusterMap map, IntFunction<SimServer> serverLookup, Key key) {
     byte[] value = readValue(map, serverLookup, key);
     if (value == null || Decimals.parseLong(value).isPresent()) {
       return value;
@@ -125,13 +127,14 @@ public final class SimPayments {
   }
 
   /** Returns the applied value of {@code key}, and requires that all running voters agree on it. */
-  public static byte[] readValue(ClusterMap map, IntFunction<SimServer> serverLookup, Key key) {
+  public static byte @Nullable [] readValue(
+      ClusterMap map, IntFunction<SimServer> serverLookup, Key key) {
     ShardInfo shard = map.findShard(key.getSlot());
     List<SimServer> servers =
         shard.replicas().stream().map(serverLookup::apply).filter(SimServer::isRunning).toList();
-    byte[] value = servers.get(0).findShard(shard.id()).readAppliedValue(key);
+    byte[] value = servers.get(0).getShard(shard.id()).readAppliedValue(key);
     for (SimServer server : servers) {
-      assertThat(server.findShard(shard.id()).readAppliedValue(key))
+      assertThat(server.getShard(shard.id()).readAppliedValue(key))
           .as("%s on server %d", key, server.getId())
           .isEqualTo(value);
     }

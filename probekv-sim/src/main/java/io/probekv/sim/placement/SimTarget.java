@@ -1,5 +1,7 @@
 package io.probekv.sim.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.driver.Target;
 import io.probekv.bench.driver.TargetErrors;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the benchmark's transactions on a simulated cluster, coordinated by the leader of the first
@@ -134,7 +137,8 @@ final class SimTarget implements Target {
   private SimConnection getConnection(Key key) {
     SimServer mapServer = cluster.getServer(mapServerId);
     if (!mapServer.isRunning()
-        || mapServer.getMap().findServer(mapServerId).state() != ServerState.ACTIVE) {
+        || requireNonNull(mapServer.getMap().findServer(mapServerId)).state()
+            != ServerState.ACTIVE) {
       mapServerId = simulator.drawElement(cluster.getServers()).getId();
     }
     ShardInfo shard = mapServer.getMap().findShard(key.getSlot());
@@ -158,7 +162,7 @@ final class SimTarget implements Target {
 
   private final class Attempt {
     private final List<Write> writes = new ArrayList<>();
-    private SimTransaction transaction;
+    private @Nullable SimTransaction transaction;
 
     private CompletableFuture<List<byte[]>> lockKeys(List<Key> keys) {
       if (transaction == null) {
@@ -168,7 +172,9 @@ final class SimTarget implements Target {
     }
 
     CompletableFuture<Reply> commit() {
-      return transaction.commit(writes.toArray(Write[]::new)).thenApply(SimTarget::requireSuccess);
+      return requireNonNull(transaction)
+          .commit(writes.toArray(Write[]::new))
+          .thenApply(SimTarget::requireSuccess);
     }
   }
 }

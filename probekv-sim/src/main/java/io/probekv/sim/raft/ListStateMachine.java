@@ -1,5 +1,6 @@
 package io.probekv.sim.raft;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.replication.ReplicatedLog;
@@ -40,7 +41,7 @@ final class ListStateMachine implements StateMachine {
     this.groupId = groupId;
     this.log = log;
     this.model = model;
-    byte[] range = store.get(encodeRangeKey(groupId));
+    byte[] range = requireNonNull(store.get(encodeRangeKey(groupId)));
     firstSlot = range[0];
     endSlot = range[1];
     try (StoreView view = store.openView()) {

@@ -1,5 +1,7 @@
 package io.probekv.sim.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import io.probekv.core.replication.ReplicaHost;
 import io.probekv.core.storage.log.LogSettings;
 import io.probekv.protocol.cluster.ReplicaStatus;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Simulated servers under {@link RaftMessageInvariants}. Group 1 starts on servers 1 to 3, led by
@@ -101,7 +104,7 @@ final class RaftCluster {
     StringBuilder text = new StringBuilder();
     for (RaftServer server : servers) {
       for (int loopIndex = 0;
-          server.isActive() && loopIndex < server.process.getLoops().size();
+          server.isActive() && loopIndex < server.getProcess().getLoops().size();
           loopIndex++) {
         server.getHost(loopIndex).getStatuses().forEach(status -> text.append('\n').append(status));
       }
@@ -110,25 +113,23 @@ final class RaftCluster {
   }
 
   /** Returns the serving leader of {@code slot} with the highest term, or null. */
-  RaftServer findLeader(int slot) {
+  @Nullable RaftServer findLeader(int slot) {
     return servers.stream()
         .filter(server -> server.leadsSlot(slot))
-        .max(
-            Comparator.comparingLong(
-                server -> server.findStatus(server.findOwner(slot).groupId).term()))
+        .max(Comparator.comparingLong(server -> server.getOwnerStatus(slot).term()))
         .orElse(null);
   }
 
   RaftServer awaitLeader(int slot) {
     waitUntil("a leader of slot " + slot, () -> findLeader(slot) != null);
-    return findLeader(slot);
+    return requireNonNull(findLeader(slot));
   }
 
   RaftServer awaitSuccessor(RaftServer deposed) {
     waitUntil(
         "a successor of server " + deposed.id,
         () -> findLeader(0) != null && findLeader(0) != deposed);
-    return findLeader(0);
+    return requireNonNull(findLeader(0));
   }
 
   void awaitCommit(long value) {
@@ -154,12 +155,8 @@ final class RaftCluster {
 
   /** Waits until every member holds every committed value of each slot. */
   void awaitConvergence() {
-    for (long waitedMs = 0; !hasConverged(); waitedMs += 20) {
-      if (waitedMs > TIMEOUT_MS) {
-        throw new AssertionError("the replicas did not converge" + describeReplicas());
-      }
-      runForMs(20);
-    }
+    simulator.pollUntilResolved(
+        "no convergence", TIMEOUT_MS, 20, () -> hasConverged() ? null : describeReplicas());
   }
 
   boolean hasConverged() {
@@ -184,9 +181,9 @@ final class RaftCluster {
     return true;
   }
 
-  ReplicaStatus findLeaderStatus(int slot) {
+  @Nullable ReplicaStatus findLeaderStatus(int slot) {
     RaftServer leader = findLeader(slot);
-    return leader == null ? null : leader.findStatus(leader.findOwner(slot).groupId);
+    return leader == null ? null : leader.getOwnerStatus(slot);
   }
 
   /** Repeats {@code change} on group 1's leader until it is accepted, then waits for its commit. */

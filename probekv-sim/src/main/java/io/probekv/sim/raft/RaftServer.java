@@ -1,5 +1,6 @@
 package io.probekv.sim.raft;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.replication.LocalReplicas;
@@ -22,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated server that runs only replica hosts and {@link ListStateMachine}s. */
 final class RaftServer {
@@ -30,7 +32,7 @@ final class RaftServer {
   private final RaftCluster cluster;
   private final List<ReplicaHost> hosts = new ArrayList<>();
   private final Map<Integer, ListStateMachine> machines = new TreeMap<>();
-  SimProcess process;
+  private @Nullable SimProcess process;
   int replacementCount;
   Runnable onReplaced = () -> {};
 
@@ -80,7 +82,7 @@ final class RaftServer {
   /**
    * Starts a second process with this id on another machine, from {@code image} unless it is null.
    */
-  RaftServer startDuplicate(SimDisk.Image image) {
+  RaftServer startDuplicate(SimDisk.@Nullable Image image) {
     RaftServer duplicate = new RaftServer(cluster, id);
     if (image != null) {
       duplicate.disk.restoreImage(image);
@@ -92,7 +94,7 @@ final class RaftServer {
 
   /** Makes this process the receiver of all messages to its server id. */
   void takeOverLinks() {
-    cluster.servers.forEach(peer -> cluster.network.routeLink(peer.id, process));
+    cluster.servers.forEach(peer -> cluster.network.routeLink(peer.id, getProcess()));
   }
 
   ClusterReply.Resumed trustDisk() {
@@ -143,15 +145,20 @@ final class RaftServer {
     startProcess();
   }
 
+  /** Returns the current or, after a crash, the last process. */
+  SimProcess getProcess() {
+    return requireNonNull(process);
+  }
+
   boolean isActive() {
-    return process.isRunning() && !process.isPaused();
+    return getProcess().isRunning() && !getProcess().isPaused();
   }
 
   ReplicaHost getHost(int groupId) {
     return hosts.get(groupId % hosts.size());
   }
 
-  ReplicaStatus findStatus(int groupId) {
+  @Nullable ReplicaStatus findStatus(int groupId) {
     return hosts.isEmpty() ? null : getHost(groupId).findStatus(groupId);
   }
 
@@ -159,7 +166,7 @@ final class RaftServer {
     return getHost(RaftCluster.GROUP_ID);
   }
 
-  ReplicaStatus findStatus() {
+  @Nullable ReplicaStatus findStatus() {
     return findStatus(RaftCluster.GROUP_ID);
   }
 
@@ -168,13 +175,22 @@ final class RaftServer {
     return status != null && status.role() == role;
   }
 
-  ListStateMachine findOwner(int slot) {
+  @Nullable ListStateMachine findOwner(int slot) {
     for (ListStateMachine machine : machines.values()) {
       if (machine.ownsSlot(slot)) {
         return machine;
       }
     }
     return null;
+  }
+
+  ListStateMachine getOwner(int slot) {
+    return requireNonNull(findOwner(slot));
+  }
+
+  /** Returns the status of the replica that owns {@code slot}. */
+  ReplicaStatus getOwnerStatus(int slot) {
+    return requireNonNull(findStatus(getOwner(slot).groupId));
   }
 
   boolean leadsSlot(int slot) {
@@ -185,7 +201,7 @@ final class RaftServer {
   /** Proposes a new value for {@code slot}, which this server must lead, and returns the value. */
   long proposeValue(int slot, int paddingBytes) {
     long value = cluster.drawValue();
-    findOwner(slot)
+    getOwner(slot)
         .proposeCommand(new ListStateMachine.Command(slot, value, 0, new byte[paddingBytes]));
     return value;
   }
@@ -195,8 +211,7 @@ final class RaftServer {
   }
 
   void proposeSplit(int slot, int childGroupId) {
-    findOwner(slot)
-        .proposeCommand(new ListStateMachine.Command(slot, 0, childGroupId, new byte[0]));
+    getOwner(slot).proposeCommand(new ListStateMachine.Command(slot, 0, childGroupId, new byte[0]));
   }
 
   /** Starts a linearizable read, which fails the simulation if it misses an earlier commit. */
@@ -207,7 +222,7 @@ final class RaftServer {
   }
 
   void startRead(int slot, IntConsumer onRead) {
-    ListStateMachine owner = findOwner(slot);
+    ListStateMachine owner = getOwner(slot);
     int committedLength = cluster.model.getLength(slot);
     owner.log.confirmLeadership(
         () -> {

@@ -1,5 +1,6 @@
 package io.probekv.sim.raft;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.replication.ReplicaHost;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seeded run of writes, reads, faults, membership changes and splits, followed by a check of
@@ -39,7 +41,7 @@ final class RaftSimulation {
   private int lastGroupId = RaftCluster.GROUP_ID;
   private int lostDiskCount;
   private int duplicateCount;
-  private RaftServer duplicate;
+  private @Nullable RaftServer duplicate;
 
   /** Whether the process that remains of two may not yet know that it is replaced. */
   private boolean isIdentityUnsettled;
@@ -128,7 +130,7 @@ final class RaftSimulation {
         simulator.drawElement(faults).accept(simulator.drawElement(cluster.servers));
       }
       if (duplicate != null && simulator.drawBoolean(0.03)) {
-        rerouteLink();
+        rerouteLink(duplicate);
       }
       if (losesQuorum && step > STEP_COUNT / 2) {
         loseQuorumOfDisks(slot);
@@ -167,7 +169,7 @@ final class RaftSimulation {
   }
 
   private void restartServer(RaftServer server) {
-    if (!server.process.isRunning()) {
+    if (!server.getProcess().isRunning()) {
       return;
     }
     boolean losesDisk = random.nextBoolean() && isFullyReplicated();
@@ -218,18 +220,18 @@ final class RaftSimulation {
         random.nextLong(10_000),
         () -> {
           if (random.nextBoolean()) {
-            cluster.retireServer(original, duplicate);
+            cluster.retireServer(original, requireNonNull(duplicate));
           } else {
-            cluster.retireServer(duplicate, original);
+            cluster.retireServer(requireNonNull(duplicate), original);
           }
           duplicate = null;
           lastClaimArrivalMs = simulator.getNowMs() + maxLateMs;
         });
   }
 
-  private void rerouteLink() {
+  private void rerouteLink(RaftServer duplicate) {
     RaftServer receiver = random.nextBoolean() ? duplicate : cluster.getServer(duplicate.id);
-    cluster.network.routeLink(simulator.drawElement(cluster.servers).id, receiver.process);
+    cluster.network.routeLink(simulator.drawElement(cluster.servers).id, receiver.getProcess());
   }
 
   /** Once in a run, wipes a majority of a group's voters after a commit that only they hold. */
@@ -237,8 +239,8 @@ final class RaftSimulation {
     if (!isFullyReplicated()) {
       return;
     }
-    RaftServer leader = cluster.findLeader(slot);
-    ReplicaStatus status = cluster.findLeaderStatus(slot);
+    RaftServer leader = requireNonNull(cluster.findLeader(slot));
+    ReplicaStatus status = leader.getOwnerStatus(slot);
     Membership membership = status.membership();
     if (!membership.equals(status.committedMembership())) {
       return;
@@ -271,7 +273,7 @@ final class RaftSimulation {
     simulator.tryRunUntil(500, () -> cluster.model.getCommitCount() > commitCount);
     for (RaftServer server : cluster.servers) {
       server.disk.setExtraLatencyMicros(0);
-      if (server.process.isRunning()) {
+      if (server.getProcess().isRunning()) {
         server.losePower();
         scheduleRestart(server);
       }
@@ -297,7 +299,7 @@ final class RaftSimulation {
         boolean isVoter =
             leaderStatus.membership().isVoter(server.id)
                 || leaderStatus.committedMembership().isVoter(server.id);
-        if (!server.process.isRunning()
+        if (!server.getProcess().isRunning()
             || (status == null ? isVoter : status.role() == ReplicaStatus.Role.RECOVERING)) {
           return false;
         }
@@ -307,8 +309,8 @@ final class RaftSimulation {
   }
 
   private void pauseServer(RaftServer server) {
-    server.process.pause();
-    scheduleRepair(server.process::resume);
+    server.getProcess().pause();
+    scheduleRepair(server.getProcess()::resume);
   }
 
   private void partitionServer(RaftServer server) {
@@ -353,9 +355,9 @@ final class RaftSimulation {
   }
 
   private void reconfigureGroup(RaftServer leader, int slot) {
-    int groupId = leader.findOwner(slot).groupId;
+    int groupId = leader.getOwner(slot).groupId;
     ReplicaHost host = leader.getHost(groupId);
-    Membership membership = host.findStatus(groupId).membership();
+    Membership membership = requireNonNull(host.findStatus(groupId)).membership();
     int serverId = simulator.drawElement(cluster.servers).id;
     if (random.nextInt(20) == 0) {
       leader.proposeSplit(slot, ++lastGroupId);

@@ -31,7 +31,7 @@ final class AcceptLossTest extends TwoShardFixture {
     listFollowers(1).forEach(follower -> network.blockLink(deposed.getId(), follower.getId()));
     heldMessages.forEach(network::deliverMessage);
     simulator.runForMs(10);
-    assertThat(deposed.findShard(1).readAppliedValue(firstKey)).isNotNull();
+    assertThat(deposed.getShard(1).readAppliedValue(firstKey)).isNotNull();
     network.isolateServer(deposed.getId());
 
     destroyDisks(victims, observer);
@@ -39,10 +39,10 @@ final class AcceptLossTest extends TwoShardFixture {
     assertThat(readBothKeys()).containsOnlyNulls();
     network.healPartitions();
     simulator.runForMs(5000);
-    assertThat(deposed.findShard(1).readAppliedValue(firstKey)).isNull();
+    assertThat(deposed.getShard(1).readAppliedValue(firstKey)).isNull();
     assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
     simulator.runForMs(1000);
-    assertThat(deposed.findShard(1).readAppliedValue(firstKey)).asString().isEqualTo("1");
+    assertThat(deposed.getShard(1).readAppliedValue(firstKey)).asString().isEqualTo("1");
   }
 
   @Test

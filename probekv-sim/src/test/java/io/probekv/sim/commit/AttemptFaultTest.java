@@ -71,8 +71,8 @@ final class AttemptFaultTest extends TwoShardFixture {
     oldLeader.getProcess().resume();
     simulator.runForMs(1);
 
-    assertThat(oldLeader.findShard(1).isLeader()).isTrue();
-    assertThat(oldLeader.findShard(1).readAppliedValue(firstKey)).isNull();
+    assertThat(oldLeader.getShard(1).isLeader()).isTrue();
+    assertThat(oldLeader.getShard(1).readAppliedValue(firstKey)).isNull();
     network.healPartitions();
     cluster.waitUntilHealthy();
     assertThat(readBothKeys()).containsExactly("1", "1");

@@ -195,7 +195,7 @@ final class CommitRecoveryTest extends TwoShardFixture {
     leader.start();
     cluster.waitUntilHealthy();
     simulator.runForMs(1000);
-    assertThat(leader.findShard(1).readAppliedValue(firstKey))
+    assertThat(leader.getShard(1).readAppliedValue(firstKey))
         .asString(StandardCharsets.UTF_8)
         .isEqualTo("replicated");
   }

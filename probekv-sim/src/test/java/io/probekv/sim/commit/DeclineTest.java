@@ -88,7 +88,7 @@ final class DeclineTest extends TwoShardFixture {
     replaceLeader(1);
     simulator.runForMs(100);
 
-    assertThat(getLeader(1).findShard(1).getLockTable().findLock(firstKey)).isNotNull();
+    assertThat(getLeader(1).getShard(1).getLockTable().findLock(firstKey)).isNotNull();
     release.run();
     assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
   }

@@ -48,7 +48,7 @@ final class DirectLockTest extends TwoShardFixture {
     awaitValues(beginTransaction(observer).readKeys(firstKey));
 
     assertThat(SimTransaction.getErrorCode(tryLock(attempt))).isEqualTo(ErrorCode.ABORTED);
-    assertThat(getLeader(1).findShard(1).getLockTable().findLock(firstKey).getWaiterCount())
+    assertThat(getLeader(1).getShard(1).getLockTable().findLock(firstKey).getWaiterCount())
         .isZero();
   }
 
@@ -70,7 +70,7 @@ final class DirectLockTest extends TwoShardFixture {
 
     simulator.runForMs(500);
 
-    assertThat(getLeader(1).findShard(1).getLockTable().findLock(firstKey)).isNull();
+    assertThat(getLeader(1).getShard(1).getLockTable().findLock(firstKey)).isNull();
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.probekv.sim.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
-import io.probekv.core.placement.PlacementSettings;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
@@ -37,12 +36,7 @@ class HotCounterCommitTest {
 
   private final SimCluster cluster =
       SimCluster.startCluster(
-          1,
-          new SimCluster.Settings(
-              12,
-              2,
-              8,
-              NodeSettings.DEFAULT.withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
+          1, new SimCluster.Settings(12, 2, 8, NodeSettings.DEFAULT).withStaticPlacement());
 
   private final Simulator simulator = cluster.getSimulator();
   private final SimConnection connection =
@@ -177,7 +171,7 @@ class HotCounterCommitTest {
   @Test
   void overloadedNewLeaderRefusesWithUnavailableSoThatClientsKeepRetrying() {
     cluster.awaitReply(startPayments(1).get(0));
-    cluster.getServer(cluster.getLeaderId(HOT_SHARD_ID)).cutPower();
+    cluster.getLeader(HOT_SHARD_ID).cutPower();
     assertThat(cluster.awaitReply(startPayments(1).get(0))).isEqualTo(OK);
     setHotShardDelayMs(50);
     for (ErrorCode expected : List.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED)) {
@@ -227,7 +221,7 @@ class HotCounterCommitTest {
   @Test
   void queuedCommitsContinueOnTheNextLeader() {
     cluster.awaitReply(startPayments(1).get(0));
-    cluster.getServer(cluster.getLeaderId(HOT_SHARD_ID)).cutPower();
+    cluster.getLeader(HOT_SHARD_ID).cutPower();
     assertThat(startPayments(500)).map(cluster::awaitReply).containsOnly(OK);
     assertThat(readHotKey()).isEqualTo(501);
   }
@@ -322,7 +316,7 @@ class HotCounterCommitTest {
   /** Makes the loop of the hot shard's leader report a queueing delay. */
   private void setHotShardDelayMs(int delayMs) {
     cluster
-        .getServer(cluster.getLeaderId(HOT_SHARD_ID))
+        .getLeader(HOT_SHARD_ID)
         .getProcess()
         .getLoop(HOT_SHARD_ID)
         .setCpuModel(
@@ -363,11 +357,7 @@ class HotCounterCommitTest {
   }
 
   private int getLockOwnerCount(int shardId) {
-    return cluster
-        .getServer(cluster.getLeaderId(shardId))
-        .findShard(shardId)
-        .getStats()
-        .lockOwnerCount();
+    return cluster.getLeader(shardId).getShard(shardId).getStats().lockOwnerCount();
   }
 
   private long readHotKey() {

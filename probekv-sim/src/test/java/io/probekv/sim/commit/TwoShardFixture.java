@@ -3,7 +3,6 @@ package io.probekv.sim.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
-import io.probekv.core.placement.PlacementSettings;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
@@ -25,17 +24,17 @@ import java.util.function.Predicate;
  * Two shards on disjoint servers with one key each. The coordinator is a follower of shard 2, so it
  * fails independently of both leaders.
  */
-abstract class TwoShardFixture {
+public abstract class TwoShardFixture {
   /** Longer than shards retain resolved outcomes and fences. */
   static final long FORGET_MS = 90_000;
 
-  static final Reply OK = new Reply.Ok();
-  final SimCluster cluster;
-  final Simulator simulator;
+  protected static final Reply OK = new Reply.Ok();
+  protected final SimCluster cluster;
+  protected final Simulator simulator;
   final SimNetwork network;
-  final Key firstKey;
-  final Key secondKey;
-  final SimServer coordinator;
+  protected final Key firstKey;
+  protected final Key secondKey;
+  protected final SimServer coordinator;
 
   /** Coordinates the transactions that observe or conflict with the one under test. */
   final SimServer observer;
@@ -49,11 +48,13 @@ abstract class TwoShardFixture {
   }
 
   TwoShardFixture(NodeSettings settings) {
+    this(settings, 1);
+  }
+
+  protected TwoShardFixture(NodeSettings settings, int loopCount) {
     cluster =
         SimCluster.startCluster(
-            1,
-            new SimCluster.Settings(
-                6, 2, 1, settings.withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
+            1, new SimCluster.Settings(6, 2, loopCount, settings).withStaticPlacement());
     simulator = cluster.getSimulator();
     network = cluster.getNetwork();
     firstKey = cluster.findKey(1, "first");
@@ -62,8 +63,8 @@ abstract class TwoShardFixture {
     observer = listFollowers(2).get(1);
   }
 
-  final SimServer getLeader(int shardId) {
-    return cluster.getServer(cluster.getLeaderId(shardId));
+  protected final SimServer getLeader(int shardId) {
+    return cluster.getLeader(shardId);
   }
 
   final List<SimServer> listFollowers(int shardId) {
@@ -76,7 +77,7 @@ abstract class TwoShardFixture {
     return server.openConnection(0).beginTransaction();
   }
 
-  static Write createAdd(Key key, long delta) {
+  protected static Write createAdd(Key key, long delta) {
     return new Write.Add(key, delta, Write.NO_FLOOR);
   }
 
@@ -90,7 +91,7 @@ abstract class TwoShardFixture {
   }
 
   /** Moves matching messages to {@link #heldMessages} until the returned task runs. */
-  final Runnable holdMessages(Predicate<PeerMessage> isHeld) {
+  protected final Runnable holdMessages(Predicate<PeerMessage> isHeld) {
     return network.withholdMessages(heldMessages, envelope -> isHeld.test(envelope.message()));
   }
 
@@ -102,7 +103,7 @@ abstract class TwoShardFixture {
   }
 
   final ShardStats getStats(int shardId) {
-    return getLeader(shardId).findShard(shardId).getStats();
+    return getLeader(shardId).getShard(shardId).getStats();
   }
 
   final void replaceLeader(int shardId) {

@@ -38,15 +38,16 @@ class UncachedKeysTest extends TwoShardFixture {
 
   @AfterEach
   void assertNoLoopReadTheDisk() {
-    assertThat(sumCounter("probekv.cache.loads")).isPositive();
-    assertThat(sumCounter("probekv.cache.blocking.reads")).isZero();
+    assertThat(cluster.sumCounters("probekv.cache.loads")).isPositive();
+    assertThat(cluster.sumCounters("probekv.cache.blocking.reads")).isZero();
   }
 
   @Test
   void smallCommitOvertakesABulkRead() {
     List<Key> keys = writeUncachedKeys(BULK_KEY_COUNT);
     CompletableFuture<Reply> bulkRead = sendGet(keys.subList(1, keys.size()));
-    simulator.runUntil("the first loads", 1000, () -> sumCounter("probekv.cache.loads") > 0);
+    simulator.runUntil(
+        "the first loads", 1000, () -> cluster.sumCounters("probekv.cache.loads") > 0);
 
     commitWrite(observer, createAdd(keys.get(0), 1));
 
@@ -70,7 +71,7 @@ class UncachedKeysTest extends TwoShardFixture {
     for (SimServer follower : listFollowers(1)) {
       assertThat(keys)
           .allMatch(
-              key -> new String(follower.findShard(1).readAppliedValue(key), UTF_8).equals("6"));
+              key -> new String(follower.getShard(1).readAppliedValue(key), UTF_8).equals("6"));
     }
   }
 
@@ -82,11 +83,11 @@ class UncachedKeysTest extends TwoShardFixture {
     awaitValues(holder.readForUpdate(keys.get(0)));
     CompletableFuture<Reply> read = beginTransaction(observer).readKeys(keys.get(0), keys.get(1));
     evictOtherKeys(fillers);
-    double loadCount = sumCounter("probekv.cache.loads");
+    long loadCount = cluster.sumCounters("probekv.cache.loads");
     var unused = holder.rollback();
 
     assertThat(awaitValues(read)).containsExactly("5", "5");
-    assertThat(sumCounter("probekv.cache.loads")).isGreaterThan(loadCount);
+    assertThat(cluster.sumCounters("probekv.cache.loads")).isGreaterThan(loadCount);
   }
 
   @Test
@@ -141,7 +142,7 @@ class UncachedKeysTest extends TwoShardFixture {
     restartServers();
 
     assertThat(awaitErrorCode(sendGet(keys))).isEqualTo(ErrorCode.ERR);
-    assertThat(sumCounter("probekv.cache.loads")).isLessThan(40);
+    assertThat(cluster.sumCounters("probekv.cache.loads")).isLessThan(40);
   }
 
   @Test
@@ -222,11 +223,5 @@ class UncachedKeysTest extends TwoShardFixture {
 
   private CompletableFuture<Reply> sendGet(List<Key> keys) {
     return observer.openConnection(0).sendRequest(new TxnRequest.Get(keys));
-  }
-
-  private double sumCounter(String name) {
-    return cluster.getServers().stream()
-        .mapToDouble(server -> server.getProcess().getMeters().counter(name).count())
-        .sum();
   }
 }

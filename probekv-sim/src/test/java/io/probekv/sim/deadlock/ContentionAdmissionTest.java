@@ -123,7 +123,7 @@ class ContentionAdmissionTest extends FullPoolFixture {
     fixture.awaitGrant(deep.lockExclusive(Key.of("second")));
     fixture.awaitGrant(deep.lockExclusive(poolShardKey));
     deep.rollBack();
-    SimServer leader = fixture.cluster.getServer(fixture.cluster.getLeaderId(1));
+    SimServer leader = fixture.cluster.getLeader(1);
     int staleLeaderId =
         fixture.cluster.getServers().stream()
             .filter(server -> server.findShard(1) == null)
@@ -191,8 +191,8 @@ class ContentionAdmissionTest extends FullPoolFixture {
 
     for (Key key : List.of(keys.get(4), otherKey)) {
       int shardId = fixture.cluster.getMap().findShard(key.getSlot()).id();
-      SimServer leader = fixture.cluster.getServer(fixture.cluster.getLeaderId(shardId));
-      assertThat(leader.findShard(shardId).getLockTable().findLock(key)).isNull();
+      SimServer leader = fixture.cluster.getLeader(shardId);
+      assertThat(leader.getShard(shardId).getLockTable().findLock(key)).isNull();
     }
     holders.get(0).rollBack();
     assertThat(fixture.awaitFirstGrant(List.of(read))).isLessThan(20);

@@ -186,7 +186,7 @@ class DeadlockScenarioTest {
                 && (envelope.from() == deposedId || envelope.to() == deposedId)));
     fixture.simulator.runUntil(
         "an election", 2000, () -> fixture.cluster.getLeaderId(1) != deposedId);
-    assertThat(fixture.cluster.getServer(deposedId).findShard(1).isLeader()).isTrue();
+    assertThat(fixture.cluster.getServer(deposedId).getShard(1).isLeader()).isTrue();
     deliverNominations.run();
     assertThat(awaitErrorCodes(holderA, holderB))
         .contains(ErrorCode.UNAVAILABLE)

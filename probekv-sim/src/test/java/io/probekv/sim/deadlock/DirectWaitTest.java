@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 @SuppressWarnings("FutureReturnValueIgnored") // ScriptedTransaction records every reply.
 class DirectWaitTest extends FullPoolFixture {
   private final long age = fixture.allocateAge();
-  private final SimServer leader = fixture.cluster.getServer(fixture.cluster.getLeaderId(2));
+  private final SimServer leader = fixture.cluster.getLeader(2);
   private final SimConnection coordinator =
       fixture.cluster.openConnection(fixture.cluster.getLeaderId(3));
   private final AttemptIdentity attempt =
@@ -116,6 +116,6 @@ class DirectWaitTest extends FullPoolFixture {
   private void assertRefused(CompletableFuture<Reply> request) {
     assertThat(request.getNow(null))
         .isInstanceOfSatisfying(Reply.Failure.class, failure -> assertThat(failure.age()).isZero());
-    assertThat(leader.findShard(2).getLockTable().findLock(keys.get(0)).getWaiterCount()).isZero();
+    assertThat(leader.getShard(2).getLockTable().findLock(keys.get(0)).getWaiterCount()).isZero();
   }
 }

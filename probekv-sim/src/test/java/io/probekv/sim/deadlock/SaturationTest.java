@@ -14,7 +14,6 @@ import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.Shortcut;
 import io.probekv.protocol.peer.Shortcut.LockId;
 import io.probekv.sim.SimLoop;
-import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +58,7 @@ class SaturationTest {
     int memberCount = 3;
     int turnMs = 160;
     Simulator simulator = new Simulator(1);
-    SimLoop loop = new SimNetwork(simulator).startProcess(1, 1).getLoop(0);
+    SimLoop loop = SimLoop.startIsolatedLoop(simulator, 1);
     // The counter's table stays empty, and only serves as the dense component's collector.
     StalledCounter host = new StalledCounter();
     LockTable<LockOwner> table = new LockTable<>(loop, host);

@@ -54,7 +54,7 @@ final class ChangeFeedTest extends FeedFixture {
     simulator.runUntil(
         "forgotten outcomes",
         120_000,
-        () -> getLeader(1).findShard(1).getStats().retainedOutcomeCount() == 0);
+        () -> getLeader(1).getShard(1).getStats().retainedOutcomeCount() == 0);
 
     assertThat(pollText(subscribe(FeedOptions.DEFAULT.withCursor(cursor)), 1000))
         .containsExactly(describeTransfer());

@@ -10,54 +10,28 @@ import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.FeedSummary;
 import io.probekv.client.feed.Subscription;
 import io.probekv.core.node.NodeSettings;
-import io.probekv.core.placement.PlacementSettings;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.peer.PeerMessage;
-import io.probekv.sim.SimCluster;
-import io.probekv.sim.SimServer;
-import io.probekv.sim.Simulator;
+import io.probekv.sim.commit.TwoShardFixture;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Two shards on disjoint servers with one key each, and a client of their change feed. */
-abstract class FeedFixture {
-  static final Reply OK = new Reply.Ok();
-
-  /** Any clock skew that a test sets reaches the hybrid clocks. */
-  final SimCluster cluster =
-      SimCluster.startCluster(
-          1,
-          new SimCluster.Settings(
-              6,
-              2,
-              2,
-              NodeSettings.DEFAULT
-                  .withUnsynchronizedClocks()
-                  .withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
-
-  final Simulator simulator = cluster.getSimulator();
+abstract class FeedFixture extends TwoShardFixture {
   final SimClusterClients clients = new SimClusterClients(cluster);
   final ProbeKvClient client = clients.createClient(cluster.getMap());
-  final Key firstKey = cluster.findKey(1, "first");
-  final Key secondKey = cluster.findKey(2, "second");
-
-  /** A follower of shard 2, so it fails independently of both leaders. */
-  final SimServer coordinator =
-      cluster.getServer(cluster.findLeaderStatus(2).followers().get(0).serverId());
 
   /** The last batch of {@link #pollCommits}. */
   FeedBatch lastBatch;
 
-  static Write createAdd(Key key, long delta) {
-    return new Write.Add(key, delta, Write.NO_FLOOR);
+  FeedFixture() {
+    super(NodeSettings.DEFAULT.withUnsynchronizedClocks(), 2);
   }
 
   final FeedSummary setRetention(Duration retention) {
@@ -122,14 +96,6 @@ abstract class FeedFixture {
 
   final String describeTransfer() {
     return "add " + firstKey + " -1, add " + secondKey + " 1";
-  }
-
-  final Runnable holdMessages(Predicate<PeerMessage> isHeld) {
-    return cluster.getNetwork().addFilter(envelope -> !isHeld.test(envelope.message()));
-  }
-
-  final SimServer getLeader(int shardId) {
-    return cluster.getServer(cluster.getLeaderId(shardId));
   }
 
   final void splitAt(Key key) {

@@ -2,11 +2,8 @@ package io.probekv.sim.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.runtime.HybridClock;
-import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.core.txn.Coordinator;
@@ -16,12 +13,12 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.sim.CpuModel;
+import io.probekv.sim.SimLoop;
 import io.probekv.sim.Simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +31,7 @@ class AdmissionTest {
   private static final int CAPACITY_PER_MS = 20;
 
   private final Simulator simulator = new Simulator(1);
-  private final Environment environment = new Environment();
+  private final SimLoop loop = startLoop();
   private List<ClientSession> sessions = openSessions(1);
   private LongSummaryStatistics startWaitsMs = new LongSummaryStatistics();
   private LongSummaryStatistics refusalWaitsMs = new LongSummaryStatistics();
@@ -65,7 +62,7 @@ class AdmissionTest {
     offerLoad(2 * CAPACITY_PER_MS, 1000);
     assertThat(startWaitsMs.getCount()).isBetween(950L * CAPACITY_PER_MS, 1050L * CAPACITY_PER_MS);
     assertThat(refusalWaitsMs.getMax()).isBetween(0L, 20L);
-    assertThat(environment.getQueueingDelayMicros()).isLessThan(30_000);
+    assertThat(loop.getQueueingDelayMicros()).isLessThan(30_000);
 
     offerLoad(CAPACITY_PER_MS / 2, 500);
     resetStatistics();
@@ -105,9 +102,9 @@ class AdmissionTest {
 
   private Coordinator createCoordinator() {
     return new Coordinator(
-        environment,
-        environment,
-        new HybridClock(environment::getWallClockMicros),
+        loop,
+        new UnusedRouter(),
+        new HybridClock(loop::getWallClockMicros),
         TxnSettings.DEFAULT,
         FlowSettings.DEFAULT,
         (request, onReply) -> {});
@@ -143,69 +140,19 @@ class AdmissionTest {
     refusalWaitsMs = new LongSummaryStatistics();
   }
 
-  private final class Environment implements Loop, ShardRouter {
-    private final MeterRegistry meters = new SimpleMeterRegistry();
+  private SimLoop startLoop() {
+    SimLoop newLoop = SimLoop.startIsolatedLoop(simulator, 1);
+    newLoop.setCpuModel(
+        new CpuModel() {
+          @Override
+          public int getQueueingDelayMicros() {
+            return backlogCount * 1000 / CAPACITY_PER_MS;
+          }
+        });
+    return newLoop;
+  }
 
-    @Override
-    public int getQueueingDelayMicros() {
-      return backlogCount * 1000 / CAPACITY_PER_MS;
-    }
-
-    @Override
-    public int getServerId() {
-      return 1;
-    }
-
-    @Override
-    public int getLoopIndex() {
-      return 0;
-    }
-
-    @Override
-    public int getLoopCount() {
-      return 1;
-    }
-
-    @Override
-    public long getMonotonicMicros() {
-      return simulator.getNowMicros() + 1;
-    }
-
-    @Override
-    public long getWallClockMicros() {
-      return getMonotonicMicros();
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      return simulator.getRandom();
-    }
-
-    @Override
-    public MeterRegistry getMeters() {
-      return meters;
-    }
-
-    @Override
-    public void schedule(long delayMs, Runnable task) {
-      simulator.scheduleMs(delayMs, task);
-    }
-
-    @Override
-    public void runAtTurnEnd(Runnable task) {
-      schedule(0, task);
-    }
-
-    @Override
-    public void runOnLoop(int loopIndex, Runnable task) {
-      schedule(0, task);
-    }
-
-    @Override
-    public void send(int serverId, PeerMessage message) {
-      throw new UnsupportedOperationException();
-    }
-
+  private static final class UnusedRouter implements ShardRouter {
     @Override
     public ClusterMap getClusterMap() {
       throw new UnsupportedOperationException();

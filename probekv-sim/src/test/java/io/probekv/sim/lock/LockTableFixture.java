@@ -5,7 +5,7 @@ import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
-import io.probekv.sim.SimNetwork;
+import io.probekv.sim.SimLoop;
 import io.probekv.sim.Simulator;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,7 @@ final class LockTableFixture implements LockTable.Listener<LockOwner> {
 
   LockTableFixture(long seed) {
     simulator = new Simulator(seed);
-    table = new LockTable<>(new SimNetwork(simulator).startProcess(1, 1).getLoop(0), this);
+    table = new LockTable<>(SimLoop.startIsolatedLoop(simulator, 1), this);
   }
 
   LockOwner createOwner(String label) {

@@ -80,8 +80,7 @@ class RebuildTest {
                 .findFirst();
     fixture.simulator.runUntil("a learner", 10_000, () -> findLearner.get().isPresent());
     fixture.cluster.getServer(findLearner.get().orElseThrow()).cutPower();
-    SimServer placementLeader =
-        fixture.cluster.getServer(fixture.cluster.getLeaderId(ClusterMap.PLACEMENT_GROUP_ID));
+    SimServer placementLeader = fixture.cluster.getLeader(ClusterMap.PLACEMENT_GROUP_ID);
     placementLeader.kill();
     fixture.simulator.scheduleMs(2_000, placementLeader::start);
     fixture.waitUntil("the drain", 40_000, () -> fixture.countReplicas(2) == 0);

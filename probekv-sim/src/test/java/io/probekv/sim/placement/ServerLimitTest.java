@@ -3,7 +3,6 @@ package io.probekv.sim.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
-import io.probekv.core.placement.PlacementSettings;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
@@ -15,12 +14,7 @@ final class ServerLimitTest {
   void joinBeyondTheServerLimitIsRefused() {
     SimCluster cluster =
         SimCluster.startCluster(
-            1,
-            new SimCluster.Settings(
-                1,
-                1,
-                1,
-                NodeSettings.DEFAULT.withPlacement(new PlacementSettings(3_600_000, 0, 0, false))));
+            1, new SimCluster.Settings(1, 1, 1, NodeSettings.DEFAULT).withStaticPlacement());
     for (int serverId = 2; serverId <= 4096; serverId++) {
       assertThat(((ClusterReply.Joined) joinServer(cluster, serverId)).serverId())
           .isEqualTo(serverId);

@@ -51,7 +51,7 @@ final class UpgradeTest {
   }
 
   private SimServer getPlacementLeader() {
-    return fixture.cluster.getServer(fixture.cluster.getLeaderId(PLACEMENT_GROUP_ID));
+    return fixture.cluster.getLeader(PLACEMENT_GROUP_ID);
   }
 
   private SimServer findServerOutsidePlacementGroup() {

@@ -44,7 +44,7 @@ class DeferredFollowerTest {
   @ValueSource(ints = {2, 3})
   void crashOfEitherFollowerDelaysACommitByMilliseconds(int followerId) {
     cluster.commitValues(0, 200, 0);
-    cluster.getServer(followerId).process.crash();
+    cluster.getServer(followerId).getProcess().crash();
     assertCommitsWithin10Ms();
   }
 
@@ -60,7 +60,7 @@ class DeferredFollowerTest {
   @ValueSource(ints = {2, 3})
   void crashOfEitherFollowerDelaysAReadByMilliseconds(int followerId) {
     cluster.commitValues(0, 200, 0);
-    cluster.getServer(followerId).process.crash();
+    cluster.getServer(followerId).getProcess().crash();
     CompletableFuture<Integer> read = leader.readLength(0);
     assertThat(cluster.simulator.tryRunUntil(10, read::isDone)).isTrue();
   }

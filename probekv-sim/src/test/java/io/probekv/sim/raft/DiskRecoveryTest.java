@@ -62,7 +62,7 @@ class DiskRecoveryTest {
   private void checkAllHoldValueCount(int expectedCount) {
     cluster.awaitConvergence();
     assertThat(List.of(leader, restarted, other))
-        .allMatch(server -> server.findOwner(0).getLength(0) == expectedCount);
+        .allMatch(server -> server.getOwner(0).getLength(0) == expectedCount);
   }
 
   /** braft 292. */

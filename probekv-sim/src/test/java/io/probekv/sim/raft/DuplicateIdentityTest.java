@@ -35,7 +35,7 @@ class DuplicateIdentityTest {
     first.startProcess();
     cluster.awaitConvergence();
     assertThat(List.of(first, second, original))
-        .allMatch(server -> server.findOwner(0).getLength(0) == 61);
+        .allMatch(server -> server.getOwner(0).getLength(0) == 61);
   }
 
   @Test
@@ -44,11 +44,11 @@ class DuplicateIdentityTest {
         sent ->
             !(sent.message() instanceof RaftMessage.Fenced fenced
                 && fenced.current().number() > 0));
-    first.process.pause();
+    first.getProcess().pause();
     RaftServer duplicate = first.startDuplicate(first.disk.copyImage());
     cluster.waitUntil("the duplicate's recovery", () -> duplicate.hasRole(Role.FOLLOWER));
     first.takeOverLinks();
-    first.process.resume();
+    first.getProcess().resume();
     long value = first.proposeValue();
     CompletableFuture<Integer> read = first.readLength(0);
     cluster.runForMs(3000);
@@ -77,19 +77,19 @@ class DuplicateIdentityTest {
     cluster.awaitConvergence();
     cluster.network.isolateServer(4);
     cluster.removeMember(4);
-    original.process.pause();
+    original.getProcess().pause();
     replaceServer(original, false).killProcess();
     cluster.changeMembership(host -> host.addLearner(1, 4));
     cluster.network.healPartitions();
     cluster.changeMembership(host -> host.promoteLearner(1, 4, 0));
-    original.process.resume();
+    original.getProcess().resume();
     checkOriginalIsFencedBy(cluster.getServer(4));
   }
 
   @Test
   void childOfASplitInheritsTheReplacement() {
     RaftServer duplicate = replaceServer(original, false);
-    duplicate.process.pause();
+    duplicate.getProcess().pause();
     cluster.network.blockLink(3, 1);
     cluster.network.blockLink(3, 2);
     original.takeOverLinks();

@@ -43,9 +43,9 @@ class ElectionTest {
     cluster.network.blockLink(1, 2);
     cluster.runForMs(5000);
     cluster.network.healPartitions();
-    third.process.pause();
+    third.getProcess().pause();
     cluster.runForMs(5000);
-    third.process.resume();
+    third.getProcess().resume();
     cluster.awaitConvergence();
     assertThat(leader.findStatus().term()).isEqualTo(term);
   }

@@ -103,10 +103,10 @@ class LogReplicationTest {
   /** MicroRaft 72 and 73. */
   @Test
   void pausedLeaderServesNoStaleRead() {
-    leader.process.pause();
+    leader.getProcess().pause();
     cluster.commitValue();
     cluster.network.isolateServer(1);
-    leader.process.resume();
+    leader.getProcess().resume();
     CompletableFuture<Integer> read = leader.readLength(0);
     cluster.runForMs(3000);
     assertThat(read).isNotDone();

@@ -69,7 +69,7 @@ class QuorumLossTest {
     cluster.network.healPartitions();
     cluster.servers.forEach(RaftServer::startProcess);
     cluster.awaitConvergence();
-    assertThat(first.findOwner(0).getLength(0)).isEqualTo(11);
+    assertThat(first.getOwner(0).getLength(0)).isEqualTo(11);
   }
 
   @Test
@@ -84,7 +84,7 @@ class QuorumLossTest {
     second.restartWithImage(lostImage);
     cluster.commitValues(0, 3, 0);
     cluster.awaitConvergence();
-    assertThat(second.findOwner(0).getLength(0)).isEqualTo(5);
+    assertThat(second.getOwner(0).getLength(0)).isEqualTo(5);
   }
 
   @Test
@@ -145,6 +145,6 @@ class QuorumLossTest {
     cluster.commitValue();
     cluster.awaitConvergence();
     assertThat(List.of(first, second, survivor))
-        .allMatch(server -> server.findOwner(0).getLength(0) == survivingValueCount + 1);
+        .allMatch(server -> server.getOwner(0).getLength(0) == survivingValueCount + 1);
   }
 }

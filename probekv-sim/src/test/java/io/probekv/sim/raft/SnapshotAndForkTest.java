@@ -69,7 +69,7 @@ class SnapshotAndForkTest {
     runUntilSnapshotIsPartlyInstalled();
     cluster.network.setConditions(new NetworkConditions(1000, 1000, 0.2, 0.2, 0.3, 200));
     cluster.awaitConvergence();
-    assertThat(lagging.findOwner(0).getLength(0)).isEqualTo(351);
+    assertThat(lagging.getOwner(0).getLength(0)).isEqualTo(351);
   }
 
   @Test
@@ -81,7 +81,7 @@ class SnapshotAndForkTest {
     cluster.network.isolateServer(3);
     recorded.forEach(cluster.network::deliverMessage);
     cluster.runForMs(200);
-    assertThat(lagging.findOwner(0).getLength(0)).isEqualTo(361);
+    assertThat(lagging.getOwner(0).getLength(0)).isEqualTo(361);
   }
 
   @Test
@@ -102,7 +102,7 @@ class SnapshotAndForkTest {
     cluster.commitValues(CHILD_SLOT, 10, 0);
     cluster.runForMs(3000);
     assertThat(lagging.findStatus(2).role()).isEqualTo(ReplicaStatus.Role.RECOVERING);
-    assertThat(lagging.findOwner(CHILD_SLOT).groupId).isEqualTo(1);
+    assertThat(lagging.getOwner(CHILD_SLOT).groupId).isEqualTo(1);
     stopWithholding.run();
     cluster.awaitConvergence();
     assertThat(chunks).isEmpty();

@@ -36,12 +36,12 @@ abstract class StripeFixture {
   }
 
   final SimServer getLeader(Key key) {
-    return cluster.getServer(cluster.getLeaderId(getShardId(key)));
+    return cluster.getLeader(getShardId(key));
   }
 
   /** Returns the bytes that the leader of {@code part}, a home key or a stripe, has applied. */
   final byte[] readPart(Key part) {
-    return getLeader(part).findShard(getShardId(part)).readAppliedValue(part);
+    return getLeader(part).getShard(getShardId(part)).readAppliedValue(part);
   }
 
   final int countStripes() {

@@ -127,7 +127,7 @@ final class StripePlanningTest extends StripeFixture {
       simulator.runForMs(1);
     }
 
-    assertThat(getLeader(counter).findShard(homeShardId).getStats().inDoubtCount()).isOne();
+    assertThat(getLeader(counter).getShard(homeShardId).getStats().inDoubtCount()).isOne();
     assertThat(countStripes()).isPositive();
   }
 
