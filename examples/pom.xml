@@ -52,6 +52,7 @@
       <id>checkout</id>
       <modules>
         <module>../probekv-protocol</module>
+        <module>../probekv-transport</module>
         <module>../probekv-client</module>
       </modules>
     </profile>
