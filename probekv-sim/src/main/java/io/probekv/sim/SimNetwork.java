@@ -74,7 +74,8 @@ public final class SimNetwork {
    */
   boolean isRefusingConnections(int from, int to) {
     return refusingServerIds.contains(to)
-        || (simulator.getSeed() % 4 == 0 && getLink(from, to).blockCount > 0);
+        || (SeedRange.REFUSED_CONNECTIONS.containsSeed(simulator.getSeed())
+            && getLink(from, to).blockCount > 0);
   }
 
   Simulator getSimulator() {

@@ -6,9 +6,11 @@ import io.probekv.core.shard.Shard;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.sim.SeedRange;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.batch.Coverage;
 import java.util.List;
 
 /**
@@ -16,7 +18,6 @@ import java.util.List;
  * loss. Earlier transactions may then be lost or partly applied, but no later one.
  */
 final class AcceptLossScenario {
-  static final long FIRST_SEED = 500_000_000_000L;
 
   private static final long RESUME_TIMEOUT_MS = 120_000;
 
@@ -34,10 +35,6 @@ final class AcceptLossScenario {
     operations = new AdminOperations(cluster, "early");
   }
 
-  static boolean isSelectedBy(long seed) {
-    return seed >= FIRST_SEED && seed < EarlyReleaseFaults.FIRST_SEED;
-  }
-
   /** Leaves {@code cluster} healthy, and returns a check to repeat after further faults. */
   static Runnable runScenario(SimCluster cluster, Coverage coverage) {
     AcceptLossScenario scenario = new AcceptLossScenario(cluster, coverage);
@@ -49,7 +46,7 @@ final class AcceptLossScenario {
 
   private void loseDisks() {
     StripeChurn churn =
-        StripeChurn.isSelectedBy(simulator.getSeed()) ? new StripeChurn(cluster) : null;
+        SeedRange.STRIPES.containsSeed(simulator.getSeed()) ? new StripeChurn(cluster) : null;
     simulator.runForMs(simulator.getRandom().nextLong(1500));
     List<SimServer> voters =
         simulator.drawElement(cluster.getMap().listGroups()).replicas().stream()

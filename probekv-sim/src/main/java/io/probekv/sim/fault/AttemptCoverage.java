@@ -6,6 +6,7 @@ import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import io.probekv.sim.Envelope;
+import io.probekv.sim.batch.Coverage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;

@@ -22,8 +22,6 @@ import java.util.function.IntConsumer;
  * from learning of their new stripes. A replay of random messages rarely hits a running commit.
  */
 final class AttemptFaults {
-  /** In each million positive seeds, the quarter from this one on has these faults. */
-  static final long FIRST_SEED = 250_000;
 
   private final SimCluster cluster;
   private final Simulator simulator;
@@ -41,10 +39,6 @@ final class AttemptFaults {
     simulator = cluster.getSimulator();
     replayProbability = simulator.getRandom().nextDouble(0.5);
     decisionLossProbability = simulator.getRandom().nextDouble();
-  }
-
-  static boolean isSelectedBy(long seed) {
-    return seed > 0 && seed % 1_000_000 / FIRST_SEED == 1;
   }
 
   static TxnSettings drawSettings(Simulator simulator) {

@@ -19,8 +19,6 @@ import java.util.random.RandomGenerator;
  * members.
  */
 final class EarlyReleaseFaults {
-  /** Seeds of at least this magnitude run these sequences on a contended workload. */
-  static final long FIRST_SEED = 1_000_000_000_000L;
 
   private final SimCluster cluster;
   private final Simulator simulator;
@@ -45,10 +43,6 @@ final class EarlyReleaseFaults {
 
   void start() {
     network.addFilter(this::observeMessage);
-  }
-
-  static boolean isSelectedBy(long seed) {
-    return seed >= FIRST_SEED || seed <= -FIRST_SEED;
   }
 
   private boolean observeMessage(Envelope envelope) {

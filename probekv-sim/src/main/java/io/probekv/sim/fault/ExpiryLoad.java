@@ -12,6 +12,7 @@ import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimConnection;
 import io.probekv.sim.SimTransaction;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.batch.Coverage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

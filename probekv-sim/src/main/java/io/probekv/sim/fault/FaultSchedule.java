@@ -2,10 +2,12 @@ package io.probekv.sim.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import io.probekv.sim.SeedRange;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimProcess;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.batch.Coverage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -80,7 +82,8 @@ final class FaultSchedule {
         shardSequences.runSequence();
         continue;
       }
-      if (simulator.getSeed() < 0 && simulator.drawBoolean(0.6)) {
+      if (SeedRange.SHARD_SEQUENCES.containsSeed(simulator.getSeed())
+          && simulator.drawBoolean(0.6)) {
         sequences.runSequence();
         continue;
       }
@@ -106,9 +109,9 @@ final class FaultSchedule {
   /** Returns null unless the seed concentrates on early lock release or on commit attempts. */
   private @Nullable ShardSequences createShardSequences(FaultSequences.Scheduler scheduler) {
     ShardSequences sequences = new ShardSequences(cluster, load, scheduler);
-    if (EarlyReleaseFaults.isSelectedBy(simulator.getSeed())) {
+    if (SeedRange.EARLY_RELEASE.containsSeed(simulator.getSeed())) {
       new EarlyReleaseFaults(cluster, sequences::setTarget).start();
-    } else if (AttemptFaults.isSelectedBy(simulator.getSeed())) {
+    } else if (SeedRange.ATTEMPTS.containsSeed(simulator.getSeed())) {
       new AttemptFaults(cluster, sequences::setTarget).start();
     } else {
       return null;

@@ -5,9 +5,11 @@ import io.probekv.bench.history.Attempt;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.PlacementSettings;
 import io.probekv.sim.NetworkConditions;
+import io.probekv.sim.SeedRange;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.batch.Coverage;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,9 @@ public final class FaultSimulation {
   /** Throws if a check fails or production code throws. */
   public static void runSeed(Simulator simulator, Coverage coverage) {
     OverloadProfile overload =
-        OverloadProfile.isSelectedBy(simulator.getSeed()) ? new OverloadProfile(simulator) : null;
+        SeedRange.OVERLOAD.containsSeed(simulator.getSeed())
+            ? new OverloadProfile(simulator)
+            : null;
     SimCluster cluster = new SimCluster(simulator, drawSettings(simulator, overload));
     if (overload != null) {
       cluster.getServers().forEach(server -> server.setCpuModels(overload::drawCpu));
@@ -42,26 +46,26 @@ public final class FaultSimulation {
     cluster.waitUntilHealthy();
 
     // An accepted loss of data loses votes.
-    if (!AcceptLossScenario.isSelectedBy(simulator.getSeed())) {
+    if (!SeedRange.ACCEPTED_LOSS.containsSeed(simulator.getSeed())) {
       cluster.getNetwork().addFilter(new VoteChecker());
     }
     Runnable checkTransfers =
-        AcceptLossScenario.isSelectedBy(simulator.getSeed())
+        SeedRange.ACCEPTED_LOSS.containsSeed(simulator.getSeed())
             ? AcceptLossScenario.runScenario(cluster, coverage)
             : () -> {};
-    FeedLoad feed = FeedLoad.isSelectedBy(simulator.getSeed()) ? new FeedLoad(cluster) : null;
+    FeedLoad feed = SeedRange.FEED.containsSeed(simulator.getSeed()) ? new FeedLoad(cluster) : null;
     cluster.getNetwork().addFilter(new AttemptCoverage(coverage));
     SimLoad load = new SimLoad(cluster);
     FaultSchedule schedule = new FaultSchedule(cluster, load, coverage);
     ExpiryLoad expiryLoad = new ExpiryLoad(cluster, coverage);
     StripeChurn churn =
-        StripeChurn.isSelectedBy(simulator.getSeed()) ? new StripeChurn(cluster) : null;
+        SeedRange.STRIPES.containsSeed(simulator.getSeed()) ? new StripeChurn(cluster) : null;
     TimestampLoad timestampLoad =
-        TimestampLoad.isSelectedBy(simulator.getSeed())
+        SeedRange.TIMESTAMPS.containsSeed(simulator.getSeed())
             ? new TimestampLoad(cluster, coverage)
             : null;
     SlowCoordinatorFaults slowCoordinators =
-        SlowCoordinatorFaults.isSelectedBy(simulator.getSeed())
+        SeedRange.SLOW_COORDINATORS.containsSeed(simulator.getSeed())
             ? new SlowCoordinatorFaults(cluster, coverage)
             : null;
     schedule.runFaults();
@@ -122,20 +126,20 @@ public final class FaultSimulation {
     long cacheBytes = simulator.drawElement(List.of(4L << 10, 64L << 10, 16L << 20));
     // Synchronization would hide the wall clocks' errors from the commit protocol.
     NodeSettings node =
-        Math.floorMod(simulator.getSeed(), 8) < 4
-            ? NodeSettings.DEFAULT
-            : NodeSettings.DEFAULT.withUnsynchronizedClocks();
-    if (StripeChurn.isSelectedBy(simulator.getSeed()) && random.nextBoolean()) {
+        SeedRange.UNSYNCHRONIZED_CLOCKS.containsSeed(simulator.getSeed())
+            ? NodeSettings.DEFAULT.withUnsynchronizedClocks()
+            : NodeSettings.DEFAULT;
+    if (SeedRange.STRIPES.containsSeed(simulator.getSeed()) && random.nextBoolean()) {
       node = node.withStripes(StripeChurn.EAGER_SETTINGS);
     }
-    if (AttemptFaults.isSelectedBy(simulator.getSeed())) {
+    if (SeedRange.ATTEMPTS.containsSeed(simulator.getSeed())) {
       node = node.withTxn(AttemptFaults.drawSettings(simulator));
     }
     if (overload != null) {
       node = node.withFlow(overload.drawSettings());
     }
     int minShardCount =
-        SlowCoordinatorFaults.isSelectedBy(simulator.getSeed())
+        SeedRange.SLOW_COORDINATORS.containsSeed(simulator.getSeed())
             ? SlowCoordinatorFaults.MIN_SHARD_COUNT
             : 1;
     return new SimCluster.Settings(

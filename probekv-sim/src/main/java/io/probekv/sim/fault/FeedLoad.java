@@ -18,6 +18,7 @@ import io.probekv.client.feed.Subscription;
 import io.probekv.protocol.Key;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.batch.Coverage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * from their saved cursors. Together they must receive exactly the recorded history.
  */
 final class FeedLoad {
-  /** In each million seeds, a quarter of a million from this one have a feed. */
-  static final long FIRST_SEED = 500_000;
 
   private static final double RESTART_PROBABILITY = 0.02;
   private static final double PAUSE_PROBABILITY = 0.03;
@@ -103,10 +102,6 @@ final class FeedLoad {
     for (int index = 0; index < partitionCount; index++) {
       readers.add(new Reader(FeedOptions.DEFAULT.withPartition(index, partitionCount)));
     }
-  }
-
-  static boolean isSelectedBy(long seed) {
-    return Math.floorMod(seed, 1_000_000) / 250_000 == 2;
   }
 
   /** Checks what the consumers received, what a new one reads from the stores, and the backup. */

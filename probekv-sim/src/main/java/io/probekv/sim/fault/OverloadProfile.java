@@ -21,10 +21,6 @@ final class OverloadProfile {
     random = new SplittableRandom(simulator.getSeed());
   }
 
-  static boolean isSelectedBy(long seed) {
-    return Math.floorMod(seed, 3) == 2;
-  }
-
   FlowSettings drawSettings() {
     return new FlowSettings(
         /* startsPerMs= */ Math.pow(10, random.nextDouble(-1.5, 1)),

@@ -7,6 +7,7 @@ import io.probekv.bench.history.HistoryChecker;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.sim.SeedRange;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimConnection;
 import io.probekv.sim.SimServer;
@@ -34,7 +35,7 @@ public final class SimLoad {
         new CheckWorkload(
             Integer.toString(simulator.getRandom().nextInt(1000)),
             simulator.getRandom().nextLong(),
-            EarlyReleaseFaults.isSelectedBy(simulator.getSeed()));
+            SeedRange.EARLY_RELEASE.containsSeed(simulator.getSeed()));
   }
 
   public History getHistory() {

@@ -8,6 +8,7 @@ import io.probekv.sim.Envelope;
 import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.batch.Coverage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * of one attempt overlaps the next one. Runs transfers that keep a read lock between attempts.
  */
 final class SlowCoordinatorFaults {
-  /** Seeds from this one up to twice its value have these faults. */
-  static final long FIRST_SEED = 100_000_000_000L;
 
   /** With fewer shards, the attempts of a commit rarely differ in their participants. */
   static final int MIN_SHARD_COUNT = 4;
@@ -50,10 +49,6 @@ final class SlowCoordinatorFaults {
     transfers = new TransferLoad(cluster);
     transfers.startChecking();
     transfers.startLockingReceipts();
-  }
-
-  static boolean isSelectedBy(long seed) {
-    return seed / FIRST_SEED == 1;
   }
 
   void stopFaults() {

@@ -13,6 +13,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.batch.Coverage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -38,11 +38,6 @@ public final class StripeChurn {
     simulator.scheduleMs(1, this::changeCounter);
   }
 
-  /** Returns whether the seed runs with stripes, as at least half of each range does. */
-  static boolean isSelectedBy(long seed) {
-    return Math.floorMod(seed, 16) >= 8 || SlowCoordinatorFaults.isSelectedBy(seed);
-  }
-
   public void stop() {
     stopped = true;
   }

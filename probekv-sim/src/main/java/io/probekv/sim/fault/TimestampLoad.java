@@ -18,6 +18,7 @@ import io.probekv.sim.SimConnection;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.SimTransaction;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.batch.Coverage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * Random transactions rarely produce them. A sequence ends unchecked at its first failure.
  */
 final class TimestampLoad {
-  /** In each million positive seeds, those from this one on have this load. */
-  static final long FIRST_SEED = 750_000;
 
   private static final long MAX_INTERVAL_MS = 1500;
   private static final long MAX_CLOCK_STEP_MS = 200;
@@ -52,10 +51,6 @@ final class TimestampLoad {
     this.simulator = cluster.getSimulator();
     this.coverage = coverage;
     startSequence();
-  }
-
-  static boolean isSelectedBy(long seed) {
-    return Math.floorMod(seed, 1_000_000) >= FIRST_SEED && seed > 0;
   }
 
   void stop() {

@@ -13,8 +13,6 @@ import picocli.CommandLine.Option;
 /** The command {@code bin/simulate timeline}. */
 @Command(
     name = "timeline",
-    mixinStandardHelpOptions = true,
-    showDefaultValues = true,
     description =
         "Run payments and faults on simulated machines of finite speed, and print each second.")
 public final class TimelineSimulation implements Runnable {

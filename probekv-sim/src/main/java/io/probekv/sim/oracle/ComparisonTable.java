@@ -8,12 +8,12 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 
 /** Prints a Markdown table with one row for each workload and policy. */
-final class ComparisonTable {
+public final class ComparisonTable {
   private static final long DURATION_MS = 10_000;
 
   private ComparisonTable() {}
 
-  static void printTable(List<Policy> policies, int seedCount) {
+  public static void printTable(List<Policy> policies, int seedCount) {
     System.out.println(
         "| Workload | Policy | Commits/s (range) | p99 ms (worst) | Aborts per 1,000 commits | Needless | Messages per commit |");
     System.out.println("|---|---|---|---|---|---|---|");

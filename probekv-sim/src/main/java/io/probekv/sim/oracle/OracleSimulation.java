@@ -42,8 +42,12 @@ final class OracleSimulation {
    * A wide one has transactions with dozens of holds and waits.
    */
   OracleSimulation(long seed, boolean isLarge, boolean isWide) {
+    this(new Simulator(seed), isLarge, isWide);
+  }
+
+  OracleSimulation(Simulator simulator, boolean isLarge, boolean isWide) {
+    this.simulator = simulator;
     this.isLarge = isLarge;
-    simulator = new Simulator(seed);
     cluster =
         new SimCluster(
             simulator,

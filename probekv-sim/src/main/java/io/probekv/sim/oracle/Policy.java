@@ -1,7 +1,7 @@
 package io.probekv.sim.oracle;
 
 /** A way to handle deadlocks. All but the first exist only in {@link AlternativePolicy}. */
-enum Policy {
+public enum Policy {
   PROBEKV,
   /** Every blocked request starts a probe, and an initiator whose probe returns aborts. */
   CHANDY_MISRA_HAAS,

@@ -16,8 +16,6 @@ import picocli.CommandLine.Option;
 /** Counts the messages of a large simulated cluster. Simulated CPUs are infinitely fast. */
 @Command(
     name = "fleet",
-    mixinStandardHelpOptions = true,
-    showDefaultValues = true,
     description = "Count the messages of a simulated cluster, idle and under the payments mix.")
 public final class FleetSimulation implements Runnable {
   private static final Accounts FLEET_ACCOUNTS = new Accounts(40_000_000, 10_000, 64, 2_000);

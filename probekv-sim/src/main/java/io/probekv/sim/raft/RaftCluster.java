@@ -33,9 +33,9 @@ final class RaftCluster {
   private final long retainedLogBytes;
   private long lastValue;
 
-  RaftCluster(long seed, int serverCount, long retainedLogBytes) {
+  RaftCluster(Simulator simulator, int serverCount, long retainedLogBytes) {
     this.retainedLogBytes = retainedLogBytes;
-    simulator = new Simulator(seed);
+    this.simulator = simulator;
     network = new SimNetwork(simulator);
     stopMessageInvariants = network.addFilter(new RaftMessageInvariants());
     List<Integer> voters = List.of(1, 2, 3);
@@ -58,7 +58,7 @@ final class RaftCluster {
 
   /** Returns six servers whose group has converged on one committed value. */
   static RaftCluster startScenario(long retainedLogBytes) {
-    RaftCluster cluster = new RaftCluster(1, 6, retainedLogBytes);
+    RaftCluster cluster = new RaftCluster(new Simulator(1), 6, retainedLogBytes);
     cluster.commitValue();
     cluster.awaitConvergence();
     return cluster;

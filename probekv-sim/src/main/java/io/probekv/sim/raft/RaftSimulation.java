@@ -7,7 +7,9 @@ import io.probekv.core.replication.ReplicaHost;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.sim.NetworkConditions;
+import io.probekv.sim.SeedRange;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.batch.Coverage;
 import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,12 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class RaftSimulation {
   private static final int STEP_COUNT = 3000;
   private static final long STEP_MS = 10;
-
-  /** Lower seeds include regression seeds, so they keep the faults with which they failed. */
-  static final long FIRST_CLUSTER_POWER_LOSS_SEED = 10_000;
-
-  /** From this seed on, processes are duplicated, and every fourth seed loses a quorum of disks. */
-  static final long FIRST_IDENTITY_FAULT_SEED = 20_000;
 
   private final RaftCluster cluster;
   private final Simulator simulator;
@@ -53,59 +49,18 @@ final class RaftSimulation {
 
   private int lostGroupId;
 
-  RaftSimulation(long seed) {
-    cluster = new RaftCluster(seed, 3 + (int) (seed % 3), (16L << 10) << (seed % 4));
-    simulator = cluster.simulator;
+  RaftSimulation(Simulator simulator) {
+    this.simulator = simulator;
+    long seed = simulator.getSeed();
+    cluster = new RaftCluster(simulator, 3 + (int) (seed % 3), (16L << 10) << (seed % 4));
     random = simulator.getRandom();
     cluster.servers.forEach(this::restartWhenReplaced);
   }
 
-  /** Arguments: the first seed, the number of seeds, and optionally {@code trace}. */
-  public static void main(String[] arguments) {
-    long firstSeed = Long.parseLong(arguments[0]);
-    long failureCount = 0;
-    long commitCount = 0;
-    long lostDiskCount = 0;
-    long duplicateCount = 0;
-    long lostQuorumCount = 0;
-    for (long seed = firstSeed; seed < firstSeed + Long.parseLong(arguments[1]); seed++) {
-      RaftSimulation simulation = new RaftSimulation(seed);
-      if (arguments.length > 2) {
-        simulation.simulator.enableTrace(System.out::println);
-      }
-      try {
-        commitCount += simulation.runSeed();
-        lostDiskCount += simulation.lostDiskCount;
-        duplicateCount += simulation.duplicateCount;
-        lostQuorumCount += simulation.lostGroupId != 0 ? 1 : 0;
-      } catch (AssertionError | RuntimeException failure) {
-        failureCount++;
-        System.out.println(
-            "seed " + seed + " failed at " + simulation.simulator.getNowMs() + " ms");
-        failure.printStackTrace(System.out);
-      }
-    }
-    System.out.println(
-        failureCount
-            + " of "
-            + arguments[1]
-            + " seeds failed; "
-            + commitCount
-            + " commits, "
-            + lostDiskCount
-            + " lost disks, "
-            + duplicateCount
-            + " duplicate processes, "
-            + lostQuorumCount
-            + " lost quorums");
-    System.exit(failureCount == 0 ? 0 : 1);
-  }
-
   /** Returns the number of committed values. */
-  int runSeed() {
+  int runSeed(Coverage coverage) {
     cluster.awaitConvergence();
-    boolean losesQuorum =
-        simulator.getSeed() >= FIRST_IDENTITY_FAULT_SEED && simulator.getSeed() % 4 == 1;
+    boolean losesQuorum = SeedRange.RAFT_QUORUM_LOSS.containsSeed(simulator.getSeed());
     if (losesQuorum) {
       commitToEachSlot();
     }
@@ -138,6 +93,10 @@ final class RaftSimulation {
       simulator.runForMs(random.nextLong(2 * STEP_MS));
     }
     checkRecovery();
+    coverage.addCount("commits", cluster.model.getCommitCount());
+    coverage.addCount("lost disks", lostDiskCount);
+    coverage.addCount("duplicate processes", duplicateCount);
+    coverage.addCount("lost quorums", lostGroupId != 0 ? 1 : 0);
     return cluster.model.getCommitCount();
   }
 
@@ -152,10 +111,10 @@ final class RaftSimulation {
                 this::degradeDisk,
                 server -> degradeNetwork(),
                 server -> images.put(server.id, server.disk.copyImage())));
-    if (simulator.getSeed() >= FIRST_CLUSTER_POWER_LOSS_SEED) {
+    if (SeedRange.RAFT_POWER_LOSS.containsSeed(simulator.getSeed())) {
       faults.add(server -> cutAllPowerAfterCommit());
     }
-    if (simulator.getSeed() >= FIRST_IDENTITY_FAULT_SEED) {
+    if (SeedRange.RAFT_IDENTITY_FAULTS.containsSeed(simulator.getSeed())) {
       faults.add(this::duplicateServer);
       faults.add(this::duplicateServer);
     }

@@ -2,7 +2,9 @@ package io.probekv.sim.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.sim.SeedRange;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.batch.Coverage;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -10,7 +12,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Runs a fixed batch of the seeds that start with an {@link AcceptLossScenario}. */
 final class AcceptLossSimulationTest {
   static LongStream listBatchSeeds() {
-    return LongStream.range(AcceptLossScenario.FIRST_SEED, AcceptLossScenario.FIRST_SEED + 16);
+    return LongStream.range(
+        SeedRange.ACCEPTED_LOSS.getFirstSeed(), SeedRange.ACCEPTED_LOSS.getFirstSeed() + 16);
   }
 
   @ParameterizedTest(name = "bin/simulate --seed {0}")

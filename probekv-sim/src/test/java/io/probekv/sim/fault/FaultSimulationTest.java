@@ -3,7 +3,9 @@ package io.probekv.sim.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.probekv.sim.SeedRange;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.batch.Coverage;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,24 +17,28 @@ final class FaultSimulationTest {
   static LongStream listBatchSeeds() {
     return LongStream.concat(
         LongStream.rangeClosed(-30, 100),
-        LongStream.range(EarlyReleaseFaults.FIRST_SEED, EarlyReleaseFaults.FIRST_SEED + 30));
+        LongStream.range(
+            SeedRange.EARLY_RELEASE.getFirstSeed(), SeedRange.EARLY_RELEASE.getFirstSeed() + 30));
   }
 
   static LongStream listFeedSeeds() {
-    return LongStream.range(FeedLoad.FIRST_SEED, FeedLoad.FIRST_SEED + 12)
-        .flatMap(seed -> LongStream.of(seed, EarlyReleaseFaults.FIRST_SEED + seed));
+    return LongStream.range(SeedRange.FEED.getFirstSeed(), SeedRange.FEED.getFirstSeed() + 12)
+        .flatMap(seed -> LongStream.of(seed, SeedRange.EARLY_RELEASE.getFirstSeed() + seed));
   }
 
   static LongStream listTimestampSeeds() {
-    return LongStream.range(TimestampLoad.FIRST_SEED, TimestampLoad.FIRST_SEED + 16);
+    return LongStream.range(
+        SeedRange.TIMESTAMPS.getFirstSeed(), SeedRange.TIMESTAMPS.getFirstSeed() + 16);
   }
 
   static LongStream listAttemptSeeds() {
-    return LongStream.range(AttemptFaults.FIRST_SEED + 4, AttemptFaults.FIRST_SEED + 16);
+    return LongStream.range(
+        SeedRange.ATTEMPTS.getFirstSeed() + 4, SeedRange.ATTEMPTS.getFirstSeed() + 16);
   }
 
   static LongStream listSlowCoordinatorSeeds() {
-    return LongStream.range(SlowCoordinatorFaults.FIRST_SEED, SlowCoordinatorFaults.FIRST_SEED + 8);
+    return LongStream.range(
+        SeedRange.SLOW_COORDINATORS.getFirstSeed(), SeedRange.SLOW_COORDINATORS.getFirstSeed() + 8);
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -3,6 +3,7 @@ package io.probekv.sim.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import io.probekv.sim.Simulator;
 import io.probekv.sim.disk.SimDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -49,7 +50,7 @@ class QuorumLossTest {
 
   @Test
   void survivorThatNeverHeardALeaderDoesNotMakeTheGroupLookNew() {
-    RaftCluster newCluster = new RaftCluster(1, 3, 64 << 10);
+    RaftCluster newCluster = new RaftCluster(new Simulator(1), 3, 64 << 10);
     newCluster.network.isolateServer(3);
     newCluster.commitValue();
     newCluster.getServer(1).restartWithEmptyDisk();

@@ -2,6 +2,9 @@ package io.probekv.sim.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.sim.SeedRange;
+import io.probekv.sim.Simulator;
+import io.probekv.sim.batch.Coverage;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,8 +20,8 @@ class RaftSimulationTest {
   }
 
   static LongStream listSeeds() {
-    long powerLossSeed = RaftSimulation.FIRST_CLUSTER_POWER_LOSS_SEED;
-    long identitySeed = RaftSimulation.FIRST_IDENTITY_FAULT_SEED;
+    long powerLossSeed = SeedRange.RAFT_POWER_LOSS.getFirstSeed();
+    long identitySeed = SeedRange.RAFT_IDENTITY_FAULTS.getFirstSeed();
     return Stream.of(
             LongStream.range(0, 60),
             LongStream.range(powerLossSeed, powerLossSeed + 40),
@@ -29,6 +32,7 @@ class RaftSimulationTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void replicasAgreeAndConvergeUnderRandomFaults(long seed) {
-    assertThat(new RaftSimulation(seed).runSeed()).isGreaterThanOrEqualTo(ListModel.SLOT_COUNT);
+    assertThat(new RaftSimulation(new Simulator(seed)).runSeed(new Coverage()))
+        .isGreaterThanOrEqualTo(ListModel.SLOT_COUNT);
   }
 }

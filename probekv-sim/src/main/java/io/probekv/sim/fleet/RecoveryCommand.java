@@ -1,16 +1,19 @@
 package io.probekv.sim.fleet;
 
+import io.probekv.sim.batch.SeedBatch;
 import picocli.CommandLine.Command;
 
 /** The command {@code bin/simulate recovery}. */
 @Command(
     name = "recovery",
-    mixinStandardHelpOptions = true,
-    showDefaultValues = true,
     description = "Check that payments return to normal after a spike, pause, cut or idle period.")
-public final class RecoverySimulation extends SeedBatch {
+public final class RecoveryCommand extends SeedBatch {
+  public RecoveryCommand() {
+    super(1, 50);
+  }
+
   @Override
-  Verdict judgeSeed(long seed) {
+  protected Verdict judgeSeed(long seed) {
     RecoveryRun.Result result = new RecoveryRun(seed).runScenario();
     StringBuilder text = new StringBuilder(result.summary());
     result.violations().forEach(violation -> text.append(String.format("%n       %s", violation)));

@@ -8,9 +8,13 @@ import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import picocli.CommandLine.Command;
 
 /** Prints the simulated commits a second of the workloads by which queue-order rules are judged. */
-public final class GrantPolicyMeasurements {
+@Command(
+    name = "grant-policy",
+    description = "Measure the commit rates that the order of grants affects.")
+public final class GrantPolicyCommand implements Runnable {
   private static final int SEED_COUNT = 3;
 
   private record Workload(String name, ToLongFunction<DeadlockFixture> measureCommitRate) {
@@ -31,12 +35,11 @@ public final class GrantPolicyMeasurements {
           new Workload("parallel", 128, fixture -> LockingLoad.createParallelLocking(fixture, 40)),
           new Workload("4 upgraders", 4, LockingLoad::createUpgradeStorm),
           new Workload("500 upgraders", 500, LockingLoad::createUpgradeStorm),
-          new Workload("64 shared retries", 64, GrantPolicyMeasurements::createSharedRetries),
-          new Workload("settlements", GrantPolicyMeasurements::measureAddsDuringSettlements));
+          new Workload("64 shared retries", 64, GrantPolicyCommand::createSharedRetries),
+          new Workload("settlements", GrantPolicyCommand::measureAddsDuringSettlements));
 
-  private GrantPolicyMeasurements() {}
-
-  public static void main(String[] arguments) {
+  @Override
+  public void run() {
     System.out.println(WORKLOADS.stream().map(Workload::name).collect(Collectors.joining(" | ")));
     System.out.println(
         WORKLOADS.stream()

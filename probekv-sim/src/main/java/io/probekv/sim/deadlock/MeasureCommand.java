@@ -5,36 +5,16 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
 
-/**
- * Prints the simulated figures of docs/deadlock-detection.md. Arguments: rings, dense, hot-key,
- * thrash.
- */
-public final class DetectorMeasurements {
-  private DetectorMeasurements() {}
-
-  public static void main(String[] arguments) {
-    for (String name : arguments) {
-      switch (name) {
-        case "rings" -> measureRings();
-        case "long-rings" -> measureLongRings();
-        case "dense" -> measureDenseCycles();
-        case "hot-key" -> measureHotKey();
-        case "thrash" -> measureThrashing();
-        case "hot-counter" -> measureHotCounter();
-        case "counter-cycles" -> measureCounterCycles();
-        case "bursts" -> measureBursts();
-        case "transfers" -> IntStream.of(2, 3).forEach(DetectorMeasurements::measureTransfers);
-        default ->
-            throw new IllegalArgumentException(
-                "measurement "
-                    + name
-                    + " is not rings, long-rings, dense, hot-key, hot-counter, counter-cycles, thrash, bursts or transfers");
-      }
-    }
-  }
-
-  private static void measureRings() {
+/** The command {@code bin/simulate deadlocks measure}. */
+@Command(
+    name = "measure",
+    subcommandsRepeatable = true,
+    description = "Measure the detector's resolution times and costs.")
+public final class MeasureCommand {
+  @Command(name = "rings", description = "Resolve cycles of 2 to 200 transactions.")
+  static void measureRings() {
     for (int delayMs : new int[] {1, 50}) {
       for (int length : new int[] {2, 5, 16, 64, 200}) {
         printRange(
@@ -47,7 +27,8 @@ public final class DetectorMeasurements {
     }
   }
 
-  private static void measureLongRings() {
+  @Command(name = "long-rings", description = "Resolve a cycle of 10,000 transactions.")
+  static void measureLongRings() {
     for (int serverCount : new int[] {6, 99}) {
       for (int delayMs : new int[] {1, 10, 50}) {
         printRange(
@@ -65,7 +46,8 @@ public final class DetectorMeasurements {
     }
   }
 
-  private static void measureDenseCycles() {
+  @Command(name = "dense", description = "Find the longest-lived of many overlapping cycles.")
+  static void measureDenseCycles() {
     for (int delayMs : new int[] {1, 50}) {
       printRange(
           "100 transactions on 40 keys, " + delayMs + " ms links, longest cycle ms",
@@ -92,7 +74,8 @@ public final class DetectorMeasurements {
     }
   }
 
-  private static void measureHotKey() {
+  @Command(name = "hot-key", description = "Drain a long queue, and resolve a cycle through it.")
+  static void measureHotKey() {
     for (HotKeyQueue.WaiterKind kind : HotKeyQueue.WaiterKind.values()) {
       for (int waiterCount : new int[] {500, 5000}) {
         IntFunction<HotKeyQueue> createQueue =
@@ -110,7 +93,8 @@ public final class DetectorMeasurements {
     }
   }
 
-  private static void measureHotCounter() {
+  @Command(name = "hot-counter", description = "Settle a counter that has many holders.")
+  static void measureHotCounter() {
     for (int holderCount : new int[] {500, 5000, 30_000}) {
       for (int writerCount : new int[] {0, 100}) {
         for (double waitingShare : new double[] {0, 0.1, 1}) {
@@ -138,7 +122,8 @@ public final class DetectorMeasurements {
     }
   }
 
-  private static void measureCounterCycles() {
+  @Command(name = "counter-cycles", description = "Resolve a cycle through a hot counter.")
+  static void measureCounterCycles() {
     for (HotCounterCycle.Shape shape : HotCounterCycle.Shape.values()) {
       for (int delayMs : new int[] {1, 50}) {
         for (int holderCount : new int[] {1000, 5000, 30_000}) {
@@ -159,7 +144,10 @@ public final class DetectorMeasurements {
         seed -> new HotCounterCycle(seed, delayMs, stall, holderCount).measureResolutionMs(shape));
   }
 
-  private static void measureThrashing() {
+  @Command(
+      name = "thrash",
+      description = "Find the peak commit rate, and time the recovery from overload.")
+  static void measureThrashing() {
     long peakRate = 0;
     for (int clientCount : new int[] {16, 32, 48, 64, 128, 512}) {
       DeadlockFixture fixture = new DeadlockFixture(clientCount, 1);
@@ -178,7 +166,8 @@ public final class DetectorMeasurements {
                 .measureRecoveryMs(offeredRate));
   }
 
-  private static void measureBursts() {
+  @Command(name = "bursts", description = "Count the slow transactions during bursts.")
+  static void measureBursts() {
     for (int burstSize : new int[] {50, 100, 600}) {
       printRange(
           "600/s on 200 wallets, bursts of " + burstSize + ", % over 400 ms",
@@ -198,6 +187,14 @@ public final class DetectorMeasurements {
                     / load.getStartedCount();
           });
     }
+  }
+
+  @Command(
+      name = "transfers",
+      description = "Measure commit rates of transfers with 2 and 3 locks.")
+  static void measureTransfers() {
+    measureTransfers(2);
+    measureTransfers(3);
   }
 
   /** Shows what admission costs on other shapes of contention than group transfers. */

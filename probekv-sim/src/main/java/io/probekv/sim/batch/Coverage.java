@@ -1,4 +1,4 @@
-package io.probekv.sim.fault;
+package io.probekv.sim.batch;
 
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,11 +10,15 @@ import java.util.TreeMap;
 public final class Coverage {
   private final Map<String, Long> counts = new TreeMap<>();
 
-  synchronized void addCount(String name, long count) {
+  public synchronized void addCount(String name, long count) {
     counts.merge(name, count, Long::sum);
   }
 
   public synchronized Map<String, Long> getCounts() {
     return new TreeMap<>(counts);
+  }
+
+  public void printCounts() {
+    getCounts().forEach((name, count) -> System.out.printf("%12d %s%n", count, name));
   }
 }

@@ -1,5 +1,6 @@
 package io.probekv.sim.fleet;
 
+import io.probekv.sim.batch.SeedBatch;
 import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -7,11 +8,9 @@ import picocli.CommandLine.Option;
 /** The command {@code bin/simulate counters}. */
 @Command(
     name = "counters",
-    mixinStandardHelpOptions = true,
-    showDefaultValues = true,
     description =
         "Run random loads on hot counters with and without striping, and compare their p99.")
-public final class CounterSimulation extends SeedBatch {
+public final class CountersCommand extends SeedBatch {
   private static final double MAX_P99_RATIO = 1.25;
 
   @Option(names = "--warmup-seconds", description = "Load that is audited but not measured.")
@@ -25,8 +24,12 @@ public final class CounterSimulation extends SeedBatch {
       description = "Print each operation's latency for passing mixes too.")
   boolean printsDetails;
 
+  public CountersCommand() {
+    super(1, 50);
+  }
+
   @Override
-  Verdict judgeSeed(long seed) {
+  protected Verdict judgeSeed(long seed) {
     CounterMix mix = CounterMix.drawMix(seed);
     ClientResults plain = new CounterRun(mix, true).runMix(warmupSeconds, seconds).results();
     CounterRun.Result run = new CounterRun(mix, false).runMix(warmupSeconds, seconds);
