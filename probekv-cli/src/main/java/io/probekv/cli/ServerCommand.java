@@ -5,7 +5,7 @@ import static io.probekv.cli.OptionChecks.requireRange;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.PlacementSettings;
 import io.probekv.core.stripe.StripeSettings;
-import io.probekv.core.txn.TxnSettings;
+import io.probekv.core.txn.context.TxnSettings;
 import io.probekv.server.Server;
 import io.probekv.server.ServerSettings;
 import io.probekv.server.loop.FatalErrors;

@@ -2,7 +2,7 @@ package io.probekv.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.probekv.core.txn.ReplySink;
+import io.probekv.core.txn.lifecycle.ReplySink;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;

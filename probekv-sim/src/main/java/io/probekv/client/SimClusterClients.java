@@ -1,6 +1,6 @@
 package io.probekv.client;
 
-import io.probekv.core.txn.ReplySink;
+import io.probekv.core.txn.lifecycle.ReplySink;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.sim.SimCluster;

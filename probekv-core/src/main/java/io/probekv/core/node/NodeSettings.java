@@ -3,7 +3,7 @@ package io.probekv.core.node;
 import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.placement.PlacementSettings;
 import io.probekv.core.stripe.StripeSettings;
-import io.probekv.core.txn.TxnSettings;
+import io.probekv.core.txn.context.TxnSettings;
 
 /**
  * The settings that all loops of a server share.

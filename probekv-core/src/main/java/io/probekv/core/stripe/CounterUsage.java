@@ -42,8 +42,8 @@ final class CounterUsage {
   /** The restripes that were requested since the stripe count last changed. */
   int requestCount;
 
-  private final ReadAllowance spreadAllowance;
-  private final ReadAllowance coveringAllowance;
+  private final ReadTokenBucket spreadReadBucket;
+  private final ReadTokenBucket coveringReadBucket;
   private final long trackedSinceMs;
   private long lastCreditMs;
   private long totalCreditCount;
@@ -68,9 +68,9 @@ final class CounterUsage {
     lastCreditMs = nowMs;
     announcedCount = stripeCount;
     spreadCount = Math.min(stripeCount, MAX_SPREAD_STRIPE_COUNT);
-    spreadAllowance = new ReadAllowance(stripeCount > 0);
-    coveringAllowance =
-        new ReadAllowance(
+    spreadReadBucket = new ReadTokenBucket(stripeCount > 0);
+    coveringReadBucket =
+        new ReadTokenBucket(
             stripeCount > MAX_SPREAD_STRIPE_COUNT
                 || stripeCount >= computeCoveringCount(map.shards().size()));
   }
@@ -137,13 +137,13 @@ final class CounterUsage {
     boolean isSaturating =
         Math.min(creditsPerSecond, map.servers().size() * PACKETS_PER_SECOND_AND_SERVER)
             >= SATURATING_PACKETS_PER_SECOND;
-    boolean affordsSpread =
+    boolean isSpreadAllowed =
         isSaturating
-            ? spreadAllowance.updateTokens(
+            ? spreadReadBucket.updateTokens(
                 seconds * MAX_SATURATING_LOCKS_PER_SECOND,
                 lockCount + Math.max(0, snapshotCount - credits / MIN_SATURATING_ADDS_PER_SNAPSHOT))
-            : spreadAllowance.updateTokens(rareReadCount, readCount);
-    if (!affordsSpread) {
+            : spreadReadBucket.updateTokens(rareReadCount, readCount);
+    if (!isSpreadAllowed) {
 
       spreadCount = 0;
     } else if (creditCount > settings.addsPerSecondPerStripe() * seconds) {
@@ -158,7 +158,7 @@ final class CounterUsage {
             credits / (MIN_ADDS_PER_READ_AND_SHARD * shardCount),
             seconds * settings.maxStripeReadsPerSecond() / Math.max(1, coveringCount));
     targetCount =
-        coveringAllowance.updateTokens(Math.min(rareReadCount, coveringReadCount), readCount)
+        coveringReadBucket.updateTokens(Math.min(rareReadCount, coveringReadCount), readCount)
             ? coveringCount
             : Math.min(coveringCount, spreadCount);
     startPeriod(nowMs);

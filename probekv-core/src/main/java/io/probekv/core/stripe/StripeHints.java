@@ -19,8 +19,8 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
- * What one coordinator believes about striped counters, and its choice of a stripe for each add. A
- * wrong belief costs another attempt of a commit, because the shards check every write.
+ * One coordinator's hints about striped counters, and its choice of a stripe for each add. A wrong
+ * hint costs another attempt of a commit, because the shards check every write.
  *
  * <p>A stripe cannot check that its home key still lists it, which fails only if the home shard
  * accepts a loss of data. So a hint is a lease, and such a shard resumes after it has expired.

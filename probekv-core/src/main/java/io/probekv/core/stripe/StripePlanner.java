@@ -17,8 +17,8 @@ import java.util.function.Function;
  * Decides the stripe count of each counter whose home key a shard leader has, keeps its home value
  * above its debits, and tells the coordinators. This server's coordinator runs the transactions.
  *
- * <p>Coordinators hear of a stripe after its creation, and of its withdrawal one period before its
- * merge.
+ * <p>Coordinators are told of a stripe after its creation, and of its withdrawal one period before
+ * its merge.
  */
 public final class StripePlanner {
   /** The label of the transactions that change stripes. Their accesses do not count. */

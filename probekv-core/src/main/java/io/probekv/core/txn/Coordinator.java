@@ -2,11 +2,17 @@ package io.probekv.core.txn;
 
 import io.probekv.core.deadlock.CoordinatorDetector;
 import io.probekv.core.flow.FlowSettings;
-import io.probekv.core.flow.LabelLimits;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
-import io.probekv.core.stripe.StripeHints;
+import io.probekv.core.txn.context.CoordinatorContext;
+import io.probekv.core.txn.context.TxnSettings;
+import io.probekv.core.txn.lifecycle.ClientOrigin;
+import io.probekv.core.txn.lifecycle.ProgressMonitor;
+import io.probekv.core.txn.lifecycle.ReplySink;
+import io.probekv.core.txn.lifecycle.ResponseHandler;
+import io.probekv.core.txn.lifecycle.Transaction;
+import io.probekv.core.txn.lifecycle.TransactionTable;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.OperationDigest;
@@ -14,13 +20,8 @@ import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
-import io.probekv.protocol.peer.DetectorMessage;
-import io.probekv.protocol.peer.ShardMessage;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -31,40 +32,15 @@ import org.jspecify.annotations.Nullable;
  * outcome.
  */
 public final class Coordinator {
-  private static final long TICK_MS = 25;
-
-  /**
-   * With more open transactions, as behind a stalled lock, their timeouts are checked less often.
-   */
-  private static final int TRANSACTIONS_PER_TICK = 1000;
-
-  private static final int MAX_TICKS_PER_CHECK = 8;
-
-  final Loop loop;
-  final ShardRouter router;
-  final TxnSettings settings;
-  final FlowSettings flow;
-  final HybridClock clock;
-  final ShardLinks links;
-  final Admission admission;
-  final BulkQueue bulkQueue;
-  final LabelLimits labelLimits;
-  final TxnMetrics metrics;
-  final StripeHints stripeHints;
-
-  /** Answers a direct lock request from the shards of this loop. */
-  final BiConsumer<TxnRequest.TryLock, Consumer<Reply>> localShards;
-
-  final OperationDigest operationDigest = new OperationDigest();
-  final CoordinatorDetector<Transaction> detector;
-
-  private final Long2ObjectLinkedOpenHashMap<Transaction> transactionsBySequence =
-      new Long2ObjectLinkedOpenHashMap<>(1024);
+  private final CoordinatorContext context;
+  private final TransactionTable table;
+  private final ResponseHandler responseHandler;
+  private final ProgressMonitor progressMonitor;
   private final Restriper restriper;
-  private final long incarnation;
-  private long nextSequence = 1;
-  private int uncheckedTickCount;
+  private final BiConsumer<TxnRequest.TryLock, Consumer<Reply>> localShards;
+  private final OperationDigest operationDigest = new OperationDigest();
 
+  /** {@code localShards} answers a direct lock request from the shards of this loop. */
   public Coordinator(
       Loop loop,
       ShardRouter router,
@@ -73,21 +49,20 @@ public final class Coordinator {
       FlowSettings flow,
       BiConsumer<TxnRequest.TryLock, Consumer<Reply>> localShards) {
     this.localShards = localShards;
-    this.loop = loop;
-    this.router = router;
-    this.settings = settings;
-    this.flow = flow;
-    this.clock = clock;
-    links = new ShardLinks(loop, router, clock, flow);
-    admission = new Admission(loop, settings.maxOpenTransactions(), flow);
-    bulkQueue = new BulkQueue(loop);
-    labelLimits = new LabelLimits(flow);
-    metrics = new TxnMetrics(loop.getMeters());
-    stripeHints = new StripeHints(loop, router, shardId -> links.getLink(shardId).isSuspected());
-    restriper = new Restriper(this);
-    incarnation = loop.getRandom().nextLong();
-    detector = new CoordinatorDetector<>(loop, router, new DetectorHost());
-    loop.schedule(TICK_MS, this::tick);
+    context =
+        CoordinatorContext.create(
+            loop,
+            router,
+            clock,
+            settings,
+            flow,
+            new CoordinatorDetector<>(loop, router, new DetectorHost()));
+    table = new TransactionTable(context);
+    responseHandler = new ResponseHandler(table);
+    progressMonitor = new ProgressMonitor(table);
+    restriper =
+        new Restriper(loop, createSession((requestId, reply) -> {}, ClientOrigin.SERVER, true));
+    loop.schedule(ProgressMonitor.TICK_MS, this::tick);
   }
 
   public ClientSession openSession(ReplySink sink) {
@@ -95,34 +70,28 @@ public final class Coordinator {
   }
 
   public ClientSession openSession(ReplySink sink, ClientOrigin origin) {
-    return new ClientSession(this, sink, origin, false);
+    return createSession(sink, origin, false);
+  }
+
+  private ClientSession createSession(
+      ReplySink sink, ClientOrigin origin, boolean accessesStripes) {
+    return new ClientSession(table, localShards, operationDigest, sink, origin, accessesStripes);
   }
 
   public List<TransactionReport> listOldestTransactions(int limit) {
-    return transactionsBySequence.values().stream()
-        .limit(limit)
-        .map(Transaction::createReport)
-        .toList();
+    return table.listOldestTransactions(limit);
   }
 
   public InspectReply.Killed.Result killTransaction(TxnId txnId) {
-    Transaction transaction = findOwnTransaction(txnId);
-    if (transaction == null) {
-      return InspectReply.Killed.Result.NOT_OPEN;
-    }
-    if (transaction.isCommitting()) {
-      return InspectReply.Killed.Result.COMMITTING;
-    }
-    transaction.session.killTransaction(transaction);
-    return InspectReply.Killed.Result.KILLED;
+    return table.killTransaction(txnId);
   }
 
   public CoordinatorDetector<?> getDetector() {
-    return detector;
+    return context.detector();
   }
 
   public int getOpenTransactionCount() {
-    return transactionsBySequence.size() + admission.getQueueLength();
+    return table.getOpenCount();
   }
 
   /**
@@ -130,11 +99,11 @@ public final class Coordinator {
    * now, and counts it, or returns null. A caller can thereby refuse it before creating its state.
    */
   public Reply.@Nullable Failure tryRefuseStart(int timeoutMs) {
-    Reply.Failure refusal = admission.findRefusal(getOpenTransactionCount(), timeoutMs);
+    Reply.Failure refusal = table.findRefusal(timeoutMs);
     if (refusal == null || !refusal.isStartRefusal()) {
       return null;
     }
-    metrics.recordFailure(refusal.code());
+    context.metrics().recordFailure(refusal.code());
     return refusal;
   }
 
@@ -143,115 +112,45 @@ public final class Coordinator {
    * finish.
    */
   public void startDraining(String reason) {
-    admission.startDraining(reason);
+    table.startDraining(reason);
   }
 
   public void handleMessage(int senderId, CoordinatorMessage message) {
     if (message instanceof CoordinatorMessage.ShardLocation location) {
-      if (links.getLink(location.shardId()).isSuspected()) {
-        admission.recordFailover();
-      }
-      if (links.handleLocation(senderId, location)) {
-        checkTransactions();
+      if (context.links().handleLocation(senderId, location)) {
+        progressMonitor.checkAllTransactions();
       }
     } else if (message instanceof CoordinatorMessage.CheckOwners check) {
-      reportOwners(senderId, check);
+      responseHandler.reportOwners(senderId, check);
     } else if (message instanceof CoordinatorMessage.StripeHint hint) {
-      stripeHints.handleHint(hint);
+      context.stripeHints().handleHint(hint);
     } else if (message instanceof CoordinatorMessage.Restripe restripe) {
       restriper.handleRequest(restripe);
     } else if (message instanceof CoordinatorMessage.ChainMessage chainMessage) {
-      Transaction transaction = findOwnTransaction(chainMessage.txnId());
-      if (transaction != null) {
-        transaction.handleChainMessage(chainMessage);
-      }
+      responseHandler.handleChainMessage(chainMessage);
     } else {
-      CoordinatorMessage.Response response = (CoordinatorMessage.Response) message;
-      Transaction transaction = findOwnTransaction(response.txnId());
-      if (transaction != null) {
-        transaction.handleResponse(senderId, response);
-      }
+      responseHandler.handleResponse(senderId, (CoordinatorMessage.Response) message);
     }
-  }
-
-  Transaction beginTransaction(ClientSession session, TxnOptions options) {
-    TxnId txnId = new TxnId(loop.getServerId(), loop.getLoopIndex(), incarnation, nextSequence++);
-    return new Transaction(
-        this, session, txnId, options.age() > 0 ? options.age() : clock.nextTimestamp(), options);
-  }
-
-  void addTransaction(Transaction transaction) {
-    transactionsBySequence.put(transaction.getTxnId().sequence(), transaction);
-  }
-
-  void removeTransaction(Transaction transaction) {
-    if (transactionsBySequence.remove(transaction.getTxnId().sequence()) != null) {
-      labelLimits.recordEnd(transaction.getLabel(), transaction.hasWaitedLong);
-    }
-  }
-
-  private @Nullable Transaction findOwnTransaction(TxnId txnId) {
-    return txnId.incarnation() == incarnation ? transactionsBySequence.get(txnId.sequence()) : null;
-  }
-
-  private void reportOwners(int senderId, CoordinatorMessage.CheckOwners check) {
-    links.getLink(check.shardId()).setCheckBackoffMs(check.backoffMs());
-    List<TxnId> active = new ArrayList<>();
-    List<TxnId> ended = new ArrayList<>();
-    List<DetectorMessage.Wait> answered = new ArrayList<>();
-    for (CoordinatorMessage.OwnerStatus owner : check.owners()) {
-      Transaction transaction = findOwnTransaction(owner.txnId());
-      if (transaction == null) {
-        ended.add(owner.txnId());
-      } else {
-        active.add(owner.txnId());
-        for (int waitId : owner.queuedWaitIds()) {
-          if (!transaction.recordQueuedCall(senderId, waitId)) {
-            answered.add(new DetectorMessage.Wait(owner.txnId(), waitId));
-          }
-        }
-      }
-    }
-    loop.send(senderId, new ShardMessage.OwnerReport(check.shardId(), active, ended, answered));
   }
 
   private void tick() {
-    loop.schedule(TICK_MS, this::tick);
-    links.tick(TICK_MS);
-    detector.tick();
+    context.loop().schedule(ProgressMonitor.TICK_MS, this::tick);
+    context.links().tick(ProgressMonitor.TICK_MS);
+    context.detector().tick();
     restriper.startNext();
-    bulkQueue.tick();
-    labelLimits.tick(
-        () -> transactionsBySequence.values().stream().map(Transaction::getLabel),
-        loop.getMonotonicMs());
-    checkOldTransactions();
-  }
-
-  /**
-   * Most transactions end within one tick, and no timeout is shorter. Admission is in start order.
-   */
-  private void checkOldTransactions() {
-    if (++uncheckedTickCount
-        < Math.min(MAX_TICKS_PER_CHECK, transactionsBySequence.size() / TRANSACTIONS_PER_TICK)) {
-      return;
-    }
-    uncheckedTickCount = 0;
-    transactionsBySequence.values().stream()
-        .takeWhile(transaction -> transaction.getElapsedMs() >= TICK_MS)
-        .toList()
-        .forEach(Transaction::checkProgress);
-  }
-
-  private void checkTransactions() {
-    if (!transactionsBySequence.isEmpty()) {
-      new ArrayList<>(transactionsBySequence.values()).forEach(Transaction::checkProgress);
-    }
+    context.bulkQueue().tick();
+    context
+        .labelLimits()
+        .tick(
+            () -> table.streamAdmitted().map(Transaction::getLabel),
+            context.loop().getMonotonicMs());
+    progressMonitor.checkOldTransactions();
   }
 
   private final class DetectorHost implements CoordinatorDetector.Host<Transaction> {
     @Override
     public @Nullable Transaction findTransaction(TxnId txnId) {
-      Transaction transaction = findOwnTransaction(txnId);
+      Transaction transaction = table.findTransaction(txnId);
       return transaction == null || transaction.isAborting() ? null : transaction;
     }
 

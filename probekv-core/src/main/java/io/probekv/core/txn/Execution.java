@@ -1,6 +1,7 @@
 package io.probekv.core.txn;
 
 import io.probekv.core.runtime.Loop;
+import io.probekv.core.txn.lifecycle.Operation;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;

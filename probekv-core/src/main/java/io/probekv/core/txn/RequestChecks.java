@@ -1,13 +1,12 @@
 package io.probekv.core.txn;
 
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.client.DirectGrant;
-import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.List;
@@ -18,38 +17,15 @@ import org.jspecify.annotations.Nullable;
 final class RequestChecks {
   private RequestChecks() {}
 
-  static @Nullable String checkOptions(TxnOptions options) {
-    if (options.label().length() > Limits.MAX_LABEL_LENGTH) {
-      return Limits.describeExcess(
-          "label length", options.label().length(), Limits.MAX_LABEL_LENGTH);
-    }
-    if (options.timeoutMs() < 0) {
-      return "timeoutMs " + options.timeoutMs() + " is negative";
-    }
-    return options.lockTimeoutMs() < 0
-        ? "lockTimeoutMs " + options.lockTimeoutMs() + " is negative"
-        : null;
-  }
-
   static @Nullable String checkRead(Transaction transaction, TxnRequest.Read read) {
     String problem = Limits.checkKeys(read.keys());
     if (problem != null) {
       return problem;
     }
-    if (transaction.options.readOnly()) {
+    if (transaction.getOptions().readOnly()) {
       return read.exclusive() ? "a read-only transaction cannot lock keys for update" : null;
     }
-    return transaction.lockedKeys.addKeys(read.keys());
-  }
-
-  static @Nullable String checkGrant(Transaction transaction, DirectGrant grant) {
-    if (transaction.options.readOnly() || transaction.lockTokens.isEmpty()) {
-      return "a direct grant needs an earlier lock of its transaction";
-    }
-    if (grant.getLockToken() <= 0 || grant.shardId() <= 0 || grant.keys().isEmpty()) {
-      return "a direct grant needs a shard, a lock token and a key";
-    }
-    return transaction.lockedKeys.addKeys(grant.keys());
+    return transaction.getLocks().addKeys(read.keys());
   }
 
   static @Nullable String checkTryLock(TxnRequest.TryLock request) {
@@ -70,10 +46,11 @@ final class RequestChecks {
 
   static @Nullable String checkCommit(Transaction transaction, TxnRequest.Commit commit) {
     List<Write> writes = commit.writes();
-    if (transaction.hasOperations()) {
+    if (transaction.hasPendingRequests()) {
       return "a transaction cannot commit while one of its reads is pending";
     }
-    if (transaction.options.readOnly() && !(writes.isEmpty() && commit.conditions().isEmpty())) {
+    if (transaction.getOptions().readOnly()
+        && !(writes.isEmpty() && commit.conditions().isEmpty())) {
       return "a read-only transaction cannot write or check conditions";
     }
     Set<Key> keys = new ObjectOpenHashSet<>(Math.min(writes.size(), Limits.MAX_TRANSACTION_KEYS));
@@ -107,7 +84,7 @@ final class RequestChecks {
   }
 
   static @Nullable String checkScan(Transaction transaction, TxnRequest.Scan scan) {
-    if (!transaction.options.readOnly()) {
+    if (!transaction.getOptions().readOnly()) {
       return "a scan requires a read-only transaction";
     }
     String problem = Limits.checkRange("scan limit", scan.limit(), 1, Limits.MAX_SCAN_PAGE_KEYS);

@@ -1,6 +1,7 @@
 package io.probekv.core.txn;
 
 import io.micrometer.core.instrument.Counter;
+import io.probekv.core.runtime.Loop;
 import io.probekv.core.stripe.StripePlanner;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
@@ -61,7 +62,7 @@ final class Restriper {
         sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), unused -> addStripes(stripes));
       } else if (targetCount == currentCount) {
         int fundingCount = Math.min(currentCount, MAX_FUNDING_STRIPES);
-        int skippedCount = coordinator.loop.getRandom().nextInt(currentCount - fundingCount + 1);
+        int skippedCount = loop.getRandom().nextInt(currentCount - fundingCount + 1);
         List<Key> stripes = listStripes(skippedCount, skippedCount + fundingCount);
         sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), values -> fundHome(stripes, values));
       } else {
@@ -154,17 +155,18 @@ final class Restriper {
     }
   }
 
-  private final Coordinator coordinator;
+  private final Loop loop;
   private final ClientSession session;
   private final Counter stepCounter;
   private final Map<Key, CoordinatorMessage.Restripe> requestsByKey = new LinkedHashMap<>();
   private final Set<Key> runningKeys = new HashSet<>();
   private long lastHandle;
 
-  Restriper(Coordinator coordinator) {
-    this.coordinator = coordinator;
-    session = new ClientSession(coordinator, (requestId, reply) -> {}, ClientOrigin.SERVER, true);
-    stepCounter = coordinator.loop.getMeters().counter("probekv.counters.restripes");
+  /** {@code session} must access stripes. */
+  Restriper(Loop loop, ClientSession session) {
+    this.loop = loop;
+    this.session = session;
+    stepCounter = loop.getMeters().counter("probekv.counters.restripes");
   }
 
   void handleRequest(CoordinatorMessage.Restripe request) {

@@ -2,7 +2,7 @@ package io.probekv.sim.fault;
 
 import static java.util.Objects.requireNonNull;
 
-import io.probekv.core.txn.TxnSettings;
+import io.probekv.core.txn.context.TxnSettings;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;

@@ -3,7 +3,7 @@ package io.probekv.sim.fleet;
 import io.probekv.client.SimClient;
 import io.probekv.core.node.Node;
 import io.probekv.core.txn.ClientSession;
-import io.probekv.core.txn.ReplySink;
+import io.probekv.core.txn.lifecycle.ReplySink;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;

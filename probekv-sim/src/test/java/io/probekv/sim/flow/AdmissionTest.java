@@ -7,7 +7,7 @@ import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.core.txn.Coordinator;
-import io.probekv.core.txn.TxnSettings;
+import io.probekv.core.txn.context.TxnSettings;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;

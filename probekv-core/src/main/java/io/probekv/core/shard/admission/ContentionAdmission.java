@@ -2,7 +2,7 @@ package io.probekv.core.shard.admission;
 
 import io.probekv.core.flow.CongestedKeys;
 import io.probekv.core.flow.FlowSettings;
-import io.probekv.core.flow.UpgradeStorms;
+import io.probekv.core.flow.UpgradeDeadlockKeys;
 import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockOwner;
@@ -47,7 +47,7 @@ public final class ContentionAdmission {
   private final Host host;
   private final PermitClient permits;
   private final CongestedKeys congestedKeys = new CongestedKeys();
-  private final UpgradeStorms upgradeStorms = new UpgradeStorms();
+  private final UpgradeDeadlockKeys upgradeDeadlockKeys = new UpgradeDeadlockKeys();
   private final Interval resendInterval = new Interval(PermitClient.RESEND_INTERVAL_MS);
   private final long markRecoveryEndMs;
 
@@ -103,7 +103,7 @@ public final class ContentionAdmission {
       boolean isCongested =
           isExclusive
               ? congestedKeys.containsKey(key)
-              : !call.readsUncommitted() && upgradeStorms.containsKey(key);
+              : !call.readsUncommitted() && upgradeDeadlockKeys.containsKey(key);
       // A repeated call may have its locks already.
       if ((isStalled || isCongested) && !transaction.hasHolds()) {
         congestedKeys.recordFirstLock(key);
@@ -129,14 +129,14 @@ public final class ContentionAdmission {
   public void recordAccess(
       LockOwner transaction, Key key, LockMode mode, boolean readsUncommitted) {
     if (mode == LockMode.SHARED) {
-      upgradeStorms.recordRead(key);
+      upgradeDeadlockKeys.recordRead(key);
     } else if (transaction.hasHolds()
         && !readsUncommitted
         && table.getHeldMode(transaction, key) == LockMode.SHARED) {
       Waiter head = Objects.requireNonNull(table.findLock(key)).getHead();
       boolean isDeadlocked = head != null && head.isUpgrade() && head.getOwner() != transaction;
-      upgradeStorms.recordUpgrade(key, isDeadlocked, loop.getMonotonicMs());
-      if (upgradeStorms.containsKey(key)) {
+      upgradeDeadlockKeys.recordUpgrade(key, isDeadlocked, loop.getMonotonicMs());
+      if (upgradeDeadlockKeys.containsKey(key)) {
         congestedKeys.markKey(key, loop.getMonotonicMs());
       }
     }
@@ -162,7 +162,7 @@ public final class ContentionAdmission {
       return;
     }
     congestedKeys.removeExpiredKeys(nowMs);
-    upgradeStorms.removeExpiredKeys(nowMs);
+    upgradeDeadlockKeys.removeExpiredKeys(nowMs);
     if (permits.isOverloaded()) {
       // Transactions that began before their keys were marked can hold most keys, and would thrash
       // until their lock timeouts. Their retries need a permit.

@@ -1,6 +1,6 @@
 package io.probekv.server.resp.attempt;
 
-import io.probekv.core.txn.ClientQuota;
+import io.probekv.core.txn.lifecycle.ClientQuota;
 import io.probekv.server.security.Role;
 
 /**

@@ -1,9 +1,9 @@
 package io.probekv.server.resp.attempt;
 
 import io.probekv.core.runtime.Loop;
-import io.probekv.core.txn.ClientOrigin;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.core.txn.Coordinator;
+import io.probekv.core.txn.lifecycle.ClientOrigin;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;

@@ -2,7 +2,7 @@ package io.probekv.server.resp.command;
 
 import static io.probekv.server.resp.codec.RespValue.encodeText;
 
-import io.probekv.core.txn.ClientQuota;
+import io.probekv.core.txn.lifecycle.ClientQuota;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.RequestException;
 import io.probekv.server.resp.attempt.ClientIdentity;

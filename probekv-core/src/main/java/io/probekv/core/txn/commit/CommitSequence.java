@@ -1,0 +1,136 @@
+package io.probekv.core.txn.commit;
+
+import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.Transaction;
+import io.probekv.core.txn.read.LockingRead;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.Vote;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts of one client's commit. A shard withdraws an attempt that waits for a lock while it
+ * holds an add, or that rests on a wrong stripe hint. The commit then keeps its read locks, removes
+ * the cause while it holds no other add, and makes another attempt.
+ *
+ * <p>So no chain of waits passes through an add, unless one already passes through a read lock of
+ * the same transaction. See journal/commit-attempts.md.
+ */
+public final class CommitSequence {
+
+  // A commit to many contended counters would never find them all open. So its last attempt waits
+  // like any other request, visible to the deadlock detector. That is once its blocked attempts
+  // have had this many adds. A limit on time instead would exempt the whole backlog of a spike.
+  private static final int MAX_WITHDRAWN_ADD_COUNT = 48;
+
+  final Transaction transaction;
+  final long requestId;
+  final TxnRequest.Commit request;
+
+  /** The counters whose stripes have refused an add of this commit. */
+  private Set<Key> homeKeys = Set.of();
+
+  private int blockedCount;
+  private boolean isRepeated;
+
+  public CommitSequence(Transaction transaction, long requestId, TxnRequest.Commit request) {
+    this.transaction = transaction;
+    this.requestId = requestId;
+    this.request = request;
+  }
+
+  /** Starts the commit, or aborts its transaction if the request has a {@code problem}. */
+  public void start(@Nullable String problem) {
+    transaction.markCommitting();
+    if (problem == null) {
+      lockKeysAndAttempt(List.of(), LockMode.EXCLUSIVE);
+    } else {
+      new ReadOnlyCommit(transaction, requestId, Operation.OK).start(problem);
+    }
+  }
+
+  Set<Key> getHomeKeys() {
+    return homeKeys;
+  }
+
+  boolean isRepeated() {
+    return isRepeated;
+  }
+
+  /**
+   * Returns how long an attempt with {@code addCount} adds may wait for a lock, or 0 for ever. A
+   * withdrawal cannot break a chain through the read locks, and would prolong it by every attempt.
+   */
+  int getMaxAddWaitMs(int addCount) {
+    int waitMs = transaction.getContext().settings().addWaitMs();
+    int timeoutMs = transaction.getLockTimeoutMs();
+    boolean isLast = (long) blockedCount * addCount >= MAX_WITHDRAWN_ADD_COUNT;
+    return isLast || transaction.isInWaitChain() || waitMs >= timeoutMs ? 0 : waitMs;
+  }
+
+  /** Withdraws {@code attempt}, which {@code shardId} has refused durably, and repeats it. */
+  void repeatAttempt(WriteCommit attempt, int shardId, Vote.Withdrawn vote) {
+    isRepeated = true;
+    transaction.getContext().metrics().recordWithdrawal();
+    Key blockedKey = vote.blockedKey();
+    blockedCount += blockedKey == null ? 0 : 1;
+    Write write = blockedKey == null ? null : attempt.findWrite(blockedKey);
+    Write.Add reservedAdd =
+        write instanceof Write.Add add && !attempt.hasCondition(add.key()) ? add : null;
+    Runnable nextStep;
+    if (reservedAdd != null) {
+      nextStep = () -> attempt.createRepetition().start(null);
+    } else if (blockedKey != null) {
+      LockMode mode = write == null ? LockMode.SHARED : LockMode.EXCLUSIVE;
+      nextStep = () -> lockKeysAndAttempt(List.of(blockedKey.getHomeKey()), mode);
+    } else {
+      vote.refusedKeys().stream().filter(Key::isStripe).forEach(this::avoidStripes);
+      List<Key> counters = vote.refusedKeys().stream().filter(key -> !key.isStripe()).toList();
+      nextStep = () -> lockKeysAndAttempt(counters, LockMode.EXCLUSIVE);
+    }
+    new Withdrawal(
+            transaction,
+            requestId,
+            attempt.getParticipants(),
+            attempt.getStartTimestamp(),
+            shardId,
+            reservedAdd,
+            nextStep)
+        .start(null);
+  }
+
+  private void avoidStripes(Key stripe) {
+    homeKeys = homeKeys.isEmpty() ? new HashSet<>() : homeKeys;
+    homeKeys.add(stripe.getHomeKey());
+    transaction.getContext().stripeHints().removeHint(stripe.getHomeKey());
+  }
+
+  /** Locks {@code keys} and the counters whose whole value the commit needs, and plans it. */
+  private void lockKeysAndAttempt(List<Key> keys, LockMode mode) {
+    List<Key> counters =
+        transaction.getSession().accessesStripes()
+            ? List.of()
+            : CommitPlanner.listKeysToGather(transaction, request);
+    if (keys.isEmpty() && counters.isEmpty()) {
+      CommitPlanner.planAttempt(this).start(null);
+      return;
+    }
+    new LockingRead(
+            transaction,
+            requestId,
+            Stream.concat(keys.stream(), counters.stream()).distinct().toList(),
+            counters.isEmpty() ? mode : LockMode.EXCLUSIVE,
+            false,
+            (read, values) -> {
+              transaction.removeRequest(read);
+              CommitPlanner.planAttempt(this).start(null);
+            })
+        .start(null);
+  }
+}

@@ -1,0 +1,81 @@
+package io.probekv.core.txn.commit;
+
+import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.Transaction;
+import io.probekv.core.txn.state.ShardCall;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The round between two attempts of a commit. Every participant ends the refused attempt and keeps
+ * the transaction's read locks. Meanwhile the add that was blocked, if any, waits for its lock.
+ */
+final class Withdrawal extends Operation {
+  private final int[] participants;
+  private final long startTimestamp;
+  private final int refusingShardId;
+  private final Write.@Nullable Add reservedAdd;
+  private final Runnable nextStep;
+
+  /** {@code participants} and {@code startTimestamp} are those of the refused attempt. */
+  Withdrawal(
+      Transaction transaction,
+      long requestId,
+      int[] participants,
+      long startTimestamp,
+      int refusingShardId,
+      Write.@Nullable Add reservedAdd,
+      Runnable nextStep) {
+    super(transaction, requestId);
+    this.participants = participants;
+    this.startTimestamp = startTimestamp;
+    this.refusingShardId = refusingShardId;
+    this.reservedAdd = reservedAdd;
+    this.nextStep = nextStep;
+  }
+
+  @Override
+  public void run() {
+    for (int shardId : participants) {
+      if (shardId != refusingShardId) {
+        sendCall(
+            new ShardMessage.Withdraw(
+                shardId, transaction.getTxnId(), transaction.allocateWaitId(), startTimestamp));
+      }
+    }
+    if (reservedAdd != null) {
+      reserveAdd(reservedAdd);
+    } else if (transaction.getCalls().isEmpty()) {
+      onRoundCompleted();
+    }
+  }
+
+  private void reserveAdd(Write.Add add) {
+    int waitId = transaction.allocateWaitId();
+    sendLockingCall(
+        new ShardMessage.Acquire(
+            refusingShardId,
+            transaction.getTxnId(),
+            waitId,
+            startLockWait(waitId, refusingShardId, isSubjectToAdmission()),
+            LockMode.ADD,
+            false,
+            List.of(add.key()),
+            false,
+            add));
+  }
+
+  /** A reservation reads nothing, so its loss costs only another wait. */
+  @Override
+  protected void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {}
+
+  @Override
+  protected void onRoundCompleted() {
+    transaction.removeRequest(this);
+    nextStep.run();
+  }
+}

@@ -1,0 +1,351 @@
+package io.probekv.core.txn.commit;
+
+import io.probekv.core.flow.Costs;
+import io.probekv.core.txn.context.ShardLinks;
+import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.state.CommitAttempt;
+import io.probekv.core.txn.state.ShardCall;
+import io.probekv.protocol.Condition;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.LogicalWrites;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.Vote;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to commit, in one replication round. The transaction is committed exactly when every
+ * participant has logged its prepare, so an abort needs one participant's durable refusal.
+ *
+ * <p>A {@link Decline} must be as right as a commit. It is reported only after every shard that
+ * served a read has voted, which proves that the read's lock was never lost, and has logged a
+ * timestamp that is no earlier than the decline's.
+ */
+final class WriteCommit extends Operation implements CommitAttempt {
+  private final CommitSequence sequence;
+  private final List<Write> writes;
+  private final List<Condition> conditions;
+  private final LogicalWrites logicalWrites;
+  private final Int2ObjectOpenHashMap<List<Write>> writesByShard = new Int2ObjectOpenHashMap<>(4);
+  private final Int2ObjectOpenHashMap<List<Condition>> conditionsByShard =
+      new Int2ObjectOpenHashMap<>(0);
+  private int[] participants = {};
+
+  /** The {@link Vote.Prepared} timestamps of the shards that served reads. */
+  private final Int2LongOpenHashMap readShardTimestamps;
+
+  private @Nullable Decline decline;
+  private boolean hasSentConfirmations;
+
+  /** 0 until the prepares are sent. */
+  private long startTimestamp;
+
+  private long maxPrepareTimestamp;
+  private int forgottenShardId;
+  private Reply.@Nullable Failure cancellation;
+
+  private boolean isWithdrawn;
+
+  /** {@code writes} and {@code conditions} are the physical form of the client's request. */
+  WriteCommit(CommitSequence sequence, List<Write> writes, List<Condition> conditions) {
+    super(
+        sequence.transaction,
+        sequence.requestId,
+        Costs.estimateOperations(writes) + Costs.estimateOperations(conditions));
+    this.sequence = sequence;
+    this.writes = writes;
+    this.conditions = conditions;
+    logicalWrites =
+        LogicalWrites.compareWrites(
+            transaction.getSession().accessesStripes() ? List.of() : sequence.request.writes(),
+            writes);
+    readShardTimestamps = new Int2LongOpenHashMap(locks.getTokens().size());
+  }
+
+  WriteCommit createRepetition() {
+    return new WriteCommit(sequence, writes, conditions);
+  }
+
+  int[] getParticipants() {
+    return participants;
+  }
+
+  long getStartTimestamp() {
+    return startTimestamp;
+  }
+
+  @Nullable Write findWrite(Key key) {
+    return writes.stream().filter(write -> write.key().equals(key)).findFirst().orElse(null);
+  }
+
+  boolean hasCondition(Key key) {
+    return conditions.stream().anyMatch(condition -> condition.key().equals(key));
+  }
+
+  @Override
+  public void run() {
+    ClusterMap map = context.router().getClusterMap();
+    locks
+        .getTokens()
+        .keySet()
+        .forEach((int shardId) -> writesByShard.put(shardId, new ArrayList<>(2)));
+    for (Write write : writes) {
+      writesByShard
+          .computeIfAbsent(
+              map.findShard(write.key().getSlot()).id(), (int unused) -> new ArrayList<>(2))
+          .add(write);
+    }
+    for (Condition condition : conditions) {
+      int shardId = map.findShard(condition.key().getSlot()).id();
+      writesByShard.computeIfAbsent(shardId, (int unused) -> new ArrayList<>(0));
+      conditionsByShard.computeIfAbsent(shardId, (int unused) -> new ArrayList<>(1)).add(condition);
+    }
+    participants = writesByShard.keySet().toIntArray();
+    checkProgress();
+  }
+
+  @Override
+  public void checkProgress() {
+    if (startTimestamp == 0 && checkParticipants()) {
+      sendPrepares();
+    }
+  }
+
+  @Override
+  public void cancelPrepares(Reply.Failure failure) {
+    cancellation = failure;
+    if (decline != null) {
+      reportAbort(failure);
+      return;
+    }
+    for (ShardCall call : transaction.getCalls()) {
+      call.replaceMessage(
+          new ShardMessage.Cancel(
+              call.getShardId(), transaction.getTxnId(), call.getWaitId(), startTimestamp));
+    }
+  }
+
+  @Override
+  public void abandonVotes(String reason) {
+    if (decline == null) {
+      transaction.end(transaction.createFailure(ErrorCode.OUTCOME_UNKNOWN, reason));
+    } else {
+      reportAbort(transaction.createFailure(ErrorCode.UNAVAILABLE, reason));
+    }
+  }
+
+  @Override
+  protected void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
+    if (!hasSentConfirmations) {
+      recordVote(call.getShardId(), ((CoordinatorMessage.Voted) response).vote());
+    }
+    if (decline != null && !transaction.hasEnded() && !hasUnvalidatedReads()) {
+      advanceDecline(decline);
+    }
+  }
+
+  private void recordVote(int shardId, Vote vote) {
+    if (vote instanceof Vote.Prepared prepared) {
+      maxPrepareTimestamp = Math.max(maxPrepareTimestamp, prepared.timestamp());
+      if (locks.getTokens().containsKey(shardId)) {
+        readShardTimestamps.put(shardId, prepared.timestamp());
+      }
+    } else if (vote instanceof Vote.Committed committed) {
+      reportCommit(committed.commitTimestamp());
+    } else if (vote instanceof Vote.Forgotten) {
+      forgottenShardId = shardId;
+    } else if (cancellation != null) {
+      reportAbort(cancellation);
+    } else if (vote instanceof Vote.Refused refused) {
+      reportAbort(
+          transaction.createFailure(refused.code(), "shard " + shardId + " " + refused.message()));
+    } else if (vote instanceof Vote.Withdrawn withdrawn) {
+      handleWithdrawal(shardId, withdrawn);
+    } else {
+      recordDecline(shardId, (Vote.Declined) vote);
+    }
+  }
+
+  private void handleWithdrawal(int shardId, Vote.Withdrawn vote) {
+    isWithdrawn = true;
+    if (decline != null) {
+      // The shard has kept its read locks, which the decline must confirm.
+      readShardTimestamps.put(shardId, 0);
+    } else if (transaction.getSession().accessesStripes()) {
+      reportAbort(transaction.createFailure(ErrorCode.ABORTED, "the counter is in use or changed"));
+    } else {
+      transaction.markWithdrawn(this);
+      transaction.removeRequest(this);
+      sequence.repeatAttempt(this, shardId, vote);
+    }
+  }
+
+  private void recordDecline(int shardId, Vote.Declined vote) {
+    context.links().observeShardClock(vote.timestamp());
+    if (decline == null) {
+      decline = new Decline(transaction, shardId, vote);
+    } else {
+      decline.addVote(shardId, vote);
+    }
+  }
+
+  /** Every shard that served a read has answered the current round. */
+  private void advanceDecline(Decline pending) {
+    if (forgottenShardId != 0) {
+      reportAbort(transaction.createFailure(ErrorCode.UNAVAILABLE, describeForgottenOutcome()));
+      return;
+    }
+    if (!hasSentConfirmations) {
+      hasSentConfirmations = true;
+      pending.createConfirmations(readShardTimestamps).forEach(this::sendCall);
+    }
+    if (!hasUnvalidatedReads()) {
+      reportAbort(pending.createFailure());
+    }
+  }
+
+  private boolean hasUnvalidatedReads() {
+    return transaction.getCalls().stream()
+        .anyMatch(call -> locks.getTokens().containsKey(call.getShardId()));
+  }
+
+  private String describeForgottenOutcome() {
+    return "shard " + forgottenShardId + " no longer has the outcome";
+  }
+
+  private void reportAbort(Reply.Failure failure) {
+    sendDecision(ShardMessage.ABORTED);
+    transaction.end(failure);
+  }
+
+  @Override
+  protected void onRoundCompleted() {
+    if (isWithdrawn) {
+      return;
+    }
+    if (forgottenShardId == 0) {
+      reportCommit(maxPrepareTimestamp);
+    } else {
+      abandonVotes(describeForgottenOutcome());
+    }
+  }
+
+  /**
+   * Returns whether every participant can take a prepare. One that does not answer would leave the
+   * others in doubt.
+   */
+  private boolean checkParticipants() {
+    for (int shardId : participants) {
+      ShardLinks.Link link = context.links().getLink(shardId);
+      if (link.isDiskFull()) {
+        transaction.abort(
+            ErrorCode.UNAVAILABLE,
+            "shard " + shardId + " refuses writes because its leader's disk is full");
+        return false;
+      }
+      if (link.isSuspected()) {
+        if (link.isUnavailable()) {
+          transaction.abortAsUnreachable(shardId);
+        }
+        return false;
+      }
+      if (link.refusesPrepare()) {
+        // Clients retry through a failover, but give up in overload.
+        transaction.abort(
+            link.hasNewLeader() ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED,
+            "shard " + shardId + " has too many unanswered commits");
+        return false;
+      }
+    }
+    if (!context.links().isClockCurrent()) {
+      context.links().getLink(participants[0]).findLeader();
+      return false;
+    }
+    return true;
+  }
+
+  private void sendPrepares() {
+    startTimestamp = context.clock().nextTimestamp();
+    transaction.markPreparesSent(this);
+    // After a split, a locked key's write may go to a shard that granted no lock.
+    boolean holdsAllLocks =
+        conditions.isEmpty()
+            && !sequence.isRepeated()
+            && participants.length == locks.getTokens().size()
+            && locks.coversWrites(writes);
+    int addCount = countAdds(writes);
+    boolean isFirst = isSubjectToAdmission();
+    for (int shardId : participants) {
+      int waitId = transaction.allocateWaitId();
+      int maxAddWaitMs =
+          mayHoldAddWhileWaiting(shardId, addCount) ? sequence.getMaxAddWaitMs(addCount) : 0;
+      ShardMessage.LockOptions options =
+          maxAddWaitMs > 0
+              ? createLockOptions(isFirst, null)
+              : startLockWait(waitId, shardId, isFirst);
+      ShardMessage.Prepare prepare =
+          new ShardMessage.Prepare(
+              shardId,
+              transaction.getTxnId(),
+              waitId,
+              options,
+              startTimestamp,
+              locks.getTokens().get(shardId),
+              holdsAllLocks,
+              maxAddWaitMs,
+              participants,
+              writesByShard.get(shardId),
+              conditionsByShard.getOrDefault(shardId, List.of()),
+              shardId == participants[0] ? logicalWrites : logicalWrites.withoutAddedWrites());
+      if (maxAddWaitMs > 0) {
+        sendCall(prepare);
+      } else {
+        sendLockingCall(prepare);
+      }
+    }
+  }
+
+  /** A prepare whose only lock is the commit's only add holds no add while it waits. */
+  private boolean mayHoldAddWhileWaiting(int shardId, int addCount) {
+    List<Write> shardWrites = writesByShard.get(shardId);
+    return addCount > 1
+        || (addCount == 1
+            && (shardWrites.size() != 1
+                || shardWrites.get(0).asAdd() == null
+                || conditionsByShard.containsKey(shardId)));
+  }
+
+  private static int countAdds(List<Write> writes) {
+    int count = 0;
+    for (int i = 0; i < writes.size(); i++) {
+      count += writes.get(i).asAdd() == null ? 0 : 1;
+    }
+    return count;
+  }
+
+  private void reportCommit(long commitTimestamp) {
+    context.links().observeShardClock(commitTimestamp);
+    sendDecision(commitTimestamp);
+    transaction.end(OK);
+  }
+
+  /** A single participant decides by itself, unless it has kept locks for another attempt. */
+  @Override
+  public void sendDecision(long commitTimestamp) {
+    if (participants.length > 1 || isWithdrawn) {
+      for (int shardId : participants) {
+        context.sendToLeader(
+            new ShardMessage.Decide(
+                shardId, transaction.getTxnId(), startTimestamp, commitTimestamp));
+      }
+    }
+  }
+}

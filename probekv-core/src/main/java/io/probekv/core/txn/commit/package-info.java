@@ -1,0 +1,2 @@
+/** The operations that commit, and the sequence of their attempts. */
+package io.probekv.core.txn.commit;

@@ -1,0 +1,115 @@
+package io.probekv.core.txn.lifecycle;
+
+import io.probekv.core.txn.context.CoordinatorContext;
+import io.probekv.core.txn.state.HeldLocks;
+import io.probekv.core.txn.state.PendingRequest;
+import io.probekv.core.txn.state.ShardCall;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ProbeAttachment;
+import io.probekv.protocol.peer.ShardMessage;
+import org.jspecify.annotations.Nullable;
+
+/** One client request in progress. It sends rounds of calls to shards, and ends with one reply. */
+public abstract class Operation extends PendingRequest {
+  public static final Reply OK = new Reply.Ok();
+
+  protected final Transaction transaction;
+  protected final CoordinatorContext context;
+  protected final HeldLocks locks;
+
+  private int pendingCallCount;
+
+  protected Operation(Transaction transaction, long requestId) {
+    this(transaction, requestId, 0);
+  }
+
+  protected Operation(Transaction transaction, long requestId, long payloadBytes) {
+    super(requestId, payloadBytes);
+    this.transaction = transaction;
+    this.context = transaction.getContext();
+    this.locks = transaction.getLocks();
+  }
+
+  /** Runs the operation, or aborts its transaction if the request has a {@code problem}. */
+  public final void start(@Nullable String problem) {
+    transaction.addRequest(this);
+    if (problem != null) {
+      transaction.abort(ErrorCode.ERR, problem);
+    } else if (transaction.tryChargeMemory(this, getCostBytes())) {
+      transaction.runWhenAdmitted(this);
+    }
+  }
+
+  @Override
+  public final void handleResponse(
+      ShardCall call, int senderId, CoordinatorMessage.Response response) {
+    pendingCallCount--;
+    onResponse(call, senderId, response);
+    if (pendingCallCount == 0 && !transaction.hasEnded()) {
+      onRoundCompleted();
+    }
+  }
+
+  @Override
+  public final void refuse(String reason) {
+    transaction.abort(ErrorCode.OVERLOADED, reason);
+  }
+
+  public final ShardCall sendCall(ShardMessage.Call message) {
+    return startCall(message, 0, false);
+  }
+
+  protected final ShardCall sendLockingCall(ShardMessage.Call message) {
+    return startCall(message, 0, true);
+  }
+
+  protected final ShardCall sendCallToServer(int serverId, ShardMessage.Call message) {
+    return startCall(message, serverId, false);
+  }
+
+  /** Returns whether shards may refuse or defer its next lock. A restripe relieves their load. */
+  protected final boolean isSubjectToAdmission() {
+    return locks.getTokens().isEmpty() && !transaction.getSession().accessesStripes();
+  }
+
+  /** Tells the deadlock detector of a call that takes locks, and returns how the call waits. */
+  protected final ShardMessage.LockOptions startLockWait(int waitId, int shardId, boolean first) {
+    return createLockOptions(first, context.detector().onWaitStarted(transaction, waitId, shardId));
+  }
+
+  protected final ShardMessage.LockOptions createLockOptions(
+      boolean first, @Nullable ProbeAttachment probes) {
+    int timeoutMs = transaction.getOptions().timeoutMs();
+    return new ShardMessage.LockOptions(
+        transaction.getAge(),
+        transaction.getLabel(),
+        transaction.getLockTimeoutMs(),
+        timeoutMs == 0 ? 0 : (int) Math.max(1, timeoutMs - transaction.getElapsedMs()),
+        first,
+        probes);
+  }
+
+  /** Takes a response that is neither a redirect nor a rejection. */
+  protected abstract void onResponse(
+      ShardCall call, int senderId, CoordinatorMessage.Response response);
+
+  /** Every call sent so far is answered. */
+  protected abstract void onRoundCompleted();
+
+  private ShardCall startCall(ShardMessage.Call message, int fixedServerId, boolean takesLocks) {
+    ShardCall call =
+        new ShardCall(
+            context,
+            this,
+            message,
+            fixedServerId,
+            takesLocks ? transaction : null,
+            transaction.getOptions().idempotent());
+    pendingCallCount++;
+    transaction.addCall(call);
+    call.sendMessage();
+    return call;
+  }
+}

@@ -1,0 +1,105 @@
+package io.probekv.core.txn.lifecycle;
+
+import io.probekv.core.txn.context.CoordinatorContext;
+import io.probekv.core.txn.context.TxnSettings;
+import io.probekv.core.txn.state.CommitAttempt;
+import io.probekv.core.txn.state.PendingRequest;
+import io.probekv.core.txn.state.ShardCall;
+import io.probekv.protocol.ErrorCode;
+import java.util.Objects;
+
+/** Resends the calls of open transactions, and enforces their timeouts. */
+public final class ProgressMonitor {
+  public static final long TICK_MS = 25;
+
+  /**
+   * With more open transactions, as behind a stalled lock, their timeouts are checked less often.
+   */
+  private static final int TRANSACTIONS_PER_TICK = 1000;
+
+  private static final int MAX_TICKS_PER_CHECK = 8;
+
+  /** How long after the deadline a commit waits for the answers to its cancellation. */
+  private static final long CANCELLATION_TIMEOUT_MS = 250;
+
+  private final CoordinatorContext context;
+  private final TransactionTable table;
+  private int uncheckedTickCount;
+
+  public ProgressMonitor(TransactionTable table) {
+    this.context = table.getContext();
+    this.table = table;
+  }
+
+  /**
+   * Most transactions end within one tick, and no timeout is shorter. StartQueue is in start order.
+   */
+  public void checkOldTransactions() {
+    if (++uncheckedTickCount
+        < Math.min(MAX_TICKS_PER_CHECK, table.getAdmittedCount() / TRANSACTIONS_PER_TICK)) {
+      return;
+    }
+    uncheckedTickCount = 0;
+    table
+        .streamAdmitted()
+        .takeWhile(transaction -> transaction.getElapsedMs() >= TICK_MS)
+        .toList()
+        .forEach(this::checkProgress);
+  }
+
+  public void checkAllTransactions() {
+    table.streamAdmitted().toList().forEach(this::checkProgress);
+  }
+
+  private void checkProgress(Transaction transaction) {
+    if (transaction.hasEnded()) {
+      return;
+    }
+    ShardCall failedCall = null;
+    for (ShardCall call : transaction.getCalls()) {
+      if (call.checkProgress() && (failedCall == null || call.hasTimedOut())) {
+        failedCall = call;
+      }
+    }
+    CommitAttempt commit = transaction.getPreparedCommit();
+    if (failedCall != null && commit != null && failedCall.hasTimedOut()) {
+      commit.abandonVotes(
+          "shard "
+              + failedCall.getShardId()
+              + " did not vote within "
+              + failedCall.getUnansweredMs()
+              + " ms");
+    } else if (commit != null
+        && transaction.isAborting()
+        && transaction.isPastDeadline(CANCELLATION_TIMEOUT_MS)) {
+      commit.abandonVotes("a shard did not vote within the timeout");
+    } else if (transaction.isPastDeadline(0)) {
+      transaction.abortAsTimedOut();
+    } else if (failedCall != null) {
+      transaction.abortAsUnreachable(failedCall.getShardId());
+    } else {
+      checkOldestRequest(transaction);
+    }
+  }
+
+  private void checkOldestRequest(Transaction transaction) {
+    TxnSettings settings = context.settings();
+    PendingRequest request = transaction.findOldestRequest();
+    if (transaction.isCommitting()) {
+      if (!context.bulkQueue().isWaiting(Objects.requireNonNull(request))) {
+        request.checkProgress();
+      }
+    } else if (request == null && transaction.getIdleMs() >= settings.idleTimeoutMs()) {
+      transaction.abort(
+          ErrorCode.TXN_TIMEOUT,
+          "the transaction was idle for " + settings.idleTimeoutMs() + " ms");
+    } else if (!transaction.getOptions().readOnly()
+        && transaction.getElapsedMs() >= settings.maxDurationMs()) {
+      transaction.abort(
+          ErrorCode.TXN_TIMEOUT,
+          "the transaction was open for " + settings.maxDurationMs() + " ms");
+    } else if (request != null) {
+      request.checkProgress();
+    }
+  }
+}

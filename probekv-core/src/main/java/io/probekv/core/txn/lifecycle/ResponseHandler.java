@@ -1,0 +1,110 @@
+package io.probekv.core.txn.lifecycle;
+
+import io.probekv.core.txn.context.CoordinatorContext;
+import io.probekv.core.txn.state.ShardCall;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the answers and reports of shards to the transactions that they concern. */
+public final class ResponseHandler {
+  private final CoordinatorContext context;
+  private final TransactionTable table;
+
+  public ResponseHandler(TransactionTable table) {
+    this.context = table.getContext();
+    this.table = table;
+  }
+
+  public void handleChainMessage(CoordinatorMessage.ChainMessage message) {
+    Transaction transaction = table.findTransaction(message.txnId());
+    if (transaction != null
+        && transaction.getOrCreateWaitChain().handleMessage(message, transaction.isCommitting())) {
+      transaction.abort(ErrorCode.ABORTED, ShardMessage.CheckWaitDepth.ABORT_REASON);
+    }
+  }
+
+  public void reportOwners(int senderId, CoordinatorMessage.CheckOwners check) {
+    context.links().getLink(check.shardId()).setCheckBackoffMs(check.backoffMs());
+    List<TxnId> active = new ArrayList<>();
+    List<TxnId> ended = new ArrayList<>();
+    List<DetectorMessage.Wait> answered = new ArrayList<>();
+    for (CoordinatorMessage.OwnerStatus owner : check.owners()) {
+      Transaction transaction = table.findTransaction(owner.txnId());
+      if (transaction == null) {
+        ended.add(owner.txnId());
+      } else {
+        active.add(owner.txnId());
+        for (int waitId : owner.queuedWaitIds()) {
+          if (!recordQueuedCall(transaction, senderId, waitId)) {
+            answered.add(new DetectorMessage.Wait(owner.txnId(), waitId));
+          }
+        }
+      }
+    }
+    context
+        .loop()
+        .send(senderId, new ShardMessage.OwnerReport(check.shardId(), active, ended, answered));
+  }
+
+  public void handleResponse(int senderId, CoordinatorMessage.Response response) {
+    Transaction transaction = table.findTransaction(response.txnId());
+    if (transaction == null) {
+      return;
+    }
+    ShardCall call = findCall(transaction, response.waitId());
+    if (call == null) {
+      return;
+    }
+    if (response instanceof CoordinatorMessage.Redirect redirect) {
+      call.followRedirect(senderId, redirect.leaderId());
+      return;
+    }
+    transaction.removeCall(call);
+    call.recordAnswer();
+    if (response instanceof CoordinatorMessage.LockResponse lockResponse) {
+      call.recordDelay(senderId, lockResponse.queueingDelayMicros());
+      context.detector().onWaitEnded(transaction, call.getWaitId(), lockResponse.blocksOthers());
+    }
+    if (response instanceof CoordinatorMessage.Rejected rejected) {
+      transaction.abort(rejected.code(), "shard " + call.getShardId() + " " + rejected.message());
+    } else if (!transaction.hasEnded()) {
+      call.getRequest().handleResponse(call, senderId, response);
+    }
+  }
+
+  /** Returns whether the call {@code waitId} is still unanswered. */
+  private boolean recordQueuedCall(Transaction transaction, int senderId, int waitId) {
+    ShardCall call = findCall(transaction, waitId);
+    if (call != null) {
+      call.recordQueued(senderId);
+      context.detector().onWaitQueued(transaction, waitId);
+      // A shard can refuse a first request by itself.
+      if (waitId > 1 && !transaction.hasWaitedLong) {
+        transaction.hasWaitedLong =
+            context
+                .labelLimits()
+                .recordWait(
+                    transaction.getLabel(),
+                    call.getQueuedMs(),
+                    transaction.getLockTimeoutMs(),
+                    context.loop().getMonotonicMs());
+      }
+    }
+    return call != null;
+  }
+
+  private static @Nullable ShardCall findCall(Transaction transaction, int waitId) {
+    for (ShardCall call : transaction.getCalls()) {
+      if (call.getWaitId() == waitId) {
+        return call;
+      }
+    }
+    return null;
+  }
+}

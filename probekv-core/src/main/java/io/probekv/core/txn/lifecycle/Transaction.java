@@ -1,0 +1,395 @@
+package io.probekv.core.txn.lifecycle;
+
+import io.probekv.core.deadlock.TrackedTransaction;
+import io.probekv.core.flow.MemoryCharge;
+import io.probekv.core.txn.context.CoordinatorContext;
+import io.probekv.core.txn.state.CommitAttempt;
+import io.probekv.core.txn.state.HeldLocks;
+import io.probekv.core.txn.state.PendingRequest;
+import io.probekv.core.txn.state.ShardCall;
+import io.probekv.core.txn.state.Snapshot;
+import io.probekv.core.txn.state.WaitChain;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.client.AttemptIdentity;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at its coordinator.
+ *
+ * <p>It waits for admission, is open, then perhaps committing, then ended. An abort ends it at
+ * once, unless prepares were sent: then it is aborting until the votes decide, and may still
+ * commit.
+ */
+public final class Transaction extends TrackedTransaction {
+  /** Its key in its session. */
+  long handle;
+
+  /** Receives the reply to its latest request. */
+  ReplySink sink;
+
+  /** Whether its label's limit has counted it as slow. */
+  boolean hasWaitedLong;
+
+  private final CoordinatorContext context;
+  private final TransactionTable table;
+  private final Session session;
+  private final TxnOptions options;
+  private final HeldLocks locks = new HeldLocks();
+  private final ClientQuota.Use quotaUse;
+  private final long startMicros;
+  private final MemoryCharge charge;
+  private long requestBytes;
+  private final List<PendingRequest> requests = new ArrayList<>(1);
+  private final List<ShardCall> calls = new ArrayList<>(4);
+  private @Nullable Snapshot snapshot;
+  private @Nullable WaitChain waitChain;
+  private @Nullable CommitAttempt preparedCommit;
+
+  /** Between two attempts to commit: the one that is being withdrawn. */
+  private @Nullable CommitAttempt withdrawnCommit;
+
+  /** Whether one of its requests has gone through the {@code BulkQueue}. */
+  private boolean isBulk;
+
+  private int nextWaitId = 1;
+  private long idleSinceMs;
+  private boolean admitted;
+  private boolean hasSentIdentity;
+  private boolean committing;
+  private boolean aborting;
+  private boolean ended;
+
+  Transaction(
+      TransactionTable table,
+      Session session,
+      ReplySink sink,
+      TxnId txnId,
+      long age,
+      TxnOptions options) {
+    super(txnId, age, options.label());
+    this.context = table.getContext();
+    this.table = table;
+    this.session = session;
+    this.sink = sink;
+    this.options = options;
+    quotaUse = session.getQuota().beginUse();
+    charge = new MemoryCharge(context.loop().getMemory());
+    this.startMicros = context.loop().getMonotonicMicros();
+  }
+
+  public CoordinatorContext getContext() {
+    return context;
+  }
+
+  public Session getSession() {
+    return session;
+  }
+
+  public TxnOptions getOptions() {
+    return options;
+  }
+
+  public HeldLocks getLocks() {
+    return locks;
+  }
+
+  public ClientQuota.Use getQuotaUse() {
+    return quotaUse;
+  }
+
+  @Nullable CommitAttempt getPreparedCommit() {
+    return preparedCommit;
+  }
+
+  public boolean isCommitting() {
+    return committing;
+  }
+
+  public boolean isAborting() {
+    return aborting;
+  }
+
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  public boolean hasPendingRequests() {
+    return !requests.isEmpty();
+  }
+
+  @Nullable PendingRequest findOldestRequest() {
+    return requests.isEmpty() ? null : requests.get(0);
+  }
+
+  public void markCommitting() {
+    committing = true;
+  }
+
+  /** From now on only the participants' votes can end the transaction. */
+  public void markPreparesSent(CommitAttempt commit) {
+    preparedCommit = commit;
+    withdrawnCommit = null;
+    context.detector().onCommitStarted(this);
+  }
+
+  /** Forgets the calls of {@code commit}, which can no longer commit. */
+  public void markWithdrawn(CommitAttempt commit) {
+    preparedCommit = null;
+    withdrawnCommit = commit;
+    for (ShardCall call : calls) {
+      call.releasePrepareLimit();
+      context.detector().onWaitEnded(this, call.getWaitId(), false);
+    }
+    calls.clear();
+  }
+
+  public Snapshot getSnapshot() {
+    if (snapshot == null) {
+      snapshot = new Snapshot();
+    }
+    return snapshot;
+  }
+
+  /** Begins another read-only transaction at this one's snapshot, whose reply is discarded. */
+  public Transaction forkSnapshot() {
+    Transaction fork =
+        table.createTransaction(session, TxnOptions.READ_ONLY, (unused, reply) -> {});
+    fork.getSnapshot().setTimestamp(getSnapshot().getTimestamp());
+    return fork;
+  }
+
+  /** Returns null until a shard reports a wait on a congested key under a backlog. */
+  public @Nullable WaitChain findWaitChain() {
+    return waitChain;
+  }
+
+  WaitChain getOrCreateWaitChain() {
+    if (waitChain == null) {
+      waitChain = new WaitChain(context, this, calls);
+    }
+    return waitChain;
+  }
+
+  /** Returns what the client needs for direct locks, once, if this transaction takes locks. */
+  public @Nullable AttemptIdentity takeIdentity() {
+    boolean isDue = !hasSentIdentity && !options.readOnly();
+    hasSentIdentity = true;
+    return isDue ? AttemptIdentity.of(getTxnId(), getAge(), options.readsUncommitted()) : null;
+  }
+
+  /** Returns why the transaction must abort if {@code shardId} has granted another token before. */
+  public Reply.@Nullable Failure recordLockToken(int shardId, long lockToken) {
+    long earlierToken = locks.getTokens().put(shardId, lockToken);
+    return earlierToken == 0 || earlierToken == lockToken
+        ? null
+        : createFailure(
+            ErrorCode.UNAVAILABLE, "shard " + shardId + " lost the transaction's earlier locks");
+  }
+
+  public int getNextWaitId() {
+    return nextWaitId;
+  }
+
+  public int allocateWaitId() {
+    return nextWaitId++;
+  }
+
+  public int getLockTimeoutMs() {
+    return options.lockTimeoutMs() > 0
+        ? options.lockTimeoutMs()
+        : context.settings().lockTimeoutMs();
+  }
+
+  void addRequest(PendingRequest request) {
+    requests.add(request);
+  }
+
+  /** Charges {@code byteCount} for {@code request}, or aborts with {@code OVERLOADED}. */
+  public boolean tryChargeMemory(PendingRequest request, long byteCount) {
+    String refusal = context.loop().getMemory().findRefusal(charge.getBytes(), byteCount);
+    if (refusal != null) {
+      abort(ErrorCode.OVERLOADED, "server " + context.loop().getServerId() + " " + refusal);
+      return false;
+    }
+    request.addHeldBytes(byteCount);
+    addRequestBytes(byteCount);
+    return true;
+  }
+
+  private void addRequestBytes(long delta) {
+    requestBytes += delta;
+    charge.setBytes(ended ? 0 : locks.estimateCost(requestBytes));
+    quotaUse.setBytes(charge.getBytes());
+  }
+
+  /**
+   * Runs {@code request}, or leaves it to {@link #onAdmitted}. The first request applies for
+   * admission.
+   */
+  void runWhenAdmitted(PendingRequest request) {
+    if (admitted) {
+      runRequest(request);
+    } else if (session.accessesStripes()) {
+      // A restripe relieves an overloaded loop, so it must not wait for the overload to end.
+      table.admitTransaction(this);
+    } else if (requests.size() == 1) {
+      table.enqueueTransaction(this);
+    }
+  }
+
+  void onAdmitted() {
+    admitted = true;
+    for (PendingRequest request : requests.toArray(new PendingRequest[0])) {
+      if (!ended) {
+        runRequest(request);
+      }
+    }
+  }
+
+  private void runRequest(PendingRequest request) {
+    if (request.isBulk()) {
+      isBulk = true;
+      context.bulkQueue().submitTask(request, !locks.getTokens().isEmpty());
+    } else {
+      request.run();
+    }
+  }
+
+  private void removeFromBulkQueue(PendingRequest request) {
+    if (request.isBulk()) {
+      context.bulkQueue().removeTask(request);
+    } else if (ended && !isBulk) {
+      // The small steps of a bulk transaction are no reason to slow it down.
+      context.bulkQueue().recordSmallTransaction();
+    }
+  }
+
+  long getIdleMs() {
+    return context.loop().getMonotonicMs() - idleSinceMs;
+  }
+
+  long getElapsedMs() {
+    return (context.loop().getMonotonicMicros() - startMicros) / 1000;
+  }
+
+  void addCall(ShardCall call) {
+    calls.add(call);
+  }
+
+  void removeCall(ShardCall call) {
+    calls.remove(call);
+  }
+
+  public List<ShardCall> getCalls() {
+    return calls;
+  }
+
+  /** Answers a request that was never pending. */
+  public void sendReply(long requestId, Reply reply) {
+    sink.sendReply(requestId, reply);
+  }
+
+  /** Replies to {@code request}, and leaves the transaction open. */
+  public void completeRequest(PendingRequest request, Reply reply) {
+    removeRequest(request);
+    sink.sendReply(request.getRequestId(), reply);
+  }
+
+  /** Ends {@code request} without a reply. */
+  public void removeRequest(PendingRequest request) {
+    requests.remove(request);
+    addRequestBytes(-request.getHeldBytes());
+    removeFromBulkQueue(request);
+    recordActivity();
+  }
+
+  /** Restarts the idle timeout. */
+  public void recordActivity() {
+    idleSinceMs = context.loop().getMonotonicMs();
+  }
+
+  boolean isPastDeadline(long marginMs) {
+    return options.timeoutMs() > 0 && getElapsedMs() >= options.timeoutMs() + marginMs;
+  }
+
+  void abortAsTimedOut() {
+    if (!aborting) {
+      abort(
+          ErrorCode.TXN_TIMEOUT,
+          "the remaining timeout of " + options.timeoutMs() + " ms has passed");
+    }
+  }
+
+  public Reply.Failure createFailure(ErrorCode code, String message) {
+    return code == ErrorCode.OVERLOADED
+        ? Reply.Failure.ofOverload(message, getAge(), context.flow().retryDelayMs())
+        : new Reply.Failure(code, message, getAge(), null);
+  }
+
+  public void abortAsUnreachable(int shardId) {
+    if (!aborting) {
+      abort(ErrorCode.UNAVAILABLE, "shard " + shardId + " has no reachable leader");
+    }
+  }
+
+  public void abort(ErrorCode code, String message) {
+    abort(createFailure(code, message));
+  }
+
+  /** Aborts with {@code failure}. */
+  public void abort(Reply.Failure failure) {
+    if (ended || aborting) {
+      return;
+    }
+    aborting = true;
+    context.detector().onTransactionEnded(this);
+    if (preparedCommit != null) {
+      preparedCommit.cancelPrepares(failure);
+      return;
+    }
+    if (withdrawnCommit != null) {
+      withdrawnCommit.sendDecision(ShardMessage.ABORTED);
+    }
+    locks
+        .getTokens()
+        .keySet()
+        .forEach(
+            (int shardId) -> context.sendToLeader(new ShardMessage.Release(shardId, getTxnId())));
+    end(failure);
+  }
+
+  /** Forgets the transaction, and answers all of its pending requests with {@code reply}. */
+  public void end(Reply reply) {
+    ended = true;
+    calls.forEach(ShardCall::releasePrepareLimit);
+    calls.clear();
+    charge.setBytes(0);
+    quotaUse.release();
+    table.removeTransaction(this);
+    session.removeTransaction(this);
+    if (!aborting) {
+      context.detector().onTransactionEnded(this);
+    }
+    if (snapshot != null) {
+      snapshot.release(context.loop(), getTxnId(), reply, session.isClosed());
+    }
+    if (!(reply instanceof Reply.Failure failure)) {
+      if (session.recordsDuration()) {
+        context.metrics().recordCommit(context.loop().getMonotonicMicros() - startMicros);
+      }
+    } else if (failure.code() != ErrorCode.ERR || !requests.isEmpty()) {
+      // A rollback that interrupts no request is not a failure.
+      context.metrics().recordFailure(failure.code());
+    }
+    for (PendingRequest request : requests) {
+      removeFromBulkQueue(request);
+      sink.sendReply(request.getRequestId(), reply);
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package io.probekv.core.txn.read;
+
+import io.probekv.core.flow.Costs;
+import io.probekv.core.stripe.GatheredCounter;
+import io.probekv.core.stripe.StripeGather;
+import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.Transaction;
+import io.probekv.core.txn.state.ShardCall;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ShardInfo;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A read of keys on any number of shards, which returns the values in the order of the keys. */
+abstract class KeyRead extends Operation {
+  /** Sends the call for one shard's keys. */
+  interface CallSender {
+    ShardCall sendKeys(int shardId, List<Key> shardKeys);
+  }
+
+  /** The keys of the current round: those of the request, or the stripes of its counters. */
+  List<Key> keys;
+
+  private final List<Key> requestedKeys;
+  private byte[][] values;
+  private @Nullable Reply homeReply;
+  private @Nullable StripeGather gather;
+  private byte[] kinds = ValueKind.ALL_PLAIN;
+  private long[] ttlsMs = TxnReply.Values.NO_TTLS;
+  private int firstKeyServerId;
+  private long valueBytes;
+
+  KeyRead(Transaction transaction, long requestId, List<Key> keys) {
+    super(transaction, requestId, Costs.estimateKeys(keys));
+    this.requestedKeys = keys;
+    this.keys = keys;
+    this.values = new byte[keys.size()][];
+  }
+
+  final ValueKind getKind(int index) {
+    return ValueKind.decodeKind(kinds, index);
+  }
+
+  final boolean isReadingStripes() {
+    return gather != null;
+  }
+
+  /** Makes the stripes of the counters that were just read the current keys, if there are any. */
+  final boolean trySelectStripes() {
+    gather = StripeGather.findGather(keys, values, kinds);
+    if (gather == null) {
+      return false;
+    }
+    homeReply = createReply();
+    selectKeys(gather.getStripeKeys());
+    return true;
+  }
+
+  /** Discards all values, so that the requested keys can be read again. */
+  final void selectRequestedKeys() {
+    gather = null;
+    homeReply = null;
+    valueBytes = 0;
+    selectKeys(requestedKeys);
+  }
+
+  /** Adds the stripes that were just read to their counters' values in the reply. */
+  final Map<Key, GatheredCounter> sumStripes() {
+    return Objects.requireNonNull(gather).sumStripes(values);
+  }
+
+  private void selectKeys(List<Key> newKeys) {
+    keys = newKeys;
+    values = new byte[newKeys.size()][];
+    kinds = ValueKind.ALL_PLAIN;
+    ttlsMs = TxnReply.Values.NO_TTLS;
+  }
+
+  /** Returns whether one shard has all the keys, of which there is at least one. */
+  final boolean isOnOneShard() {
+    ShardInfo shard = context.router().getClusterMap().findShard(keys.get(0).getSlot());
+    for (Key key : keys) {
+      if (key.getSlot() < shard.firstSlot() || key.getSlot() >= shard.endSlot()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  final void sendToShards(CallSender sender) {
+    sendToShards(0, keys.size(), sender);
+  }
+
+  /** Sends the keys from {@code startIndex} up to {@code endIndex}. */
+  final void sendToShards(int startIndex, int endIndex, CallSender sender) {
+    ClusterMap map = context.router().getClusterMap();
+    if (endIndex - startIndex == keys.size() && isOnOneShard()) {
+      sender.sendKeys(map.findShard(keys.get(0).getSlot()).id(), keys);
+      return;
+    }
+    sendToTargets(startIndex, endIndex, slot -> map.findShard(slot).id(), sender::sendKeys);
+  }
+
+  /** Sends one call to each target that {@code findTarget} returns for the slot of a key. */
+  final <T> void sendToTargets(
+      int startIndex,
+      int endIndex,
+      IntFunction<T> findTarget,
+      BiFunction<T, List<Key>, ShardCall> sendKeys) {
+    Map<T, IntArrayList> indexesByTarget = new LinkedHashMap<>();
+    for (int i = startIndex; i < endIndex; i++) {
+      indexesByTarget
+          .computeIfAbsent(findTarget.apply(keys.get(i).getSlot()), unused -> new IntArrayList())
+          .add(i);
+    }
+    indexesByTarget.forEach(
+        (target, indexes) ->
+            sendKeys
+                .apply(target, indexes.intStream().mapToObj(keys::get).toList())
+                .setKeyIndexes(indexes));
+  }
+
+  final void storeAttributes(ShardCall call, byte[] shardKinds, long[] shardTtlsMs) {
+    for (int i = 0; i < shardTtlsMs.length; i++) {
+      if (ttlsMs.length == 0) {
+        ttlsMs = new long[keys.size()];
+      }
+      ttlsMs[call.getKeyIndex(i)] = shardTtlsMs[i];
+    }
+    for (int i = 0; i < shardKinds.length; i++) {
+      if (kinds.length == 0) {
+        kinds = new byte[keys.size()];
+      }
+      kinds[call.getKeyIndex(i)] = shardKinds[i];
+    }
+  }
+
+  final void storeValues(ShardCall call, int senderId, List<byte @Nullable []> shardValues) {
+    long earlierBytes = valueBytes;
+    for (int i = 0; i < shardValues.size(); i++) {
+      int index = call.getKeyIndex(i);
+      byte[] value = shardValues.get(i);
+      values[index] = value;
+      valueBytes += value == null ? 0 : value.length;
+      if (index == 0) {
+        firstKeyServerId = senderId;
+      }
+    }
+    if (valueBytes > Limits.MAX_REPLY_BYTES) {
+      transaction.abort(
+          ErrorCode.ERR,
+          Limits.describeExcess("reply size in bytes", valueBytes, Limits.MAX_REPLY_BYTES));
+    } else {
+      transaction.tryChargeMemory(this, valueBytes - earlierBytes);
+    }
+  }
+
+  final Reply createReply() {
+    return homeReply != null
+        ? homeReply
+        : new TxnReply.Values(
+            Arrays.asList(values),
+            firstKeyServerId,
+            locks.hasDependencies(),
+            kinds,
+            ttlsMs,
+            transaction.takeIdentity());
+  }
+}

@@ -1,0 +1,169 @@
+package io.probekv.core.txn.read;
+
+import io.probekv.core.flow.Costs;
+import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.Transaction;
+import io.probekv.core.txn.state.ShardCall;
+import io.probekv.core.txn.state.WaitChain;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Locks and reads keys. */
+public final class LockingRead extends KeyRead {
+  /**
+   * A read that costs more requests its keys in several rounds, so that other transactions run in
+   * between. See journal/interference.md.
+   */
+  private static final long MAX_ROUND_BYTES = 1 << 20;
+
+  private final LockMode mode;
+  private final boolean readsUncommitted;
+  private final BiConsumer<Operation, Reply> onValues;
+
+  /** Null before the first round of stripes. */
+  private @Nullable StripeLocks stripeLocks;
+
+  /** The index of the first key that is not requested yet. */
+  private int nextIndex;
+
+  public LockingRead(
+      Transaction transaction,
+      long requestId,
+      List<Key> keys,
+      LockMode mode,
+      boolean readsUncommitted,
+      BiConsumer<Operation, Reply> onValues) {
+    super(transaction, requestId, keys);
+    this.mode = mode;
+    this.readsUncommitted = readsUncommitted;
+    this.onValues = onValues;
+  }
+
+  @Override
+  public void run() {
+    if (keys.isEmpty()) {
+      onRoundCompleted();
+      return;
+    }
+    if (mode == LockMode.EXCLUSIVE) {
+      locks.addExclusiveKeys(keys);
+    }
+    nextIndex = 0;
+    sendRound();
+  }
+
+  private void sendRound() {
+    int startIndex = nextIndex;
+    // The stripes of a counter must be requested together; see StripeLocks.
+    nextIndex =
+        getCostBytes() <= MAX_ROUND_BYTES || isReadingStripes()
+            ? keys.size()
+            : Costs.findEndIndex(keys, startIndex, MAX_ROUND_BYTES);
+
+    boolean first = isSubjectToAdmission();
+    sendToShards(
+        startIndex,
+        nextIndex,
+        (shardId, shardKeys) -> {
+          locks.getTokens().putIfAbsent(shardId, 0L);
+          int waitId = transaction.allocateWaitId();
+          return sendLockingCall(
+              new ShardMessage.Acquire(
+                  shardId,
+                  transaction.getTxnId(),
+                  waitId,
+                  startLockWait(waitId, shardId, first),
+                  mode,
+                  readsUncommitted,
+                  shardKeys,
+                  transaction.getSession().truncatesValues(),
+                  null));
+        });
+    WaitChain waitChain = transaction.findWaitChain();
+    if (waitChain != null) {
+      waitChain.onReadStarted();
+    }
+  }
+
+  /** A read that cannot get every stripe must not block the adds to the others meanwhile. */
+  private void lockStripes() {
+    ClusterMap map = context.router().getClusterMap();
+    for (Key stripe : keys) {
+      int shardId = map.findShard(stripe.getSlot()).id();
+      if (context.links().getLink(shardId).isUnavailable()) {
+        transaction.abortAsUnreachable(shardId);
+        return;
+      }
+    }
+    stripeLocks = stripeLocks == null ? new StripeLocks(transaction) : stripeLocks;
+    stripeLocks.runRound(this::run);
+  }
+
+  @Override
+  public void checkProgress() {
+    if (stripeLocks != null) {
+      stripeLocks.releaseIfDue();
+    }
+  }
+
+  @Override
+  protected void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
+    CoordinatorMessage.Granted granted = (CoordinatorMessage.Granted) response;
+    context.links().observeShardClock(granted.timestamp());
+    locks.recordDependencies(granted.hasDependencies());
+    Reply.Failure loss = transaction.recordLockToken(call.getShardId(), granted.lockToken());
+    if (loss != null) {
+      transaction.abort(loss);
+    } else {
+      if (stripeLocks != null) {
+        stripeLocks.recordGrant(call.getShardId());
+      }
+      storeAttributes(call, granted.kinds(), granted.ttlsMs());
+      storeValues(call, senderId, granted.values());
+    }
+  }
+
+  @Override
+  protected void onRoundCompleted() {
+    if (nextIndex < keys.size()) {
+      sendRound();
+      return;
+    }
+    if (stripeLocks != null && stripeLocks.hasReleasedLocks()) {
+      lockStripes();
+      return;
+    }
+    if (isReadingStripes()) {
+      locks.addGatheredCounters(sumStripes());
+    } else {
+      recordKinds();
+      if (!transaction.getSession().accessesStripes() && trySelectStripes()) {
+        lockStripes();
+        return;
+      }
+    }
+    WaitChain waitChain = transaction.findWaitChain();
+    if (waitChain != null) {
+      waitChain.abortVictims();
+    }
+    onValues.accept(this, createReply());
+  }
+
+  private void recordKinds() {
+    for (int i = 0; i < keys.size(); i++) {
+      if (getKind(i) == ValueKind.STRIPED) {
+        locks.recordStripedKey();
+      } else {
+        context.stripeHints().removeHint(keys.get(i));
+      }
+    }
+  }
+}

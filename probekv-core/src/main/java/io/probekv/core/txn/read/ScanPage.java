@@ -1,0 +1,344 @@
+package io.probekv.core.txn.read;
+
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.Transaction;
+import io.probekv.core.txn.state.ShardCall;
+import io.probekv.core.txn.state.Snapshot;
+import io.probekv.core.txn.state.SnapshotLease;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.SlotCursor;
+import io.probekv.protocol.StripedKey;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one page of a scan. The first page chooses the snapshot's timestamp and pins it on every
+ * shard that the scan will reach, so later pages do not depend on retained versions. If it finds
+ * striped counters without having asked every shard, it chooses again with their stripes' shards.
+ */
+public final class ScanPage extends Operation {
+  /** Most transactions end sooner, and never visit the stripes of a counter that they skip. */
+  private static final long PREFETCH_DELAY_MS = 100;
+
+  /** The scan's slots on one shard, from {@code firstSlot} up to {@code endSlot}. */
+  private record ShardRange(int shardId, int firstSlot, int endSlot) {}
+
+  private final TxnRequest.Scan scan;
+  private final Snapshot snapshot;
+
+  // See TxnRequest.LongScan.
+  private final boolean isLong;
+  private final long resumedTimestamp;
+
+  /** The request's cursor without its limit; see {@link SlotCursor}. */
+  private final byte[] cursor;
+
+  /**
+   * Fixed, so that a split during the choice of the timestamp fails the pin instead of hiding a
+   * shard.
+   */
+  private final ClusterMap map;
+
+  private final Map<Integer, ShardMessage.PinSnapshot> pinCallsByWaitId = new HashMap<>();
+
+  /** The stripes of the pinned counters that match the prefix. */
+  private final List<Key> stripes = new ArrayList<>(0);
+
+  private boolean choosesTimestamp;
+  private boolean hasChosenWithStripes;
+  private long timestamp;
+  private int pageEndSlot;
+  private CoordinatorMessage.@Nullable PageRead page;
+
+  public ScanPage(
+      Transaction transaction,
+      long requestId,
+      TxnRequest.Scan scan,
+      boolean isLong,
+      long resumedTimestamp) {
+    super(transaction, requestId);
+    this.scan = scan;
+    this.isLong = isLong;
+    this.resumedTimestamp = resumedTimestamp;
+    cursor = SlotCursor.removeLimit(scan.cursor());
+    this.map = context.router().getClusterMap();
+    this.snapshot = transaction.getSnapshot();
+  }
+
+  @Override
+  public void run() {
+    if (snapshot.hasTimestamp()) {
+      timestamp = snapshot.getTimestamp();
+      continueScan();
+    } else if (snapshot.claimChoice(this)) {
+      startSnapshot();
+    }
+  }
+
+  private void startSnapshot() {
+    if (resumedTimestamp != 0) {
+      timestamp = resumedTimestamp;
+      continueScan();
+    } else {
+      choosesTimestamp = true;
+      timestamp = context.clock().nextTimestamp();
+      listShardRanges().forEach(range -> requestTimestamp(range.shardId(), List.of()));
+    }
+  }
+
+  private void requestTimestamp(int shardId, List<Key> keys) {
+    sendCall(
+        new ShardMessage.ReadSnapshot(
+            shardId,
+            transaction.getTxnId(),
+            transaction.allocateWaitId(),
+            ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP,
+            timestamp,
+            keys));
+  }
+
+  @Override
+  protected void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
+    if (response instanceof CoordinatorMessage.PageRead pageRead) {
+      page = pageRead;
+    } else if (response instanceof CoordinatorMessage.Pinned pinned) {
+      ShardMessage.PinSnapshot pin =
+          Objects.requireNonNull(pinCallsByWaitId.remove(call.getWaitId()));
+      snapshot.addPin(
+          new Snapshot.Pin(pin.shardId(), senderId, pin.waitId(), pin.firstSlot(), pin.endSlot()));
+      for (StripedKey striped : pinned.stripedKeys()) {
+        snapshot.addUnreadCounter(striped.key());
+        if (choosesTimestamp && !coversAllSlots() && striped.key().startsWith(scan.prefix())) {
+          stripes.addAll(striped.listStripes());
+        }
+      }
+      if (scan.prefix().hasHashTag() && !pinned.stripedKeys().isEmpty()) {
+        context.loop().schedule(PREFETCH_DELAY_MS, this::prefetchCounters);
+      }
+    } else {
+      timestamp = Math.max(timestamp, ((CoordinatorMessage.Completed) response).timestamp());
+      context.links().observeShardClock(timestamp);
+    }
+  }
+
+  @Override
+  protected void onRoundCompleted() {
+    if (page != null) {
+      if (!isLong
+          || (page.nextCursor() == null && pageEndSlot == scan.getEndSlot())
+          || !sendMissingRetentions()) {
+        sendPage(page);
+      }
+    } else if (!stripes.isEmpty() && !hasChosenWithStripes) {
+      hasChosenWithStripes = true;
+      snapshot.discardPins();
+      stripes.stream()
+          .collect(
+              Collectors.groupingBy(
+                  stripe -> map.findShard(stripe.getSlot()).id(),
+                  TreeMap::new,
+                  Collectors.toList()))
+          .forEach(this::requestTimestamp);
+    } else {
+      continueScan();
+    }
+  }
+
+  /** Pins the shards, reads the striped counters, and then reads the page. */
+  private void continueScan() {
+    Snapshot.Pin pin = snapshot.findPin(scan.getFirstSlot());
+    if ((pin == null || cursor.length == 0) && sendMissingPins()) {
+      return;
+    }
+    if (!snapshot.hasTimestamp()) {
+      if (resumedTimestamp != 0) {
+        leaseSlots().markKnownToClient();
+      }
+      snapshot.setTimestamp(timestamp);
+    }
+    List<Key> counters = snapshot.listUnreadCounters(key -> key.startsWith(scan.prefix()));
+    if (counters.isEmpty()) {
+      readPage(Objects.requireNonNull(pin));
+      return;
+    }
+    // Unless every slot is pinned, the stripes' history may be gone by the page of their counter.
+    new SnapshotRead(
+            transaction,
+            requestId,
+            counters,
+            snapshot.mapAllSlots(),
+            (read, reply) -> {
+              snapshot.recordCounters(counters, (TxnReply.Values) reply);
+              continueScan();
+            })
+        .run();
+  }
+
+  /**
+   * Reads the hash tag's other striped counters for later scans, while their stripes have history.
+   * It is a transaction of its own, because a shard that this scan does not need must not fail it.
+   */
+  private void prefetchCounters() {
+    if (transaction.hasEnded()) {
+      return;
+    }
+    if (!snapshot.hasTimestamp()) {
+      context.loop().schedule(PREFETCH_DELAY_MS, this::prefetchCounters);
+      return;
+    }
+    List<Key> counters =
+        snapshot.listUnreadCounters(key -> key.getSlot() == scan.prefix().getSlot());
+    if (counters.isEmpty()) {
+      return;
+    }
+    Transaction prefetch = transaction.forkSnapshot();
+    new SnapshotRead(
+            prefetch,
+            requestId,
+            counters,
+            (read, reply) -> {
+              snapshot.recordCounters(counters, (TxnReply.Values) reply);
+              prefetch.end(reply);
+            })
+        .start(null);
+  }
+
+  private void sendPage(CoordinatorMessage.PageRead read) {
+    byte[] nextCursor =
+        read.nextCursor() == null && pageEndSlot < scan.getEndSlot()
+            ? StoreKeys.encodeDataKey(pageEndSlot, scan.prefix().getBytes())
+            : read.nextCursor();
+    if (nextCursor != null && SlotCursor.isLimited(scan.cursor())) {
+      nextCursor = SlotCursor.addLimit(nextCursor, scan.getEndSlot());
+    }
+    List<ScanEntry> entries =
+        snapshot.getCounterValues().isEmpty()
+            ? read.entries()
+            : read.entries().stream().map(this::addStripes).toList();
+    SnapshotLease lease = snapshot.getLease();
+    if (lease != null) {
+      lease.markKnownToClient();
+    }
+    transaction.completeRequest(this, new TxnReply.Page(entries, nextCursor, timestamp));
+  }
+
+  private ScanEntry addStripes(ScanEntry entry) {
+    return entry.kind() == ValueKind.STRIPED
+        ? new ScanEntry(
+            entry.key(),
+            Objects.requireNonNull(snapshot.getCounterValues().get(entry.key())),
+            0,
+            ValueKind.PLAIN)
+        : entry;
+  }
+
+  /** Returns whether any pin was missing. */
+  private boolean sendMissingPins() {
+    for (ShardRange range : listShardRanges()) {
+      Snapshot.Pin existing = snapshot.findPin(range.firstSlot());
+      if (existing == null || existing.endSlot() < range.endSlot()) {
+        ShardMessage.PinSnapshot pin =
+            new ShardMessage.PinSnapshot(
+                range.shardId(),
+                transaction.getTxnId(),
+                transaction.allocateWaitId(),
+                timestamp,
+                range.firstSlot(),
+                range.endSlot(),
+                resumedTimestamp != 0);
+        pinCallsByWaitId.put(pin.waitId(), pin);
+        sendCall(pin);
+      }
+    }
+    return !pinCallsByWaitId.isEmpty();
+  }
+
+  /** Returns whether the shards had yet to retain any of the scan's slots. */
+  private boolean sendMissingRetentions() {
+    SnapshotLease lease = snapshot.getLease();
+    if (lease != null && lease.hasSlots(scan.getFirstSlot(), scan.getEndSlot())) {
+      return false;
+    }
+    leaseSlots();
+    for (ShardRange range : listShardRanges()) {
+      List<Key> counters =
+          snapshot.getCounterValues().keySet().stream()
+              .filter(key -> key.getSlot() >= range.firstSlot() && key.getSlot() < range.endSlot())
+              .toList();
+      List<byte @Nullable []> values = new ArrayList<>();
+      counters.forEach(key -> values.add(snapshot.getCounterValues().get(key)));
+      sendCall(
+          new ShardMessage.RetainSnapshot(
+              range.shardId(),
+              transaction.getTxnId(),
+              transaction.allocateWaitId(),
+              timestamp,
+              range.firstSlot(),
+              range.endSlot(),
+              counters,
+              values));
+    }
+    return true;
+  }
+
+  private SnapshotLease leaseSlots() {
+    SnapshotLease lease = snapshot.getLease();
+    if (lease == null) {
+      lease = new SnapshotLease(context, transaction::hasEnded, timestamp);
+      snapshot.setLease(lease);
+    }
+    lease.addSlots(scan.getFirstSlot(), scan.getEndSlot());
+    return lease;
+  }
+
+  private void readPage(Snapshot.Pin pin) {
+    pageEndSlot = Math.min(scan.getEndSlot(), pin.endSlot());
+    byte[] position =
+        cursor.length > 0
+            ? cursor
+            : StoreKeys.encodeDataKey(scan.getFirstSlot(), scan.prefix().getBytes());
+    sendCallToServer(
+        pin.serverId(),
+        new ShardMessage.ReadPage(
+            pin.shardId(),
+            transaction.getTxnId(),
+            transaction.allocateWaitId(),
+            pin.waitId(),
+            scan.prefix(),
+            scan.bounds(),
+            position,
+            pageEndSlot,
+            scan.limit()));
+  }
+
+  private List<ShardRange> listShardRanges() {
+    return map.shards().stream()
+        .filter(
+            shard -> shard.endSlot() > scan.getFirstSlot() && shard.firstSlot() < scan.getEndSlot())
+        .map(
+            shard ->
+                new ShardRange(
+                    shard.id(),
+                    Math.max(scan.getFirstSlot(), shard.firstSlot()),
+                    Math.min(scan.getEndSlot(), shard.endSlot())))
+        .toList();
+  }
+
+  private boolean coversAllSlots() {
+    return scan.getFirstSlot() == 0 && scan.getEndSlot() == Key.SLOT_COUNT;
+  }
+}

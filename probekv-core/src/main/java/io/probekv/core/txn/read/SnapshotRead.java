@@ -1,0 +1,128 @@
+package io.probekv.core.txn.read;
+
+import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.Transaction;
+import io.probekv.core.txn.state.ShardCall;
+import io.probekv.core.txn.state.Snapshot;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.BiConsumer;
+
+/**
+ * Reads keys at the transaction's snapshot. A first read on several shards takes a round to choose
+ * the timestamp. If it finds striped counters, it chooses again with their stripes' shards, which
+ * may have acknowledged later adds, and starts over.
+ */
+public final class SnapshotRead extends KeyRead {
+  private final BiConsumer<Operation, Reply> onValues;
+  private ShardMessage.SnapshotMode mode = ShardMessage.SnapshotMode.READ_AT;
+  private boolean choosesTimestamp;
+  private boolean hasChosenWithStripes;
+  private long timestamp;
+
+  /** The pins to read from, by their first slot. If it is empty, the leaders' caches serve. */
+  private final NavigableMap<Integer, Snapshot.Pin> pins;
+
+  public SnapshotRead(
+      Transaction transaction,
+      long requestId,
+      List<Key> keys,
+      BiConsumer<Operation, Reply> onValues) {
+    this(transaction, requestId, keys, Collections.emptyNavigableMap(), onValues);
+  }
+
+  SnapshotRead(
+      Transaction transaction,
+      long requestId,
+      List<Key> keys,
+      NavigableMap<Integer, Snapshot.Pin> pins,
+      BiConsumer<Operation, Reply> onValues) {
+    super(transaction, requestId, keys);
+    this.pins = pins;
+    this.onValues = onValues;
+  }
+
+  @Override
+  public void run() {
+    Snapshot snapshot = transaction.getSnapshot();
+    if (keys.isEmpty()) {
+      onRoundCompleted();
+    } else if (snapshot.hasTimestamp()) {
+      timestamp = snapshot.getTimestamp();
+      sendReads(ShardMessage.SnapshotMode.READ_AT);
+    } else if (snapshot.claimChoice(this)) {
+      choosesTimestamp = true;
+      timestamp = context.clock().nextTimestamp();
+      sendReads(
+          isOnOneShard()
+              ? ShardMessage.SnapshotMode.READ_LATEST
+              : ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP);
+    }
+  }
+
+  @Override
+  protected void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
+    CoordinatorMessage.Completed completed = (CoordinatorMessage.Completed) response;
+    timestamp = Math.max(timestamp, completed.timestamp());
+    storeAttributes(call, completed.kinds(), completed.ttlsMs());
+    storeValues(call, senderId, completed.values());
+  }
+
+  @Override
+  protected void onRoundCompleted() {
+    if (mode != ShardMessage.SnapshotMode.READ_AT) {
+      context.links().observeShardClock(timestamp);
+    }
+    if (mode == ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP) {
+      hasChosenWithStripes = isReadingStripes();
+      selectRequestedKeys();
+      sendReads(ShardMessage.SnapshotMode.READ_AT);
+    } else if (isReadingStripes()) {
+      sumStripes();
+      finishRead();
+    } else if (trySelectStripes()) {
+      sendReads(
+          choosesTimestamp && !hasChosenWithStripes
+              ? ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP
+              : ShardMessage.SnapshotMode.READ_AT);
+    } else {
+      finishRead();
+    }
+  }
+
+  private void finishRead() {
+    if (choosesTimestamp) {
+      transaction.getSnapshot().setTimestamp(timestamp);
+    }
+    onValues.accept(this, createReply());
+  }
+
+  private void sendReads(ShardMessage.SnapshotMode newMode) {
+    mode = newMode;
+    if (pins.isEmpty()) {
+      sendToShards((shardId, shardKeys) -> sendCall(createRead(shardId, shardKeys)));
+    } else {
+      sendToTargets(
+          0,
+          keys.size(),
+          slot -> pins.floorEntry(slot).getValue(),
+          (pin, pinKeys) -> sendCallToServer(pin.serverId(), createRead(pin.shardId(), pinKeys)));
+    }
+  }
+
+  private ShardMessage.ReadSnapshot createRead(int shardId, List<Key> shardKeys) {
+    return new ShardMessage.ReadSnapshot(
+        shardId,
+        transaction.getTxnId(),
+        transaction.allocateWaitId(),
+        mode,
+        timestamp,
+        shardKeys,
+        transaction.getSession().truncatesValues());
+  }
+}

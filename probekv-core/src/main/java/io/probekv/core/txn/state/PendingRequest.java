@@ -1,0 +1,49 @@
+package io.probekv.core.txn.state;
+
+import io.probekv.core.flow.BulkQueue;
+import io.probekv.core.flow.Costs;
+import io.probekv.protocol.peer.CoordinatorMessage;
+
+/** An unanswered client request, as its transaction sees it: its memory and its callbacks. */
+public abstract class PendingRequest implements BulkQueue.Task {
+  protected final long requestId;
+
+  /** The {@link Costs cost} of the request. */
+  private final long costBytes;
+
+  /** The cost of the request and of the responses so far. */
+  private long heldBytes;
+
+  protected PendingRequest(long requestId, long payloadBytes) {
+    this.requestId = requestId;
+    costBytes = Costs.BASE_BYTES + payloadBytes;
+  }
+
+  public final long getRequestId() {
+    return requestId;
+  }
+
+  @Override
+  public final long getCostBytes() {
+    return costBytes;
+  }
+
+  public final boolean isBulk() {
+    return costBytes >= Costs.BULK_BYTES;
+  }
+
+  public final long getHeldBytes() {
+    return heldBytes;
+  }
+
+  public final void addHeldBytes(long byteCount) {
+    heldBytes += byteCount;
+  }
+
+  /** Takes a response that is neither a redirect nor a rejection. */
+  public abstract void handleResponse(
+      ShardCall call, int senderId, CoordinatorMessage.Response response);
+
+  /** Called periodically on a transaction's oldest request. */
+  public void checkProgress() {}
+}

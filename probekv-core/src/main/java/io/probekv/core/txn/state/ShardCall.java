@@ -1,0 +1,221 @@
+package io.probekv.core.txn.state;
+
+import io.probekv.core.deadlock.TrackedTransaction;
+import io.probekv.core.flow.PeerHealth;
+import io.probekv.core.txn.context.CoordinatorContext;
+import io.probekv.core.txn.context.ShardLinks;
+import io.probekv.protocol.peer.ShardMessage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** A message to one shard that is resent until it is answered: to a new leader, or after a loss. */
+public final class ShardCall {
+  /**
+   * A shard reports each queued call every 250 ms, so this long without a report suggests a loss.
+   */
+  private static final long RESEND_AFTER_MS = 600;
+
+  /** Replicas may name each other during an election; further redirects wait for the search. */
+  private static final int MAX_IMMEDIATE_REDIRECTS = 2;
+
+  /**
+   * The timeout of an idempotent transaction's call to an unresponsive shard, if this server may be
+   * the one that is partitioned. The client can then retry on another. Otherwise the shard must be
+   * unavailable, because a retry would only add to the backlog of one that is slow.
+   */
+  private static final long IDEMPOTENT_TIMEOUT_MS = 1000;
+
+  /** A larger request may be slow without a lock wait, and small messages pass bulk ones. */
+  private static final int MAX_SMALL_KEY_COUNT = 8;
+
+  private final CoordinatorContext context;
+  private final PendingRequest request;
+  private final int shardId;
+  private final int waitId;
+  private final ShardLinks links;
+  private final ShardLinks.Link link;
+  private final boolean isIdempotent;
+
+  /** The transaction whose lock wait the deadlock detector was told of, or null. */
+  private final @Nullable TrackedTransaction waiter;
+
+  /** The indexes, in the request, of the keys that this call reads, or null for all. */
+  private @Nullable IntArrayList keyIndexes;
+
+  /** The only server that can answer, or 0 for the shard's leader. */
+  private final int fixedServerId;
+
+  private ShardMessage.Call message;
+  private boolean isPendingPrepare;
+  private int serverId;
+  private int redirectCount;
+  private long sequence;
+  private long resendAtMs;
+  private long lastReportMs;
+  private long firstQueuedReportMs = Long.MAX_VALUE;
+
+  public ShardCall(
+      CoordinatorContext context,
+      PendingRequest request,
+      ShardMessage.Call message,
+      int fixedServerId,
+      @Nullable TrackedTransaction waiter,
+      boolean isIdempotent) {
+    this.context = context;
+    this.request = request;
+    this.message = message;
+    this.fixedServerId = fixedServerId;
+    this.waiter = waiter;
+    this.isIdempotent = isIdempotent;
+    shardId = message.shardId();
+    waitId = message.waitId();
+    links = context.links();
+    link = links.getLink(shardId);
+    if (message instanceof ShardMessage.Prepare) {
+      isPendingPrepare = true;
+      link.addPendingPrepares(1);
+    }
+    lastReportMs = links.getRunningMs();
+  }
+
+  public PendingRequest getRequest() {
+    return request;
+  }
+
+  public int getShardId() {
+    return shardId;
+  }
+
+  public int getWaitId() {
+    return waitId;
+  }
+
+  public void setKeyIndexes(IntArrayList indexes) {
+    keyIndexes = indexes;
+  }
+
+  /** Returns the index in the request of this call's key at {@code index}. */
+  public int getKeyIndex(int index) {
+    return keyIndexes == null ? index : keyIndexes.getInt(index);
+  }
+
+  public void sendMessage() {
+    serverId = fixedServerId != 0 ? fixedServerId : context.router().getLeader(shardId);
+    resendAtMs = links.getRunningMs() + RESEND_AFTER_MS;
+    sequence = link.allocateSequence();
+    if (fixedServerId == 0) {
+      link.recordCall();
+    }
+    if (serverId != 0) {
+      context.loop().send(serverId, message);
+    }
+  }
+
+  private void resendMessage() {
+    if (context.loop().isUnreachable(serverId)) {
+      links.recordFailover();
+    }
+    if (waiter != null) {
+      // The receiver may know nothing of what the detector told the previous one.
+      context.detector().onWaitStarted(waiter, waitId, shardId);
+    }
+    sendMessage();
+    context.loop().chargeRepair(serverId);
+  }
+
+  public void replaceMessage(ShardMessage.Call replacement) {
+    message = replacement;
+    sendMessage();
+  }
+
+  public void recordAnswer() {
+    if (fixedServerId == 0) {
+      link.recordAnswer();
+      link.recordAnsweredSequence(sequence);
+    }
+    releasePrepareLimit();
+  }
+
+  public void recordDelay(int senderId, long queueingDelayMicros) {
+    link.recordDelay(senderId, queueingDelayMicros);
+  }
+
+  /** A prepare counts until it is answered, is in a lock queue, or its transaction ends. */
+  public void releasePrepareLimit() {
+    if (isPendingPrepare) {
+      isPendingPrepare = false;
+      link.addPendingPrepares(-1);
+    }
+  }
+
+  /** Notes that {@code senderId} has the call in a lock queue. */
+  public void recordQueued(int senderId) {
+    if (senderId == serverId) {
+      lastReportMs = links.getRunningMs();
+      firstQueuedReportMs = Math.min(firstQueuedReportMs, lastReportMs);
+      // A prepare that is still queued shows that its cancellation has not arrived.
+      resendAtMs =
+          lastReportMs
+              + (message instanceof ShardMessage.Cancel
+                  ? 0
+                  : RESEND_AFTER_MS + link.getCheckBackoffMs());
+      recordAnswer();
+    }
+  }
+
+  public void followRedirect(int senderId, int leaderId) {
+    if (senderId != serverId) {
+      return;
+    }
+    if (leaderId != 0 && leaderId != senderId && redirectCount++ < MAX_IMMEDIATE_REDIRECTS) {
+      context.router().recordLeader(shardId, leaderId);
+      resendMessage();
+    } else {
+      resendAtMs = links.getRunningMs() + PeerHealth.MIN_BACKOFF_MS;
+      link.findLeader();
+    }
+  }
+
+  /** Resends the call if that is due, and returns whether it has failed. */
+  public boolean checkProgress() {
+    long overdueMs = links.getRunningMs() - resendAtMs;
+    boolean isDue = overdueMs >= 0 && overdueMs >= link.getBackoffMs();
+    if (fixedServerId != 0
+        ? isDue
+        : (context.router().getLeader(shardId) != serverId || (isDue && !link.isSuspected()))) {
+      resendMessage();
+    }
+    return hasTimedOut()
+        || (fixedServerId == 0
+            ? link.isUnavailable()
+            : isDue && context.loop().isUnreachable(fixedServerId));
+  }
+
+  public long getQueuedMs() {
+    return Math.max(0, lastReportMs - firstQueuedReportMs);
+  }
+
+  /**
+   * Returns whether the shard has reported the call in a lock queue, or has answered a later call
+   * while this small lock request is pending. The latter is known sooner, but a disk read or a lost
+   * message looks the same.
+   */
+  public boolean isQueued() {
+    return firstQueuedReportMs != Long.MAX_VALUE
+        || (link.hasAnsweredAfter(sequence)
+            && message instanceof ShardMessage.Acquire acquire
+            && acquire.keys().size() <= MAX_SMALL_KEY_COUNT);
+  }
+
+  public long getUnansweredMs() {
+    return links.getRunningMs() - lastReportMs;
+  }
+
+  public boolean hasTimedOut() {
+    long unansweredMs = getUnansweredMs();
+    return unansweredMs >= context.settings().commitTimeoutMs()
+        || (unansweredMs >= IDEMPOTENT_TIMEOUT_MS
+            && isIdempotent
+            && (links.mayBePartitioned() ? link.isSuspected() : link.isUnavailable()));
+  }
+}
