@@ -93,7 +93,7 @@ final class NextRelease {
     addComponents("protocol.client.TxnReply$Values", false);
     addComponents("core.shard.state.ShardCommand$Batch", true);
     addComponents("core.shard.state.ShardMetadata", true);
-    addComponents("core.replication.HardState", false);
+    addComponents("core.replication.format.HardState", false);
     compileSources(directory.resolve("sources"));
   }
 

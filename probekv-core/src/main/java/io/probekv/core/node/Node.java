@@ -2,9 +2,9 @@ package io.probekv.core.node;
 
 import io.probekv.core.placement.agent.Placement;
 import io.probekv.core.placement.map.MembershipRules;
-import io.probekv.core.replication.ReplicaHost;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
+import io.probekv.core.replication.host.ReplicaHost;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;

@@ -1,7 +1,7 @@
 package io.probekv.core.node;
 
 import io.probekv.core.placement.ActiveVersion;
-import io.probekv.core.replication.LocalReplicas;
+import io.probekv.core.replication.host.LocalReplicas;
 import io.probekv.protocol.cluster.ClusterMap;
 import java.util.HashMap;
 import java.util.Map;

@@ -9,7 +9,7 @@ public final class LossEpochs {
    * An accepted loss skips this many terms, so that a lost disk that returns has no entry that
    * seems to match a new one.
    */
-  static final long TERM_COUNT = 1_000_000;
+  public static final long TERM_COUNT = 1_000_000;
 
   private static final int INDEX_BITS = 48;
 
@@ -29,7 +29,7 @@ public final class LossEpochs {
   }
 
   /** Returns the first term of the epoch of {@code term}. */
-  static long getFirstTerm(long term) {
+  public static long getFirstTerm(long term) {
     return Math.max(1, term - term % TERM_COUNT);
   }
 }

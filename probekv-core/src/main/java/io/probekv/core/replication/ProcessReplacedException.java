@@ -4,7 +4,7 @@ package io.probekv.core.replication;
 public final class ProcessReplacedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  ProcessReplacedException(int serverId, int groupId, int reporterId) {
+  public ProcessReplacedException(int serverId, int groupId, int reporterId) {
     super(
         "another process has replaced this one as server "
             + serverId

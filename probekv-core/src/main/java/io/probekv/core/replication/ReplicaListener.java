@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Observes one loop's replicas. Calls come at the end of a turn, so they may use the {@link
+ * Observes one loop's replicas. Calls come at the end of a turn, so they may use the {@code
  * ReplicaHost}.
  */
 public interface ReplicaListener {

@@ -5,7 +5,7 @@ import io.probekv.core.storage.StoreBatch;
 import java.util.List;
 
 /**
- * The replicated state of one group, kept in memory and checkpointed to the {@link Store}.
+ * The replicated state of one group, kept in memory and checkpointed to the {@code Store}.
  *
  * <p>An instance loads its state from the store when it is created, and is created only when the
  * store holds a complete state: an initial one, a checkpoint or an installed snapshot. Before a

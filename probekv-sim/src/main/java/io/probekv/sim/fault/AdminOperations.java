@@ -1,6 +1,6 @@
 package io.probekv.sim.fault;
 
-import io.probekv.core.replication.ReplicaHost;
+import io.probekv.core.replication.host.ReplicaHost;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;

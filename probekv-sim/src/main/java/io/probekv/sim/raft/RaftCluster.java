@@ -2,7 +2,7 @@ package io.probekv.sim.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import io.probekv.core.replication.ReplicaHost;
+import io.probekv.core.replication.host.ReplicaHost;
 import io.probekv.core.storage.log.LogSettings;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.sim.RaftMessageInvariants;

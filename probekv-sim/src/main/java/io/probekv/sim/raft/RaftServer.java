@@ -3,11 +3,11 @@ package io.probekv.sim.raft;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.core.replication.LocalReplicas;
 import io.probekv.core.replication.ProcessReplacedException;
-import io.probekv.core.replication.ReplicaHost;
 import io.probekv.core.replication.ReplicaListener;
 import io.probekv.core.replication.ReplicatedLog;
+import io.probekv.core.replication.host.LocalReplicas;
+import io.probekv.core.replication.host.ReplicaHost;
 import io.probekv.core.storage.Store;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.cluster.ReplicaStatus;

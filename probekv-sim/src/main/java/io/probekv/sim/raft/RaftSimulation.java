@@ -3,7 +3,7 @@ package io.probekv.sim.raft;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.core.replication.ReplicaHost;
+import io.probekv.core.replication.host.ReplicaHost;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.sim.NetworkConditions;

@@ -5,7 +5,7 @@ import io.probekv.core.placement.map.MapRouter;
 import io.probekv.core.placement.report.RateMeter;
 import io.probekv.core.replication.EmptyGroup;
 import io.probekv.core.replication.LossEpochs;
-import io.probekv.core.replication.ReplicaHost;
+import io.probekv.core.replication.host.ReplicaHost;
 import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.cluster.ClusterMap;

@@ -1,0 +1,99 @@
+package io.probekv.core.replication.apply;
+
+import io.probekv.core.replication.EmptyGroup;
+import io.probekv.core.replication.state.ReplicaState;
+import io.probekv.core.replication.state.StoredState;
+import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.peer.LogPosition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens a replica's state machine while its {@link StoredState} is complete, and closes it for the
+ * installation of a snapshot. Each instance of the state machine gets its own {@link Applier}.
+ */
+public final class AppliedState {
+  private final ReplicaState state;
+  private final StoredState storedState;
+  private final ApplyListener listener;
+  private @Nullable Applier applier;
+
+  public AppliedState(ReplicaState state, ApplyListener listener) {
+    this.state = state;
+    this.listener = listener;
+    storedState = state.storedState();
+  }
+
+  /** Returns null while the replica has no complete state. */
+  public @Nullable Applier getApplier() {
+    return applier;
+  }
+
+  public boolean isComplete() {
+    return applier != null;
+  }
+
+  public long getAppliedIndex() {
+    return applier == null ? 0 : applier.getAppliedIndex();
+  }
+
+  public void openStateMachine() {
+    List<KeyRange> partialRanges = storedState.getRecord().partialRanges();
+    if (partialRanges != null) {
+      storedState.claimRanges(partialRanges);
+      return;
+    }
+    applier = new Applier(state, listener);
+    storedState.claimRanges(applier.getStateMachine().getKeyRanges());
+  }
+
+  private void closeStateMachine() {
+    if (applier != null) {
+      applier.close();
+      applier = null;
+    }
+  }
+
+  /** Returns null if this server may have a copy of the group, here or in another replica. */
+  public @Nullable EmptyGroup findMissingGroup() {
+    return isComplete() ? null : state.context().findUnclaimedGroup(state.groupId(), storedState);
+  }
+
+  /**
+   * Replaces the state by empty {@code newRanges}, unless another local replica still uses some of
+   * their keys.
+   */
+  public boolean tryClearForSnapshot(List<KeyRange> newRanges, Runnable onCleared) {
+    if (!storedState.tryExtendClaim(newRanges)) {
+      return false;
+    }
+    listener.onStateClearing();
+    closeStateMachine();
+    storedState.clearForSnapshot(newRanges, onCleared);
+    return true;
+  }
+
+  /**
+   * Like {@link StoredState#completeSnapshot}, and then continues the log and the state machine
+   * from the snapshot.
+   */
+  public void completeSnapshot(
+      StoreBatch lastBatch, LogPosition position, Membership membership, Runnable onAdopted) {
+    storedState.completeSnapshot(
+        lastBatch,
+        position,
+        membership,
+        () -> {
+          state.log().adoptSnapshot(position, membership);
+          openStateMachine();
+          onAdopted.run();
+        });
+  }
+
+  public void close() {
+    storedState.close();
+    closeStateMachine();
+  }
+}

@@ -1,0 +1,135 @@
+package io.probekv.core.replication.context;
+
+import io.probekv.core.replication.EmptyGroup;
+import io.probekv.core.replication.ReplicaListener;
+import io.probekv.core.replication.StateMachineFactory;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.storage.LogStore;
+import io.probekv.core.storage.Store;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the replicas of one loop share. */
+public final class HostContext {
+  public final Loop loop;
+  public final int serverId;
+  public final LogStore logStore;
+  public final Store store;
+  public final RangeClaims rangeClaims;
+  public final DiskHistory diskHistory;
+  public final StateMachineFactory factory;
+  public final ReplicationMetrics metrics;
+  public final ReplicaListener listener;
+  public final RoundTripBaselines roundTripBaselines = new RoundTripBaselines();
+  public final FollowerRanking followerRanking = new FollowerRanking();
+
+  private BooleanSupplier allowsDeferredFollowers = () -> true;
+  private LongSupplier lossDelaySupplier = () -> 0;
+  private long nowMs;
+  private long campaignBackoffUntilMs;
+  private int lastTransferTargetId;
+  private int outgoingSnapshotCount;
+  private boolean isHandingOver;
+
+  public HostContext(
+      Loop loop,
+      LogStore logStore,
+      Store store,
+      RangeClaims rangeClaims,
+      DiskHistory diskHistory,
+      StateMachineFactory factory,
+      ReplicaListener listener) {
+    this.loop = loop;
+    this.serverId = loop.getServerId();
+    this.logStore = logStore;
+    this.store = store;
+    this.rangeClaims = rangeClaims;
+    this.diskHistory = diskHistory;
+    this.factory = factory;
+    this.listener = listener;
+    this.metrics = new ReplicationMetrics(loop);
+  }
+
+  /** Counts ticks instead of reading the clock, so that a local pause causes no peer's timeout. */
+  public long getNowMs() {
+    return nowMs;
+  }
+
+  public void advanceTick() {
+    nowMs += Timeouts.TICK_MS;
+  }
+
+  public boolean isHeartbeatTick() {
+    return nowMs % Timeouts.HEARTBEAT_MS == 0;
+  }
+
+  /** Returns a positive random identifier. */
+  public long generateNonce() {
+    return loop.getRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  public void notifyListener(Consumer<ReplicaListener> event) {
+    loop.runAtTurnEnd(() -> event.accept(listener));
+  }
+
+  /**
+   * Returns null if the map lacks {@code groupId}, or a replica other than {@code claimOwner} may
+   * have a copy of it, as does a parent that has not forked it.
+   */
+  public @Nullable EmptyGroup findUnclaimedGroup(int groupId, @Nullable Object claimOwner) {
+    EmptyGroup group = listener.createEmptyGroup(groupId);
+    return group != null && rangeClaims.canClaim(claimOwner, group.ranges()) ? group : null;
+  }
+
+  public void restrictDeferredFollowers(BooleanSupplier isAllowed) {
+    allowsDeferredFollowers = isAllowed;
+  }
+
+  public boolean canDeferFollowers() {
+    return allowsDeferredFollowers.getAsBoolean();
+  }
+
+  public void setLossDelay(LongSupplier getLossDelayMs) {
+    lossDelaySupplier = getLossDelayMs;
+  }
+
+  public long getLossDelayMs() {
+    return lossDelaySupplier.getAsLong();
+  }
+
+  /** Makes the loop's other replicas leave elections to other servers for one jitter interval. */
+  public void startCampaignBackoff() {
+    campaignBackoffUntilMs = nowMs + Timeouts.ELECTION_JITTER_MS;
+  }
+
+  public boolean isInCampaignBackoff() {
+    return nowMs <= campaignBackoffUntilMs;
+  }
+
+  /** The next transfer prefers another server, so that a hand-over spreads its leaderships. */
+  public void setLastTransferTargetId(int serverId) {
+    lastTransferTargetId = serverId;
+  }
+
+  public int getLastTransferTargetId() {
+    return lastTransferTargetId;
+  }
+
+  public void startHandover() {
+    isHandingOver = true;
+  }
+
+  public boolean isHandingOver() {
+    return isHandingOver;
+  }
+
+  public void addOutgoingSnapshots(int count) {
+    outgoingSnapshotCount += count;
+  }
+
+  public int getOutgoingSnapshotCount() {
+    return outgoingSnapshotCount;
+  }
+}

@@ -1,0 +1,136 @@
+package io.probekv.core.replication.format;
+
+import io.probekv.protocol.peer.Incarnation;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.Fixed;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's small durable state in the log.
+ *
+ * @param votedFor a server id, 0 before the first vote, or {@link #NO_VOTE_LEFT}
+ * @param continuityId the disk's continuity id when the replica last finished recovery
+ * @param hasLostData whether the replica must recover whatever the continuity id says
+ * @param recoveredIndex the last log index when recovery finished; a lost disk may have applied
+ *     entries up to it
+ * @param lostIndex the same for the last recovery from a disk that was not intact
+ * @param incarnations the newest known one of each server that has ever recovered in this group
+ * @param tombstone set once the replica is removed
+ */
+public record HardState(
+    int version,
+    long term,
+    int votedFor,
+    @Fixed long continuityId,
+    boolean hasLostData,
+    long recoveredIndex,
+    long lostIndex,
+    List<Incarnation> incarnations,
+    RaftMessage.@Nullable Removed tombstone) {
+  /** The replica may have voted in this term before it lost its disk. No server has this id. */
+  static final int NO_VOTE_LEFT = Integer.MAX_VALUE;
+
+  static final int VERSION = 2;
+  private static final Codec<HardState> CODEC = Codec.of(HardState.class);
+  public static final HardState INITIAL =
+      new HardState(VERSION, 0, 0, 0, false, 0, 0, List.of(), null);
+
+  public static HardState decode(byte[] bytes) {
+    return StoredFormats.readVersion(CODEC, bytes) == 1
+        ? Format1.decodeHardState(bytes)
+        : StoredFormats.decodeVersioned(CODEC, VERSION, "hard state", bytes);
+  }
+
+  public byte[] encode() {
+    return CODEC.encode(this);
+  }
+
+  public @Nullable Incarnation findIncarnation(int serverId) {
+    for (Incarnation incarnation : incarnations) {
+      if (incarnation.serverId() == serverId) {
+        return incarnation;
+      }
+    }
+    return null;
+  }
+
+  public HardState withVote(long newTerm, int candidateId) {
+    return new HardState(
+        version,
+        newTerm,
+        candidateId,
+        continuityId,
+        hasLostData,
+        recoveredIndex,
+        lostIndex,
+        incarnations,
+        null);
+  }
+
+  /** Adds those of {@code others} that have a higher number than the server's known one. */
+  public HardState withIncarnations(List<Incarnation> others) {
+    return withNewestIncarnations(Stream.concat(incarnations.stream(), others.stream()).toList());
+  }
+
+  /** Adds {@code incarnation}, unless the server's known one has a higher number. */
+  public HardState withIncarnation(Incarnation incarnation) {
+    return withNewestIncarnations(
+        Stream.concat(Stream.of(incarnation), incarnations.stream()).toList());
+  }
+
+  /** Keeps the first of each server's {@code candidates} that has the highest number. */
+  private HardState withNewestIncarnations(List<Incarnation> candidates) {
+    Map<Integer, Incarnation> newest = new TreeMap<>();
+    for (Incarnation added : candidates) {
+      newest.merge(
+          added.serverId(),
+          added,
+          BinaryOperator.maxBy(Comparator.comparingLong(Incarnation::number)));
+    }
+    return new HardState(
+        version,
+        term,
+        votedFor,
+        continuityId,
+        hasLostData,
+        recoveredIndex,
+        lostIndex,
+        List.copyOf(newest.values()),
+        tombstone);
+  }
+
+  public HardState withLostData() {
+    return new HardState(
+        version, term, votedFor, continuityId, true, recoveredIndex, lostIndex, incarnations, null);
+  }
+
+  public HardState withRecoveryFinished(
+      long currentContinuityId, long lastIndex, boolean wasIntact) {
+    return new HardState(
+        version,
+        term,
+        NO_VOTE_LEFT,
+        currentContinuityId,
+        false,
+        lastIndex,
+        wasIntact ? lostIndex : lastIndex,
+        incarnations,
+        null);
+  }
+
+  public HardState withTombstone(RaftMessage.Removed removal) {
+    return new HardState(version, term, NO_VOTE_LEFT, 0, true, 0, 0, incarnations, removal);
+  }
+
+  /** Returns what a new replica of the group on this server must keep. */
+  public HardState toInitialState() {
+    return new HardState(version, 0, 0, 0, hasLostData, 0, 0, incarnations, null);
+  }
+}

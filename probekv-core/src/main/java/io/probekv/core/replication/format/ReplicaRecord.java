@@ -1,0 +1,130 @@
+package io.probekv.core.replication.format;
+
+import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreView;
+import io.probekv.core.storage.StoreWriter;
+import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.peer.Incarnation;
+import io.probekv.protocol.peer.LogPosition;
+import io.probekv.protocol.peer.RaftMessage.ForkPoint;
+import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.Fixed;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the store holds of a replica. It is written atomically with the state that it describes.
+ *
+ * @param applied the last entry that the stored state includes
+ * @param creationContinuityId the disk's continuity id if the replica was created with its group,
+ *     or 0
+ * @param forkPoint null unless this replica was forked from a local parent
+ * @param inheritedIncarnations what that parent had recorded
+ * @param partialRanges null if the state is complete; otherwise the ranges that a snapshot has
+ *     partly filled
+ */
+public record ReplicaRecord(
+    int version,
+    int groupId,
+    LogPosition applied,
+    Membership membership,
+    @Fixed long creationContinuityId,
+    @Nullable ForkPoint forkPoint,
+    List<Incarnation> inheritedIncarnations,
+    @Nullable List<KeyRange> partialRanges) {
+  static final int VERSION = 2;
+  private static final Codec<ReplicaRecord> CODEC = Codec.of(ReplicaRecord.class);
+
+  /** No group has this id, so records are outside every snapshot and one scan lists them. */
+  private static final int DIRECTORY_GROUP_ID = -1;
+
+  private static final String DIRECTORY = "replica";
+
+  /**
+   * A group's initial state counts as entry 1, so that it is more up to date than an empty replica.
+   */
+  public static ReplicaRecord createInitial(
+      int groupId, long term, Membership membership, long continuityId) {
+    return new ReplicaRecord(
+        VERSION,
+        groupId,
+        new LogPosition(term, 1),
+        membership.withIndex(1),
+        continuityId,
+        null,
+        List.of(),
+        null);
+  }
+
+  public static ReplicaRecord createEmpty(int groupId) {
+    return new ReplicaRecord(
+        VERSION, groupId, LogPosition.EMPTY, Membership.UNKNOWN, 0, null, List.of(), List.of());
+  }
+
+  public static List<ReplicaRecord> readAll(Store store) {
+    List<ReplicaRecord> records = new ArrayList<>();
+    try (StoreView view = store.openView()) {
+      view.scan(
+          StoreKeys.getMetadataRange(DIRECTORY_GROUP_ID, DIRECTORY),
+          (key, value) -> records.add(decode(value)));
+    }
+    return records;
+  }
+
+  private static ReplicaRecord decode(byte[] bytes) {
+    return StoredFormats.readVersion(CODEC, bytes) == 1
+        ? Format1.decodeRecord(bytes)
+        : StoredFormats.decodeVersioned(CODEC, VERSION, "replica record", bytes);
+  }
+
+  public static byte[] encodeKey(int groupId) {
+    return StoreKeys.encodeMetadataKey(DIRECTORY_GROUP_ID, DIRECTORY + "/" + groupId);
+  }
+
+  public void writeTo(StoreWriter writer) {
+    writer.put(encodeKey(groupId), CODEC.encode(this));
+  }
+
+  public boolean isEmpty() {
+    return applied.index() == 0;
+  }
+
+  public ReplicaRecord withCompleteState(LogPosition position, Membership appliedMembership) {
+    return new ReplicaRecord(
+        version,
+        groupId,
+        position,
+        appliedMembership,
+        creationContinuityId,
+        forkPoint,
+        inheritedIncarnations,
+        null);
+  }
+
+  public ReplicaRecord withPartialState(List<KeyRange> ranges) {
+    return new ReplicaRecord(
+        version,
+        groupId,
+        applied,
+        membership,
+        creationContinuityId,
+        forkPoint,
+        inheritedIncarnations,
+        ranges);
+  }
+
+  public ReplicaRecord withParent(ForkPoint point, List<Incarnation> parentIncarnations) {
+    return new ReplicaRecord(
+        version,
+        groupId,
+        applied,
+        membership,
+        creationContinuityId,
+        point,
+        parentIncarnations,
+        partialRanges);
+  }
+}

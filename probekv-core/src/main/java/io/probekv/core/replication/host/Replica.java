@@ -1,0 +1,415 @@
+package io.probekv.core.replication.host;
+
+import io.probekv.core.replication.apply.AppliedState;
+import io.probekv.core.replication.apply.Applier;
+import io.probekv.core.replication.apply.ApplyListener;
+import io.probekv.core.replication.apply.ReplicaHealth;
+import io.probekv.core.replication.context.HostContext;
+import io.probekv.core.replication.format.HardState;
+import io.probekv.core.replication.format.ReplicaRecord;
+import io.probekv.core.replication.raft.Elector;
+import io.probekv.core.replication.raft.LeaderState;
+import io.probekv.core.replication.recovery.Recovery;
+import io.probekv.core.replication.recovery.RecoveryResponder;
+import io.probekv.core.replication.state.Fencing;
+import io.probekv.core.replication.state.HardStateStore;
+import io.probekv.core.replication.state.LeaderTracker;
+import io.probekv.core.replication.state.RaftLog;
+import io.probekv.core.replication.state.RecoveryStatus;
+import io.probekv.core.replication.state.ReplicaState;
+import io.probekv.core.replication.state.StoredState;
+import io.probekv.core.replication.stream.CatchUpStreams;
+import io.probekv.core.replication.stream.LogReceiver;
+import io.probekv.core.replication.stream.StreamSource;
+import io.probekv.core.storage.LogStore;
+import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.peer.Incarnation;
+import io.probekv.protocol.peer.LogPosition;
+import io.probekv.protocol.peer.RaftMessage;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One server's member of one group. It passes messages and events to its roles, and makes every
+ * transition between them.
+ *
+ * <pre>
+ * start, disk not proven current      -> RECOVERING ({@link Recovery})
+ * start, disk proven current          -> FOLLOWER
+ * RECOVERING, caught up               -> FOLLOWER
+ * FOLLOWER, timeout or transfer       -> CANDIDATE ({@link Elector})
+ * CANDIDATE, quorum of votes          -> LEADER ({@link LeaderState})
+ * CANDIDATE, leader or higher term    -> FOLLOWER
+ * LEADER, higher term or no quorum    -> FOLLOWER
+ * </pre>
+ *
+ * <p>A LEARNER is a follower that is not a voter, and never campaigns.
+ */
+final class Replica
+    implements Elector.Transitions, Recovery.Transitions, Fencing.Listener, ApplyListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+  /** Starts the replicas that {@code parent} has forked, which may belong to other loops. */
+  @FunctionalInterface
+  interface ForkStarter {
+    void startChildren(Replica parent, List<ReplicaRecord> children, Runnable onStarted);
+  }
+
+  final HostContext context;
+  final int groupId;
+  final HardStateStore hardStateStore;
+  final StoredState storedState;
+  final AppliedState appliedState;
+  private final ReplicaState state;
+  private final RaftLog log;
+  private final RecoveryStatus recoveryStatus;
+  private final Fencing fencing;
+  private final LeaderTracker leaderTracker;
+  private final ReplicaHealth health;
+  private final StreamSource streamSource;
+  private final CatchUpStreams catchUpStreams;
+  private final LogReceiver receiver;
+  private final Elector elector;
+  private final RecoveryResponder responder;
+  private final ForkStarter forkStarter;
+  private @Nullable Recovery recovery;
+  private @Nullable LeaderState leader;
+
+  /** The newest membership that, according to a peer, includes this server. */
+  private long reportedMembershipIndex;
+
+  private boolean isClosed;
+
+  Replica(HostContext context, ReplicaRecord record, HardState hardState, ForkStarter forkStarter) {
+    this.context = context;
+    this.forkStarter = forkStarter;
+    state = ReplicaState.create(context, record, hardState, this::onEntriesDurable, this);
+    groupId = state.groupId();
+    log = state.log();
+    hardStateStore = state.hardStateStore();
+    storedState = state.storedState();
+    recoveryStatus = state.recoveryStatus();
+    fencing = state.fencing();
+    leaderTracker = state.leaderTracker();
+    appliedState = new AppliedState(state, this);
+    health = new ReplicaHealth(state, appliedState);
+    streamSource = new StreamSource(state, appliedState);
+    catchUpStreams = new CatchUpStreams(streamSource);
+    receiver = new LogReceiver(state, appliedState, health, catchUpStreams, this::isCurrentStream);
+    elector = new Elector(state, appliedState, health, this);
+    responder = new RecoveryResponder(state, appliedState, this::commitIncarnation);
+  }
+
+  /** Starts from {@code storedLog}, which is null for a replica that is new to the log. */
+  void start(LogStore.@Nullable RecoveredLog storedLog) {
+    recoveryStatus.checkDisk(storedLog);
+    log.loadEntries(storedLog);
+    recovery =
+        recoveryStatus.isRecovering() ? new Recovery(state, appliedState, receiver, this) : null;
+    observeTerm(log.getLastPosition().term());
+    elector.stopCampaign();
+    appliedState.openStateMachine();
+    recoveryStatus.publishLostIndex();
+    if (recovery != null) {
+      recovery.start();
+    }
+  }
+
+  /** Lets the designated leader of a new group campaign before the other members. */
+  void startFirstElection(boolean isFirstLeader) {
+    if (isFirstLeader) {
+      elector.startPreVote();
+    } else {
+      elector.delayCampaign();
+    }
+  }
+
+  int getLeaderId() {
+    return leaderTracker.getEffectiveLeaderId();
+  }
+
+  boolean isLeader() {
+    return leader != null;
+  }
+
+  @Nullable LeaderState getLeaderState() {
+    return leader;
+  }
+
+  @Nullable Recovery getRecovery() {
+    return recovery;
+  }
+
+  /**
+   * Returns whether this server is known to have been a member after {@code index}, which outdates
+   * a removal as of it.
+   */
+  boolean isMemberAfter(long index) {
+    Membership membership =
+        log.getMembership().isMember(context.serverId)
+            ? log.getMembership()
+            : log.getCommittedMembership();
+    return reportedMembershipIndex > index
+        || (membership.isMember(context.serverId) && membership.index() > index);
+  }
+
+  void tick() {
+    log.tick();
+    if (leader == null) {
+      elector.tick();
+    } else if (leader.mustStepDown()) {
+      becomeFollower();
+    } else {
+      leader.tick();
+    }
+    if (recovery != null) {
+      recoveryStatus.publishLostIndex();
+      recovery.tick();
+    }
+    catchUpStreams.tick();
+    Applier applier = appliedState.getApplier();
+    if (applier != null) {
+      applier.tick();
+    }
+  }
+
+  void handleMessage(int from, RaftMessage message) {
+    if (message instanceof RaftMessage.ToMember request) {
+      reportedMembershipIndex = Math.max(reportedMembershipIndex, request.membershipIndex());
+      if (recovery != null) {
+        recovery.addHint(from);
+      }
+    }
+    if (recovery != null && !recovery.isClaimDurable()) {
+      return;
+    }
+    if (message instanceof RaftMessage.FromIncarnation stamped
+        && stamped.sender() != null
+        && !fencing.admitSender(stamped.sender())) {
+      return;
+    }
+    if (message instanceof RaftMessage.Fenced fenced) {
+      fencing.mergeIncarnations(from, List.of(fenced.current()));
+    } else if (message instanceof RaftMessage.StreamReply reply) {
+      handleStreamReply(from, reply);
+    } else if (message instanceof RaftMessage.StreamMessage request) {
+      handleStreamRequest(from, request);
+    } else {
+      handleControlMessage(from, message);
+    }
+  }
+
+  private void handleControlMessage(int from, RaftMessage message) {
+    state.notifyIfRemoved(from);
+    if (message instanceof RaftMessage.VoteRequest request) {
+      elector.handleVoteRequest(from, request);
+    } else if (message instanceof RaftMessage.VoteReply reply) {
+      elector.handleVoteReply(from, reply);
+    } else if (message instanceof RaftMessage.RecoveryRequest request) {
+      discardResponses(from, request.nonce());
+      responder.handleRecoveryRequest(from, request);
+    } else if (message instanceof RaftMessage.RecoveryReply reply && recovery != null) {
+      recovery.handleReply(from, reply);
+    } else if (message instanceof RaftMessage.CopyReply reply && recovery != null) {
+      recovery.handleCopyReply(from, reply);
+    } else if (message instanceof RaftMessage.CatchUpRequest request && leader == null) {
+      catchUpStreams.handleCatchUpRequest(from, request);
+    } else if (message instanceof RaftMessage.TimeoutNow request
+        && request.term() == hardStateStore.getTerm()) {
+      leaderTracker.restartTransferTimer();
+      elector.startElection();
+    }
+  }
+
+  private void handleStreamRequest(int from, RaftMessage.StreamMessage request) {
+    RaftMessage.Header header = request.header();
+    observeTerm(header.term());
+    if (!isCurrentStream(header)) {
+      if (header.catchUpId() == 0) {
+        context.loop.send(
+            from,
+            new RaftMessage.AppendRejected(
+                groupId,
+                fencing.getOwnIncarnation(),
+                new RaftMessage.Header(hardStateStore.getTerm(), 0, 0),
+                LogPosition.EMPTY,
+                health.getCondition()));
+      }
+      return;
+    }
+    if (header.catchUpId() == 0) {
+      leaderTracker.setLeaderId(from);
+      if (request instanceof RaftMessage.Append append) {
+        elector.setRoundTripMs(append.roundTripMs());
+        fencing.mergeIncarnations(from, append.incarnations());
+      }
+      elector.recordLeaderContact();
+      if (recovery != null) {
+        recovery.cancelCatchUp();
+      }
+    } else if (recovery != null) {
+      recovery.recordSourceContact();
+    }
+    receiver.handleRequest(from, request);
+  }
+
+  /**
+   * Returns whether {@code header} comes from the current term's leader or from the catch-up
+   * source.
+   */
+  private boolean isCurrentStream(RaftMessage.Header header) {
+    if (isClosed) {
+      return false;
+    }
+    return header.catchUpId() == 0
+        ? header.term() == hardStateStore.getTerm() && leader == null
+        : recovery != null && recovery.isCurrentCatchUp(header.catchUpId());
+  }
+
+  private void handleStreamReply(int from, RaftMessage.StreamReply reply) {
+    observeTerm(reply.header().term());
+    if (reply.header().catchUpId() != 0) {
+      catchUpStreams.handleReply(from, reply);
+    } else if (leader != null && reply.header().term() == hardStateStore.getTerm()) {
+      leader.handleReply(from, reply);
+    }
+  }
+
+  @Override
+  public void onPeerReplaced(Incarnation successor) {
+    discardResponses(successor.serverId(), successor.continuityId());
+  }
+
+  @Override
+  public void onClaimSuperseded(Incarnation successor) {
+    Objects.requireNonNull(recovery).restartAfter(successor);
+  }
+
+  /** Discards the votes and acknowledgements of {@code serverId}, once for each {@code nonce}. */
+  private void discardResponses(int serverId, long nonce) {
+    elector.discardVote(serverId);
+    if (leader != null) {
+      leader.discardAcknowledgements(serverId, nonce);
+    }
+  }
+
+  private void commitIncarnation(Incarnation incarnation, Runnable onCommitted) {
+    if (leader != null) {
+      leader.commitIncarnation(incarnation, onCommitted);
+    }
+  }
+
+  private void onEntriesDurable() {
+    if (leader != null) {
+      leader.advanceCommitIndex();
+      return;
+    }
+    if (recovery != null && !isClosed) {
+      recovery.finishIfCaughtUp();
+    }
+    receiver.scheduleAcknowledgement();
+  }
+
+  @Override
+  public void onEntriesApplied() {
+    log.evictEntries(
+        appliedState.getAppliedIndex(),
+        leader == null ? Long.MAX_VALUE : leader.getReplicatedIndex());
+    if (leader != null) {
+      leader.onEntriesApplied();
+    }
+  }
+
+  @Override
+  public void onStateClearing() {
+    catchUpStreams.closeStreams();
+  }
+
+  @Override
+  public void onForkApplied() {
+    if (leader != null) {
+      // The child has no quorum until the followers learn that its entry has committed.
+      leader.sendHeartbeats();
+    }
+  }
+
+  @Override
+  public void onForksDurable(List<ReplicaRecord> children, Runnable onStarted) {
+    forkStarter.startChildren(this, children, onStarted);
+  }
+
+  @Override
+  public void observeTerm(long term) {
+    if (term > hardStateStore.getTerm()) {
+      hardStateStore.saveVote(term, 0);
+      becomeFollower();
+    }
+  }
+
+  @Override
+  public void becomeFollower() {
+    LeaderState ended = leader;
+    leader = null;
+    leaderTracker.setLeaderId(0);
+    elector.stopCampaign();
+    if (ended != null) {
+      ended.close();
+    }
+  }
+
+  @Override
+  public void becomeLeader() {
+    LOGGER.info(
+        "Server {} leads group {} in term {}", context.serverId, groupId, hardStateStore.getTerm());
+    catchUpStreams.closeStreams();
+    leaderTracker.setLeaderId(context.serverId);
+    leader =
+        new LeaderState(
+            state, health, streamSource, Objects.requireNonNull(appliedState.getApplier()));
+    leader.start();
+  }
+
+  @Override
+  public void finishRecovery() {
+    LOGGER.info(
+        "Server {} has recovered group {} up to entry {}",
+        context.serverId,
+        groupId,
+        log.getLastIndex());
+    recovery = null;
+    context.metrics.recoveries.increment();
+    recoveryStatus.markRecovered(log.getLastIndex());
+    context.logStore.sync(receiver::scheduleAcknowledgement);
+  }
+
+  /** The replica keeps its log and its vote, as it does during any snapshot. */
+  @Override
+  public void onStateRejected(String reason) {
+    LOGGER.warn("Server {} discards its state of group {}: {}", context.serverId, groupId, reason);
+    context.metrics.discardedStates.increment();
+    becomeFollower();
+    if (!appliedState.tryClearForSnapshot(storedState.getRanges(), () -> {})) {
+      throw new IllegalStateException(
+          "group " + groupId + " cannot discard its state during a split: " + reason);
+    }
+  }
+
+  /** Stops all activity. The replica's claim on its key ranges remains. */
+  void close() {
+    isClosed = true;
+    fencing.close();
+    becomeFollower();
+    catchUpStreams.closeStreams();
+    receiver.close();
+    appliedState.close();
+    log.close();
+  }
+
+  ReplicaStatus getStatus() {
+    return new StatusBuilder(state, appliedState, elector, leader, recovery).buildStatus();
+  }
+}

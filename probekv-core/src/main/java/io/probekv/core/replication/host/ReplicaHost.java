@@ -1,0 +1,237 @@
+package io.probekv.core.replication.host;
+
+import io.probekv.core.replication.ReplicaListener;
+import io.probekv.core.replication.StateMachineFactory;
+import io.probekv.core.replication.apply.Applier;
+import io.probekv.core.replication.context.HostContext;
+import io.probekv.core.replication.context.Timeouts;
+import io.probekv.core.replication.raft.LeaderState;
+import io.probekv.core.replication.recovery.Recovery;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.storage.LogStore;
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.peer.RaftMessage;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entry point to the replicas of one loop. It drives their timers, and executes the commands of
+ * placement and of operators.
+ *
+ * <p>Only {@link #bootstrapGroup}, a fork and an accepted {@code TotalLoss} give a replica an
+ * initial state. Any other new replica is empty and recovers from its group. The membership and
+ * transfer methods act only on a leader, are safe to repeat, and return false if the change is not
+ * possible now.
+ */
+public final class ReplicaHost {
+  private static final int GAUGE_INTERVAL_MS = 1000;
+
+  private final HostContext context;
+  private final LocalReplicas localReplicas;
+  private final ReplicaTable table;
+
+  /** All hosts of a server must get the same {@code localReplicas}. */
+  public ReplicaHost(
+      Loop loop,
+      LogStore logStore,
+      Store store,
+      LocalReplicas localReplicas,
+      StateMachineFactory factory,
+      ReplicaListener listener) {
+    this.localReplicas = localReplicas;
+    context =
+        new HostContext(
+            loop,
+            logStore,
+            store,
+            localReplicas.rangeClaims,
+            localReplicas.diskHistory,
+            factory,
+            listener);
+    table = new ReplicaTable(context, localReplicas::startChildren);
+  }
+
+  /**
+   * Lets leaders defer a follower only while {@code isAllowed} holds; see {@code AppendScheduler}.
+   */
+  public void restrictDeferredFollowers(BooleanSupplier isAllowed) {
+    context.restrictDeferredFollowers(isAllowed);
+  }
+
+  /** Sets how long a group waits after it has accepted a loss, so that its leases expire. */
+  public void setLossDelay(LongSupplier getLossDelayMs) {
+    context.setLossDelay(getLossDelayMs);
+  }
+
+  /** Opens the replicas found on disk. */
+  public void start() {
+    table.openStoredReplicas();
+    localReplicas.registerTable(context.loop, table);
+    context.loop.schedule(Timeouts.TICK_MS, this::tick);
+  }
+
+  private void tick() {
+    context.advanceTick();
+    context.loop.schedule(Timeouts.TICK_MS, this::tick);
+    for (int groupId : table.listGroupIds()) {
+      Replica replica = table.findReplica(groupId);
+      if (replica != null) {
+        replica.tick();
+      }
+    }
+    if (context.getNowMs() % GAUGE_INTERVAL_MS == 0) {
+      context.metrics.publishGauges(getStatuses());
+    }
+  }
+
+  /**
+   * Creates this server's replica of a group that has never run. Call it in the turn of {@link
+   * #start}, with equal arguments on all {@code voters}. If the replica exists or was removed, it
+   * only runs {@code onDurable}.
+   */
+  public void bootstrapGroup(
+      int groupId,
+      List<Integer> voters,
+      int firstLeaderId,
+      StoreBatch initialState,
+      Runnable onDurable) {
+    table.bootstrapGroup(groupId, voters, firstLeaderId, initialState, onDurable);
+  }
+
+  /**
+   * Creates an empty replica that recovers through {@code memberHints}, unless one exists or was
+   * removed.
+   */
+  public void createReplica(int groupId, List<Integer> memberHints) {
+    table.createReplica(groupId, memberHints);
+  }
+
+  /**
+   * Replaces the replica by a tombstone, if {@code committedMembership} excludes this server and is
+   * not outdated.
+   */
+  public void removeReplica(int groupId, Membership committedMembership) {
+    table.handleRemoval(
+        new RaftMessage.Removed(groupId, committedMembership.index(), committedMembership));
+  }
+
+  public void handleMessage(int from, RaftMessage message) {
+    table.handleMessage(from, message);
+  }
+
+  public boolean addLearner(int groupId, int serverId) {
+    return runOnLeader(groupId, leader -> leader.getMembershipChanger().addLearner(serverId));
+  }
+
+  /**
+   * Makes a learner a voter, if it has caught up. It is meant to replace {@code outgoingId}, unless
+   * that is 0.
+   */
+  public boolean promoteLearner(int groupId, int serverId, int outgoingId) {
+    return runOnLeader(
+        groupId, leader -> leader.getMembershipChanger().promoteLearner(serverId, outgoingId));
+  }
+
+  /** Removes a member other than the leader, if the remaining voters have a healthy quorum. */
+  public boolean removeMember(int groupId, int serverId) {
+    return runOnLeader(groupId, leader -> leader.getMembershipChanger().removeMember(serverId));
+  }
+
+  /**
+   * Hands leadership to {@code targetId}, or to the most current voter if it is 0, provided that it
+   * has caught up.
+   */
+  public boolean transferLeadership(int groupId, int targetId) {
+    return runOnLeader(groupId, leader -> leader.startTransfer(targetId));
+  }
+
+  private boolean runOnLeader(int groupId, Predicate<LeaderState> action) {
+    Replica replica = table.findReplica(groupId);
+    return replica != null
+        && replica.getLeaderState() != null
+        && action.test(replica.getLeaderState());
+  }
+
+  /** From now on transfers every leadership away, and campaigns only if no other voter does. */
+  public void startHandover() {
+    context.startHandover();
+  }
+
+  /**
+   * Lets the server's recovering replicas rejoin without hearing from every member, except those
+   * whose disk is provably empty or old. They still catch up with the members that answer.
+   */
+  public void trustDisk(Consumer<? super ClusterReply.Resumed> onReply) {
+    resumeRecoveries(groupId -> true, Recovery::tryTrustDisk, onReply);
+  }
+
+  /** Lets the server's replicas of {@code groupIds} resume although a quorum has lost its disks. */
+  public void acceptLoss(List<Integer> groupIds, Consumer<? super ClusterReply.Resumed> onReply) {
+    resumeRecoveries(Set.copyOf(groupIds)::contains, Recovery::tryAcceptLoss, onReply);
+  }
+
+  private void resumeRecoveries(
+      IntPredicate isSelected,
+      Predicate<Recovery> tryResume,
+      Consumer<? super ClusterReply.Resumed> onReply) {
+    Set<Integer> resumedIds = new TreeSet<>();
+    Set<Integer> refusedIds = new TreeSet<>();
+    localReplicas.visitReplicas(
+        table,
+        context.loop.getLoopCount(),
+        replica -> {
+          if (replica.getRecovery() != null && isSelected.test(replica.groupId)) {
+            (tryResume.test(replica.getRecovery()) ? resumedIds : refusedIds).add(replica.groupId);
+          }
+        },
+        () ->
+            onReply.accept(
+                new ClusterReply.Resumed(List.copyOf(resumedIds), List.copyOf(refusedIds))));
+  }
+
+  /** Returns the server that the local replica believes to lead, or 0. */
+  public int getLeaderId(int groupId) {
+    Replica replica = table.findReplica(groupId);
+    return replica == null ? 0 : replica.getLeaderId();
+  }
+
+  /** Returns the age of the oldest unfinished checkpoint write, or 0 without one. */
+  public long getCheckpointWriteAgeMs() {
+    return table.getReplicas().stream()
+        .map(replica -> replica.appliedState.getApplier())
+        .filter(Objects::nonNull)
+        .mapToLong(Applier::getCheckpointWriteAgeMs)
+        .max()
+        .orElse(0);
+  }
+
+  public int getLeadershipCount() {
+    return (int) table.getReplicas().stream().filter(Replica::isLeader).count();
+  }
+
+  public @Nullable ReplicaStatus findStatus(int groupId) {
+    Replica replica = table.findReplica(groupId);
+    return replica == null ? null : replica.getStatus();
+  }
+
+  /** Returns the status of every replica, by group id. */
+  public List<ReplicaStatus> getStatuses() {
+    return table.getReplicas().stream()
+        .map(Replica::getStatus)
+        .sorted(Comparator.comparingInt(ReplicaStatus::groupId))
+        .toList();
+  }
+}

@@ -1,0 +1,315 @@
+package io.probekv.core.replication.host;
+
+import io.probekv.core.replication.EmptyGroup;
+import io.probekv.core.replication.context.HostContext;
+import io.probekv.core.replication.context.Timeouts;
+import io.probekv.core.replication.format.HardState;
+import io.probekv.core.replication.format.ReplicaRecord;
+import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.LogStore;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.peer.Incarnation;
+import io.probekv.protocol.peer.LogPosition;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.peer.RaftMessage.DiskState;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas and tombstones of one loop: opens, creates and deletes replicas, and finds or
+ * creates the one that a message is for.
+ */
+final class ReplicaTable {
+  final HostContext context;
+  private final Replica.ForkStarter forkStarter;
+  private final Int2ObjectOpenHashMap<Replica> replicas = new Int2ObjectOpenHashMap<>();
+
+  /** The hard states of removed replicas: at most one for each group of the cluster. */
+  private final Int2ObjectOpenHashMap<HardState> tombstones = new Int2ObjectOpenHashMap<>();
+
+  /**
+   * The hard states found at the start, for replicas that had no state yet and are created again.
+   */
+  private final Int2ObjectOpenHashMap<HardState> storedHardStates = new Int2ObjectOpenHashMap<>();
+
+  /**
+   * Groups whose state is being written for the first time, or deleted. Their messages are dropped.
+   */
+  private final IntOpenHashSet busyGroups = new IntOpenHashSet();
+
+  private boolean isStarted;
+
+  ReplicaTable(HostContext context, Replica.ForkStarter forkStarter) {
+    this.context = context;
+    this.forkStarter = forkStarter;
+  }
+
+  @Nullable Replica findReplica(int groupId) {
+    return replicas.get(groupId);
+  }
+
+  Collection<Replica> getReplicas() {
+    return replicas.values();
+  }
+
+  /** Returns a copy, so that the caller may add and remove replicas while it iterates. */
+  int[] listGroupIds() {
+    return replicas.keySet().toIntArray();
+  }
+
+  void openStoredReplicas() {
+    Map<Integer, LogStore.RecoveredLog> storedLogs =
+        new TreeMap<>(context.logStore.takeRecoveredLogs());
+    storedLogs.forEach(
+        (groupId, storedLog) -> {
+          HardState hardState = decodeHardState(storedLog);
+          Incarnation own = hardState.findIncarnation(context.serverId);
+          context.diskHistory.addStoredIncarnationNumber(own == null ? 0 : own.number());
+          if (hardState.tombstone() != null) {
+            tombstones.put((int) groupId, hardState);
+          } else {
+            storedHardStates.put((int) groupId, hardState);
+          }
+        });
+    for (ReplicaRecord record : ReplicaRecord.readAll(context.store)) {
+      if (record.groupId() % context.loop.getLoopCount() == context.loop.getLoopIndex()) {
+        LogStore.RecoveredLog storedLog = storedLogs.remove(record.groupId());
+        Replica replica = openReplica(record, decodeHardState(storedLog), storedLog);
+        // A removal or a first snapshot was interrupted.
+        if (tombstones.containsKey(record.groupId()) || record.isEmpty()) {
+          deleteReplica(replica);
+        }
+      }
+    }
+    // Entries without a state are useless, and would pin the log's segments.
+    storedLogs.forEach(
+        (groupId, storedLog) -> {
+          if (storedLog.terms().length > 0) {
+            context.logStore.resetEntries(groupId, 1);
+          }
+        });
+    isStarted = true;
+  }
+
+  void startRecoveries() {
+    for (Replica replica : replicas.values()) {
+      if (replica.getRecovery() != null) {
+        replica.getRecovery().start();
+      }
+    }
+  }
+
+  private static HardState decodeHardState(LogStore.@Nullable RecoveredLog storedLog) {
+    return storedLog == null || storedLog.hardState() == null
+        ? HardState.INITIAL
+        : HardState.decode(storedLog.hardState());
+  }
+
+  private Replica openReplica(
+      ReplicaRecord record, HardState hardState, LogStore.@Nullable RecoveredLog storedLog) {
+    Replica replica = new Replica(context, record, hardState, forkStarter);
+    replicas.put(record.groupId(), replica);
+    if (tombstones.containsKey(record.groupId())) {
+      // Only the state machine knows which ranges to delete.
+      replica.appliedState.openStateMachine();
+    } else {
+      replica.start(storedLog);
+    }
+    return replica;
+  }
+
+  void bootstrapGroup(
+      int groupId,
+      List<Integer> voters,
+      int firstLeaderId,
+      StoreBatch initialState,
+      Runnable onDurable) {
+    if (!voters.contains(context.serverId)) {
+      throw new IllegalArgumentException(
+          "voters " + voters + " of group " + groupId + " exclude server " + context.serverId);
+    }
+    if (isKnownGroup(groupId)) {
+      context.store.flush(onDurable);
+      return;
+    }
+
+    ReplicaRecord record =
+        ReplicaRecord.createInitial(
+            groupId,
+            1,
+            new Membership(1, List.copyOf(voters), List.of()),
+            context.logStore.getContinuityId());
+    busyGroups.add(groupId);
+    context.store.write(
+        writer -> {
+          initialState.writeTo(writer);
+          record.writeTo(writer);
+        },
+        () -> {});
+    // Flushing at the end of the turn lets all new groups share one flush.
+    context.loop.runAtTurnEnd(
+        () ->
+            context.store.flush(
+                () -> {
+                  busyGroups.remove(groupId);
+                  openReplica(record, HardState.INITIAL, null)
+                      .startFirstElection(firstLeaderId == context.serverId);
+                  onDurable.run();
+                }));
+  }
+
+  private boolean isKnownGroup(int groupId) {
+    return replicas.containsKey(groupId)
+        || tombstones.containsKey(groupId)
+        || busyGroups.contains(groupId);
+  }
+
+  /** Starts a child whose state is durable, then runs {@code onStarted} on the parent's loop. */
+  void startForkedReplica(
+      int parentGroupId, ReplicaRecord record, boolean isFirstLeader, Runnable onStarted) {
+    int groupId = record.groupId();
+
+    if (busyGroups.contains(groupId)) {
+      context.loop.schedule(
+          Timeouts.TICK_MS,
+          () -> startForkedReplica(parentGroupId, record, isFirstLeader, onStarted));
+      return;
+    }
+    // A replica that a faster member's message created is still empty: the parent had claimed its
+    // range.
+    HardState hardState = createHardState(groupId);
+    Replica empty = replicas.get(groupId);
+    if (empty != null) {
+      empty.close();
+      empty.storedState.releaseClaim();
+    }
+    Replica child = openReplica(record, hardState, null);
+    if (tombstones.containsKey(groupId)) {
+      deleteReplica(child);
+    } else {
+      child.startFirstElection(isFirstLeader);
+      context.notifyListener(listener -> listener.onGroupForked(parentGroupId, groupId));
+    }
+    context.loop.runOnLoop(parentGroupId % context.loop.getLoopCount(), onStarted);
+  }
+
+  void createReplica(int groupId, List<Integer> memberHints) {
+    Replica replica = isKnownGroup(groupId) ? replicas.get(groupId) : openEmptyReplica(groupId);
+    if (replica != null && replica.getRecovery() != null) {
+      memberHints.forEach(replica.getRecovery()::addHint);
+    }
+  }
+
+  private Replica openEmptyReplica(int groupId) {
+    HardState hardState = createHardState(groupId);
+    tombstones.remove(groupId);
+    return openReplica(ReplicaRecord.createEmpty(groupId), hardState, null);
+  }
+
+  /** Returns the hard state of a new replica, which succeeds any earlier one of its group. */
+  private HardState createHardState(int groupId) {
+    Replica previous = replicas.get(groupId);
+    HardState hardState =
+        previous != null
+            ? previous.hardStateStore.getHardState()
+            : tombstones.getOrDefault(
+                groupId, storedHardStates.getOrDefault(groupId, HardState.INITIAL));
+    return hardState.toInitialState();
+  }
+
+  void handleRemoval(RaftMessage.Removed removal) {
+    Replica replica = replicas.get(removal.groupId());
+    if (replica != null
+        && !removal.membership().isMember(context.serverId)
+        && !replica.isMemberAfter(removal.commitIndex())) {
+      tombstones.put(replica.groupId, replica.hardStateStore.getHardState().withTombstone(removal));
+      deleteReplica(replica);
+      context.notifyListener(listener -> listener.onReplicaRemoved(replica.groupId));
+    }
+  }
+
+  /** Makes any tombstone durable first, so that a restart finishes an interrupted deletion. */
+  private void deleteReplica(Replica replica) {
+    int groupId = replica.groupId;
+    replicas.remove(groupId);
+    busyGroups.add(groupId);
+    replica.close();
+    if (tombstones.containsKey(groupId)) {
+      context.logStore.saveHardState(groupId, tombstones.get(groupId).encode());
+    }
+    context.logStore.resetEntries(groupId, 1);
+    List<KeyRange> ranges = replica.storedState.getRanges();
+    StoreBatch deletion =
+        writer -> {
+          ranges.forEach(writer::deleteRange);
+          // A replica without ranges has written no record, but a local fork may be writing one.
+          if (!ranges.isEmpty()) {
+            writer.delete(ReplicaRecord.encodeKey(groupId));
+          }
+        };
+    context.logStore.sync(
+        () ->
+            context.store.write(
+                deletion,
+                () -> {
+                  replica.storedState.releaseClaim();
+                  busyGroups.remove(groupId);
+                }));
+  }
+
+  void handleMessage(int from, RaftMessage message) {
+    Replica replica = replicas.get(message.groupId());
+    if (message instanceof RaftMessage.Removed removal) {
+      handleRemoval(removal);
+    } else if (message instanceof RaftMessage.CopyQuery query) {
+      EmptyGroup group =
+          replica == null
+              ? context.findUnclaimedGroup(query.groupId(), null)
+              : replica.appliedState.findMissingGroup();
+      context.loop.send(
+          from,
+          new RaftMessage.CopyReply(
+              query.groupId(), query.nonce(), group == null ? null : group.info()));
+    } else if (replica != null) {
+      replica.handleMessage(from, message);
+    } else if (isStarted && !busyGroups.contains(message.groupId())) {
+      handleMessageWithoutReplica(from, message);
+    }
+  }
+
+  private void handleMessageWithoutReplica(int from, RaftMessage message) {
+    HardState hardState = tombstones.getOrDefault(message.groupId(), HardState.INITIAL);
+    RaftMessage.Removed removal = hardState.tombstone();
+    if (message instanceof RaftMessage.ToMember request
+        && (removal == null || request.membershipIndex() > removal.commitIndex())) {
+      openEmptyReplica(message.groupId()).handleMessage(from, message);
+    } else if (removal != null) {
+      if (message instanceof RaftMessage.RecoveryRequest request) {
+        context.loop.send(
+            from,
+            new RaftMessage.RecoveryReply(
+                request.groupId(),
+                null,
+                request.nonce(),
+                hardState.term(),
+                LogPosition.EMPTY,
+                false,
+                DiskState.INTACT,
+                hardState.incarnations(),
+                null,
+                removal.membership(),
+                removal.membership(),
+                false));
+      }
+      if (!removal.membership().isMember(from)) {
+        context.loop.send(from, removal);
+      }
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.probekv.core.replication.raft;
+
+import io.probekv.core.replication.apply.Applier;
+import io.probekv.core.replication.format.EntryTypes;
+import io.probekv.core.replication.state.LeaderTracker;
+import io.probekv.core.replication.state.RaftLog;
+import io.probekv.core.replication.state.ReplicaState;
+import io.probekv.core.replication.stream.LogSender;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.Membership;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A leader's changes of membership, one server and one uncommitted change at a time. Each method
+ * returns false if its change is not possible now. See journal/joint-membership.md.
+ */
+public final class MembershipChanger {
+  private final RaftLog log;
+  private final LeaderTracker leaderTracker;
+  private final ReplicaState state;
+  private final Applier applier;
+  private final LogReplicator replicator;
+  private int removedServerId;
+
+  MembershipChanger(ReplicaState state, Applier applier, LogReplicator replicator) {
+    log = state.log();
+    leaderTracker = state.leaderTracker();
+    this.state = state;
+    this.applier = applier;
+    this.replicator = replicator;
+  }
+
+  /** Tells the last removed server of its removal, once that has committed. */
+  void notifyRemovedServer() {
+    if (removedServerId != 0 && !isMembershipChanging()) {
+      state.notifyIfRemoved(removedServerId);
+      removedServerId = 0;
+    }
+  }
+
+  private boolean isMembershipChanging() {
+    return log.getMembership().index() > log.getCommitIndex();
+  }
+
+  /**
+   * A serving leader has committed an entry of its term, without which single-server changes are
+   * unsafe.
+   */
+  private boolean canChangeMembership() {
+    return applier.isServing() && !leaderTracker.hasTransferTarget() && !isMembershipChanging();
+  }
+
+  public boolean addLearner(int serverId) {
+    Membership membership = log.getMembership();
+    if (!canChangeMembership() || membership.isMember(serverId)) {
+      return false;
+    }
+    replicator.addSender(serverId);
+    proposeMembership(
+        membership.voters(),
+        addServer(membership.learners(), serverId),
+        membership.stayingVoters());
+    return true;
+  }
+
+  public boolean promoteLearner(int serverId, int outgoingId) {
+    Membership membership = log.getMembership();
+    LogSender sender = replicator.findSender(serverId);
+    if (!canChangeMembership()
+        || membership.isVoter(serverId)
+        || sender == null
+        || !sender.isCaughtUp()) {
+      return false;
+    }
+    if (membership.isJoint()) {
+      leaveJointMembership();
+      return false;
+    }
+    List<Integer> voters = membership.voters();
+    boolean isReplacement =
+        voters.size() == ClusterMap.REPLICATION_FACTOR && membership.isVoter(outgoingId);
+    proposeMembership(
+        addServer(voters, serverId),
+        removeServer(membership.learners(), serverId),
+        isReplacement ? removeServer(voters, outgoingId) : List.of());
+    return true;
+  }
+
+  /** Refuses to remove a voter if the remaining ones that keep up would be no quorum. */
+  public boolean removeMember(int serverId) {
+    Membership membership = log.getMembership();
+    LogSender sender = replicator.findSender(serverId);
+    List<Integer> voters = removeServer(membership.voters(), serverId);
+
+    if (!canChangeMembership()
+        || sender == null
+        || (membership.isVoter(serverId) && !hasHealthyMajority(voters))) {
+      return false;
+    }
+    if (membership.stayingVoters().contains(serverId)) {
+      leaveJointMembership();
+      return false;
+    }
+    // If the removed server got the entry, its longer log could block an election that it may not
+    // win.
+    replicator.removeSender(sender);
+    removedServerId = serverId;
+    proposeMembership(
+        voters,
+        removeServer(membership.learners(), serverId),
+        membership.isVoter(serverId) ? List.of() : membership.stayingVoters());
+    return true;
+  }
+
+  /**
+   * Must precede the removal of a staying voter, or a fifth voter. Either would allow a majority
+   * that has neither staying voter.
+   */
+  private void leaveJointMembership() {
+    Membership membership = log.getMembership();
+    if (hasHealthyMajority(membership.voters())) {
+      proposeMembership(membership.voters(), membership.learners(), List.of());
+    }
+  }
+
+  private boolean hasHealthyMajority(List<Integer> voters) {
+    return 1
+            + replicator
+                .streamSenders()
+                .filter(sender -> voters.contains(sender.peerId) && sender.isCaughtUp())
+                .count()
+        > voters.size() / 2;
+  }
+
+  private void proposeMembership(
+      List<Integer> voters, List<Integer> learners, List<Integer> stayingVoters) {
+    replicator.serveAllFollowers();
+    replicator.appendEntry(
+        EntryTypes.MEMBERSHIP,
+        EntryTypes.MEMBERSHIP_CODEC.encode(
+            new Membership(log.getLastIndex() + 1, voters, learners, stayingVoters)));
+  }
+
+  private static List<Integer> addServer(List<Integer> serverIds, int serverId) {
+    List<Integer> result = new ArrayList<>(serverIds);
+    result.add(serverId);
+    return result;
+  }
+
+  private static List<Integer> removeServer(List<Integer> serverIds, int serverId) {
+    return serverIds.stream().filter(id -> id != serverId).toList();
+  }
+}

@@ -1,0 +1,353 @@
+package io.probekv.core.replication.recovery;
+
+import io.probekv.core.replication.LossEpochs;
+import io.probekv.core.replication.apply.AppliedState;
+import io.probekv.core.replication.context.HostContext;
+import io.probekv.core.replication.context.Timeouts;
+import io.probekv.core.replication.state.Fencing;
+import io.probekv.core.replication.state.HardStateStore;
+import io.probekv.core.replication.state.LeaderTracker;
+import io.probekv.core.replication.state.RaftLog;
+import io.probekv.core.replication.state.RecoveryStatus;
+import io.probekv.core.replication.state.ReplicaState;
+import io.probekv.core.replication.stream.LogReceiver;
+import io.probekv.protocol.peer.Incarnation;
+import io.probekv.protocol.peer.LogPosition;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.peer.RaftMessage.DiskState;
+import io.probekv.protocol.peer.RaftMessage.RecoveryReply;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The role of a replica whose disk may be empty or old, so that it may have forgotten votes and
+ * acknowledgements.
+ *
+ * <p>Every vote and acknowledgement went to some member, which therefore has at least that term and
+ * that entry. So the replica asks all members, and is finished once it has the highest term and the
+ * best log that they report. It catches up from the leader or, if it hears none, from the member
+ * with that log.
+ *
+ * <p>That argument needs one disk of each quorum to be intact. If a whole quorum has lost its
+ * disks, the replica waits for an operator to accept the loss. If no copy is left, see {@link
+ * TotalLoss}.
+ */
+public final class Recovery {
+
+  /** The changes of term and role that a recovery causes. */
+  public interface Transitions {
+    /** Enters {@code term}, if it is higher than the current one. */
+    void observeTerm(long term);
+
+    /** Makes the replica a follower that votes and counts toward quorums. */
+    void finishRecovery();
+  }
+
+  private final HostContext context;
+  private final int groupId;
+  private final RaftLog log;
+  private final HardStateStore hardStateStore;
+  private final RecoveryStatus recoveryStatus;
+  private final Fencing fencing;
+  private final LeaderTracker leaderTracker;
+  private final AppliedState appliedState;
+  private final Transitions transitions;
+  private final long startedAtMs;
+  private final Set<Integer> hintedServers = new TreeSet<>();
+  private final RecoveryPoll poll;
+  private final TotalLoss totalLoss;
+
+  /** Any complete set of replies gives a safe target, so this is the lowest one so far. */
+  private @Nullable LogPosition target;
+
+  /** 0 until the replica has claimed an incarnation. */
+  private long nonce;
+
+  private boolean isClaimDurable;
+
+  private boolean isDiskTrusted;
+  private boolean isLossAccepted;
+  private long lossResumeMs = Long.MAX_VALUE;
+  private int sourceId;
+  private long catchUpId;
+  private long sourceContactAtMs;
+
+  public Recovery(
+      ReplicaState state,
+      AppliedState appliedState,
+      LogReceiver receiver,
+      Transitions transitions) {
+    context = state.context();
+    groupId = state.groupId();
+    log = state.log();
+    hardStateStore = state.hardStateStore();
+    recoveryStatus = state.recoveryStatus();
+    fencing = state.fencing();
+    leaderTracker = state.leaderTracker();
+    this.appliedState = appliedState;
+    this.transitions = transitions;
+    startedAtMs = context.getNowMs();
+    poll = new RecoveryPoll(state);
+    totalLoss = new TotalLoss(state, appliedState, receiver, poll.getReplies());
+  }
+
+  /**
+   * Claims a number above the server's earlier ones in every group, because a member may have
+   * inherited one of them from a parent group. It does nothing until all hosts have started, or a
+   * second time.
+   */
+  public void start() {
+    if (nonce != 0) {
+      return;
+    }
+    context
+        .diskHistory
+        .findHighestStoredIncarnationNumber()
+        .ifPresent(
+            highest ->
+                claimIncarnationAfter(Math.max(highest, fencing.getOwnIncarnation().number())));
+  }
+
+  /** Starts again, because another disk has claimed {@code predecessor} for this replica. */
+  public void restartAfter(Incarnation predecessor) {
+    hardStateStore.saveHardState(hardStateStore.getHardState().withLostData());
+    claimIncarnationAfter(predecessor.number());
+  }
+
+  private void claimIncarnationAfter(long previousNumber) {
+    long claimNonce = context.generateNonce();
+    nonce = claimNonce;
+    isClaimDurable = false;
+    poll.clearReplies();
+    target = null;
+    fencing.claimIncarnationAfter(previousNumber);
+    fencing.runWhenDurable(
+        () -> {
+          if (nonce == claimNonce) {
+            isClaimDurable = true;
+            sendRequests(true);
+          }
+        });
+  }
+
+  /**
+   * The replica is silent until this holds. After another reboot it would otherwise take its own
+   * claim for another disk's.
+   */
+  public boolean isClaimDurable() {
+    return isClaimDurable;
+  }
+
+  /** Names a server to ask while no membership is known. */
+  public void addHint(int serverId) {
+    if (serverId != context.serverId && hintedServers.add(serverId)) {
+      sendRequests(false);
+    }
+  }
+
+  /**
+   * Stops waiting for unresponsive members, because an operator has declared the disk current.
+   * Returns false if it provably is not.
+   */
+  public boolean tryTrustDisk() {
+    isDiskTrusted = recoveryStatus.getDiskState() == DiskState.INTACT;
+    return isDiskTrusted;
+  }
+
+  /**
+   * Resumes from the best surviving log. Returns false unless the replica waits for that decision.
+   */
+  public boolean tryAcceptLoss() {
+    if (describePossibleLoss() == null) {
+      return false;
+    }
+    isLossAccepted = true;
+    totalLoss.acceptIfDetected().ifPresent(transitions::observeTerm);
+    lossResumeMs = context.getNowMs() + context.getLossDelayMs();
+    transitions.observeTerm(hardStateStore.getTerm() + LossEpochs.TERM_COUNT);
+    return true;
+  }
+
+  public boolean isCurrentCatchUp(long id) {
+    return id == catchUpId;
+  }
+
+  public void recordSourceContact() {
+    sourceContactAtMs = context.getNowMs();
+  }
+
+  /**
+   * Refuses the catch-up source's delayed requests, which could otherwise replace a leader's
+   * entries.
+   */
+  public void cancelCatchUp() {
+    sourceId = 0;
+    catchUpId = 0;
+  }
+
+  public void tick() {
+
+    if (!isClaimDurable) {
+      return;
+    }
+    if (context.isHeartbeatTick()) {
+
+      sendRequests(context.getNowMs() % Timeouts.RECOVERY_POLL_MS == 0);
+      requestCatchUp();
+    }
+    if (context.getNowMs() % Timeouts.RECOVERY_POLL_MS == 0) {
+      totalLoss.sendQueries(nonce);
+    }
+    if (context.getNowMs() >= lossResumeMs) {
+      totalLoss.recreateIfAccepted();
+    }
+    updateTarget();
+  }
+
+  private void sendRequests(boolean includesAnswered) {
+    if (!isClaimDurable) {
+      return;
+    }
+    Map<Integer, Long> recipients = poll.getRequiredMembers();
+    if (recipients.isEmpty()) {
+      hintedServers.forEach(serverId -> recipients.put(serverId, 0L));
+    }
+    recipients.forEach(
+        (serverId, membershipIndex) -> {
+          if (serverId != context.serverId
+              && (includesAnswered || !poll.getReplies().containsKey(serverId))) {
+            context.loop.send(
+                serverId,
+                new RaftMessage.RecoveryRequest(
+                    groupId, fencing.getOwnIncarnation(), nonce, membershipIndex));
+          }
+        });
+  }
+
+  public void handleReply(int from, RecoveryReply reply) {
+    fencing.mergeIncarnations(from, reply.incarnations());
+    if (reply.nonce() != nonce) {
+      return;
+    }
+    transitions.observeTerm(reply.term());
+    poll.recordReply(from, reply);
+    if (reply.forkPoint() != null) {
+      recoveryStatus.setForkPoint(reply.forkPoint());
+    }
+    // A learner is in no quorum. Every later leader knows its incarnation, so it will be promoted
+    // only on the acknowledgements of this recovery.
+    if (reply.isConfirmedLearner()) {
+      lowerTarget(reply.lastPosition());
+    }
+    updateTarget();
+  }
+
+  public void handleCopyReply(int from, RaftMessage.CopyReply reply) {
+    if (reply.nonce() == nonce) {
+      poll.recordContact(from);
+      totalLoss.handleReply(from, reply);
+    }
+  }
+
+  private void updateTarget() {
+    poll.discardReplacedReplies();
+    boolean ignoresUnresponsiveMembers =
+        isDiskTrusted
+            && recoveryStatus.getDiskState() == DiskState.INTACT
+            && context.getNowMs() - startedAtMs >= Timeouts.RECOVERY_POLL_MS;
+    if (poll.getRequiredMembers().containsKey(context.serverId)
+        && (ignoresUnresponsiveMembers || poll.listUnresponsiveMembers().isEmpty())
+        && (context.getNowMs() >= lossResumeMs || poll.listLostQuorum().isEmpty())) {
+      lowerTarget(poll.getBestPosition());
+    }
+    finishIfCaughtUp();
+  }
+
+  /**
+   * Describes the commits that may be missing if the replica waits for an operator, or returns
+   * null.
+   */
+  public @Nullable String describePossibleLoss() {
+    if (!poll.listUnconfirmedMembers().isEmpty()) {
+      return null;
+    }
+    if (totalLoss.isDetected()) {
+      return totalLoss.isAccepted() ? null : TotalLoss.DESCRIPTION;
+    }
+    List<Integer> lostIds = poll.listLostQuorum();
+    if (target != null || isLossAccepted || lostIds.isEmpty()) {
+      return null;
+    }
+    LogPosition best = poll.getBestPosition();
+    return "servers "
+        + lostIds
+        + " have lost their disks, so any commit after entry "
+        + best.index()
+        + " of term "
+        + best.term()
+        + " is missing";
+  }
+
+  private void lowerTarget(LogPosition position) {
+    if (target == null || position.isBefore(target)) {
+      target = position;
+    }
+  }
+
+  public void finishIfCaughtUp() {
+    if (target != null
+        && appliedState.isComplete()
+        && !log.getPosition(log.getDurableIndex()).isBefore(target)) {
+      transitions.finishRecovery();
+    }
+  }
+
+  private void requestCatchUp() {
+    if (target == null || leaderTracker.getContactAgeMs() < Timeouts.LEADER_CONTACT_MS) {
+      return;
+    }
+    int bestId = 0;
+    LogPosition best = log.getLastPosition();
+    for (Map.Entry<Integer, RecoveryReply> entry : poll.getReplies().entrySet()) {
+      LogPosition position = entry.getValue().lastPosition();
+      if (entry.getValue().hasState() && best.isBefore(position) && !position.isBefore(target)) {
+        bestId = entry.getKey();
+        best = position;
+      }
+    }
+    if (bestId == 0) {
+      return;
+    }
+    if (bestId != sourceId || context.getNowMs() - sourceContactAtMs > Timeouts.RECOVERY_POLL_MS) {
+      sourceId = bestId;
+      catchUpId = context.generateNonce();
+      recordSourceContact();
+      context.loop.send(sourceId, new RaftMessage.CatchUpRequest(groupId, catchUpId, best));
+    }
+  }
+
+  public String describeWait() {
+    String possibleLoss = describePossibleLoss();
+    if (possibleLoss != null) {
+      return "stopped: " + possibleLoss + "; see 'probekv accept-loss'";
+    }
+    if (poll.getRequiredMembers().isEmpty()) {
+      return "recovering: no server that holds the group has answered";
+    }
+    if (target == null) {
+      return "recovering: the disk "
+          + (recoveryStatus.getDiskState() == DiskState.INTACT ? "may be old" : "is empty or old")
+          + ", and servers "
+          + (poll.listLostQuorum().isEmpty()
+              ? poll.listUnresponsiveMembers()
+              : poll.listUnconfirmedMembers())
+          + " have not answered";
+    }
+    return appliedState.isComplete()
+        ? "recovering: catching up to entry " + target.index() + " of term " + target.term()
+        : "recovering: waiting for a complete snapshot";
+  }
+}

@@ -1,0 +1,99 @@
+package io.probekv.core.replication.state;
+
+import io.probekv.core.replication.context.HostContext;
+import io.probekv.core.replication.format.HardState;
+import io.probekv.core.replication.format.ReplicaRecord;
+import io.probekv.core.storage.LogStore;
+import io.probekv.protocol.peer.RaftMessage.DiskState;
+import io.probekv.protocol.peer.RaftMessage.ForkPoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a replica's disk is proven current, and what a lost disk may have held. Without
+ * that proof the replica is recovering: it neither votes nor counts toward a quorum.
+ */
+public final class RecoveryStatus {
+  private final HostContext context;
+  private final int groupId;
+  private final HardStateStore hardStateStore;
+  private final StoredState storedState;
+  private @Nullable ForkPoint forkPoint;
+  private boolean isRecovering;
+
+  RecoveryStatus(HostContext context, HardStateStore hardStateStore, StoredState storedState) {
+    this.context = context;
+    this.hardStateStore = hardStateStore;
+    this.storedState = storedState;
+    groupId = storedState.getRecord().groupId();
+    forkPoint = storedState.getRecord().forkPoint();
+  }
+
+  /**
+   * Makes the decision at the start. {@code storedLog} is null for a replica that is new to the
+   * log.
+   */
+  public void checkDisk(LogStore.@Nullable RecoveredLog storedLog) {
+    HardState hardState = hardStateStore.getHardState();
+    ReplicaRecord record = storedState.getRecord();
+    boolean isStoreBehindLog =
+        storedLog != null && storedLog.firstIndex() > record.applied().index() + 1;
+    long continuityId = context.logStore.getContinuityId();
+    boolean isProven =
+        hardState.continuityId() == continuityId || record.creationContinuityId() == continuityId;
+    boolean hasLostData =
+        isStoreBehindLog || (!isProven && storedLog != null && context.logStore.hasLostWrites());
+    if (hasLostData) {
+      hardState = hardState.withLostData();
+    }
+    if (hasLostData || storedLog == null) {
+      hardStateStore.saveHardState(hardState);
+    }
+    isRecovering = !isProven || hardState.hasLostData();
+  }
+
+  public boolean isRecovering() {
+    return isRecovering;
+  }
+
+  /**
+   * Queues the write of the proof that the disk is current, with a log that ends at {@code
+   * lastIndex}.
+   */
+  public void markRecovered(long lastIndex) {
+    isRecovering = false;
+    HardState hardState = hardStateStore.getHardState();
+    hardStateStore.saveHardState(
+        hardState.withRecoveryFinished(
+            context.logStore.getContinuityId(), lastIndex, getDiskState() == DiskState.INTACT));
+    publishLostIndex();
+  }
+
+  public boolean mayHaveAppliedOnLostDisk(long index) {
+    return isRecovering || index <= hardStateStore.getHardState().recoveredIndex();
+  }
+
+  public DiskState getDiskState() {
+    HardState hardState = hardStateStore.getHardState();
+    if (hardState.continuityId() != 0 || storedState.getRecord().creationContinuityId() != 0) {
+      return hardState.hasLostData() ? DiskState.OUTDATED : DiskState.INTACT;
+    }
+    // A server that missed a fork has lost nothing.
+    return forkPoint == null || context.diskHistory.mayHaveForkedOnLostDisk(forkPoint)
+        ? DiskState.RECREATED
+        : DiskState.INTACT;
+  }
+
+  public @Nullable ForkPoint getForkPoint() {
+    return forkPoint;
+  }
+
+  public void setForkPoint(ForkPoint point) {
+    forkPoint = point;
+  }
+
+  public void publishLostIndex() {
+    HardState hardState = hardStateStore.getHardState();
+    context.diskHistory.setLostIndex(
+        groupId, getDiskState() == DiskState.INTACT ? hardState.lostIndex() : Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,170 @@
+package io.probekv.core.replication.stream;
+
+import io.probekv.core.replication.apply.AppliedState;
+import io.probekv.core.replication.apply.Applier;
+import io.probekv.core.replication.apply.ReplicaHealth;
+import io.probekv.core.replication.state.Fencing;
+import io.probekv.core.replication.state.RaftLog;
+import io.probekv.core.replication.state.ReplicaState;
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.peer.LogEntry;
+import io.probekv.protocol.peer.LogPosition;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.peer.RaftMessage.Header;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiving end of a {@link LogSender}. Its replica has already checked that the sender may
+ * write the log.
+ */
+public final class LogReceiver {
+  /** Entries are dropped while this much awaits an fsync. The sender repeats them later. */
+  private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+
+  private final int groupId;
+  private final RaftLog log;
+  private final Fencing fencing;
+  private final ReplicaState state;
+  private final AppliedState appliedState;
+  private final ReplicaHealth health;
+  private final CatchUpStreams catchUpStreams;
+  private final Predicate<Header> isCurrentStream;
+  private final Loop loop;
+  private int senderId;
+
+  /** The newest accepted request of the current stream. */
+  private Header acceptedHeader = new Header(0, 0, 0);
+
+  /** The log is known to match the current stream up to here. */
+  private long verifiedIndex;
+
+  private boolean isAcknowledgementScheduled;
+  private @Nullable SnapshotReceiver snapshot;
+
+  public LogReceiver(
+      ReplicaState state,
+      AppliedState appliedState,
+      ReplicaHealth health,
+      CatchUpStreams catchUpStreams,
+      Predicate<Header> isCurrentStream) {
+    groupId = state.groupId();
+    log = state.log();
+    fencing = state.fencing();
+    this.state = state;
+    this.appliedState = appliedState;
+    this.health = health;
+    this.catchUpStreams = catchUpStreams;
+    this.isCurrentStream = isCurrentStream;
+    loop = state.context().loop;
+  }
+
+  public void handleRequest(int from, RaftMessage.StreamMessage request) {
+    Header header = request.header();
+    if (header.term() != acceptedHeader.term()
+        || header.catchUpId() != acceptedHeader.catchUpId()) {
+      senderId = from;
+      acceptedHeader = new Header(header.term(), header.catchUpId(), 0);
+      verifiedIndex = 0;
+    }
+    if (request instanceof RaftMessage.Append append) {
+      handleAppend(append);
+    } else if (request instanceof RaftMessage.SnapshotOffer offer) {
+      handleOffer(offer);
+    } else if (request instanceof RaftMessage.SnapshotChunk chunk
+        && snapshot != null
+        && snapshot.installationId == chunk.installationId()) {
+      snapshot.handleChunk(chunk);
+    } else {
+      loop.send(from, new RaftMessage.SnapshotReply(groupId, header, 0, 0, true));
+    }
+  }
+
+  private void handleAppend(RaftMessage.Append append) {
+    LogPosition previous = append.previous();
+    Applier applier = appliedState.getApplier();
+    if (applier == null || !isMatching(previous.index(), previous.term())) {
+      LogPosition hint = applier == null ? LogPosition.EMPTY : log.findLastPossibleMatch(previous);
+      loop.send(
+          senderId,
+          new RaftMessage.AppendRejected(
+              groupId, fencing.getOwnIncarnation(), append.header(), hint, health.getCondition()));
+      return;
+    }
+    List<LogEntry> entries = append.entries();
+    int knownCount = 0;
+    while (knownCount < entries.size()
+        && isMatching(previous.index() + 1 + knownCount, entries.get(knownCount).term())) {
+      knownCount++;
+    }
+    if (knownCount < entries.size()) {
+      long firstNewIndex = previous.index() + 1 + knownCount;
+      // A checkpoint can outlive the term that committed it, so a deposed sender may contradict it.
+      if (firstNewIndex <= log.getCommitIndex() || log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES) {
+        return;
+      }
+      if (firstNewIndex <= log.getLastIndex()) {
+        catchUpStreams.closeStreams();
+      }
+      List<LogEntry> newEntries = entries.subList(knownCount, entries.size());
+      fencing.mergeLoggedIncarnations(senderId, newEntries);
+      log.appendEntries(firstNewIndex, newEntries);
+    }
+    verifiedIndex = Math.max(verifiedIndex, previous.index() + entries.size());
+    if (append.header().sequence() > acceptedHeader.sequence()) {
+      acceptedHeader = append.header();
+    }
+    log.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
+    if (knownCount == entries.size()) {
+      scheduleAcknowledgement();
+    }
+    applier.applyEntriesIfDue();
+  }
+
+  /** Compacted entries are committed. The first entry whose term is known verifies them. */
+  private boolean isMatching(long index, long term) {
+    return log.isCompacted(index) || log.hasEntry(index, term);
+  }
+
+  /** Sends one acknowledgement for everything that this turn received or made durable. */
+  public void scheduleAcknowledgement() {
+    if (!isAcknowledgementScheduled) {
+      isAcknowledgementScheduled = true;
+      loop.runAtTurnEnd(this::sendAcknowledgement);
+    }
+  }
+
+  private void sendAcknowledgement() {
+    isAcknowledgementScheduled = false;
+    if (acceptedHeader.sequence() != 0 && isCurrentStream.test(acceptedHeader)) {
+      loop.send(
+          senderId,
+          new RaftMessage.AppendAccepted(
+              groupId,
+              fencing.getOwnIncarnation(),
+              acceptedHeader,
+              Math.min(verifiedIndex, log.getDurableIndex()),
+              health.getCondition()));
+    }
+  }
+
+  private void handleOffer(RaftMessage.SnapshotOffer offer) {
+    if (snapshot != null && snapshot.offer.header().equals(offer.header())) {
+      snapshot.sendReply();
+      return;
+    }
+    fencing.mergeLeaderIncarnations(senderId, offer.incarnations());
+    SnapshotReceiver offered = new SnapshotReceiver(state, appliedState, senderId, offer);
+    if (offered.tryStart()) {
+      close();
+      snapshot = offered;
+    }
+  }
+
+  public void close() {
+    if (snapshot != null) {
+      snapshot.close();
+    }
+  }
+}

@@ -1,0 +1,403 @@
+package io.probekv.core.replication.stream;
+
+import io.probekv.core.replication.context.HostContext;
+import io.probekv.core.replication.context.Timeouts;
+import io.probekv.core.replication.state.Fencing;
+import io.probekv.core.replication.state.HardStateStore;
+import io.probekv.core.replication.state.RaftLog;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.peer.LogEntry;
+import io.probekv.protocol.peer.LogPosition;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.peer.RaftMessage.Condition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams the local log to one peer, for a leader or for {@link CatchUpStreams}.
+ *
+ * <p>It pipelines appends within a window. After a rejection or a long silence it probes with empty
+ * appends until one is accepted. If the peer needs deleted entries, it sends a snapshot and then
+ * probes again.
+ */
+public final class LogSender {
+  private static final int BATCH_BYTES = 256 << 10;
+  private static final long WINDOW_BYTES = 8 << 20;
+  private static final int WINDOW_APPENDS = 4096;
+
+  /**
+   * A smaller window for entries read from disk, so that they do not delay other groups on the same
+   * connection.
+   */
+  private static final long CATCH_UP_WINDOW_BYTES = 1 << 20;
+
+  private static final int SNAPSHOT_RETRY_MS = 250;
+
+  private record SentAppend(long lastIndex, long bytes, long sentAtMs, long sentAtMicros) {}
+
+  public final int peerId;
+  final long catchUpId;
+  private final HostContext context;
+  private final int groupId;
+  private final RaftLog log;
+  private final HardStateStore hardStateStore;
+  private final Fencing fencing;
+  private final StreamSource source;
+  private final RoundTripEstimator roundTrip;
+  private final ArrayDeque<SentAppend> inFlight = new ArrayDeque<>();
+  private long inFlightBytes;
+  private long nextIndex;
+  private long matchIndex;
+
+  /** Replies to earlier requests may come from a disk that the peer has since lost. */
+  private long firstValidSequence;
+
+  /** Replies to earlier requests say nothing about {@code nextIndex}. */
+  private long rewindSequence;
+
+  private long lastSentSequence;
+  private long acknowledgedSequence;
+  private long lastReplyAtMs;
+  private long snapshotAllowedAtMs;
+
+  /** Snapshots that were sent in full since the peer last kept up with the log. */
+  private int outdatedSnapshotCount;
+
+  private long recoveryNonce;
+  private Condition condition = Condition.IMPAIRED;
+  private boolean isDeferred;
+
+  /** While deferred, entries after this index wait for the next flush. */
+  private long flushedIndex;
+
+  private boolean isProbing;
+  private boolean isReading;
+  private boolean isClosed;
+  private @Nullable SnapshotSender snapshot;
+
+  public LogSender(StreamSource source, int peerId, long catchUpId) {
+    context = source.state.context();
+    groupId = source.state.groupId();
+    log = source.state.log();
+    hardStateStore = source.state.hardStateStore();
+    fencing = source.state.fencing();
+    this.source = source;
+    this.peerId = peerId;
+    this.catchUpId = catchUpId;
+    roundTrip = new RoundTripEstimator(context, peerId);
+    nextIndex = log.getLastIndex() + 1;
+    firstValidSequence = source.allocateSequence();
+    lastReplyAtMs = context.getNowMs();
+  }
+
+  public boolean isRecovering() {
+    return condition == Condition.RECOVERING;
+  }
+
+  public long getMatchIndex() {
+    return matchIndex;
+  }
+
+  public long getAcknowledgedSequence() {
+    return acknowledgedSequence;
+  }
+
+  public long getLastSentSequence() {
+    return lastSentSequence;
+  }
+
+  public long getLastReplyAtMs() {
+    return lastReplyAtMs;
+  }
+
+  long getReplyAgeMs() {
+    return context.getNowMs() - lastReplyAtMs;
+  }
+
+  public boolean isSendingSnapshot() {
+    return snapshot != null;
+  }
+
+  public boolean isProbing() {
+    return isProbing;
+  }
+
+  /** Returns whether the peer could vote or lead without delaying the group. */
+  public boolean isCaughtUp() {
+    long limitMs =
+        2L * Timeouts.HEARTBEAT_MS + Math.min(roundTrip.getEstimateMs(), Timeouts.HEARTBEAT_MS);
+    return condition == Condition.HEALTHY
+        && !isProbing
+        && nextIndex > getLastDueIndex()
+        && matchIndex >= log.getMembership().index()
+        && getReplyAgeMs() <= limitMs
+        && (inFlight.isEmpty() || context.getNowMs() - inFlight.getFirst().sentAtMs() <= limitMs);
+  }
+
+  public ReplicaStatus.Follower getStatus() {
+    return new ReplicaStatus.Follower(
+        peerId,
+        Math.max(0, log.getCommitIndex() - matchIndex),
+        getReplyAgeMs(),
+        isRecovering(),
+        snapshot != null,
+        isCaughtUp());
+  }
+
+  public void tick() {
+    if (snapshot != null && snapshot.isStalled()) {
+      closeSnapshot();
+    }
+    if (snapshot != null) {
+      snapshot.tick();
+    }
+    if (!isProbing && getReplyAgeMs() > Timeouts.UNRESPONSIVE_MS) {
+      rewindTo(nextIndex);
+    }
+
+    // Recent entries and replies do the work of a heartbeat. Stalled ones need it to reveal a loss.
+    boolean isStreaming =
+        (isDeferred || getReplyAgeMs() <= Timeouts.TICK_MS)
+            && !inFlight.isEmpty()
+            && context.getNowMs() - inFlight.getLast().sentAtMs() <= Timeouts.TICK_MS;
+    if (context.isHeartbeatTick() && !isStreaming) {
+      sendHeartbeat();
+    }
+  }
+
+  public void sendHeartbeat() {
+    sendAppend(List.of());
+  }
+
+  public void setDeferred(boolean isDeferred) {
+    this.isDeferred = isDeferred;
+    flushDeferredEntries();
+  }
+
+  public void flushDeferredEntries() {
+    flushedIndex = log.getLastIndex();
+    sendEntries();
+  }
+
+  private long getLastDueIndex() {
+    return isDeferred ? flushedIndex : log.getLastIndex();
+  }
+
+  public void sendEntries() {
+    while (!isProbing
+        && !isReading
+        && !isClosed
+        && nextIndex <= getLastDueIndex()
+        && inFlightBytes < WINDOW_BYTES
+        && inFlight.size() < WINDOW_APPENDS) {
+      List<LogEntry> entries = collectCachedEntries();
+      if (entries.isEmpty()) {
+        readStoredEntries();
+        return;
+      }
+      sendAppend(entries);
+    }
+  }
+
+  private List<LogEntry> collectCachedEntries() {
+    List<LogEntry> entries = new ArrayList<>(1);
+    long bytes = 0;
+    while (bytes < BATCH_BYTES) {
+      LogEntry entry = log.findCachedEntry(nextIndex + entries.size());
+      if (entry == null) {
+        break;
+      }
+      entries.add(entry);
+      bytes += RaftLog.getSizeBytes(entry);
+    }
+    return entries;
+  }
+
+  private void readStoredEntries() {
+    if (inFlightBytes >= CATCH_UP_WINDOW_BYTES) {
+      return;
+    }
+    isReading = true;
+    long firstIndex = nextIndex;
+    log.readEntriesPaced(
+        firstIndex,
+        log.getLastIndex(),
+        BATCH_BYTES,
+        entries -> {
+          isReading = false;
+          if (isClosed || isProbing) {
+            return;
+          }
+          if (nextIndex == firstIndex && entries.isEmpty()) {
+            startSnapshot();
+          } else if (nextIndex == firstIndex) {
+            sendAppend(entries);
+          }
+          sendEntries();
+        });
+  }
+
+  private void sendAppend(List<LogEntry> entries) {
+    if (log.isCompacted(nextIndex - 1)) {
+      probeFrom(log.getLastIndex() + 1);
+      return;
+    }
+    RaftMessage.Header header = createHeader();
+    lastSentSequence = header.sequence();
+    roundTrip.onRequestSent(lastSentSequence);
+    context.loop.send(
+        peerId,
+        new RaftMessage.Append(
+            groupId,
+            fencing.getOwnIncarnation(),
+            header,
+            catchUpId == 0 ? log.getMembership().index() : 0,
+            log.getPosition(nextIndex - 1),
+            entries,
+            log.getCommitIndex(),
+            roundTrip.getEstimateMs(),
+            log.getMembership().isLearner(peerId) ? fencing.getIncarnations() : List.of()));
+    if (!entries.isEmpty()) {
+      long bytes = 0;
+      for (LogEntry entry : entries) {
+        bytes += RaftLog.getSizeBytes(entry);
+      }
+      nextIndex += entries.size();
+      inFlight.addLast(
+          new SentAppend(
+              nextIndex - 1, bytes, context.getNowMs(), context.loop.getMonotonicMicros()));
+      inFlightBytes += bytes;
+    }
+  }
+
+  private RaftMessage.Header createHeader() {
+    return new RaftMessage.Header(hardStateStore.getTerm(), catchUpId, source.allocateSequence());
+  }
+
+  public void handleReply(RaftMessage.StreamReply reply) {
+    long sequence = reply.header().sequence();
+    if (sequence < firstValidSequence) {
+      return;
+    }
+    if (reply instanceof RaftMessage.AppendAccepted accepted) {
+      recordContact(sequence, accepted.condition());
+      handleAcceptance(sequence, accepted.matchIndex());
+    } else if (reply instanceof RaftMessage.AppendRejected rejected) {
+      recordContact(sequence, rejected.condition());
+      if (sequence > rewindSequence && snapshot == null) {
+        handleRejection(rejected.hint());
+      }
+    } else if (reply instanceof RaftMessage.SnapshotReply progress
+        && snapshot != null
+        && snapshot.header.equals(progress.header())) {
+      if (progress.hasEnded()) {
+        closeSnapshot();
+        probeFrom(log.getLastIndex() + 1);
+      } else {
+        snapshot.handleProgress(progress);
+      }
+    }
+  }
+
+  private void recordContact(long sequence, Condition reported) {
+    lastReplyAtMs = context.getNowMs();
+    roundTrip.onReplyReceived(sequence);
+    if (sequence >= acknowledgedSequence) {
+      acknowledgedSequence = sequence;
+      condition = reported;
+    }
+  }
+
+  private void handleAcceptance(long sequence, long reportedMatchIndex) {
+    matchIndex = Math.max(matchIndex, reportedMatchIndex);
+    nextIndex = Math.max(nextIndex, reportedMatchIndex + 1);
+    while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= reportedMatchIndex) {
+      SentAppend append = inFlight.removeFirst();
+      inFlightBytes -= append.bytes();
+      long latencyMicros = context.loop.getMonotonicMicros() - append.sentAtMicros();
+      context.followerRanking.recordLatency(peerId, append.sentAtMicros(), latencyMicros);
+      context.listener.onAppendAcknowledged(peerId, latencyMicros);
+    }
+    if (sequence > rewindSequence && snapshot == null) {
+      isProbing = false;
+    }
+    if (outdatedSnapshotCount > 0 && isCaughtUp()) {
+      outdatedSnapshotCount = 0;
+    }
+    sendEntries();
+  }
+
+  private void handleRejection(LogPosition hint) {
+    matchIndex = Math.min(matchIndex, hint.index());
+    LogPosition candidate = log.findLastPossibleMatch(hint);
+    if (candidate.equals(LogPosition.EMPTY)) {
+      startSnapshot();
+    } else if (candidate.equals(hint)) {
+      rewindTo(hint.index() + 1);
+      isProbing = false;
+      sendEntries();
+    } else {
+      probeFrom(candidate.index() + 1);
+    }
+  }
+
+  /**
+   * Forgets everything that the peer acknowledged before it started the recovery named {@code
+   * nonce}.
+   */
+  public void discardAcknowledgements(long nonce) {
+    if (nonce == recoveryNonce) {
+      return;
+    }
+    recoveryNonce = nonce;
+    firstValidSequence = source.allocateSequence();
+    matchIndex = 0;
+    acknowledgedSequence = 0;
+    condition = Condition.RECOVERING;
+    closeSnapshot();
+    probeFrom(log.getLastIndex() + 1);
+  }
+
+  private void probeFrom(long index) {
+    rewindTo(index);
+    sendHeartbeat();
+  }
+
+  private void rewindTo(long index) {
+    nextIndex = index;
+    isProbing = true;
+    rewindSequence = source.allocateSequence();
+    inFlight.clear();
+    inFlightBytes = 0;
+  }
+
+  private void startSnapshot() {
+    rewindTo(log.getLastIndex() + 1);
+    if (context.getNowMs() >= snapshotAllowedAtMs
+        && context.getOutgoingSnapshotCount() < SnapshotSender.MAX_PER_LOOP) {
+      snapshot =
+          new SnapshotSender(
+              source.state, source.appliedState, peerId, createHeader(), outdatedSnapshotCount);
+      snapshot.start();
+    }
+  }
+
+  private void closeSnapshot() {
+    if (snapshot != null) {
+      outdatedSnapshotCount += snapshot.isFullySent() ? 1 : 0;
+      snapshot.close();
+      snapshot = null;
+      // The delay is random, so that refused offers cannot always take the loop's turns first.
+      snapshotAllowedAtMs =
+          context.getNowMs()
+              + context.loop.getRandom().nextInt(SNAPSHOT_RETRY_MS, 4 * SNAPSHOT_RETRY_MS);
+    }
+  }
+
+  public void close() {
+    isClosed = true;
+    closeSnapshot();
+  }
+}
