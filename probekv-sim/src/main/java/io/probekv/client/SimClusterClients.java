@@ -33,8 +33,9 @@ public final class SimClusterClients {
         cluster.getServers().stream()
             .filter(server -> address.equals(server.getAddress()))
             .reduce((earlier, later) -> later)
-            .orElseThrow()
-            .openConnection(0);
+            .map(server -> server.openConnection(0))
+            // The map lists a joining server before its process starts.
+            .orElseGet(() -> SimConnection.createRefused(cluster.getSimulator()));
     return new SimClient.Link() {
       @Override
       public void sendRequest(long requestId, Request request) {

@@ -35,6 +35,11 @@ public final class SimConnection {
     this.onClosed = onClosed;
   }
 
+  /** Returns a connection to an address at which nothing listens. */
+  public static SimConnection createRefused(Simulator simulator) {
+    return new SimConnection(simulator, connection -> {});
+  }
+
   public boolean isOpen() {
     return endpoint != null;
   }

@@ -9,6 +9,7 @@ import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.shard.ShardHost;
+import io.probekv.core.shard.locking.DirectLocker;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
@@ -95,7 +96,8 @@ public final class Node {
     if (clock.isSet()) {
       shardHost.tryLock(request, onReply);
     } else {
-      clock.deferDelivery(() -> shardHost.tryLock(request, onReply));
+      // A deferred delivery may be dropped, and clients do not resend this request.
+      onReply.accept(DirectLocker.REFUSED);
     }
   }
 

@@ -30,6 +30,7 @@ final class AttemptFaults {
   private final double decisionLossProbability;
   private final Map<TxnId, List<Envelope>> callsByTransaction = new HashMap<>();
   private final Set<TxnId> withdrawnIds = new HashSet<>();
+  private final Set<ShardMessage.Decide> copiedDecisions = new HashSet<>();
   private final Map<TxnId, Integer> homeShardIds = new HashMap<>();
 
   /** {@code onTarget} receives each shard that is to withdraw an attempt, or to add stripes. */
@@ -52,7 +53,8 @@ final class AttemptFaults {
 
   private boolean observeMessage(Envelope envelope) {
     if (envelope.message() instanceof ShardMessage.Decide decide) {
-      if (withdrawnIds.contains(decide.txnId())) {
+      // A follower forwards a copy that it receives, which must not cause further copies.
+      if (withdrawnIds.contains(decide.txnId()) && copiedDecisions.add(decide)) {
         sendToEarlierLeaders(envelope.from(), decide);
       }
       return !homeShardIds.remove(decide.txnId(), decide.shardId())

@@ -3,14 +3,22 @@ package io.probekv.sim.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.client.AttemptIdentity;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.PlacementMessage;
+import io.probekv.sim.SimConnection;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.SimTransaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,6 +109,28 @@ class WallClockTest extends TwoShardFixture {
     assertThat(readBothKeys()).containsExactly("1", "1");
     simulator.runForMs(400);
     assertThat(readBothKeys()).containsExactly(null, "1");
+  }
+
+  @Test
+  void everyDirectLockAtAServerWithAnUnsetClockIsAnswered() {
+    AttemptIdentity attempt =
+        ((TxnReply.Values) cluster.awaitReply(beginTransaction(coordinator).readKeys(secondKey)))
+            .attempt();
+    Runnable resumeReadings = holdMessages(PlacementMessage.ClockReading.class::isInstance);
+    SimServer restarted = listFollowers(1).get(0);
+    restartServers(List.of(restarted));
+    SimConnection connection = restarted.openConnection(0);
+    TxnRequest request = new TxnRequest.TryLock(1, attempt, "", 2, true, List.of(firstKey));
+
+    // The server defers at most 1,024 messages until its clock is set.
+    List<CompletableFuture<Reply>> replies =
+        Stream.generate(() -> connection.sendRequest(request)).limit(2000).toList();
+    simulator.runForMs(1000);
+    resumeReadings.run();
+    simulator.runForMs(1000);
+
+    assertThat(replies).allMatch(CompletableFuture::isDone);
+    assertThat(replies).extracting(this::awaitErrorCode).containsOnly(ErrorCode.ABORTED);
   }
 
   @Test
