@@ -91,7 +91,7 @@ final class HoldForwarder {
   }
 
   private void sendHolds(
-      Map<TrackedTransaction, List<BlockingHold>> holdsByTxn, long round, boolean areWide) {
+      Map<TrackedTransaction, List<BlockingHold>> holdsByTxn, long round, boolean haveHighDegree) {
     Map<Integer, List<BlockingWait>> waitsByShard = new LinkedHashMap<>();
     ShortcutOutbox outbox = new ShortcutOutbox(loop);
     holdsByTxn.forEach(
@@ -99,7 +99,7 @@ final class HoldForwarder {
           List<PendingWait> waits = selectWaits(txn, holds);
           holds.removeIf(hold -> hold.lock() == null);
           List<BlockingHold> forwardedHolds =
-              areWide && !holds.isEmpty() && !waits.isEmpty()
+              haveHighDegree && !holds.isEmpty() && !waits.isEmpty()
                   ? List.of(linkToVertex(txn, holds, round, outbox))
                   : holds;
           for (PendingWait wait : waits) {

@@ -135,11 +135,12 @@ final class ShortcutJoiner {
       passToCollector(shortcut);
       return;
     }
-    for (Received partner : opposite.values()) {
+    for (Received adjacent : opposite.values()) {
       // Each pair is joined once in a round, when the later of the two arrives.
-      if (partner.shortcut().round() > previousRound) {
+      if (adjacent.shortcut().round() > previousRound) {
         joinPair(
-            isOutgoing ? partner.shortcut() : shortcut, isOutgoing ? shortcut : partner.shortcut());
+            isOutgoing ? adjacent.shortcut() : shortcut,
+            isOutgoing ? shortcut : adjacent.shortcut());
       }
     }
   }

@@ -14,16 +14,14 @@ final class UnstoredEntries {
   /** The highest timestamp up to each index, so that a reader visits only the newest entries. */
   private final LongArrayList maxTimestamps = new LongArrayList();
 
-  private long maxTimestamp;
-
   List<FeedEntry> getEntries() {
     return entries;
   }
 
   void addEntry(FeedEntry entry) {
-    maxTimestamp = Math.max(maxTimestamp, entry.timestamp());
+    long previousMax = maxTimestamps.isEmpty() ? 0 : maxTimestamps.topLong();
     entries.add(entry);
-    maxTimestamps.add(maxTimestamp);
+    maxTimestamps.add(Math.max(previousMax, entry.timestamp()));
   }
 
   /** Adds the entries from {@code firstTimestamp} to {@code lastTimestamp} to {@code output}. */

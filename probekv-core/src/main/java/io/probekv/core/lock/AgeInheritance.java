@@ -1,8 +1,7 @@
 package io.probekv.core.lock;
 
 import io.probekv.protocol.peer.InheritedAge;
-import java.util.Comparator;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Priority inheritance for one lock: each holder becomes effectively older than every waiter. In
@@ -13,22 +12,33 @@ import java.util.List;
  * fall in each period, and no holder downstream would ever get ahead of its waiter.
  */
 public final class AgeInheritance {
-  private final List<Waiter> waitersByAge;
+
+  private @Nullable Waiter oldest;
+
+  /** The oldest waiter of another owner, because a holder inherits nothing from its own upgrade. */
+  private @Nullable Waiter oldestOfOtherOwner;
 
   public AgeInheritance(Lock lock) {
-    waitersByAge =
-        lock.getWaiters().stream()
-            .sorted(Comparator.comparingLong(waiter -> waiter.effectiveAge))
-            .toList();
+    for (Waiter waiter : lock.getWaiters()) {
+      boolean hasOtherOwner = oldest != null && waiter.owner != oldest.owner;
+      if (isOlder(waiter, oldest)) {
+        oldestOfOtherOwner = hasOtherOwner ? oldest : oldestOfOtherOwner;
+        oldest = waiter;
+      } else if (hasOtherOwner && isOlder(waiter, oldestOfOtherOwner)) {
+        oldestOfOtherOwner = waiter;
+      }
+    }
   }
 
   public InheritedAge getInheritedAge(Hold hold) {
-    for (Waiter waiter : waitersByAge) {
-      if (waiter.owner != hold.owner) {
-        return waiter.inheritedAge.extendChain(
-            waiter.owner.getTxnId(), waiter.owner.getAge(), hold.owner.getTxnId());
-      }
-    }
-    return InheritedAge.NONE;
+    Waiter donor = oldest != null && oldest.owner == hold.owner ? oldestOfOtherOwner : oldest;
+    return donor == null
+        ? InheritedAge.NONE
+        : donor.inheritedAge.extendChain(
+            donor.owner.getTxnId(), donor.owner.getAge(), hold.owner.getTxnId());
+  }
+
+  private static boolean isOlder(Waiter waiter, @Nullable Waiter other) {
+    return other == null || waiter.effectiveAge < other.effectiveAge;
   }
 }

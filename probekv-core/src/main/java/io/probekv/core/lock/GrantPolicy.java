@@ -3,11 +3,9 @@ package io.probekv.core.lock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.LockMode;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 
 /**
  * Every rule that decides which request for a contended lock goes next. A queue has its upgrades
@@ -19,37 +17,7 @@ import java.util.Set;
  * its head by two generations of younger holders, and by the adds of one {@link ReaderWindow}.
  */
 final class GrantPolicy {
-  /** The part of the order that precedes age. */
-  enum Priority {
-    UPGRADE,
-    /** A debit that only the outcome of the current floor batch can decide. */
-    UNDECIDED_DEBIT,
-    NORMAL
-  }
 
-  /**
-   * How far a waiter has been passed since it first became the head. One that displaces it shares
-   * its state, so that successive heads do not renew the bound.
-   */
-  static final class HeadState {
-    private final long sinceMs;
-    private final long sinceSerial;
-
-    /** The last serial of the second generation of holders, or 0 until a cycle has needed it. */
-    private long secondGenerationSerial;
-
-    /** The ages of the first generation's readers that have left, which their retries keep. */
-    private Set<Long> releasedAges = Set.of();
-
-    private HeadState(long sinceMs, long sinceSerial) {
-      this.sinceMs = sinceMs;
-      this.sinceSerial = sinceSerial;
-    }
-  }
-
-  static final Comparator<Waiter> QUEUE_ORDER = GrantPolicy::compareWaiters;
-  static final Comparator<Waiter> PRIORITY_ORDER =
-      Comparator.comparingInt((Waiter waiter) -> -waiter.grantPriority).thenComparing(QUEUE_ORDER);
   private static final int MAX_PASSING_HANDOVERS = 16;
   private static final int MAX_PRIORITY_PASSES = 8;
 
@@ -60,8 +28,6 @@ final class GrantPolicy {
    */
   private static final int MAX_PASSED_WRITERS = 1;
 
-  private static final int BLOCKER_PRIORITY = 1 << 30;
-
   private final Loop loop;
   private final GrantScheduler scheduler;
 
@@ -70,41 +36,11 @@ final class GrantPolicy {
     this.scheduler = scheduler;
   }
 
-  private static int compareWaiters(Waiter first, Waiter second) {
-    int order = first.priority.compareTo(second.priority);
-    if (order == 0) {
-      order = compareEffectiveAges(first.owner, first.effectiveAge, second);
-    }
-    return order != 0 ? order : Long.compare(first.serial, second.serial);
-  }
-
-  /**
-   * Returns a positive number for a request whose transaction holds locks. It is largest if those
-   * have waiters, and then rises with {@code waitId}, which counts the requests so far.
-   */
-  static int computeGrantPriority(Waiter waiter) {
-    if (waiter.owner.isFirstRequest) {
-      return 0;
-    }
-    return Math.min(waiter.waitId, BLOCKER_PRIORITY - 1)
-        + (waiter.owner.hasFlag(LockOwner.Flag.BLOCKS_OTHERS) ? BLOCKER_PRIORITY : 0);
-  }
-
-  private static int compareEffectiveAges(LockOwner owner, long effectiveAge, Waiter other) {
-    int order = Long.compare(effectiveAge, other.effectiveAge);
-    return order != 0 ? order : compareAges(owner, other.owner);
-  }
-
-  private static int compareAges(LockOwner first, LockOwner second) {
-    int order = Long.compare(first.getAge(), second.getAge());
-    return order != 0 ? order : first.getTxnId().compareTo(second.getTxnId());
-  }
-
   /** Returns whether a new request of {@code owner} may join the holders without being queued. */
   boolean allowsJoin(Lock lock, LockOwner owner) {
     Waiter head = Objects.requireNonNull(lock.getHead());
-    return ((head.priority == Priority.NORMAL
-                && compareEffectiveAges(owner, owner.getAge(), head) < 0)
+    return ((head.tier == QueueTier.NORMAL
+                && WaitQueue.compareEffectiveAges(owner, owner.getAge(), head) < 0)
             || isConvoy(lock)
             || isOpenToAdds(lock))
         && lock.findWaiter(owner) == null;
@@ -213,7 +149,7 @@ final class GrantPolicy {
    * exceed the balance, the credits wait once more, so that the excess fails with the next batch.
    */
   private void grantFloorBatch(Lock lock, Waiter head) {
-    boolean haveCreditsWaited = head.priority == Priority.UNDECIDED_DEBIT;
+    boolean haveCreditsWaited = head.tier == QueueTier.UNDECIDED_DEBIT;
     List<Waiter> credits = new ArrayList<>();
     List<Waiter> undecided = new ArrayList<>();
     for (Waiter add : lock.requireQueue().waiters.stream().takeWhile(Waiter::isAdd).toList()) {
@@ -228,7 +164,7 @@ final class GrantPolicy {
     } else {
       undecided.stream()
           .filter(Waiter::isAdd)
-          .forEach(debit -> lock.requireQueue().changePriority(debit, Priority.UNDECIDED_DEBIT));
+          .forEach(debit -> lock.requireQueue().changeTier(debit, QueueTier.UNDECIDED_DEBIT));
     }
   }
 
@@ -286,7 +222,8 @@ final class GrantPolicy {
         || waiter.lock.getWaiters().stream()
             .noneMatch(
                 other ->
-                    other.conflictsWithHolders() && compareAges(other.owner, waiter.owner) < 0);
+                    other.conflictsWithHolders()
+                        && WaitQueue.compareAges(other.owner, waiter.owner) < 0);
   }
 
   private static HeadState getState(Waiter head) {

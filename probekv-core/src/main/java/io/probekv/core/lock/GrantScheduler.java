@@ -94,7 +94,7 @@ final class GrantScheduler {
     waiter.inheritedAge = inheritedAge;
     waiter.inheritedAtMs = loop.getMonotonicMs();
     if (effectiveAge != waiter.effectiveAge && queue != null && queue.containsWaiter(waiter)) {
-      queue.moveWaiter(waiter, waiter.priority, effectiveAge);
+      queue.moveWaiter(waiter, waiter.tier, effectiveAge);
       grantWaiters(waiter.lock);
     }
   }
@@ -147,7 +147,7 @@ final class GrantScheduler {
     waiter.mode = mode;
     waiter.delta = delta;
     waiter.floor = floor;
-    waiter.priority = hold == null ? GrantPolicy.Priority.NORMAL : GrantPolicy.Priority.UPGRADE;
+    waiter.tier = hold == null ? QueueTier.NORMAL : QueueTier.UPGRADE;
     enqueueWaiter(waiter);
     return AcquireResult.QUEUED;
   }
@@ -244,7 +244,7 @@ final class GrantScheduler {
   private void upgradeOtherWaiters(Hold hold) {
     for (Waiter other :
         hold.lock.listWaiters(next -> next.owner == hold.owner, Integer.MAX_VALUE)) {
-      hold.lock.requireQueue().changePriority(other, GrantPolicy.Priority.UPGRADE);
+      hold.lock.requireQueue().changeTier(other, QueueTier.UPGRADE);
       if (hold.coversMode(other.mode)) {
         endWait(other, AcquireResult.GRANTED);
       } else {

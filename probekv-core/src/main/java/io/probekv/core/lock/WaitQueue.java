@@ -1,13 +1,19 @@
 package io.probekv.core.lock;
 
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The waiters of one contended lock, sorted by {@link GrantPolicy#QUEUE_ORDER}. */
+/** The waiters of one contended lock, sorted by {@link #QUEUE_ORDER}. */
 final class WaitQueue {
+  private static final Comparator<Waiter> QUEUE_ORDER = WaitQueue::compareWaiters;
+  private static final Comparator<Waiter> PRIORITY_ORDER =
+      Comparator.comparingInt((Waiter waiter) -> -waiter.grantPriority).thenComparing(QUEUE_ORDER);
+  private static final int BLOCKER_PRIORITY = 1 << 30;
+
   /** Below the default lock timeout, so that a request is refused at once instead of timing out. */
   private static final long MAX_EXPECTED_WAIT_MICROS = 8_000_000;
 
@@ -16,10 +22,10 @@ final class WaitQueue {
   /** The serial of the first waiter that was added. */
   final long serial;
 
-  final NavigableSet<Waiter> waiters = new TreeSet<>(GrantPolicy.QUEUE_ORDER);
+  final NavigableSet<Waiter> waiters = new TreeSet<>(QUEUE_ORDER);
 
   /** The exclusive requests whose grant priority is positive, highest first. */
-  final NavigableSet<Waiter> prioritizedWaiters = new TreeSet<>(GrantPolicy.PRIORITY_ORDER);
+  final NavigableSet<Waiter> prioritizedWaiters = new TreeSet<>(PRIORITY_ORDER);
 
   private final Set<Waiter> arrivalOrder = new LinkedHashSet<>();
   final ReaderWindow window = new ReaderWindow();
@@ -54,7 +60,7 @@ final class WaitQueue {
 
   void updateGrantPriority(Waiter waiter) {
     prioritizedWaiters.remove(waiter);
-    waiter.grantPriority = GrantPolicy.computeGrantPriority(waiter);
+    waiter.grantPriority = computeGrantPriority(waiter);
     // Passing with a shared or add request would split a group that is granted together.
     if (waiter.grantPriority > 0 && waiter.isExclusiveRequest) {
       prioritizedWaiters.add(waiter);
@@ -69,14 +75,14 @@ final class WaitQueue {
     addCount -= waiter.isAddRequest ? 1 : 0;
   }
 
-  void changePriority(Waiter waiter, GrantPolicy.Priority priority) {
-    moveWaiter(waiter, priority, waiter.effectiveAge);
+  void changeTier(Waiter waiter, QueueTier tier) {
+    moveWaiter(waiter, tier, waiter.effectiveAge);
   }
 
-  void moveWaiter(Waiter waiter, GrantPolicy.Priority priority, long effectiveAge) {
+  void moveWaiter(Waiter waiter, QueueTier tier, long effectiveAge) {
     waiters.remove(waiter);
     prioritizedWaiters.remove(waiter);
-    waiter.priority = priority;
+    waiter.tier = tier;
     waiter.effectiveAge = effectiveAge;
     waiters.add(waiter);
     updateGrantPriority(waiter);
@@ -111,5 +117,35 @@ final class WaitQueue {
     long waitMicros = exclusiveCount * meanHandoverIntervalMicros;
     return waitMicros > MAX_EXPECTED_WAIT_MICROS
         || (remainingMs > 0 && waitMicros > remainingMs * 1000L);
+  }
+
+  private static int compareWaiters(Waiter first, Waiter second) {
+    int order = first.tier.compareTo(second.tier);
+    if (order == 0) {
+      order = compareEffectiveAges(first.owner, first.effectiveAge, second);
+    }
+    return order != 0 ? order : Long.compare(first.serial, second.serial);
+  }
+
+  /**
+   * Returns a positive number for a request whose transaction holds locks. It is largest if those
+   * have waiters, and then rises with {@code waitId}, which counts the requests so far.
+   */
+  private static int computeGrantPriority(Waiter waiter) {
+    if (waiter.owner.isFirstRequest) {
+      return 0;
+    }
+    return Math.min(waiter.waitId, BLOCKER_PRIORITY - 1)
+        + (waiter.owner.hasFlag(LockOwner.Flag.BLOCKS_OTHERS) ? BLOCKER_PRIORITY : 0);
+  }
+
+  static int compareEffectiveAges(LockOwner owner, long effectiveAge, Waiter other) {
+    int order = Long.compare(effectiveAge, other.effectiveAge);
+    return order != 0 ? order : compareAges(owner, other.owner);
+  }
+
+  static int compareAges(LockOwner first, LockOwner second) {
+    int order = Long.compare(first.getAge(), second.getAge());
+    return order != 0 ? order : first.getTxnId().compareTo(second.getTxnId());
   }
 }

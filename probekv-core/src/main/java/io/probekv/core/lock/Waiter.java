@@ -20,7 +20,7 @@ public final class Waiter {
   // The requested add; meaningful only in ADD mode.
   long delta;
   long floor;
-  GrantPolicy.Priority priority = GrantPolicy.Priority.NORMAL;
+  QueueTier tier = QueueTier.NORMAL;
   int grantPriority;
 
   /** Its owner's age, or a lower one that it has {@linkplain AgeInheritance inherited}. */
@@ -29,13 +29,13 @@ public final class Waiter {
   InheritedAge inheritedAge = InheritedAge.NONE;
   long inheritedAtMs;
 
-  /** How often a more prioritized waiter got the lock while this one was the head. */
+  /** How often a waiter of a higher grant priority got the lock while this one was the head. */
   int priorityPassCount;
 
   /** The handovers of its lock since it became the earliest waiter. */
   int handoverCount;
 
-  GrantPolicy.@Nullable HeadState headState;
+  @Nullable HeadState headState;
   @Nullable Waiter previousOfOwner;
   @Nullable Waiter nextOfOwner;
 
@@ -80,7 +80,7 @@ public final class Waiter {
 
   /** Returns whether the owner holds the lock already, in a weaker mode. */
   public boolean isUpgrade() {
-    return priority == GrantPolicy.Priority.UPGRADE;
+    return tier == QueueTier.UPGRADE;
   }
 
   /** Returns whether it conflicts with the holders, rather than only waiting behind the head. */

@@ -27,8 +27,8 @@ final class ClusterClock {
   /** Bounds the drift between monotonic clocks to about a message delay. */
   private static final long EXCHANGE_PERIOD_MS = 1000;
 
-  /** A larger rise of the offset is sent to every peer at once. */
-  private static final long MAX_SILENT_RISE_MICROS = 5000;
+  /** A larger increase of the offset is sent to every peer at once. */
+  private static final long MAX_UNANNOUNCED_INCREASE_MICROS = 5000;
 
   private static final int MAX_DEFERRED_MESSAGES = 1024;
   private static final long NO_OFFSET = Long.MIN_VALUE / 2;
@@ -138,9 +138,9 @@ final class ClusterClock {
   }
 
   private void raiseOffset(long newOffsetMicros) {
-    long riseMicros = newOffsetMicros - offsetMicros;
+    long increaseMicros = newOffsetMicros - offsetMicros;
     offsetMicros = Math.max(offsetMicros, newOffsetMicros);
-    if (riseMicros > MAX_SILENT_RISE_MICROS) {
+    if (increaseMicros > MAX_UNANNOUNCED_INCREASE_MICROS) {
       if (loop.getLoopIndex() == 0) {
         listPeers().forEach(peerId -> sendReading(peerId, false));
       }

@@ -11,6 +11,7 @@ import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.leader.ShardEnvironment;
 import io.probekv.core.shard.read.SnapshotPins;
 import io.probekv.core.shard.report.ContentionSampler;
+import io.probekv.core.shard.state.CommandPrefetcher;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.KeyRange;
@@ -39,6 +40,7 @@ public final class Shard implements StateMachine {
   private final ShardEnvironment environment;
   private final SnapshotPins pins;
   private final ShardState state;
+  private final CommandPrefetcher prefetcher;
   private final ReplicatedLog log;
   private final Runnable onClosed;
   private final DeferredMessages deferredMessages;
@@ -63,6 +65,7 @@ public final class Shard implements StateMachine {
     this.state = state;
     this.log = log;
     this.onClosed = onClosed;
+    prefetcher = new CommandPrefetcher(state, environment.keyLoader.getPrefetcher());
     deferredMessages =
         new DeferredMessages(
             environment.loop,
@@ -116,10 +119,10 @@ public final class Shard implements StateMachine {
     return new ShardStats(
         state.getCommitCount(),
         state.getWrittenBytes(),
-        state.getPreparedCount(),
+        state.getTransactions().getPreparedCount(),
         leader == null ? 0 : leader.getInDoubtCount(),
         leader == null ? 0 : leader.getLocks().getRegistry().getTransactions().size(),
-        state.countRetainedOutcomes(),
+        state.getTransactions().countRetainedOutcomes(),
         leader == null ? List.of() : leader.getLocks().getHotKeys(),
         leader == null
             ? null
@@ -133,7 +136,7 @@ public final class Shard implements StateMachine {
     List<ShardCommand> commands =
         proposal == null ? decodeCommands(command) : proposal.getCommands();
     if (proposal != null) {
-      state.prefetchCommits(commands);
+      prefetcher.prefetchCommits(commands);
     }
     for (int i = 0; i < commands.size(); i++) {
       if (commands.get(i) instanceof ShardCommand.Split split) {
@@ -157,8 +160,8 @@ public final class Shard implements StateMachine {
    * differently only if another participant's vote was in an accepted loss.
    */
   private boolean contradictsEarlyOutcome(ShardCommand.Outcome logged) {
-    return !state.isUndecided(logged.txnId())
-        && state.listUnloggedOutcomes().stream()
+    return !state.getTransactions().isUndecided(logged.txnId())
+        && state.getTransactions().listUnloggedOutcomes().stream()
             .anyMatch(
                 early ->
                     early.txnId().equals(logged.txnId())
@@ -173,7 +176,7 @@ public final class Shard implements StateMachine {
     }
     decodedCommands = ShardCommand.Batch.decodeEntry(command).commands();
     decodedEntry = command;
-    List<Key> keys = state.findUncachedCounters(decodedCommands);
+    List<Key> keys = prefetcher.findUncachedCounters(decodedCommands);
     if (!keys.isEmpty()) {
       state.getData().loadKeys(keys, isComplete -> onLoaded.run());
     }
@@ -244,7 +247,7 @@ public final class Shard implements StateMachine {
   }
 
   List<Write> getPreparedWrites(TxnId txnId) {
-    return state.getPreparedWrites(txnId);
+    return state.getTransactions().getPreparedWrites(txnId);
   }
 
   int getLeaderId() {

@@ -96,9 +96,9 @@ final class RequestChecks {
         && (cursor.length < StoreKeys.DATA_HEADER_BYTES
             || cursor.length > StoreKeys.DATA_HEADER_BYTES + Limits.MAX_KEY_BYTES
             || cursor[0] != StoreKeys.DATA_PREFIX
-            || StoreKeys.decodeSlot(cursor, 0) >= SlotCursor.getEndSlot(scan.cursor())
+            || SlotCursor.getSlot(cursor) >= SlotCursor.getEndSlot(scan.cursor())
             || (scan.prefix().hasHashTag()
-                && StoreKeys.decodeSlot(cursor, 0) != scan.prefix().getSlot()))) {
+                && SlotCursor.getSlot(cursor) != scan.prefix().getSlot()))) {
       return "the scan cursor was not returned by a scan of this prefix";
     }
     problem = Limits.checkKeys(List.of(scan.prefix()));

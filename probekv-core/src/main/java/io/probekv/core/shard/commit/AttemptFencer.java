@@ -148,7 +148,7 @@ public final class AttemptFencer {
       }
       return true;
     }
-    Vote vote = state.findVote(request.txnId(), request.startTimestamp());
+    Vote vote = state.getTransactions().findVote(request.txnId(), request.startTimestamp());
     if (vote != null) {
       voter.sendVote(request, vote, true);
     }
@@ -174,7 +174,7 @@ public final class AttemptFencer {
         && transaction.getWithdrawnTimestamp() < fence.startTimestamp()) {
       registry.releaseTransaction(transaction);
     }
-    Vote vote = state.findVote(fence.txnId(), fence.startTimestamp());
+    Vote vote = state.getTransactions().findVote(fence.txnId(), fence.startTimestamp());
     if (vote != null) {
       onVote.accept(vote);
       return;

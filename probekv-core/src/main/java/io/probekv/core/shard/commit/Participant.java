@@ -78,14 +78,14 @@ public final class Participant implements LockService.Listener {
    */
   public void restorePrepares() {
     Set<TxnId> decided = new HashSet<>();
-    for (ShardCommand.Outcome outcome : state.listUnloggedOutcomes()) {
+    for (ShardCommand.Outcome outcome : state.getTransactions().listUnloggedOutcomes()) {
       decided.add(outcome.txnId());
       context.log.appendLazily(outcome);
     }
-    for (ShardCommand.Prepare prepare : state.listPrepares()) {
+    for (ShardCommand.Prepare prepare : state.getTransactions().listPrepares()) {
       if (!decided.contains(prepare.txnId())) {
         // Restoring an earlier prepare may have committed it, which resolves this one's dependency.
-        ShardCommand.Prepare current = state.getPrepare(prepare.txnId());
+        ShardCommand.Prepare current = state.getTransactions().getPrepare(prepare.txnId());
         ShardTransaction transaction = registry.restoreTransaction(current);
         locks.getStripes().recordPrepare(transaction, current.writes());
         voter.restoreVote(transaction, current);

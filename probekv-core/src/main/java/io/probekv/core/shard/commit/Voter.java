@@ -222,7 +222,7 @@ public final class Voter {
       publishVote(transaction, DEPENDENCY_FAILED, false);
       decideTransaction(transaction.getTxnId(), ShardMessage.ABORTED);
     } else if (transaction.getDependencies().isEmpty()) {
-      ShardCommand.Prepare prepare = state.getPrepare(transaction.getTxnId());
+      ShardCommand.Prepare prepare = state.getTransactions().getPrepare(transaction.getTxnId());
       transaction.setPrepare(ShardTransaction.Phase.PREPARED, prepare);
       if (prepare.participants().length == 1) {
         publishVote(transaction, new Vote.Committed(prepare.timestamp()), false);

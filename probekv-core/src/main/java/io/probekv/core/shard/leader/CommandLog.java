@@ -78,7 +78,7 @@ public final class CommandLog {
           () -> {
             flushScheduled = false;
             flushCommands();
-            delayedProposals.onUrgentEntry();
+            delayedProposals.onUndelayedEntry();
           });
     }
   }

@@ -6,14 +6,14 @@ import java.util.List;
 
 /**
  * One loop's command logs whose next entry can be one round trip late. They are flushed in the same
- * turn as the loop's next urgent entry, and so share its fsyncs and packets. See
+ * turn as the loop's next undelayed entry, and so share its fsyncs and packets. See
  * journal/second-participant.md.
  */
 final class DelayedProposals {
   /** Bounds the cost where replication takes longer than the round trip that the entry has. */
   private static final long MAX_DELAY_MS = 5;
 
-  /** If no entry was urgent for this many delays, another is too unlikely to wait for. */
+  /** If no entry was undelayed for this many delays, another is too unlikely to wait for. */
   private static final int MAX_IDLE_DELAY_COUNT = 2;
 
   private static final long LATENCY_STEP_MICROS = 50;
@@ -21,7 +21,7 @@ final class DelayedProposals {
   private final Loop loop;
   private final List<CommandLog> logs = new ArrayList<>();
   private long medianLatencyMicros;
-  private long lastUrgentEntryMs;
+  private long lastUndelayedEntryMs;
 
   /** Lets a timer tell that its logs were already flushed. */
   private long flushCount;
@@ -37,10 +37,10 @@ final class DelayedProposals {
     medianLatencyMicros = Math.min(medianLatencyMicros, MAX_DELAY_MS * 1000);
   }
 
-  /** Returns whether {@code log} is flushed with the next urgent entry, or else by a timer. */
+  /** Returns whether {@code log} is flushed with the next undelayed entry, or else by a timer. */
   boolean tryDelayFlush(CommandLog log) {
     long delayMs = Math.round(medianLatencyMicros / 1000.0);
-    if (loop.getMonotonicMs() - lastUrgentEntryMs >= MAX_IDLE_DELAY_COUNT * delayMs) {
+    if (loop.getMonotonicMs() - lastUndelayedEntryMs >= MAX_IDLE_DELAY_COUNT * delayMs) {
       return false;
     }
     if (logs.isEmpty()) {
@@ -59,8 +59,8 @@ final class DelayedProposals {
     return true;
   }
 
-  void onUrgentEntry() {
-    lastUrgentEntryMs = loop.getMonotonicMs();
+  void onUndelayedEntry() {
+    lastUndelayedEntryMs = loop.getMonotonicMs();
     flushLogs();
   }
 

@@ -77,7 +77,10 @@ public final class ExpiryService {
     this.state = state;
     cutoff = state.getData().getExpiryHistory().getLatest();
     cutoffProposedMs = environment.loop.getMonotonicMs();
-    state.listPrepares().forEach(prepare -> restoredPrepares.add(prepare.txnId()));
+    state
+        .getTransactions()
+        .listPrepares()
+        .forEach(prepare -> restoredPrepares.add(prepare.txnId()));
   }
 
   public void setCutoffListener(Runnable listener) {
@@ -192,10 +195,10 @@ public final class ExpiryService {
   }
 
   private List<Key> listUndecidedKeys(TxnId txnId) {
-    if (!state.isUndecided(txnId)) {
+    if (!state.getTransactions().isUndecided(txnId)) {
       return List.of();
     }
-    ShardCommand.Prepare prepare = state.getPrepare(txnId);
+    ShardCommand.Prepare prepare = state.getTransactions().getPrepare(txnId);
     List<Key> keys = new ArrayList<>(prepare.readKeys());
     prepare.writes().forEach(write -> keys.add(write.key()));
     prepare.replacements().forEach(replacement -> keys.add(replacement.key()));
@@ -214,7 +217,8 @@ public final class ExpiryService {
 
   /** Expires every key that is due and not locked. */
   public void proposeCutoff() {
-    while (!restoredPrepares.isEmpty() && !state.isUndecided(restoredPrepares.element())) {
+    while (!restoredPrepares.isEmpty()
+        && !state.getTransactions().isUndecided(restoredPrepares.element())) {
       restoredPrepares.remove();
     }
     if (!restoredPrepares.isEmpty() || !state.hasExpiringKeys() || log.isClosed()) {

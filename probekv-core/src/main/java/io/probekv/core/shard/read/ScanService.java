@@ -81,29 +81,41 @@ public final class ScanService {
     if (context.log.isClosed() || !context.checkSlot(pin, pin.endSlot() - 1)) {
       return;
     }
+    boolean isResent = pins.hasPin(pin);
+    if (!isResent && pins.size() >= SnapshotPins.MAX_PIN_COUNT) {
+      environment.rejectCall(
+          pin,
+          ErrorCode.OVERLOADED,
+          "already serves the limit of " + SnapshotPins.MAX_PIN_COUNT + " scans");
+      return;
+    }
     try {
       List<StripedKey> stripedKeys =
           retained != null
               ? retained.stripedKeys()
               : data.listStripedKeys(pin.timestamp(), pin.firstSlot(), pin.endSlot());
-      PinnedSnapshot snapshot =
-          retained != null
-              ? retainedSnapshots.pinSnapshot(retained)
-              : data.pinSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
-      if (snapshot == null) {
-        rejectUnretainedSnapshot(pin);
-      } else if (pins.addPin(pin, snapshot)) {
+      if (isResent || tryPinSnapshot(pin, retained)) {
         environment.sendResponse(
             new CoordinatorMessage.Pinned(pin.txnId(), pin.waitId(), stripedKeys));
       } else {
-        environment.rejectCall(
-            pin,
-            ErrorCode.OVERLOADED,
-            "already serves the limit of " + SnapshotPins.MAX_PIN_COUNT + " scans");
+        rejectUnretainedSnapshot(pin);
       }
     } catch (SnapshotTooOldException e) {
       environment.rejectOldSnapshot(pin, e);
     }
+  }
+
+  /** Returns false if {@code retained} has been dropped. */
+  private boolean tryPinSnapshot(ShardMessage.PinSnapshot pin, @Nullable RetainedSnapshot retained)
+      throws SnapshotTooOldException {
+    PinnedSnapshot snapshot =
+        retained != null
+            ? retainedSnapshots.pinSnapshot(retained)
+            : data.pinSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
+    if (snapshot != null) {
+      pins.addPin(pin, snapshot);
+    }
+    return snapshot != null;
   }
 
   private void rejectUnretainedSnapshot(ShardMessage.PinSnapshot pin) {

@@ -75,20 +75,19 @@ public final class SnapshotPins {
     return pinCount;
   }
 
+  boolean hasPin(ShardMessage.PinSnapshot pin) {
+    return findSnapshot(pin.txnId(), pin.waitId()) != null;
+  }
+
   /**
-   * Takes over {@code snapshot}, which serves {@code pin}. Returns false if the limit is reached.
+   * Takes over {@code snapshot}, which serves {@code pin}. The pin must be new, and within {@link
+   * #MAX_PIN_COUNT}.
    */
-  boolean addPin(ShardMessage.PinSnapshot pin, PinnedSnapshot snapshot) {
-    boolean isPinned = findSnapshot(pin.txnId(), pin.waitId()) != null;
-    if (isPinned || pinCount == MAX_PIN_COUNT) {
-      snapshot.close();
-      return isPinned;
-    }
+  void addPin(ShardMessage.PinSnapshot pin, PinnedSnapshot snapshot) {
     Owner owner = owners.computeIfAbsent(pin.txnId(), unused -> new Owner(pin.shardId()));
     owner.snapshotsByWaitId.put(pin.waitId(), snapshot);
     owner.pinsByWaitId.put(pin.waitId(), pin);
     pinCount++;
-    return true;
   }
 
   public void readPage(ShardMessage.ReadPage read) {

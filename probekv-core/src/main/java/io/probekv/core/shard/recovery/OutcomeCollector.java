@@ -23,9 +23,9 @@ public final class OutcomeCollector {
   private static final int MAX_ROUND_ATTEMPTS = 3;
 
   /** Above this many retained outcomes, a round starts without waiting for its period. */
-  private static final long URGENT_OUTCOME_COUNT = 200_000;
+  private static final long BACKLOG_OUTCOME_COUNT = 200_000;
 
-  private static final long URGENT_ROUND_PERIOD_MS = 4_000;
+  private static final long BACKLOG_ROUND_PERIOD_MS = 4_000;
 
   /** Hundreds of queries at once would delay this server's commits. */
   private static final int MAX_QUERIES_PER_TICK = 3;
@@ -97,16 +97,16 @@ public final class OutcomeCollector {
   }
 
   private boolean isRoundDue(long nowMs) {
-    long outcomeCount = context.state.countRetainedOutcomes();
+    long outcomeCount = context.state.getTransactions().countRetainedOutcomes();
     return outcomeCount > 0
         && nowMs - roundStartMs
-            >= (outcomeCount > URGENT_OUTCOME_COUNT ? URGENT_ROUND_PERIOD_MS : roundPeriodMs);
+            >= (outcomeCount > BACKLOG_OUTCOME_COUNT ? BACKLOG_ROUND_PERIOD_MS : roundPeriodMs);
   }
 
   private void startRound(long nowMs) {
     roundTimestamp =
         Math.max(
-            context.state.getForgottenTimestamp(),
+            context.state.getTransactions().getForgottenTimestamp(),
             context.environment.clockHistory.getTimestamp(FORGET_AGE_SECONDS));
     if (roundTimestamp != 0) {
       roundStartMs = nowMs;
@@ -117,7 +117,7 @@ public final class OutcomeCollector {
   }
 
   private IntOpenHashSet collectShardsToAsk() {
-    IntOpenHashSet shardIds = context.state.collectParticipants(roundTimestamp);
+    IntOpenHashSet shardIds = context.state.getTransactions().collectParticipants(roundTimestamp);
     shardIds.add(context.shardId);
     return shardIds;
   }

@@ -45,7 +45,7 @@ public final class UnresolvedReporter {
   }
 
   public void answerQuery(int senderId, ShardMessage.QueryUnresolved query) {
-    if (context.state.getMinStartTimestamp() < query.timestamp()) {
+    if (context.state.getTransactions().getMinStartTimestamp() < query.timestamp()) {
       raiseMinStartTimestamp(query.timestamp(), () -> answerQuery(senderId, query));
       return;
     }
@@ -85,10 +85,11 @@ public final class UnresolvedReporter {
   }
 
   private void indexUnresolved() {
-    indexedTimestamp = context.state.getMinStartTimestamp();
+    indexedTimestamp = context.state.getTransactions().getMinStartTimestamp();
     unresolvedByShardId.clear();
     context
         .state
+        .getTransactions()
         .listPrepares()
         .forEach(prepare -> addToIndex(prepare.startTimestamp(), prepare.participants()));
     // A prepare that was queued before the minimum start timestamp rose may still be logged, but

@@ -4,6 +4,7 @@ import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
@@ -80,7 +81,7 @@ public final class KeyScan {
 
   public RespValue encodePage(TxnReply.Page page, String address, RandomGenerator random) {
     byte[] next = page.nextCursor();
-    int nextSlot = next == null ? Key.SLOT_COUNT : StoreKeys.decodeSlot(next, 0);
+    int nextSlot = next == null ? Key.SLOT_COUNT : SlotCursor.getSlot(next);
     boolean endsInFirstSlot = nextSlot == getFirstSlot();
     List<RespValue> keys = new ArrayList<>();
     for (ScanEntry entry : page.entries()) {

@@ -1,0 +1,231 @@
+package io.probekv.core.shard.state;
+
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.Vote;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The prepares, fences and outcomes in a shard's log, from which every leader derives the same
+ * vote.
+ *
+ * <p>A transaction whose outcome was applied ahead of the log stays listed as prepared until the
+ * outcome record is applied too.
+ *
+ * <p>A commit removes itself from the dependencies of later prepares and raises their timestamps. A
+ * dependency that is still listed is therefore undecided or aborted.
+ *
+ * <p>The attempts of one commit share its id, and differ in their start timestamps. Each follows
+ * the durable refusal of the one before, and in the log also its outcome.
+ */
+public final class LoggedTransactions {
+  private static final Vote.Refused ABORTED_VOTE =
+      new Vote.Refused(ErrorCode.UNAVAILABLE, "aborted the transaction during recovery");
+  private static final Vote.Refused TOO_OLD_VOTE =
+      new Vote.Refused(ErrorCode.UNAVAILABLE, "received the prepare too late");
+
+  private final int shardId;
+  private final OutcomeLedger ledger;
+  private final Map<TxnId, PreparedTransaction> prepared = new LinkedHashMap<>();
+  private final Map<TxnId, ShardCommand.Fence> fences = new LinkedHashMap<>();
+  private long minStartTimestamp;
+
+  LoggedTransactions(Store store, int shardId, ShardMetadata metadata) {
+    this.shardId = shardId;
+    minStartTimestamp = metadata.minStartTimestamp();
+    ledger = new OutcomeLedger(store, shardId, metadata.forgottenTimestamp());
+    metadata.prepares().forEach(this::addPrepare);
+    for (ShardCommand.Outcome outcome : metadata.unloggedOutcomes()) {
+      Objects.requireNonNull(prepared.get(outcome.txnId())).commitTimestamp =
+          outcome.commitTimestamp();
+    }
+    metadata.fences().forEach(this::addFence);
+  }
+
+  public long getMinStartTimestamp() {
+    return minStartTimestamp;
+  }
+
+  public long getForgottenTimestamp() {
+    return ledger.getForgottenTimestamp();
+  }
+
+  public int getPreparedCount() {
+    return prepared.size();
+  }
+
+  public long countRetainedOutcomes() {
+    return ledger.countCommits() + fences.size();
+  }
+
+  public boolean isUndecided(TxnId txnId) {
+    PreparedTransaction transaction = prepared.get(txnId);
+    return transaction != null && !transaction.isDecided();
+  }
+
+  /** Returns the prepares whose outcome record has not been applied. */
+  public List<ShardCommand.Prepare> listPrepares() {
+    return prepared.values().stream().map(transaction -> transaction.prepare).toList();
+  }
+
+  /** Returns the prepare of {@code txnId}, whose outcome record must not have been applied. */
+  public ShardCommand.Prepare getPrepare(TxnId txnId) {
+    return Objects.requireNonNull(prepared.get(txnId)).prepare;
+  }
+
+  /** Returns the writes of {@code txnId}, or an empty list if it is not prepared. */
+  public List<Write> getPreparedWrites(TxnId txnId) {
+    PreparedTransaction transaction = prepared.get(txnId);
+    return transaction == null ? List.of() : transaction.prepare.writes();
+  }
+
+  /** Returns the outcomes that were applied ahead of the log. */
+  public List<ShardCommand.Outcome> listUnloggedOutcomes() {
+    return prepared.values().stream()
+        .filter(PreparedTransaction::isDecided)
+        .map(
+            transaction ->
+                new ShardCommand.Outcome(transaction.prepare.txnId(), transaction.commitTimestamp))
+        .toList();
+  }
+
+  /**
+   * Returns the shards that must report before the commits before {@code timestamp} can be
+   * forgotten.
+   */
+  public IntOpenHashSet collectParticipants(long timestamp) {
+    return ledger.collectParticipants(timestamp);
+  }
+
+  /**
+   * Returns this shard's vote, or null if it has none yet. The caller must first rule out a prepare
+   * that it accepted and has not yet applied, or that waits for dependencies.
+   */
+  public @Nullable Vote findVote(TxnId txnId, long startTimestamp) {
+    long commitTimestamp = ledger.findCommit(txnId.incarnation(), startTimestamp);
+    if (commitTimestamp != OutcomeLedger.NOT_FOUND) {
+      return new Vote.Committed(commitTimestamp);
+    }
+    ShardCommand.Fence fence = fences.get(txnId);
+    if (fence != null && fence.startTimestamp() >= startTimestamp) {
+      return fence.startTimestamp() == startTimestamp ? fence.vote() : ABORTED_VOTE;
+    }
+    PreparedTransaction transaction = prepared.get(txnId);
+    if (transaction != null && transaction.prepare.startTimestamp() >= startTimestamp) {
+      // A dependent is refused before its outcome is logged, and the minimum start timestamp may
+      // have removed its
+      // fence. One that the caller no longer tracks, but that has dependencies, was aborted too.
+      return transaction.commitTimestamp == ShardMessage.ABORTED
+              || transaction.prepare.startTimestamp() > startTimestamp
+              || !transaction.prepare.dependencies().isEmpty()
+          ? ABORTED_VOTE
+          : new Vote.Prepared(transaction.prepare.timestamp());
+    }
+    if (startTimestamp < ledger.getForgottenTimestamp()) {
+      return new Vote.Forgotten();
+    }
+    return startTimestamp < minStartTimestamp ? TOO_OLD_VOTE : null;
+  }
+
+  @Nullable PreparedTransaction findPrepared(TxnId txnId) {
+    return prepared.get(txnId);
+  }
+
+  @Nullable PreparedTransaction removePrepared(TxnId txnId) {
+    return prepared.remove(txnId);
+  }
+
+  List<TxnId> listUndecidedIds() {
+    return prepared.keySet().stream().filter(this::isUndecided).toList();
+  }
+
+  List<ShardCommand.Fence> listFences() {
+    return List.copyOf(fences.values());
+  }
+
+  /** Lowers {@code closedTimestamp} below the timestamp of every undecided prepare. */
+  long computeResolvedTimestamp(long closedTimestamp) {
+    long resolvedTimestamp = closedTimestamp;
+    for (PreparedTransaction transaction : prepared.values()) {
+      if (!transaction.isDecided()) {
+        resolvedTimestamp = Math.min(resolvedTimestamp, transaction.prepare.timestamp() - 1);
+      }
+    }
+    return resolvedTimestamp;
+  }
+
+  void addPrepare(ShardCommand.Prepare prepare) {
+    PreparedTransaction transaction = new PreparedTransaction(prepare);
+    if (prepared.put(prepare.txnId(), transaction) != null) {
+      throw new IllegalStateException(
+          "transaction " + prepare.txnId() + " is prepared twice on shard " + shardId);
+    }
+    for (int i = 0; i < prepare.dependencies().size(); i++) {
+      PreparedTransaction writer = prepared.get(prepare.dependencies().get(i));
+      if (writer != null) {
+        writer.addDependent(transaction);
+      }
+    }
+  }
+
+  /** Keeps the fence of a transaction's latest attempt, which refuses the earlier ones too. */
+  void addFence(ShardCommand.Fence fence) {
+    fences.merge(
+        fence.txnId(),
+        fence,
+        (kept, added) -> added.startTimestamp() > kept.startTimestamp() ? added : kept);
+  }
+
+  /** Returns false if {@code transaction} already has the outcome {@code commitTimestamp}. */
+  boolean recordOutcome(PreparedTransaction transaction, long commitTimestamp) {
+    if (transaction.commitTimestamp == commitTimestamp) {
+      return false;
+    }
+    ShardCommand.Prepare prepare = transaction.prepare;
+    if (transaction.isDecided()) {
+      throw new IllegalStateException(
+          "transaction "
+              + prepare.txnId()
+              + " has outcomes "
+              + transaction.commitTimestamp
+              + " and "
+              + commitTimestamp
+              + " on shard "
+              + shardId);
+    }
+    transaction.commitTimestamp = commitTimestamp;
+    if (commitTimestamp == ShardMessage.ABORTED) {
+      addFence(new ShardCommand.Fence(prepare.txnId(), prepare.startTimestamp(), ABORTED_VOTE));
+    } else {
+      transaction.resolveDependents();
+    }
+    return true;
+  }
+
+  void addCommit(ShardCommand.Prepare prepare, long commitTimestamp) {
+    ledger.addCommit(prepare, commitTimestamp);
+  }
+
+  void forgetCommits(ShardCommand.Forget forget) {
+    ledger.forgetCommits(forget);
+  }
+
+  void raiseMinStartTimestamp(long timestamp) {
+    minStartTimestamp = Math.max(minStartTimestamp, timestamp);
+    fences.values().removeIf(fence -> fence.startTimestamp() < minStartTimestamp);
+  }
+
+  /** Returns the changed commit outcomes. The rest is part of the {@link ShardMetadata}. */
+  StoreBatch takeCheckpoint() {
+    return ledger.takeCheckpoint();
+  }
+}
