@@ -110,7 +110,7 @@ final class ShardLeader {
     } else if (message instanceof ShardMessage.QueryStripes query) {
       locks.getStripes().getPlanner().sendHint(senderId, query.loopIndex(), query.key());
     } else if (message instanceof ShardMessage.RefuseQueuedPrepare request) {
-      participant.refuseQueuedPrepare(request.txnId());
+      splitter.refuseQueuedPrepare(request.txnId());
     } else if (message instanceof ShardMessage.ConfirmLocks confirm) {
       snapshots.confirmLocks(confirm);
     } else if (message instanceof ShardMessage.AwaitDependencies await) {

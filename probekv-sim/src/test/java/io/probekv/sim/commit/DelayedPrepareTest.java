@@ -36,7 +36,7 @@ class DelayedPrepareTest extends TwoShardFixture {
   }
 
   @Test
-  void prepareIsProposedWithTheNextUrgentEntry() {
+  void prepareIsProposedWithTheNextUndelayedEntry() {
     CompletableFuture<Reply> reply = startLocalCommit();
     simulator.runForMs(2);
     assertThat(appends).isEmpty();
@@ -51,7 +51,7 @@ class DelayedPrepareTest extends TwoShardFixture {
   }
 
   @Test
-  void prepareWithoutAnUrgentEntryAddsNoRoundTripToTheCommit() {
+  void prepareWithoutAnUndelayedEntryAddsNoRoundTripToTheCommit() {
     CompletableFuture<Reply> reply = startLocalCommit();
     assertThat(simulator.tryRunUntil(3 * ROUND_TRIP_MS, reply::isDone)).isTrue();
     assertThat(readBothKeys()).containsExactly("1", "1");

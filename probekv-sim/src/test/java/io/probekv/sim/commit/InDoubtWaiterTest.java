@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class InDoubtWaiterTest extends TwoShardFixture {
   @Test
-  void onlyAWaiterThatBlocksAnotherIsAbortedBehindALastingInDoubtLock() {
+  void onlyAWaiterThatBlocksAnotherIsAbortedBehindALongHeldInDoubtLock() {
     Key heldKey = cluster.findKey(2, "held");
     Runnable stopHolding =
         holdMessages(

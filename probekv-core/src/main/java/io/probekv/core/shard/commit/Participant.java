@@ -3,9 +3,9 @@ package io.probekv.core.shard.commit;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.shard.admission.ContentionAdmission;
 import io.probekv.core.shard.data.ShardData;
-import io.probekv.core.shard.drain.Splitter;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.leader.ShardEnvironment;
+import io.probekv.core.shard.locking.CallLocker;
 import io.probekv.core.shard.locking.LockService;
 import io.probekv.core.shard.locking.LockedReader;
 import io.probekv.core.shard.locking.ShardTransaction;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * A shard leader's side of two-phase locking: admits calls, and completes them once their locks are
  * granted.
  */
-public final class Participant implements LockService.Listener {
+public final class Participant implements CallLocker.Listener {
 
   /** Bulk writes are refused while this much of the log is unapplied: others wait behind it. */
   private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
@@ -116,7 +116,7 @@ public final class Participant implements LockService.Listener {
       context.clock.observeTimestamp(request.startTimestamp());
       transaction.startAttempt(request);
     }
-    locks.acquireLocks(transaction, call, maxSlot);
+    locks.getCallLocker().acquireLocks(transaction, call, maxSlot);
   }
 
   /** Fails {@code call} with {@code ABORTED}, unless it repeats an earlier call. */
@@ -124,13 +124,6 @@ public final class Participant implements LockService.Listener {
     ShardTransaction transaction = findTransaction(call);
     if (!isRepeatedCall(transaction, call)) {
       failCall(transaction, call, new Vote.Refused(ErrorCode.ABORTED, reason));
-    }
-  }
-
-  public void refuseQueuedPrepare(TxnId txnId) {
-    ShardTransaction transaction = registry.findTransaction(txnId);
-    if (transaction != null && transaction.getPhase() == ShardTransaction.Phase.PREPARING) {
-      locks.failTransaction(transaction, ErrorCode.ABORTED, Splitter.REFUSAL_REASON);
     }
   }
 

@@ -64,7 +64,7 @@ public final class Voter {
     PrepareBuilder builder = new PrepareBuilder(request, context);
     String failure = builder.resolveWrites(transaction, locks.getTable());
     if (failure != null) {
-      locks.declinePrepare(transaction, request, failure);
+      locks.getCallLocker().declinePrepare(transaction, request, failure);
       return;
     }
     earlyRelease.addWriteDependencies(transaction, request.writes());
@@ -275,7 +275,9 @@ public final class Voter {
   private void abortDependent(ShardTransaction dependent) {
     dependencyAbortCounter.increment();
     if (dependent.getPrepare() == null) {
-      locks.failTransaction(dependent, DEPENDENCY_FAILED.code(), DEPENDENCY_FAILED.message());
+      locks
+          .getCallLocker()
+          .failTransaction(dependent, DEPENDENCY_FAILED.code(), DEPENDENCY_FAILED.message());
       return;
     }
     // The refusal must wait until the prepare is durable, but the chain must not grow meanwhile.

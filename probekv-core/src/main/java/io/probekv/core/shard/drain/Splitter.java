@@ -9,6 +9,7 @@ import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.locking.TransactionRegistry;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +120,14 @@ public final class Splitter {
     return true;
   }
 
+  /** Aborts {@code txnId} for another shard's split, if its prepare still waits for locks here. */
+  public void refuseQueuedPrepare(TxnId txnId) {
+    ShardTransaction transaction = registry.findTransaction(txnId);
+    if (transaction != null && transaction.getPhase() == ShardTransaction.Phase.PREPARING) {
+      locks.getCallLocker().failTransaction(transaction, ErrorCode.ABORTED, REFUSAL_REASON);
+    }
+  }
+
   /** A transaction that is prepared here and waits for the child's vote would block its split. */
   private boolean usesSlotOfLostChild(ShardMessage.LockingCall call) {
     ShardTransaction transaction = registry.findTransaction(call.txnId());
@@ -185,7 +194,7 @@ public final class Splitter {
 
   private void abortTransaction(ShardTransaction transaction) {
     if (transaction.getPrepare() == null) {
-      locks.failTransaction(transaction, ErrorCode.ABORTED, REFUSAL_REASON);
+      locks.getCallLocker().failTransaction(transaction, ErrorCode.ABORTED, REFUSAL_REASON);
       return;
     }
     for (int shardId : transaction.getPrepare().participants()) {

@@ -1,52 +1,30 @@
 package io.probekv.core.shard.locking;
 
 import io.probekv.core.deadlock.ShardDetector;
-import io.probekv.core.flow.Costs;
 import io.probekv.core.lock.AcquireResult;
-import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
-import io.probekv.core.lock.Waiter;
 import io.probekv.core.shard.admission.ContentionAdmission;
 import io.probekv.core.shard.admission.PermitClient;
-import io.probekv.core.shard.leader.CallLoader;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.protocol.peer.Vote;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a call for the locks of several keys into one result, within its timeout. */
+/** Creates the parts around a leader's lock table, and passes their callbacks to each other. */
 public final class LockService
     implements LockTable.Listener<ShardTransaction>, ContentionAdmission.Host, ShardDetector.Host {
-  /** Receives the result of each call, never from inside the lock table. */
-  public interface Listener {
-    void onCallGranted(ShardTransaction transaction, ShardMessage.LockingCall call);
-
-    /** The transaction has been released, except for the read locks of a declined one. */
-    void onCallFailed(ShardMessage.LockingCall call, ErrorCode code, String reason);
-
-    /** The attempt {@code request} must be withdrawn. Its locks are not yet released. */
-    void onPrepareBlocked(
-        ShardTransaction transaction, ShardMessage.Prepare request, Vote.Withdrawn cause);
-  }
 
   public static final String LOCKS_LOST =
       "lost the transaction's locks in a leader change, after its coordinator was silent, or because a write that it read did not commit";
 
-  private record EndedWait(
-      ShardTransaction transaction, int waitId, Key key, AcquireResult result) {}
-
   private final LeaderContext context;
-  private final Listener listener;
   private final LockTable<ShardTransaction> table;
   private final ShardDetector detector;
   private final EarlyRelease earlyRelease;
@@ -55,16 +33,13 @@ public final class LockService
   private final DirectWaits directWaits;
   private final StripeGuard stripes;
   private final CounterReader counters;
-  private final CallLoader loader;
   private final CallWaits waits;
   private final TransactionRegistry registry;
-  private final LockRequester requester;
+  private final CallLocker callLocker;
   private final HotKeySampler hotKeys = new HotKeySampler();
-  private final ArrayDeque<EndedWait> endedWaits = new ArrayDeque<>();
 
-  public LockService(LeaderContext context, Listener listener) {
+  public LockService(LeaderContext context, CallLocker.Listener listener) {
     this.context = context;
-    this.listener = listener;
     table = new LockTable<>(context.loop, this);
     stripes = new StripeGuard(context, table, this::readCounter);
     earlyRelease = new EarlyRelease(context, table);
@@ -73,41 +48,9 @@ public final class LockService
     directWaits = new DirectWaits(context, table);
     detector = new ShardDetector(context.loop, context.shardId, table, this);
     counters = new CounterReader(context, earlyRelease, stripes);
-    loader = new CallLoader(context);
     waits = new CallWaits(context.loop);
     registry = new TransactionRegistry(context, table, waits, directWaits, admission.getPermits());
-    requester =
-        new LockRequester(
-            context,
-            table,
-            stripes.getPlanner(),
-            earlyRelease,
-            admission,
-            depthLimiter,
-            hotKeys,
-            this::declineAdd);
-  }
-
-  /**
-   * Refuses {@code prepare}, whose condition or add fails with {@code violation}. Another
-   * participant may withdraw the attempt meanwhile, and the next one needs the read locks.
-   */
-  public void declinePrepare(
-      ShardTransaction transaction, ShardMessage.Prepare prepare, String violation) {
-    if (!transaction.dependencies.isEmpty()) {
-      failCall(
-          transaction,
-          prepare,
-          ErrorCode.ABORTED,
-          "cannot decline a transaction that has read an undecided write");
-      return;
-    }
-    if (prepare.participants().length == 1) {
-      registry.releaseTransaction(transaction);
-    } else {
-      registry.releaseAttempt(transaction, prepare.startTimestamp());
-    }
-    listener.onCallFailed(prepare, ErrorCode.CONDITION_FAILED, violation);
+    callLocker = new CallLocker(context, this, waits, hotKeys, listener);
   }
 
   public LockTable<ShardTransaction> getTable() {
@@ -142,6 +85,18 @@ public final class LockService
     return directWaits;
   }
 
+  public ShardDetector getDetector() {
+    return detector;
+  }
+
+  public List<ShardStats.HotKey> getHotKeys() {
+    return hotKeys.getHotKeys();
+  }
+
+  public CallLocker getCallLocker() {
+    return callLocker;
+  }
+
   @Override
   public @Nullable ShardTransaction findOwner(TxnId txnId) {
     return registry.findTransaction(txnId);
@@ -157,52 +112,14 @@ public final class LockService
     getPermits().admitWithoutPermit(txnId);
   }
 
-  public ShardDetector getDetector() {
-    return detector;
-  }
-
-  public List<ShardStats.HotKey> getHotKeys() {
-    return hotKeys.getHotKeys();
-  }
-
-  /**
-   * Requests all locks of {@code call}, whose highest slot is {@code maxSlot}, at once, unless
-   * admission defers it.
-   */
-  public void acquireLocks(
-      ShardTransaction transaction, ShardMessage.LockingCall call, int maxSlot) {
-    transaction.maxSlot = Math.max(transaction.maxSlot, maxSlot);
-    directWaits.endWait(call.txnId(), DirectWaits.Result.CANCELLED);
-    if (call instanceof ShardMessage.Acquire acquire) {
-      transaction.chargeRead(acquire.keys());
-    } else {
-      transaction.chargePrepare(Costs.estimateMessage(call));
-    }
-    transaction.setFirstRequest(call.options().first());
-    if (call instanceof ShardMessage.Prepare && !transaction.waits.isEmpty()) {
-      // Every read and reservation is answered by now, so a waiting one is a resent copy. Its
-      // timeout, or an abort of its waiter, would release the prepared transaction.
-      waits.removeWaits(transaction);
-      table.releaseAfter(transaction, table.getLastSerial());
-    }
-    if (call instanceof ShardMessage.Acquire acquire
-        && acquire.reservedAdd() == null
-        && admission.deferCall(transaction, acquire)) {
-      waits.addWait(transaction, call);
-    } else {
-      loadAndRequestLocks(transaction, call, null);
-    }
-  }
-
   @Override
   public void onCallAdmitted(ShardMessage.Acquire call) {
-    ShardTransaction transaction = Objects.requireNonNull(registry.findTransaction(call.txnId()));
-    loadAndRequestLocks(transaction, call, transaction.findWait(call.waitId()));
+    callLocker.onCallAdmitted(call);
   }
 
   @Override
   public void onCallRefused(ShardMessage.Acquire call, Key congestedKey) {
-    failTransaction(
+    callLocker.failTransaction(
         Objects.requireNonNull(registry.findTransaction(call.txnId())),
         ErrorCode.OVERLOADED,
         ContentionAdmission.describeOverloadedKey(congestedKey));
@@ -213,144 +130,14 @@ public final class LockService
     return ((ShardTransaction) owner).createdMs;
   }
 
-  /**
-   * A commit's add is exempt, because it is granted together with the other adds and holds the key
-   * for no client's round trip.
-   */
   @Override
   public void abortWaitingHolders(Key key, long minWaitMs) {
-    Lock lock = table.findLock(key);
-    if (lock == null) {
-      return;
-    }
-    long nowMs = context.loop.getMonotonicMs();
-    for (Waiter waiter : List.copyOf(lock.getWaiters())) {
-      ShardTransaction transaction = (ShardTransaction) waiter.getOwner();
-      ShardTransaction.Wait wait = transaction.findWait(waiter.getWaitId());
-      if (wait != null
-          && wait.call instanceof ShardMessage.Acquire call
-          && !call.options().first()
-          && call.reservedAdd() == null
-          && nowMs - (wait.deadlineMs - call.options().timeoutMs()) >= minWaitMs) {
-        failTransaction(
-            transaction, ErrorCode.ABORTED, "ended a long wait for the overloaded key " + key);
-      }
-    }
-  }
-
-  private void loadAndRequestLocks(
-      ShardTransaction transaction,
-      ShardMessage.LockingCall call,
-      ShardTransaction.@Nullable Wait deferral) {
-    List<Key> uncachedKeys = loader.findUncachedKeys(call);
-    if (uncachedKeys.isEmpty()) {
-      requestLocks(transaction, call, deferral);
-    } else {
-      ShardTransaction.Wait wait = deferral != null ? deferral : waits.addWait(transaction, call);
-      loadKeys(wait, uncachedKeys, () -> requestLocks(transaction, call, wait));
-    }
-  }
-
-  /** The call has no edges meanwhile, and needs no other transaction's progress. */
-  private void loadKeys(ShardTransaction.Wait wait, List<Key> keys, Runnable onLoaded) {
-    loader.loadCallKeys(
-        wait.call,
-        keys,
-        wait.transaction.maxSlot,
-        () -> wait.transaction.waits.contains(wait),
-        onLoaded,
-        (code, reason) -> failCall(wait.transaction, wait.call, code, reason));
-  }
-
-  /**
-   * Returns whether {@code wait}, which has its locks, must load keys that were evicted meanwhile.
-   */
-  private boolean reloadKeys(ShardTransaction.Wait wait) {
-    List<Key> keys = wait.hasReloaded ? List.of() : loader.findUncachedKeys(wait.call);
-    if (!keys.isEmpty()) {
-      wait.hasReloaded = true;
-      loadKeys(
-          wait,
-          keys,
-          () ->
-              onWaitEnded(
-                  wait.transaction, wait.call.waitId(), keys.get(0), AcquireResult.GRANTED));
-    }
-    return !keys.isEmpty();
-  }
-
-  private void requestLocks(
-      ShardTransaction transaction,
-      ShardMessage.LockingCall call,
-      ShardTransaction.@Nullable Wait deferral) {
-    int queuedKeyCount = requester.requestLocks(transaction, call);
-    if (queuedKeyCount == LockRequester.DECLINED) {
-      return;
-    }
-    if (queuedKeyCount == 0 && !awaitCommittedValues(transaction, call)) {
-      if (deferral != null) {
-        waits.removeWait(deferral);
-      }
-      listener.onCallGranted(transaction, call);
-      return;
-    }
-    ShardTransaction.Wait wait = deferral != null ? deferral : waits.addWait(transaction, call);
-    wait.queuedKeyCount = Math.max(1, queuedKeyCount);
-    if (queuedKeyCount == 0) {
-      return;
-    }
-    if (call instanceof ShardMessage.Prepare prepare && prepare.maxAddWaitMs() > 0) {
-      waits.scheduleWithdrawal(wait, prepare.maxAddWaitMs());
-    } else {
-      detector.onRequestQueued(transaction, call.waitId(), call.options().probes());
-    }
-  }
-
-  /**
-   * Refuses {@code prepare}, whose add to {@code key} crosses its floor whichever others commit.
-   */
-  private void declineAdd(ShardTransaction transaction, ShardMessage.Prepare prepare, Key key) {
-    // A decline needs the whole value, so an account at its floor must not be striped.
-    stripes.getPlanner().recordLock(key);
-    if (stripes.isPart(key)) {
-      listener.onPrepareBlocked(transaction, prepare, new Vote.Withdrawn(null, List.of(key)));
-      return;
-    }
-    for (Write write : prepare.writes()) {
-      if (write instanceof Write.Add add && add.key().equals(key)) {
-        declinePrepare(transaction, prepare, add.describeCrossedFloor());
-      }
-    }
-  }
-
-  /** Releases an unprepared {@code transaction}, and fails a call of it that waits. */
-  public void failTransaction(ShardTransaction transaction, ErrorCode code, String reason) {
-    if (transaction.waits.isEmpty()) {
-      registry.releaseTransaction(transaction);
-    } else {
-      failCall(transaction, transaction.waits.get(0).call, code, reason);
-    }
-  }
-
-  /**
-   * Releases {@code txnId} if its read {@code waitId} is still queued, although the coordinator has
-   * an answer. Another leader has then granted the read, so the locks of this one cannot commit.
-   */
-  public void failAnsweredRead(TxnId txnId, int waitId) {
-    ShardTransaction transaction = registry.findTransaction(txnId);
-    if (transaction != null
-        && transaction.phase == ShardTransaction.Phase.READING
-        && transaction.listWaiters().stream().anyMatch(waiter -> waiter.getWaitId() == waitId)) {
-      failTransaction(transaction, ErrorCode.UNAVAILABLE, LOCKS_LOST);
-    }
+    callLocker.abortWaitingHolders(key, minWaitMs);
   }
 
   @Override
   public void onWaitEnded(ShardTransaction transaction, int waitId, Key key, AcquireResult result) {
-    if (endedWaits.isEmpty()) {
-      context.loop.runAtTurnEnd(this::processEndedWaits);
-    }
-    endedWaits.add(new EndedWait(transaction, waitId, key, result));
+    callLocker.onWaitEnded(transaction, waitId, key, result);
   }
 
   @Override
@@ -363,87 +150,15 @@ public final class LockService
     hotKeys.tick(nowMs);
     waits.removeExpiredWithdrawals(nowMs);
     detector.tick();
-    processEndedWaits();
+    callLocker.processEndedWaits();
     admission.tick();
     directWaits.cancelWaits(nowMs);
-    ShardTransaction.Wait expired;
-    while ((expired = waits.findExpiredWait(nowMs)) != null) {
-      expireWait(expired);
-    }
+    callLocker.expireWaits(nowMs);
   }
 
   public void close() {
-    endedWaits.clear();
+    callLocker.close();
     detector.close();
     registry.close();
-  }
-
-  private void expireWait(ShardTransaction.Wait wait) {
-    if (!wait.isWithdrawable) {
-      failCall(
-          wait.transaction,
-          wait.call,
-          ErrorCode.LOCK_TIMEOUT,
-          "did not grant a lock within " + wait.call.options().timeoutMs() + " ms");
-      return;
-    }
-    Key blockedKey = waits.tryWithdrawWait(wait);
-    if (blockedKey != null) {
-      listener.onPrepareBlocked(
-          wait.transaction,
-          (ShardMessage.Prepare) wait.call,
-          new Vote.Withdrawn(blockedKey, List.of()));
-    }
-  }
-
-  private void processEndedWaits() {
-    for (EndedWait ended = endedWaits.poll(); ended != null; ended = endedWaits.poll()) {
-      ShardTransaction transaction = ended.transaction();
-      depthLimiter.onHandover(ended.key());
-      ShardTransaction.Wait wait = transaction.findWait(ended.waitId());
-      if (wait == null) {
-        if (ended.waitId() == DirectWaits.WAIT_ID) {
-          directWaits.handleGrant(transaction);
-        }
-        continue;
-      }
-      if (ended.result() == AcquireResult.CONDITION_FAILED
-          && wait.call instanceof ShardMessage.Prepare prepare) {
-        declineAdd(transaction, prepare, ended.key());
-      } else if (ended.result() == AcquireResult.BYPASS_REFUSED) {
-        failCall(
-            transaction,
-            wait.call,
-            ErrorCode.ABORTED,
-            "aborted the transaction so that an earlier request for "
-                + ended.key()
-                + " does not starve");
-      } else if (wait.queuedKeyCount > 1) {
-        wait.queuedKeyCount--;
-      } else if (!awaitCommittedValues(transaction, wait.call) && !reloadKeys(wait)) {
-        waits.removeWait(wait);
-        listener.onCallGranted(transaction, wait.call);
-      }
-    }
-  }
-
-  /**
-   * Returns whether {@code call}, which has its locks, must still wait for a key's previous writer.
-   * That counts as one queued key.
-   */
-  private boolean awaitCommittedValues(
-      ShardTransaction transaction, ShardMessage.LockingCall call) {
-    Key key = earlyRelease.findBlockedKey(call);
-    if (key != null) {
-      earlyRelease.awaitOutcome(
-          key, () -> onWaitEnded(transaction, call.waitId(), key, AcquireResult.GRANTED));
-    }
-    return key != null;
-  }
-
-  private void failCall(
-      ShardTransaction transaction, ShardMessage.LockingCall call, ErrorCode code, String reason) {
-    registry.releaseTransaction(transaction);
-    listener.onCallFailed(call, code, reason);
   }
 }

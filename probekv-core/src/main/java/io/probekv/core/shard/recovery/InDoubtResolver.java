@@ -156,12 +156,14 @@ public final class InDoubtResolver {
                 Integer.MAX_VALUE)) {
           ShardTransaction owner = (ShardTransaction) waiter.getOwner();
           if (!owner.isReleased()) {
-            locks.failTransaction(
-                owner,
-                ErrorCode.ABORTED,
-                "cannot grant "
-                    + key
-                    + " because its holder is in doubt, and other transactions wait for this one");
+            locks
+                .getCallLocker()
+                .failTransaction(
+                    owner,
+                    ErrorCode.ABORTED,
+                    "cannot grant "
+                        + key
+                        + " because its holder is in doubt, and other transactions wait for this one");
           }
         }
       }

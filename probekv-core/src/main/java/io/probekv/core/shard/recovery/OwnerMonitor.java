@@ -117,7 +117,9 @@ public final class OwnerMonitor {
         expireTransaction(transaction);
       }
     }
-    report.answered().forEach(wait -> locks.failAnsweredRead(wait.txnId(), wait.waitId()));
+    report
+        .answered()
+        .forEach(wait -> locks.getCallLocker().failAnsweredRead(wait.txnId(), wait.waitId()));
   }
 
   private void expireTransaction(ShardTransaction transaction) {

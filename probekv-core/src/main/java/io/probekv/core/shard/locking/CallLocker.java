@@ -1,0 +1,358 @@
+package io.probekv.core.shard.locking;
+
+import io.probekv.core.deadlock.ShardDetector;
+import io.probekv.core.flow.Costs;
+import io.probekv.core.lock.AcquireResult;
+import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.lock.Waiter;
+import io.probekv.core.shard.admission.ContentionAdmission;
+import io.probekv.core.shard.leader.CallLoader;
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.Vote;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a coordinator's call for the locks of several keys into one result, within its timeout. */
+public final class CallLocker {
+  /** Receives the result of each call, never from inside the lock table. */
+  public interface Listener {
+    void onCallGranted(ShardTransaction transaction, ShardMessage.LockingCall call);
+
+    /** The transaction has been released, except for the read locks of a declined one. */
+    void onCallFailed(ShardMessage.LockingCall call, ErrorCode code, String reason);
+
+    /** The attempt {@code request} must be withdrawn. Its locks are not yet released. */
+    void onPrepareBlocked(
+        ShardTransaction transaction, ShardMessage.Prepare request, Vote.Withdrawn cause);
+  }
+
+  private record EndedWait(
+      ShardTransaction transaction, int waitId, Key key, AcquireResult result) {}
+
+  private final LeaderContext context;
+  private final LockTable<ShardTransaction> table;
+  private final TransactionRegistry registry;
+  private final DirectWaits directWaits;
+  private final ContentionAdmission admission;
+  private final WaitDepthLimiter depthLimiter;
+  private final EarlyRelease earlyRelease;
+  private final StripeGuard stripes;
+  private final ShardDetector detector;
+  private final CallWaits waits;
+  private final CallLoader loader;
+  private final LockRequester requester;
+  private final Listener listener;
+  private final ArrayDeque<EndedWait> endedWaits = new ArrayDeque<>();
+
+  CallLocker(
+      LeaderContext context,
+      LockService locks,
+      CallWaits waits,
+      HotKeySampler hotKeys,
+      Listener listener) {
+    this.context = context;
+    this.waits = waits;
+    this.listener = listener;
+    table = locks.getTable();
+    registry = locks.getRegistry();
+    directWaits = locks.getDirectWaits();
+    admission = locks.getAdmission();
+    depthLimiter = locks.getDepthLimiter();
+    earlyRelease = locks.getEarlyRelease();
+    stripes = locks.getStripes();
+    detector = locks.getDetector();
+    loader = new CallLoader(context);
+    requester =
+        new LockRequester(
+            context,
+            table,
+            stripes.getPlanner(),
+            earlyRelease,
+            admission,
+            depthLimiter,
+            hotKeys,
+            this::declineAdd);
+  }
+
+  /**
+   * Requests all locks of {@code call}, whose highest slot is {@code maxSlot}, at once, unless
+   * admission defers it.
+   */
+  public void acquireLocks(
+      ShardTransaction transaction, ShardMessage.LockingCall call, int maxSlot) {
+    transaction.maxSlot = Math.max(transaction.maxSlot, maxSlot);
+    directWaits.endWait(call.txnId(), DirectWaits.Result.CANCELLED);
+    if (call instanceof ShardMessage.Acquire acquire) {
+      transaction.chargeRead(acquire.keys());
+    } else {
+      transaction.chargePrepare(Costs.estimateMessage(call));
+    }
+    transaction.setFirstRequest(call.options().first());
+    if (call instanceof ShardMessage.Prepare && !transaction.waits.isEmpty()) {
+      // Every read and reservation is answered by now, so a waiting one is a resent copy. Its
+      // timeout, or an abort of its waiter, would release the prepared transaction.
+      waits.removeWaits(transaction);
+      table.releaseAfter(transaction, table.getLastSerial());
+    }
+    if (call instanceof ShardMessage.Acquire acquire
+        && acquire.reservedAdd() == null
+        && admission.deferCall(transaction, acquire)) {
+      waits.addWait(transaction, call);
+    } else {
+      loadAndRequestLocks(transaction, call, null);
+    }
+  }
+
+  void onCallAdmitted(ShardMessage.Acquire call) {
+    ShardTransaction transaction = Objects.requireNonNull(registry.findTransaction(call.txnId()));
+    loadAndRequestLocks(transaction, call, transaction.findWait(call.waitId()));
+  }
+
+  /**
+   * Refuses {@code prepare}, whose condition or add fails with {@code violation}. Another
+   * participant may withdraw the attempt meanwhile, and the next one needs the read locks.
+   */
+  public void declinePrepare(
+      ShardTransaction transaction, ShardMessage.Prepare prepare, String violation) {
+    if (!transaction.dependencies.isEmpty()) {
+      failCall(
+          transaction,
+          prepare,
+          ErrorCode.ABORTED,
+          "cannot decline a transaction that has read an undecided write");
+      return;
+    }
+    if (prepare.participants().length == 1) {
+      registry.releaseTransaction(transaction);
+    } else {
+      registry.releaseAttempt(transaction, prepare.startTimestamp());
+    }
+    listener.onCallFailed(prepare, ErrorCode.CONDITION_FAILED, violation);
+  }
+
+  /** Releases an unprepared {@code transaction}, and fails a call of it that waits. */
+  public void failTransaction(ShardTransaction transaction, ErrorCode code, String reason) {
+    if (transaction.waits.isEmpty()) {
+      registry.releaseTransaction(transaction);
+    } else {
+      failCall(transaction, transaction.waits.get(0).call, code, reason);
+    }
+  }
+
+  /**
+   * Releases {@code txnId} if its read {@code waitId} is still queued, although the coordinator has
+   * an answer. Another leader has then granted the read, so the locks of this one cannot commit.
+   */
+  public void failAnsweredRead(TxnId txnId, int waitId) {
+    ShardTransaction transaction = registry.findTransaction(txnId);
+    if (transaction != null
+        && transaction.phase == ShardTransaction.Phase.READING
+        && transaction.listWaiters().stream().anyMatch(waiter -> waiter.getWaitId() == waitId)) {
+      failTransaction(transaction, ErrorCode.UNAVAILABLE, LockService.LOCKS_LOST);
+    }
+  }
+
+  /**
+   * A commit's add is exempt, because it is granted together with the other adds and holds the key
+   * for no client's round trip.
+   */
+  void abortWaitingHolders(Key key, long minWaitMs) {
+    Lock lock = table.findLock(key);
+    if (lock == null) {
+      return;
+    }
+    long nowMs = context.loop.getMonotonicMs();
+    for (Waiter waiter : List.copyOf(lock.getWaiters())) {
+      ShardTransaction transaction = (ShardTransaction) waiter.getOwner();
+      ShardTransaction.Wait wait = transaction.findWait(waiter.getWaitId());
+      if (wait != null
+          && wait.call instanceof ShardMessage.Acquire call
+          && !call.options().first()
+          && call.reservedAdd() == null
+          && nowMs - (wait.deadlineMs - call.options().timeoutMs()) >= minWaitMs) {
+        failTransaction(
+            transaction, ErrorCode.ABORTED, "ended a long wait for the overloaded key " + key);
+      }
+    }
+  }
+
+  void onWaitEnded(ShardTransaction transaction, int waitId, Key key, AcquireResult result) {
+    if (endedWaits.isEmpty()) {
+      context.loop.runAtTurnEnd(this::processEndedWaits);
+    }
+    endedWaits.add(new EndedWait(transaction, waitId, key, result));
+  }
+
+  void processEndedWaits() {
+    for (EndedWait ended = endedWaits.poll(); ended != null; ended = endedWaits.poll()) {
+      ShardTransaction transaction = ended.transaction();
+      depthLimiter.onHandover(ended.key());
+      ShardTransaction.Wait wait = transaction.findWait(ended.waitId());
+      if (wait == null) {
+        if (ended.waitId() == DirectWaits.WAIT_ID) {
+          directWaits.handleGrant(transaction);
+        }
+        continue;
+      }
+      if (ended.result() == AcquireResult.CONDITION_FAILED
+          && wait.call instanceof ShardMessage.Prepare prepare) {
+        declineAdd(transaction, prepare, ended.key());
+      } else if (ended.result() == AcquireResult.BYPASS_REFUSED) {
+        failCall(
+            transaction,
+            wait.call,
+            ErrorCode.ABORTED,
+            "aborted the transaction so that an earlier request for "
+                + ended.key()
+                + " does not starve");
+      } else if (wait.queuedKeyCount > 1) {
+        wait.queuedKeyCount--;
+      } else if (!awaitCommittedValues(transaction, wait.call) && !reloadKeys(wait)) {
+        waits.removeWait(wait);
+        listener.onCallGranted(transaction, wait.call);
+      }
+    }
+  }
+
+  void expireWaits(long nowMs) {
+    ShardTransaction.Wait expired;
+    while ((expired = waits.findExpiredWait(nowMs)) != null) {
+      expireWait(expired);
+    }
+  }
+
+  void close() {
+    endedWaits.clear();
+  }
+
+  private void loadAndRequestLocks(
+      ShardTransaction transaction,
+      ShardMessage.LockingCall call,
+      ShardTransaction.@Nullable Wait deferral) {
+    List<Key> uncachedKeys = loader.findUncachedKeys(call);
+    if (uncachedKeys.isEmpty()) {
+      requestLocks(transaction, call, deferral);
+    } else {
+      ShardTransaction.Wait wait = deferral != null ? deferral : waits.addWait(transaction, call);
+      loadKeys(wait, uncachedKeys, () -> requestLocks(transaction, call, wait));
+    }
+  }
+
+  /** The call has no edges meanwhile, and needs no other transaction's progress. */
+  private void loadKeys(ShardTransaction.Wait wait, List<Key> keys, Runnable onLoaded) {
+    loader.loadCallKeys(
+        wait.call,
+        keys,
+        wait.transaction.maxSlot,
+        () -> wait.transaction.waits.contains(wait),
+        onLoaded,
+        (code, reason) -> failCall(wait.transaction, wait.call, code, reason));
+  }
+
+  /**
+   * Returns whether {@code wait}, which has its locks, must load keys that were evicted meanwhile.
+   */
+  private boolean reloadKeys(ShardTransaction.Wait wait) {
+    List<Key> keys = wait.hasReloaded ? List.of() : loader.findUncachedKeys(wait.call);
+    if (!keys.isEmpty()) {
+      wait.hasReloaded = true;
+      loadKeys(
+          wait,
+          keys,
+          () ->
+              onWaitEnded(
+                  wait.transaction, wait.call.waitId(), keys.get(0), AcquireResult.GRANTED));
+    }
+    return !keys.isEmpty();
+  }
+
+  private void requestLocks(
+      ShardTransaction transaction,
+      ShardMessage.LockingCall call,
+      ShardTransaction.@Nullable Wait deferral) {
+    int queuedKeyCount = requester.requestLocks(transaction, call);
+    if (queuedKeyCount == LockRequester.DECLINED) {
+      return;
+    }
+    if (queuedKeyCount == 0 && !awaitCommittedValues(transaction, call)) {
+      if (deferral != null) {
+        waits.removeWait(deferral);
+      }
+      listener.onCallGranted(transaction, call);
+      return;
+    }
+    ShardTransaction.Wait wait = deferral != null ? deferral : waits.addWait(transaction, call);
+    wait.queuedKeyCount = Math.max(1, queuedKeyCount);
+    if (queuedKeyCount == 0) {
+      return;
+    }
+    if (call instanceof ShardMessage.Prepare prepare && prepare.maxAddWaitMs() > 0) {
+      waits.scheduleWithdrawal(wait, prepare.maxAddWaitMs());
+    } else {
+      detector.onRequestQueued(transaction, call.waitId(), call.options().probes());
+    }
+  }
+
+  /**
+   * Refuses {@code prepare}, whose add to {@code key} crosses its floor whichever others commit.
+   */
+  private void declineAdd(ShardTransaction transaction, ShardMessage.Prepare prepare, Key key) {
+    // A decline needs the whole value, so an account at its floor must not be striped.
+    stripes.getPlanner().recordLock(key);
+    if (stripes.isPart(key)) {
+      listener.onPrepareBlocked(transaction, prepare, new Vote.Withdrawn(null, List.of(key)));
+      return;
+    }
+    for (Write write : prepare.writes()) {
+      if (write instanceof Write.Add add && add.key().equals(key)) {
+        declinePrepare(transaction, prepare, add.describeCrossedFloor());
+      }
+    }
+  }
+
+  private void expireWait(ShardTransaction.Wait wait) {
+    if (!wait.isWithdrawable) {
+      failCall(
+          wait.transaction,
+          wait.call,
+          ErrorCode.LOCK_TIMEOUT,
+          "did not grant a lock within " + wait.call.options().timeoutMs() + " ms");
+      return;
+    }
+    Key blockedKey = waits.tryWithdrawWait(wait);
+    if (blockedKey != null) {
+      listener.onPrepareBlocked(
+          wait.transaction,
+          (ShardMessage.Prepare) wait.call,
+          new Vote.Withdrawn(blockedKey, List.of()));
+    }
+  }
+
+  /**
+   * Returns whether {@code call}, which has its locks, must still wait for a key's previous writer.
+   * That counts as one queued key.
+   */
+  private boolean awaitCommittedValues(
+      ShardTransaction transaction, ShardMessage.LockingCall call) {
+    Key key = earlyRelease.findBlockedKey(call);
+    if (key != null) {
+      earlyRelease.awaitOutcome(
+          key, () -> onWaitEnded(transaction, call.waitId(), key, AcquireResult.GRANTED));
+    }
+    return key != null;
+  }
+
+  private void failCall(
+      ShardTransaction transaction, ShardMessage.LockingCall call, ErrorCode code, String reason) {
+    registry.releaseTransaction(transaction);
+    listener.onCallFailed(call, code, reason);
+  }
+}
