@@ -104,7 +104,7 @@ public final class LockingRead extends KeyRead {
       }
     }
     stripeLocks = stripeLocks == null ? new StripeLocks(transaction) : stripeLocks;
-    stripeLocks.runRound(this::run);
+    stripeLocks.runRound(this);
   }
 
   @Override
