@@ -4,12 +4,18 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +25,42 @@ final class LayeringTest {
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .withImportOption(location -> !location.contains("/probekv-sim/"))
           .importPackages("io.probekv");
+  private static final Map<String, Set<String>> ALLOWED_CORE_DEPENDENCIES =
+      Map.ofEntries(
+          Map.entry("collection", Set.of()),
+          Map.entry("runtime", Set.of("flow")),
+          Map.entry("storage", Set.of("runtime")),
+          Map.entry("feed", Set.of("storage")),
+          Map.entry("flow", Set.of("collection")),
+          Map.entry("stripe", Set.of("collection", "runtime")),
+          Map.entry("lock", Set.of("runtime")),
+          Map.entry("deadlock", Set.of("lock", "runtime")),
+          Map.entry("replication", Set.of("flow", "runtime", "storage")),
+          Map.entry("placement", Set.of("replication", "runtime", "storage")),
+          Map.entry("txn", Set.of("deadlock", "flow", "runtime", "storage", "stripe")),
+          Map.entry(
+              "shard",
+              Set.of(
+                  "collection",
+                  "deadlock",
+                  "feed",
+                  "flow",
+                  "lock",
+                  "replication",
+                  "runtime",
+                  "storage",
+                  "stripe")),
+          Map.entry(
+              "node",
+              Set.of(
+                  "flow",
+                  "placement",
+                  "replication",
+                  "runtime",
+                  "shard",
+                  "storage",
+                  "stripe",
+                  "txn")));
   private static final String[] DETERMINISTIC_PACKAGES = {
     "io.probekv.core..", "io.probekv.protocol.."
   };
@@ -48,44 +90,36 @@ final class LayeringTest {
 
   @Test
   void coreAndServerPackagesHaveNoCycles() {
-    slices().matching("io.probekv.core.(*)..").should().beFreeOfCycles().check(CLASSES);
-    slices().matching("io.probekv.server.(*)..").should().beFreeOfCycles().check(CLASSES);
+    for (String pattern : List.of("core.(*)..", "core.(**)", "server.(*)..", "server.(**)")) {
+      slices().matching("io.probekv." + pattern).should().beFreeOfCycles().check(CLASSES);
+    }
   }
 
   @Test
   void corePackagesUseOnlyTheirListedDependencies() {
-    var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
-    for (String name :
-        List.of(
-            "runtime",
-            "storage",
-            "lock",
-            "deadlock",
-            "replication",
-            "placement",
-            "txn",
-            "shard",
-            "node")) {
-      layers = layers.layer(name).definedBy("io.probekv.core." + name + "..");
+    Map<String, Set<String>> dependenciesByPackage = new HashMap<>();
+    for (JavaClass origin : CLASSES) {
+      String originPackage = findCorePackage(origin);
+      if (originPackage == null) {
+        continue;
+      }
+      origin.getDirectDependenciesFromSelf().stream()
+          .map(dependency -> findCorePackage(dependency.getTargetClass()))
+          .filter(name -> name != null && !name.equals(originPackage))
+          .forEach(
+              dependenciesByPackage.computeIfAbsent(originPackage, name -> new HashSet<>())::add);
     }
-    layers
-        .whereLayer("runtime")
-        .mayNotAccessAnyLayer()
-        .whereLayer("storage")
-        .mayOnlyAccessLayers("runtime")
-        .whereLayer("lock")
-        .mayOnlyAccessLayers("runtime")
-        .whereLayer("deadlock")
-        .mayOnlyAccessLayers("runtime", "lock")
-        .whereLayer("replication")
-        .mayOnlyAccessLayers("runtime", "storage")
-        .whereLayer("placement")
-        .mayOnlyAccessLayers("runtime", "storage", "replication")
-        .whereLayer("txn")
-        .mayOnlyAccessLayers("runtime", "storage", "deadlock")
-        .whereLayer("shard")
-        .mayOnlyAccessLayers("runtime", "storage", "replication", "lock", "deadlock")
-        .check(CLASSES);
+
+    assertThat(dependenciesByPackage).containsOnlyKeys(ALLOWED_CORE_DEPENDENCIES.keySet());
+    dependenciesByPackage.forEach(
+        (name, dependencies) ->
+            assertThat(dependencies).as(name).isSubsetOf(ALLOWED_CORE_DEPENDENCIES.get(name)));
+  }
+
+  /** Returns the package directly below {@code io.probekv.core}, or null outside the core. */
+  private static String findCorePackage(JavaClass javaClass) {
+    String name = javaClass.getPackageName();
+    return name.startsWith("io.probekv.core.") ? name.split("\\.", -1)[3] : null;
   }
 
   @Test
