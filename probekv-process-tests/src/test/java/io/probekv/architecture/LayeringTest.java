@@ -34,7 +34,7 @@ final class LayeringTest {
           Map.entry("flow", Set.of("collection")),
           Map.entry("stripe", Set.of("collection", "runtime")),
           Map.entry("lock", Set.of("runtime")),
-          Map.entry("deadlock", Set.of("lock", "runtime")),
+          Map.entry("deadlock", Set.of("flow", "lock", "runtime")),
           Map.entry("replication", Set.of("flow", "runtime", "storage")),
           Map.entry("placement", Set.of("replication", "runtime", "storage")),
           Map.entry("txn", Set.of("deadlock", "flow", "runtime", "storage", "stripe")),
