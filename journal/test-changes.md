@@ -190,7 +190,7 @@ These verdicts cover the tests, `checks/`, `.ci` and `examples/check` of `eea03f
 | The oracle's drain limit | Unchanged up to 48 clients, the old maximum |
 | `clientThatStopsReading...` | It waits up to 25 s for the disconnection, which is the old lock timeout. |
 | `GroupCommitterTest` | The refused client no longer gets `OVERLOADED` at once, because the server retries. The other client's result is unchanged. |
-| `failed-seeds.csv` | Unchanged. The simulation draws more, so these seeds no longer replay the schedules that failed. |
+| `failed-seeds.csv` | Unchanged. The simulation draws more, so these seeds no longer replay the schedules that failed. Each now names [a scripted test](simulation-bugs.md#a-scripted-test-for-each-failed-seed). |
 
 ### Faults found by reading the code
 
@@ -212,3 +212,27 @@ Both failed on `f3ad843`, in a batch of 16,000.
 | 621272 | An asynchronous call gives up on `OVERLOADED` when its retry budget is used. The simulated backup makes asynchronous calls; the real one blocks, and was not affected. The real `restore` is asynchronous, so an overload could end it. | `withBoundedConcurrency`, which backup and restore set. The simulated backup uses the production options instead of its own. |
 
 The first guess for 620563 was a locking read that missed an add on a stripe. The trace showed that the add came later.
+
+### The independent check of `3c7f0d9`
+
+**Model-labelled verdict: both diagnoses are right, but the new audit was weaker, and seed 621272 passed by accident. Both are corrected.**
+
+| Question | Finding |
+|---|---|
+| Was the test wrong in 620563? | Yes. T51's coordinator sent its prepare and crashed at 1,130 ms. The final read ended at 6,802 ms, and the prepare arrived and committed at 10,353 ms. The replay differed by exactly its add. No promise limits when an unknown outcome applies. One sentence of `docs/guarantees.md` did, by saying that a closed connection cancels an unlogged commit; that needs a live coordinator. `delayedPrepareOfTheOnlyParticipant...` scripts the case. |
+| Was the test wrong in 621272? | Yes: the real backup blocks, and so has no retry budget. The system had the fault in `restore`. The simulated backup's retry timeout fell from 1 h to 10 min, which is stricter. No test overloads a real `restore`. |
+| Did the fix make 621272 pass? | No. It also passed without the change to `Call`, because the added snapshot changed its schedule from 7,699 ms on. |
+| Was the new audit as strict? | No. Nothing compared a late commit with the stored values. |
+
+The final read's timestamp now comes from its `ConfirmLocks` message, so the snapshot is gone and every feed seed has its schedule of `f3ad843` again.
+Without the fix, 621272 fails at 12,854 ms as it first did. With it, the trace is the same up to 7,957 ms, and passes.
+After a late commit, the final read, the history check and the audit are repeated until there is none, so the last audit is the old one.
+
+| Fault planted in the shard, for the late commit of 620563 | `3c7f0d9` | Now |
+|---|---|---|
+| It is in the feed, but not applied | **Passes** | "the feed's replay differs" |
+| One of its two adds is applied | **Passes** | "observed commit lost or partly applied" |
+| Its adds are applied twice | **Passes** | "unwritten value" |
+
+`FeedAuditTest` has seven more anomalies. 500 feed seeds pass: 100 each from 500,000 and 620,000, and from 500,000 above 10¹¹, 5 × 10¹¹ and 10¹².
+No third model checked this edit. The check on real processes keeps the old audit, so it would still report a late commit.

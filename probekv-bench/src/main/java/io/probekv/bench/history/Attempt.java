@@ -79,7 +79,7 @@ public final class Attempt {
                 plan.kind() == Kind.READ_ONLY,
                 0,
                 plan.lockTimeoutMs(),
-                "T" + id,
+                getLabel(),
                 /* idempotent= */ id % 2 == 0,
                 /* readsUncommitted= */ id % 4 != 0,
                 plan.timeoutMs()));
@@ -87,6 +87,10 @@ public final class Attempt {
 
   public int getId() {
     return id;
+  }
+
+  public String getLabel() {
+    return "T" + id;
   }
 
   public TransactionPlan getPlan() {
@@ -349,8 +353,7 @@ public final class Attempt {
 
   @Override
   public String toString() {
-    return "T"
-        + id
+    return getLabel()
         + "["
         + plan.kind()
         + " "

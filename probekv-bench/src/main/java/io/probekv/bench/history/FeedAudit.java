@@ -29,10 +29,11 @@ public final class FeedAudit {
    * Throws {@link HistoryViolation} for the first anomaly.
    *
    * @param commits the feed from before the first attempt until after {@code finalRead}
-   * @param finalTimestamp that of a snapshot after {@code finalRead}. Only an attempt whose outcome
-   *     no reply or read has shown may commit later, because its prepare can be delayed.
+   * @param finalTimestamp that of {@code finalRead}. Only an attempt whose outcome no reply or read
+   *     has shown may commit later, because its prepare can be delayed.
+   * @return the number of those later commits, which only another read can verify
    */
-  public static void checkFeed(
+  public static int checkFeed(
       History history, Attempt finalRead, long finalTimestamp, List<FeedCommit> commits) {
     Set<Attempt> committed = CommitInference.findCommitted(history.getAttempts());
     Map<Set<String>, Attempt> attemptsByWrites = new HashMap<>();
@@ -41,6 +42,7 @@ public final class FeedAudit {
     }
     Set<Attempt> delivered = new HashSet<>();
     Map<Key, byte[]> state = new HashMap<>();
+    int lateCommitCount = 0;
     for (FeedCommit commit : commits) {
       List<Write> writes =
           commit.writes().stream()
@@ -61,8 +63,11 @@ public final class FeedAudit {
       if (!delivered.add(attempt)) {
         throw new HistoryViolation("duplicate in the feed", attempt.describeOperations());
       }
-      if (commit.timestamp() > finalTimestamp && committed.contains(attempt)) {
-        throw new HistoryViolation("commit after the final read", attempt.describeOperations());
+      if (commit.timestamp() > finalTimestamp) {
+        if (committed.contains(attempt)) {
+          throw new HistoryViolation("commit after the final read", attempt.describeOperations());
+        }
+        lateCommitCount++;
       }
       checkReads(attempt, state);
       applyWrites(writes, state);
@@ -76,6 +81,7 @@ public final class FeedAudit {
     }
     checkReads(
         finalRead, replayCommits(commits, history.getKeySpace().getPrefix(), finalTimestamp));
+    return lateCommitCount;
   }
 
   /** Returns the keys with {@code prefix} after the commits at or before {@code timestamp}. */

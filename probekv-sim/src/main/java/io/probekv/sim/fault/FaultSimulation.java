@@ -84,7 +84,7 @@ public final class FaultSimulation {
     }
     Attempt finalRead = load.checkHistory();
     if (feed != null) {
-      feed.checkFeed(load.getHistory(), finalRead, coverage);
+      feed.checkFeed(load, finalRead, coverage);
       feed.close();
     }
     expiryLoad.checkKeysExpire();

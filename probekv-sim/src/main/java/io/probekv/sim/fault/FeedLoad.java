@@ -42,6 +42,7 @@ final class FeedLoad {
   private final FeedCursor startCursor;
   private final SimBackup backup;
   private final SlowScans scans;
+  private final ReadTimestamps readTimestamps = new ReadTimestamps();
 
   private final class Reader {
     final List<FeedCommit> commits = new ArrayList<>();
@@ -91,6 +92,7 @@ final class FeedLoad {
   FeedLoad(SimCluster cluster) {
     this.cluster = cluster;
     simulator = cluster.getSimulator();
+    cluster.getNetwork().addFilter(readTimestamps);
     clients = new SimClusterClients(cluster);
     client = clients.createClient(cluster.getMap());
     FeedSummary summary =
@@ -105,8 +107,7 @@ final class FeedLoad {
   }
 
   /** Checks what the consumers received, what a new one reads from the stores, and the backup. */
-  void checkFeed(History history, Attempt finalRead, Coverage coverage) {
-    long finalTimestamp = readTimestamp();
+  void checkFeed(SimLoad load, Attempt finalRead, Coverage coverage) {
     simulator.runUntil("the end of the slow scans", 60_000, scans::tryStop);
     long endTimestamp = readTimestamp();
     Reader lateReader = new Reader(FeedOptions.DEFAULT);
@@ -115,8 +116,18 @@ final class FeedLoad {
       commits.addAll(awaitCommits(reader, endTimestamp));
     }
     commits.sort(Comparator.comparingLong(FeedCommit::timestamp));
-    FeedAudit.checkFeed(history, finalRead, finalTimestamp, commits);
-    FeedAudit.checkFeed(history, finalRead, finalTimestamp, awaitCommits(lateReader, endTimestamp));
+    History history = load.getHistory();
+    long finalTimestamp = readTimestamps.getTimestamp(finalRead);
+    int lateCommitCount =
+        FeedAudit.checkFeed(history, finalRead, finalTimestamp, commits)
+            + FeedAudit.checkFeed(
+                history, finalRead, finalTimestamp, awaitCommits(lateReader, endTimestamp));
+    if (lateCommitCount > 0) {
+      // Only another read proves that the shards have applied those commits.
+      coverage.addCount("final reads repeated after a late commit", 1);
+      checkFeed(load, load.checkHistory(), coverage);
+      return;
+    }
     coverage.addCount("commits in the feed", commits.size());
     scans.checkScans(commits, history.getKeySpace().getPrefix(), coverage);
     coverage.addCount(
