@@ -58,3 +58,38 @@ Seed 100000250687, one of 5,200, threw "is prepared, so only its outcome may rel
 resent reservation but left its waiter in the lock table, and `abortBlockingWaiters` then tried to release the prepared transaction.
 The prepare now cancels that waiter too. A case of `InDoubtWaiterTest` throws the same exception without the fix. With it, that test, the seed,
 300 other seeds and the process-level promise check pass.
+
+## A scripted test for each failed seed
+
+Each row of `failed-seeds.csv` names a scripted test, and `FaultSimulationTest` checks that it exists. The seeds still run.
+To prove a test, its fix alone was removed from the current code. Of the 19 seeds before the last two rows, only 3 then failed.
+
+| Seeds | Fault | Fix, and the part removed | Test | The test without the fix | Seeds that fail without it |
+|---|---|---|---|---|---|
+| 78, 102, 104, 326 | A follower kept outcomes | `08ebdb3`: `Forget` lists the silent shards | `followerForgetsOutcomesThatItGrouped...`, new | The follower retains 2 outcomes. | 102 |
+| 3892, 7076, 12145, 13922 | A read raced with a relocation | `61b3bcd`: the repeated read | `readWhoseSegmentIsDeleted...`, new | The read is empty. | None |
+| 1978, 2333, 4286, 4972 | A fast clock's fence stayed | `f4a7375`: a fence advances the clock | `fenceIsCollectedIfThePrepare...`, new | The fence remains after 90 s. | None |
+| -4026880 | An acknowledged dependent was aborted | `52d1ebf`: each prepare is read again | `acknowledgedSingleShardChainSurvives...` | The key is 2 instead of 3. | None |
+| 7300142 | A leader missed its own pool | `ab269c6`: it addresses itself | `leaderReachesItsOwnPool...`, extended | No grant in 30 s | None |
+| 100000250687 | A prepare kept a waiter | `6757dbb`: the waiter's removal | `prepareRemovesTheWaiter...` | The seed's exception | None |
+| 500000000096 | Two claims with one number | A logged claim replaces the other | `loggedClaimReplaces...` | The learner is stopped, in both cases. | None |
+| 500000000348 | A child had no copy | `7afe1bf`: `createMissingReplicas` | `childWithoutAnyCopy...` | No server has a replica of it. | It fails. |
+| 500000000850 | Only followers' maps had a split | `7afe1bf`: merging the members' maps | `lostSplitIsRepeatedIfOnlyTheFollowers...`, new | The child still recovers after 60 s. | None |
+| 500000001941 | A later vote survived | `601592a`: `raiseToVote` | `survivingVoteThatIsLater...`, new | The seed's exception | It fails. |
+| 620563 | The audit rejected a late commit | `3c7f0d9`: the replay ends at the final read | `countsUnknownOutcomeThatCommits...`, new | The seed's violation | It fails. |
+| 621272 | A batch job gave up | `3c7f0d9`: no retry budget | `callsWithBoundedConcurrency...` | `OVERLOADED` | It fails, [with its schedule restored](test-changes.md#the-independent-check-of-3c7f0d9). |
+
+Two tests that had been written with their fixes passed without them, because later changes hid the fault from their scripts.
+
+- `fenceFromCoordinatorWithFastClockIsCollected`: a prepare now advances the shard's clock itself. The new test's prepare never arrives.
+  Its first version passed without the fix too, because its read carried the fast clock to the shard.
+- `leaderReachesItsOwnPool...`: a first lock now presumes a free permit. The test also requests a stalled key, which awaits the pool's reply.
+
+The other lists of seeds:
+
+| Seeds | Without the fix | Scripted test without the fix |
+|---|---|---|
+| The 14 of `RaftSimulationTest`, for the relocation | All pass, so their test no longer has that fault's name. | As above |
+| Oracle `--large` 160, for multiplying joins | It fails. | `everyCycleAmongThreeGroupsOf1000...` was stopped after 170 s; it normally takes 3 s. The ring of 500 groups passes. |
+| Oracle `--large` 72007, for upgrade storms | It fails. | `readersOfAnUpgradeStormNeedPermits` admits 10 readers instead of 4. |
+| Oracle 29 | Not run: `414e635` rewrote the joins that `612a042` had fixed. | None is known. |

@@ -10,11 +10,13 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.SimServer;
 import io.probekv.sim.disk.SimDisk;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +58,61 @@ final class AcceptLossTest extends TwoShardFixture {
     cluster.waitUntilHealthy();
     simulator.runForMs(2000);
     assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    assertThat(readBothKeys()).containsExactly("2", "2");
+  }
+
+  @Test
+  void lostSplitIsRepeatedIfOnlyTheFollowersMapsHaveTheChild() {
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    simulator.runForMs(500);
+    SimServer survivor = listFollowers(1).get(0);
+    List<SimServer> victims = stopSurvivor(1, survivor);
+    // The placement leader abandons the split, because it gets no report of it.
+    Runnable resumeReports =
+        network.addFilter(
+            sent ->
+                !(sent.message() instanceof PlacementMessage
+                    && victims.contains(cluster.getServer(sent.from()))
+                    && !victims.contains(cluster.getServer(sent.to()))));
+    assertThat(sendRequest(new ClusterRequest.Split(firstKey.getSlot())))
+        .isInstanceOf(Reply.Failure.class);
+    simulator.runForMs(60_000);
+    destroyDisks(victims, survivor);
+    resumeReports.run();
+    assertThat(cluster.getServers())
+        .filteredOn(server -> server.getMap().shards().size() == 3)
+        .hasSameElementsAs(victims);
+
+    network.addFilter(
+        sent ->
+            !(sent.message() instanceof RaftMessage.VoteRequest request
+                && request.groupId() == 1
+                && sent.from() != survivor.getId()));
+    acceptLosses();
+    assertThat(getLeader(1)).isSameAs(survivor);
+    cluster.waitUntilHealthy();
+    assertThat(awaitValues(beginTransaction(victims.get(0)).readKeys(firstKey)))
+        .containsExactly("1");
+  }
+
+  @Test
+  void survivingVoteThatIsLaterThanTheCommitTimestampCommits() {
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    simulator.runForMs(500);
+    // The leader logs the prepare, but neither that entry nor its clock reaches another server.
+    SimServer deposed = getLeader(1);
+    Runnable resume = network.addFilter(sent -> sent.from() != deposed.getId());
+    deposed.setClockSkewMs(60_000);
+    CompletableFuture<Reply> commit = startCommit();
+    simulator.runForMs(50);
+    List<SimServer> victims = listFollowers(1);
+    deposed.kill();
+    resume.run();
+    assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
+
+    destroyDisks(victims, deposed);
+    acceptLosses();
+    cluster.waitUntilHealthy();
     assertThat(readBothKeys()).containsExactly("2", "2");
   }
 

@@ -114,6 +114,20 @@ final class CommitRecoveryTest extends TwoShardFixture {
   }
 
   @Test
+  void delayedPrepareOfTheOnlyParticipantCommitsAfterItsUnknownOutcome() {
+    holdMessages(ShardMessage.Prepare.class::isInstance);
+    CompletableFuture<Reply> commit = beginTransaction(coordinator).commit(createAdd(firstKey, 1));
+    simulator.runUntil("a prepare", 1000, () -> !heldMessages.isEmpty());
+    coordinator.cutPower();
+    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(readBothKeys()).containsOnlyNulls();
+
+    network.deliverMessage(heldMessages.get(0));
+
+    assertThat(readBothKeys()).containsExactly("1", null);
+  }
+
+  @Test
   void fenceSurvivesLeaderChangeAndRefusesDelayedPrepare() {
     abortWithDelayedPrepare();
     replaceLeader(1);
@@ -138,6 +152,39 @@ final class CommitRecoveryTest extends TwoShardFixture {
     simulator.runForMs(FORGET_MS);
 
     assertThat(getStats(1).retainedOutcomeCount()).isZero();
+  }
+
+  @Test
+  void fenceIsCollectedIfThePrepareFromAFastClockNeverArrived() {
+    coordinator.setClockSkewMs(3_600_000);
+    // No read follows, because it would advance the clock of shard 1.
+    crashCoordinatorWithDelayedPrepare();
+    waitUntilLeaderRetains(1);
+    simulator.runForMs(FORGET_MS);
+
+    assertThat(getStats(1).retainedOutcomeCount()).isZero();
+  }
+
+  @Test
+  void followerForgetsOutcomesThatItGroupedAcrossTwoCollectionRounds() {
+    // Without checkpoints, the follower keeps in one chunk what its leader keeps in two.
+    SimServer follower = listFollowers(1).get(0);
+    follower.getDisk().setStoreStalled(true);
+    commitWrite(coordinator, createAdd(firstKey, 1));
+    waitUntilLeaderRetains(0);
+
+    // The next round covers only the first commit, and the round after it does not ask shard 2.
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    simulator.runForMs(14_000);
+    commitWrite(coordinator, createAdd(firstKey, 1));
+    waitUntilLeaderRetains(1);
+    follower.getDisk().setStoreStalled(false);
+    simulator.runForMs(1000);
+    assertThat(follower.findShard(1).getStats().retainedOutcomeCount()).isEqualTo(2);
+
+    waitUntilLeaderRetains(0);
+    simulator.runForMs(1000);
+    assertThat(follower.findShard(1).getStats().retainedOutcomeCount()).isZero();
   }
 
   @Test
@@ -254,7 +301,19 @@ final class CommitRecoveryTest extends TwoShardFixture {
     }
   }
 
+  private void waitUntilLeaderRetains(int outcomeCount) {
+    simulator.runUntil(
+        outcomeCount + " retained outcomes",
+        FORGET_MS,
+        () -> getStats(1).retainedOutcomeCount() == outcomeCount);
+  }
+
   private void abortWithDelayedPrepare() {
+    crashCoordinatorWithDelayedPrepare();
+    assertThat(readBothKeys()).containsOnlyNulls();
+  }
+
+  private void crashCoordinatorWithDelayedPrepare() {
     Runnable resumePrepares =
         holdMessages(
             message -> message instanceof ShardMessage.Prepare prepare && prepare.shardId() == 1);
@@ -263,7 +322,6 @@ final class CommitRecoveryTest extends TwoShardFixture {
     coordinator.cutPower();
     resumePrepares.run();
     assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
-    assertThat(readBothKeys()).containsOnlyNulls();
   }
 
   private void assertDelayedPrepareIsRefused() {

@@ -136,13 +136,16 @@ class ContentionAdmissionTest extends FullPoolFixture {
         .submitTask(() -> leader.getNode(1).getRouter().recordLeader(1, staleLeaderId));
     fixture.simulator.runForMs(100);
 
-    assertThat(
-            fixture.awaitFirstGrant(
-                List.of(
-                    fixture
-                        .beginTransaction(staleLeaderId, fixture.allocateAge())
-                        .lockExclusive(poolShardKey))))
-        .isLessThan(20);
+    ScriptedTransaction holder = fixture.beginTransaction(staleLeaderId, fixture.allocateAge());
+    assertThat(fixture.awaitFirstGrant(List.of(holder.lockExclusive(poolShardKey)))).isLessThan(20);
+
+    // That request presumed a free permit. One for a stalled key awaits the pool's reply.
+    fixture.simulator.runForMs(1000);
+    CompletableFuture<Reply> read =
+        fixture.beginTransaction(staleLeaderId, fixture.allocateAge()).lockExclusive(poolShardKey);
+    fixture.simulator.runForMs(10);
+    holder.rollBack();
+    assertThat(fixture.awaitFirstGrant(List.of(read))).isLessThan(20);
   }
 
   @Test

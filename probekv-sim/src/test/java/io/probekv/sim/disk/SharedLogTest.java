@@ -124,6 +124,29 @@ class SharedLogTest {
   }
 
   @Test
+  void readWhoseSegmentIsDeletedAfterTheLookupReturnsTheRelocatedEntry() {
+    LogFixture fixture = new LogFixture(7);
+    appendEntries(fixture, 1, 1, 1);
+    int originalSegment = fixture.disk.getLogFiles().segments.lastKey();
+    CompletableFuture<List<LogEntry>> read = new CompletableFuture<>();
+    // Only this read starts while the disk is slow.
+    fixture.disk.setExtraLatencyMicros(10_000_000);
+    fixture.getLog(1).readEntries(1, 1, 1, 1000, read::complete);
+    fixture.simulator.runForMs(5);
+    fixture.disk.setExtraLatencyMicros(0);
+
+    for (int index = 1; index <= 1000; index++) {
+      appendEntries(fixture, 0, index, index);
+      fixture.getLog(0).releaseEntries(0, index);
+    }
+    assertThat(fixture.disk.getLogFiles().segments).doesNotContainKey(originalSegment);
+    assertThat(read).isNotDone();
+
+    fixture.simulator.runUntil("the read", 10_000, read::isDone);
+    assertThat(read.join()).extracting(LogEntry::term).containsExactly(1L);
+  }
+
+  @Test
   void fullDiskDelaysSyncUntilThereIsSpace() {
     LogFixture fixture = new LogFixture(5);
     fixture.disk.setFull(true);

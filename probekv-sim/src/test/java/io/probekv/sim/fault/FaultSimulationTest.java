@@ -6,7 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.probekv.sim.SeedRange;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.batch.Coverage;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
@@ -54,6 +61,34 @@ final class FaultSimulationTest {
     assertThatCode(() -> FaultSimulation.runSeed(new Simulator(seed), new Coverage()))
         .as("bin/simulate --seed %d --trace", seed)
         .doesNotThrowAnyException();
+  }
+
+  /** Searches the sources, because some of these tests are in other modules. */
+  @ParameterizedTest(name = "seed {0}")
+  @CsvFileSource(resources = "/failed-seeds.csv")
+  void failedSeedNamesAScriptedTest(long seed, String className, String methodName)
+      throws IOException {
+    List<String> sources = new ArrayList<>();
+    try (DirectoryStream<Path> modules = Files.newDirectoryStream(Path.of(".."), "probekv-*")) {
+      for (Path module : modules) {
+        sources.addAll(readSources(module.resolve("src/test"), className));
+      }
+    }
+    assertThat(sources)
+        .withFailMessage("seed %d names the missing test %s.%s", seed, className, methodName)
+        .anyMatch(source -> source.contains("\n  void " + methodName + "("));
+  }
+
+  private static List<String> readSources(Path directory, String className) throws IOException {
+    List<String> sources = new ArrayList<>();
+    if (Files.isDirectory(directory)) {
+      try (Stream<Path> files = Files.walk(directory)) {
+        for (Path file : files.filter(path -> path.endsWith(className + ".java")).toList()) {
+          sources.add(Files.readString(file));
+        }
+      }
+    }
+    return sources;
   }
 
   @Test

@@ -12,10 +12,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RaftSimulationTest {
+  /** A log read raced with a relocation in these seeds. {@code SharedLogTest} scripts that. */
   @ParameterizedTest
   @ValueSource(
       longs = {508, 1297, 3828, 4056, 4280, 4364, 4365, 5840, 5852, 6617, 6801, 7849, 8769, 8969})
-  void relocationDuringALogReadHidesNoEntry(long seed) {
+  void seedThatOnceFailedPasses(long seed) {
     replicasAgreeAndConvergeUnderRandomFaults(seed);
   }
 
