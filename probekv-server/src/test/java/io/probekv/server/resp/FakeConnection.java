@@ -20,7 +20,7 @@ final class FakeConnection implements JobScheduler.Output {
   final CommandInterpreter interpreter;
 
   FakeConnection(RespService service, Role role) {
-    long connectionId = service.loop.getRandom().nextLong();
+    long connectionId = service.getLoop().getRandom().nextLong();
     ConnectionCommands commands = new ConnectionCommands(Authenticator.INSECURE, connectionId, "");
     commands.setUser("default", role);
     scheduler = new JobScheduler(service, connectionId, this);

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
 
 /** What the RESP connections of one loop share. It does no I/O, so it runs in the simulator too. */
 public final class RespService {
-  public final Loop loop;
+  final Loop loop;
   final CommandMetrics metrics;
   private final AutocommitContext autocommit;
   final ReplyBudget replyBudget;
@@ -43,6 +43,10 @@ public final class RespService {
 
   public AutocommitContext getAutocommitContext() {
     return autocommit;
+  }
+
+  public Loop getLoop() {
+    return loop;
   }
 
   public TokenTable getTokenTable() {
