@@ -104,6 +104,31 @@ With the chosen rule, bulk loads in which 1 write in 10, 100 or 2,000 is blocked
 "Never" above was a separate bug. A failed batch passed its replies to its commands in order, but a refused command got its own. The next reply then went to
 that command, and the write that had produced it stayed unanswered, with everything behind it. Each command that runs alone now has its own callback.
 
+## Credits that were aborted without need
+
+In the [nine-machine check of `bffeb33`](promise-check.md#nine-machines-again-bffeb33), 5,205 of 66,026 credits behind their own connection's lock got `ABORTED`.
+The simulator ran that client, 3,000 credits and a commit, beside a stream of reads on the same shard. Each of 200 seeds drew two faults: a pause, a kill,
+an isolated server, slow disks, or 5% message loss.
+
+| Build | Runs with an abort | Of them, with all 3,000 aborted |
+|---|---|---|
+| `6757dbb`, the previous check | 3 | 1 |
+| Before the fix | 30 | 3 |
+| The same without the stall budget of `fdba44e` | 28 | 1 |
+| The same without the inferred lock waits of `05ead40` | 3 | 1 |
+| With both fixes | 3 | 1 |
+
+1. `05ead40` takes a small lock request for queued once its shard has answered a later call. That was meant for locking reads, but a withdrawn credit reserves its add
+   with the same message. So a lost reservation counted as a lock wait, and a real wait counted before the shard's report. A commit now needs the report.
+2. The budget charged a wait's whole duration at its first check, which is also the check that extends the queue. After a server pause of 600 ms before that check,
+   it was spent although the rest of the input fitted, and every credit was refused. Now only a second check with unread input can spend it.
+
+The three remaining runs are those of `6757dbb`. In one, the shard lost its quorum, and the credits delayed the commit's `OUTCOME_UNKNOWN`; their abort delivered it after 1.6 s.
+The other two had message loss and slow disks, and aborted 15 and 17 credits.
+
+The real run kept no messages, so which of these paths it took is not proved. Only a pause and a lost quorum aborted thousands at once here.
+My first guess, a slow commit after a reported wait, aborted nothing with disks of up to 600 ms. Nor did pauses cause a mass abort until another client used the shard.
+
 ## Rollback
 
 A `TXN.ROLLBACK` waited for the commit ahead of it. Starting it at once would break pipelines such as a read and then a

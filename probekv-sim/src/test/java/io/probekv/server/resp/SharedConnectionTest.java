@@ -8,6 +8,7 @@ import io.probekv.server.resp.SimRespCluster.Client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Lock waits on a connection that a whole process shares. */
 class SharedConnectionTest {
   private static final String CREDIT = "TXN.EXEC id# ADD customer# -1 ADD merchant 1 ADD fee 1";
+  private static final String SINGLE_SHARD_CREDIT = "TXN.EXEC {merchant}id# ADD merchant 1";
 
   private final SimRespCluster resp = new SimRespCluster(1);
   private final Client shared = resp.connect(1, 0);
@@ -66,6 +68,46 @@ class SharedConnectionTest {
     assertThat(observer.runCommand("GET done")).isEqualTo("1");
     assertThat(resp.awaitReply(commit)).isEqualTo("+OK");
     assertCredits("+OK", "-ABORTED");
+  }
+
+  /** Some pauses start after the credits begin to wait, and before the queue is extended. */
+  @ParameterizedTest
+  @ValueSource(ints = {40, 55, 70, 85})
+  void serverPauseBeforeTheCommitIsReadFailsNoCredit(int pauseAtMs) {
+    String token = shared.beginTransaction("GETFORUPDATE merchant");
+    sendCommands(3_000, index -> SINGLE_SHARD_CREDIT);
+    CompletableFuture<String> commit = sendCommit(token);
+    resp.simulator.runForMs(pauseAtMs - 10);
+    CompletableFuture<String> laterRead =
+        resp.connect(1, 0).sendCommand("TXN.BEGIN GET {merchant}other");
+    resp.simulator.runForMs(10);
+
+    resp.cluster.getServer(1).getProcess().pause();
+    resp.simulator.runForMs(700);
+    resp.cluster.getServer(1).getProcess().resume();
+
+    assertThat(resp.awaitReply(laterRead)).endsWith(", nil]");
+    // A paused leader loses its locks.
+    assertThat(resp.awaitReply(commit)).matches("\\+OK|-UNAVAILABLE .*");
+
+    assertCredits("+OK");
+  }
+
+  @Test
+  void lostReservationOfACreditIsNotTakenForALockWait() {
+    String token = shared.beginTransaction("GETFORUPDATE merchant");
+    AtomicInteger reservationCount = new AtomicInteger();
+    resp.cluster
+        .getNetwork()
+        .addFilter(
+            envelope ->
+                !(envelope.message() instanceof ShardMessage.Acquire)
+                    || reservationCount.incrementAndGet() > 1);
+    sendCommands(2, index -> SINGLE_SHARD_CREDIT);
+    resp.simulator.runUntil("both reservations", 100, () -> reservationCount.get() == 2);
+
+    assertThat(resp.awaitReply(sendCommit(token))).isEqualTo("+OK");
+    assertCredits("+OK");
   }
 
   @Test

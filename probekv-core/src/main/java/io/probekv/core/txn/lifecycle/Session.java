@@ -2,7 +2,6 @@ package io.probekv.core.txn.lifecycle;
 
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.core.txn.context.TxnSettings;
-import io.probekv.core.txn.state.ShardCall;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.client.Reply;
@@ -97,10 +96,18 @@ public abstract class Session implements ReplySink {
     transaction.abort(KILLED);
   }
 
-  /** Returns whether a pending call of {@code handle} is evidently in a lock queue. */
+  /**
+   * Returns whether a pending call of {@code handle} is evidently in a lock queue. For a commit,
+   * only the shard's report counts, because a wrong guess can abort a pipeline of writes.
+   */
   public final boolean isQueuedForLock(long handle) {
     Transaction transaction = transactionsByHandle.get(handle);
-    return transaction != null && transaction.getCalls().stream().anyMatch(ShardCall::isQueued);
+    return transaction != null
+        && transaction.getCalls().stream()
+            .anyMatch(
+                call ->
+                    call.isReportedQueued()
+                        || (!transaction.isCommitting() && call.isPresumedQueued()));
   }
 
   /** Rolls back the open transactions, and cancels the commits that are not prepared everywhere. */

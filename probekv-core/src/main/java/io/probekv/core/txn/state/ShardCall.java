@@ -195,16 +195,19 @@ public final class ShardCall {
     return Math.max(0, lastReportMs - firstQueuedReportMs);
   }
 
+  /** Returns whether the shard has reported the call in a lock queue. */
+  public boolean isReportedQueued() {
+    return firstQueuedReportMs != Long.MAX_VALUE;
+  }
+
   /**
-   * Returns whether the shard has reported the call in a lock queue, or has answered a later call
-   * while this small lock request is pending. The latter is known sooner, but a disk read or a lost
-   * message looks the same.
+   * Returns whether this is a small lock request, and the shard has answered a later call. That
+   * suggests a lock wait sooner than a report, but a disk read or a lost message looks the same.
    */
-  public boolean isQueued() {
-    return firstQueuedReportMs != Long.MAX_VALUE
-        || (link.hasAnsweredAfter(sequence)
-            && message instanceof ShardMessage.Acquire acquire
-            && acquire.keys().size() <= MAX_SMALL_KEY_COUNT);
+  public boolean isPresumedQueued() {
+    return link.hasAnsweredAfter(sequence)
+        && message instanceof ShardMessage.Acquire acquire
+        && acquire.keys().size() <= MAX_SMALL_KEY_COUNT;
   }
 
   public long getUnansweredMs() {

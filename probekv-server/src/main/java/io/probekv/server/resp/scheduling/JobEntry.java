@@ -35,7 +35,7 @@ final class JobEntry {
   /** The keys on which an earlier command comes first; see {@link KeyQueues}. */
   int blockedKeyCount;
 
-  /** Starts the list of its entries in those queues. */
+  /** Starts the list of its nodes in those queues. */
   KeyQueues.@Nullable Use firstKeyUse;
 
   /** Whether only those keys keep it from starting. */

@@ -20,7 +20,7 @@ final class KeyQueues {
     void visitKey(Key key, boolean commutes);
   }
 
-  /** One command's entry in the doubly linked queue of one key. */
+  /** One command's node in the doubly linked queue of one key. */
   static final class Use {
     private final JobEntry entry;
     private final Key key;

@@ -41,9 +41,12 @@ final class StallBudget {
       stalledMs = 0;
     }
     netSuccessCount = 0;
+    // The first check extends the queue, which may then take all the input. Its waitMs can be long
+    // only because this server was paused.
+    boolean isFirstCheck = stalledMs == 0;
     stalledMs += Math.min(waitMs, nowMs - lastStallAtMs);
     lastStallAtMs = nowMs;
-    if (stalledMs < MAX_STALLED_MS) {
+    if (isFirstCheck || stalledMs < MAX_STALLED_MS) {
       return false;
     }
     arrivedBytes = 0;
