@@ -16,7 +16,7 @@ Only the chosen one was built.
 | Separate state and lifecycle objects for each transaction and session | More allocations for each payment, since RESP opens a session for each attempt. |
 | A context of services, state classes below `Transaction`, and one handler for each coordinator above it | Chosen. A payment creates the same number of objects. |
 
-A transaction sees its operations only as `PendingRequest` and `CommitAttempt`. `BulkQueue` sees them as tasks, so it moved to `core.flow`.
+A transaction sees its operations only as `PendingRequest` and `CommitAttempt`. `BulkQueue` sees them as tasks. Moving it to `core.flow` was a mistake, because it uses the loop, which uses that package.
 `ClientSession` extends `Session` instead of holding one, to avoid that allocation. In RESP, autocommit commands got their own context, which ended the only cycle across jobs.
 
 ## Results

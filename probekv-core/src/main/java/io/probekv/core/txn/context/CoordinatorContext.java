@@ -1,7 +1,6 @@
 package io.probekv.core.txn.context;
 
 import io.probekv.core.deadlock.CoordinatorDetector;
-import io.probekv.core.flow.BulkQueue;
 import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.flow.LabelLimits;
 import io.probekv.core.runtime.HybridClock;

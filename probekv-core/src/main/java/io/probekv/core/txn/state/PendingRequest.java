@@ -1,7 +1,7 @@
 package io.probekv.core.txn.state;
 
-import io.probekv.core.flow.BulkQueue;
 import io.probekv.core.flow.Costs;
+import io.probekv.core.txn.context.BulkQueue;
 import io.probekv.protocol.peer.CoordinatorMessage;
 
 /** An unanswered client request, as its transaction sees it: its memory and its callbacks. */

@@ -1,5 +1,6 @@
-package io.probekv.core.flow;
+package io.probekv.core.txn.context;
 
+import io.probekv.core.flow.Costs;
 import io.probekv.core.runtime.Loop;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
