@@ -4,7 +4,7 @@ package io.probekv.core.placement;
  * When and how quickly the placement leader acts. See journal/placement-planner.md for the
  * defaults.
  *
- * @param rebuildDelayMs how long a server is silent before its replicas are rebuilt elsewhere. It
+ * @param rebuildDelayMs how long a server is down before its replicas are rebuilt elsewhere. It
  *     should exceed the duration of a restart, which is much cheaper than a rebuild.
  * @param warmUpMs how long a server reports without interruption before it is given leaders or
  *     replicas for balance

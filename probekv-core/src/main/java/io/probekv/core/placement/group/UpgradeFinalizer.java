@@ -64,7 +64,7 @@ final class UpgradeFinalizer {
     if (poll.refusal != null) {
       return poll.refusal;
     }
-    Map<String, List<Integer>> serverIdsByObstacle = new TreeMap<>();
+    Map<String, List<Integer>> serverIdsByRefusalReason = new TreeMap<>();
     boolean isComplete = true;
     for (int serverId : listRequiredServers(group.getMap())) {
       Release release = poll.releasesByServer.get(serverId);
@@ -73,18 +73,18 @@ final class UpgradeFinalizer {
         loop.send(serverId, new PlacementMessage.FetchRelease(requestId));
       }
       if (release == null || !release.supportsVersion(clusterVersion)) {
-        String obstacle = release == null ? "do not answer" : "run release " + release.formatName();
-        serverIdsByObstacle.computeIfAbsent(obstacle, unused -> new ArrayList<>()).add(serverId);
+        String reason = release == null ? "do not answer" : "run release " + release.formatName();
+        serverIdsByRefusalReason.computeIfAbsent(reason, unused -> new ArrayList<>()).add(serverId);
       }
     }
     // A pending proposal may add a member, or be another request's finalization.
     if (!group.canPropose()) {
       return null;
     }
-    if (serverIdsByObstacle.isEmpty()) {
+    if (serverIdsByRefusalReason.isEmpty()) {
       group.proposeClusterVersion(clusterVersion, onApplied);
     } else if (isComplete || nowMs - poll.startMs >= POLL_TIMEOUT_MS) {
-      poll.refusal = createRefusal(clusterVersion, serverIdsByObstacle);
+      poll.refusal = createRefusal(clusterVersion, serverIdsByRefusalReason);
     }
     return poll.refusal;
   }
@@ -98,13 +98,13 @@ final class UpgradeFinalizer {
   }
 
   private static Reply createRefusal(
-      int clusterVersion, Map<String, List<Integer>> serverIdsByObstacle) {
+      int clusterVersion, Map<String, List<Integer>> serverIdsByRefusalReason) {
     return Reply.Failure.of(
         ErrorCode.ERR,
         "cannot finalize cluster version "
             + clusterVersion
             + ": "
-            + serverIdsByObstacle.entrySet().stream()
+            + serverIdsByRefusalReason.entrySet().stream()
                 .map(entry -> "servers " + entry.getValue() + " " + entry.getKey())
                 .collect(Collectors.joining(", and "))
             + ". Start them with a release that supports it, or remove them");

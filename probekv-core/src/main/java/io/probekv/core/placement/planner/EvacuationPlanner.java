@@ -23,6 +23,7 @@ final class EvacuationPlanner {
   private final SlowServerDetector detector;
   private final ActionTable actions;
   private final LoadModel load;
+  private final ActionStarter starter;
 
   EvacuationPlanner(
       ClusterMap map,
@@ -35,6 +36,7 @@ final class EvacuationPlanner {
     this.detector = detector;
     this.actions = actions;
     this.load = load;
+    starter = new ActionStarter(actions, load);
   }
 
   void planEvacuations() {
@@ -54,7 +56,7 @@ final class EvacuationPlanner {
                 LinkedHashMap::new,
                 Collectors.toList()))
         .values()
-        .forEach(this::relieveLoop);
+        .forEach(this::evacuateLoop);
   }
 
   private boolean isLedByBottleneck(ShardInfo shard) {
@@ -67,7 +69,7 @@ final class EvacuationPlanner {
    * The shard that probably causes the load stays, because it would only take the load along. One
    * that has just arrived may be hot with reads, which its commit rate does not show.
    */
-  private void relieveLoop(List<ShardInfo> ledShards) {
+  private void evacuateLoop(List<ShardInfo> ledShards) {
     ledShards.stream()
         .sorted(
             Comparator.comparing(load::isDominant)
@@ -98,8 +100,7 @@ final class EvacuationPlanner {
                 .thenComparingDouble(id -> load.computeTransferGain(shard, leaderId, id)))
         .ifPresent(
             receiverId -> {
-              load.applyAction(shard, () -> actions.startTransfer(shard, receiverId, reason));
-              actions.startCooldown(shard.id(), leaderId, receiverId);
+              starter.startTransfer(shard, receiverId, reason);
               if (reports.isSaturatedAlone(leaderId, shard)) {
                 detector.recordShedding(map, leaderId);
               }
@@ -130,17 +131,8 @@ final class EvacuationPlanner {
         .filter(id -> reports.isWarmedUp(id) && !detector.isSuspect(id))
         .min(load.compareReceivers(shard))
         .ifPresent(
-            receiverId -> {
-              load.applyAction(
-                  shard,
-                  () ->
-                      actions.startReplacement(
-                          shard,
-                          senderId,
-                          receiverId,
-                          "slow",
-                          "its commits wait for a slow server"));
-              actions.startCooldown(shard.id(), senderId, receiverId);
-            });
+            receiverId ->
+                starter.startMove(
+                    shard, senderId, receiverId, "slow", "its commits wait for a slow server"));
   }
 }

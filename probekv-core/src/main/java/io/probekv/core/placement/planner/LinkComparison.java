@@ -56,7 +56,7 @@ final class LinkComparison {
 
   private record Server(ServerInfo info, List<Link> incomingLinks, List<Link> outgoingLinks) {
     /** Returns how unusual all its links are, in either direction. */
-    double computeBlame() {
+    double computeSlowness() {
       return computeGeometricMean(incomingLinks, Link::getRatio)
           + computeGeometricMean(outgoingLinks, Link::getRatio);
     }
@@ -86,9 +86,9 @@ final class LinkComparison {
   }
 
   /** A slow server measures all its peers as slow, so it must be judged before them. */
-  List<Integer> listServerIdsByBlame() {
+  List<Integer> listServerIdsBySlowness() {
     return servers.values().stream()
-        .map(server -> Map.entry(server.info().id(), -server.computeBlame()))
+        .map(server -> Map.entry(server.info().id(), -server.computeSlowness()))
         .sorted(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey)
         .toList();
@@ -105,7 +105,8 @@ final class LinkComparison {
    */
   SlownessScore compareServer(
       int serverId, IntPredicate isUnreliable, double latencyAllowance, double delayAllowance) {
-    List<Link> links = selectEvidence(Objects.requireNonNull(servers.get(serverId)), isUnreliable);
+    List<Link> links =
+        selectComparableLinks(Objects.requireNonNull(servers.get(serverId)), isUnreliable);
     double latencyMicros = computeGeometricMean(links, link -> link.latencyMicros);
     double referenceMicros = computeGeometricMean(links, link -> link.referenceMicros);
     double latencyExcess =
@@ -190,7 +191,7 @@ final class LinkComparison {
   }
 
   /** A server that follows no leader is judged by the link to its fastest follower. */
-  private static List<Link> selectEvidence(Server server, IntPredicate isUnreliable) {
+  private static List<Link> selectComparableLinks(Server server, IntPredicate isUnreliable) {
     return server.incomingLinks().isEmpty()
         ? server.outgoingLinks().stream()
             .filter(link -> !isUnreliable.test(link.follower.id()))

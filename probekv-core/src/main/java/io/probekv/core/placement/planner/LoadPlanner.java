@@ -54,7 +54,7 @@ public final class LoadPlanner {
   /** Makes one plan, {@code elapsedMs} after the previous one. */
   public void planActions(ClusterMap map, LoadModel load, long elapsedMs) {
     reports.updateCostFactors(load, elapsedMs);
-    detector.updateVerdicts(map, load, elapsedMs);
+    detector.classifyServers(map, load, elapsedMs);
     actions.refillTransferBudget(map.shards().size(), elapsedMs);
     if (!isEnabled) {
       return;
@@ -88,12 +88,8 @@ public final class LoadPlanner {
           && isAvailable(candidate.senderId())
           && isAvailable(candidate.receiverId())
           && load.canAcceptLeadership(candidate.receiverId(), candidate.shard())) {
-        startAction(
-            candidate,
-            load,
-            () ->
-                actions.startTransfer(
-                    candidate.shard(), candidate.receiverId(), candidate.describeGain()));
+        new ActionStarter(actions, load)
+            .startTransfer(candidate.shard(), candidate.receiverId(), candidate.describeGain());
       }
     }
   }
@@ -155,8 +151,10 @@ public final class LoadPlanner {
                   Comparator.comparingDouble(
                       move -> move.gain() * load.getReplicaWeight(move.shard())));
       if (best.isPresent() && isAvailable(senderId)) {
-        startMove(best.get(), load);
-        receiverIds.removeAll(List.of(senderId, best.get().receiverId()));
+        Candidate move = best.get();
+        new ActionStarter(actions, load)
+            .startMove(move.shard(), senderId, move.receiverId(), "balance", move.describeGain());
+        receiverIds.removeAll(List.of(senderId, move.receiverId()));
       }
     }
   }
@@ -174,25 +172,6 @@ public final class LoadPlanner {
         .map(id -> new Candidate(shard, senderId, id, load.computeMoveGain(shard, senderId, id)))
         .filter(candidate -> candidate.gain() >= settings.minGain())
         .min(Comparator.comparing(Candidate::receiverId, load.compareReceivers(shard)));
-  }
-
-  private void startMove(Candidate candidate, LoadModel load) {
-
-    startAction(
-        candidate,
-        load,
-        () ->
-            actions.startReplacement(
-                candidate.shard(),
-                candidate.senderId(),
-                candidate.receiverId(),
-                "balance",
-                candidate.describeGain()));
-  }
-
-  private void startAction(Candidate candidate, LoadModel load, Runnable start) {
-    load.applyAction(candidate.shard(), start);
-    actions.startCooldown(candidate.shard().id(), candidate.senderId(), candidate.receiverId());
   }
 
   private boolean isEligible(int serverId) {

@@ -46,8 +46,7 @@ public final class ReportTable {
     @Nullable ServerReport report;
     long reportMs;
 
-    /** The start of the silence that counts toward a rebuild. */
-    long silentSinceMs;
+    long rebuildDelayStartMs;
 
     /** The first report since the server was last down, as this placement leader saw it. */
     long upSinceMs;
@@ -120,7 +119,7 @@ public final class ReportTable {
     ServerEntry server = getServer(serverId);
     server.report = report;
     server.reportMs = loop.getMonotonicMs();
-    server.silentSinceMs = server.reportMs;
+    server.rebuildDelayStartMs = server.reportMs;
     if (!server.isUp) {
       server.upSinceMs = server.reportMs;
     }
@@ -158,7 +157,7 @@ public final class ReportTable {
   }
 
   /**
-   * Decides which servers are up. Silence does not count toward a rebuild while several servers,
+   * Decides which servers are up. Downtime does not count toward a rebuild while several servers,
    * and over a third of their zone, are down: the rest of the zone could not absorb their replicas.
    */
   public void updateLiveness(ClusterMap map) {
@@ -177,7 +176,7 @@ public final class ReportTable {
     for (List<ServerEntry> zone : serversByZone.values()) {
       long downCount = zone.stream().filter(server -> !server.isUp).count();
       if (downCount > 1 && downCount * 3 > zone.size()) {
-        zone.forEach(server -> server.silentSinceMs = nowMs);
+        zone.forEach(server -> server.rebuildDelayStartMs = nowMs);
       }
     }
   }
@@ -279,12 +278,12 @@ public final class ReportTable {
     return getServer(serverId).isUp;
   }
 
-  /** Returns whether the server is active and has not been silent for the rebuild delay. */
+  /** Returns whether the server is active and has not been down for the rebuild delay. */
   boolean canKeepReplicas(int serverId) {
     ServerEntry server = getServer(serverId);
     return server.isActive
         && (server.isUp
-            || loop.getMonotonicMs() - server.silentSinceMs < settings.rebuildDelayMs());
+            || loop.getMonotonicMs() - server.rebuildDelayStartMs < settings.rebuildDelayMs());
   }
 
   boolean canReceiveReplicas(int serverId) {
@@ -343,7 +342,7 @@ public final class ReportTable {
     ServerEntry server = servers.get(serverId);
     if (server == null) {
       server = new ServerEntry();
-      server.silentSinceMs = loop.getMonotonicMs();
+      server.rebuildDelayStartMs = loop.getMonotonicMs();
       servers.put(serverId, server);
     }
     return server;

@@ -101,7 +101,7 @@ final class SlowServerDetector {
   }
 
   /** Takes the current reports as valid for the last {@code elapsedMs}. */
-  void updateVerdicts(ClusterMap map, LoadModel load, long elapsedMs) {
+  void classifyServers(ClusterMap map, LoadModel load, long elapsedMs) {
     servers.keySet().removeIf(id -> map.findServer(id) == null);
     LinkComparison links = new LinkComparison(map, reports, settings);
     List<ResourceComparison> resources = compareResources(map);
@@ -110,7 +110,7 @@ final class SlowServerDetector {
     long detectionMs =
         Math.max(settings.detectionMs(), ReportIntervals.getReportIntervalMs(map) * 2);
     Set<Integer> outlierIds = new HashSet<>();
-    for (int serverId : links.listServerIdsByBlame()) {
+    for (int serverId : links.listServerIdsBySlowness()) {
       Server server = servers.computeIfAbsent(serverId, id -> new Server());
       // Latency that a high load explains would follow that load to any other server.
       double loadAllowance =
@@ -147,7 +147,7 @@ final class SlowServerDetector {
         server.reassessAtMs = Long.MAX_VALUE;
         server.suspicionMs *= server.isSlow ? 1 : Math.max(0, suspicionRate);
       }
-      updateVerdict(server, score, suspicionRate * elapsedMs, detectionMs);
+      classifyServer(server, score, suspicionRate * elapsedMs, detectionMs);
     }
     slowServers =
         servers.values().stream()
@@ -193,7 +193,7 @@ final class SlowServerDetector {
     return Math.max(1, queueingMicros / averageQueueingMicros);
   }
 
-  private void updateVerdict(
+  private void classifyServer(
       Server server, SlownessScore score, double addedSuspicionMs, long detectionMs) {
     long nowMs = loop.getMonotonicMs();
     server.suspicionMs = Math.max(0, server.suspicionMs + addedSuspicionMs);

@@ -24,8 +24,8 @@ public final class Timeouts {
   public static final int MAX_ROUND_TRIP_MS = 500;
 
   /**
-   * A peer silent for this long gets only heartbeats. A leader with no responsive quorum steps
-   * down.
+   * A peer unresponsive for this long gets only heartbeats. A leader with no responsive quorum
+   * steps down.
    */
   public static final int UNRESPONSIVE_MS = 1000;
 

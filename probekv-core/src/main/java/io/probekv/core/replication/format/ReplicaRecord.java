@@ -74,7 +74,7 @@ public record ReplicaRecord(
     return records;
   }
 
-  private static ReplicaRecord decode(byte[] bytes) {
+  static ReplicaRecord decode(byte[] bytes) {
     return StoredFormats.readVersion(CODEC, bytes) == 1
         ? Format1.decodeRecord(bytes)
         : StoredFormats.decodeVersioned(CODEC, VERSION, "replica record", bytes);

@@ -134,8 +134,8 @@ public final class Recovery {
   }
 
   /**
-   * The replica is silent until this holds. After another reboot it would otherwise take its own
-   * claim for another disk's.
+   * The replica sends nothing until this holds. After another reboot it would otherwise take its
+   * own claim for another disk's.
    */
   public boolean isClaimDurable() {
     return isClaimDurable;

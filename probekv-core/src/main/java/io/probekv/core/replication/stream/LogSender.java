@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Streams the local log to one peer, for a leader or for {@link CatchUpStreams}.
  *
- * <p>It pipelines appends within a window. After a rejection or a long silence it probes with empty
- * appends until one is accepted. If the peer needs deleted entries, it sends a snapshot and then
- * probes again.
+ * <p>It pipelines appends within a window. After a rejection or a reply timeout it probes with
+ * empty appends until one is accepted. If the peer needs deleted entries, it sends a snapshot and
+ * then probes again.
  */
 public final class LogSender {
   private static final int BATCH_BYTES = 256 << 10;

@@ -1,0 +1,54 @@
+package io.probekv.core.replication.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.peer.LogEntry;
+import io.probekv.protocol.peer.LogPosition;
+import io.probekv.protocol.peer.RaftMessage;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Each test's first input was encoded by commit eea03ff, and its second by both c272b4d and
+ * f4813b2.
+ */
+class ReleasedFormatsTest {
+  private static final Membership JOINT =
+      new Membership(9, List.of(1, 2, 3, 4), List.of(5), List.of(1, 2));
+
+  @ParameterizedTest
+  @CsvSource({"2, 090401020304020503", "3, 0904010203040105020102"})
+  void jointMembershipEntryKeepsItsStayingVoters(int entryType, String hex) {
+    LogEntry entry = new LogEntry(1, entryType, HexFormat.of().parseHex(hex));
+    assertThat(EntryTypes.findMembership(entry)).isEqualTo(JOINT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0107ffffffff070000000000000000010001060b090401020304020503",
+        "0207ffffffff0700000000000000000100000001060b0904010203040105020102"
+      })
+  void tombstoneKeepsItsTermAndMembership(String hex) {
+    HardState state = HardState.decode(HexFormat.of().parseHex(hex));
+    assertThat(state.term()).isEqualTo(7);
+    assertThat(state.tombstone()).isEqualTo(new RaftMessage.Removed(6, 11, JOINT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0106070b090401020304020503000000000000004d00",
+        "0206070b0904010203040105020102000000000000004d000000"
+      })
+  void checkpointRecordKeepsItsPositionAndMembership(String hex) {
+    assertThat(ReplicaRecord.decode(HexFormat.of().parseHex(hex)))
+        .isEqualTo(
+            ReplicaRecord.createInitial(6, 1, JOINT, 77)
+                .withCompleteState(new LogPosition(7, 11), JOINT));
+  }
+}
