@@ -37,3 +37,7 @@ the replication simulation did **not** find those two planted bugs, so its 7,200
 The outgoing voter is listed among the learners too, which no earlier build wrote. Stored data therefore keeps its
 meaning and its format version. An earlier build would misread such an entry, so the peer protocol became 3, and an
 upgrade needs a stop of all servers. Nothing prevents an earlier build from opening a data directory that has one.
+
+That was `eea03ff`. Since `c272b4d`, `Membership.stayingVoters` is a field in memory, on the wire and on disk, with a new entry type
+and record version. Only `Format1` still reads the list position. `ReleasedFormatsTest` decodes a joint entry, tombstone and
+checkpoint record as each released commit encoded them. The quorum rule is in `Membership.getQuorumValue` alone.

@@ -125,7 +125,7 @@ public record ShardHealth(
     if (follower.isReceivingSnapshot()) {
       return "is receiving a snapshot";
     }
-    String lastReply = "last answered the leader " + follower.silenceMs() + " ms ago";
+    String lastReply = "last answered the leader " + follower.replyAgeMs() + " ms ago";
     return follower.lagEntries() > 0
         ? "lags by " + follower.lagEntries() + " entries and " + lastReply
         : "is shutting down or slow to answer, sync or apply, and " + lastReply;

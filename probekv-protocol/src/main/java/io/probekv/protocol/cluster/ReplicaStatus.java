@@ -58,13 +58,13 @@ public record ReplicaStatus(
    * A leader's view of another member.
    *
    * @param lagEntries how many committed entries the member has not yet acknowledged
-   * @param silenceMs the time since its last reply
+   * @param replyAgeMs the time since its last reply
    * @param isCaughtUp whether it is responsive, recovered and current enough to vote or to lead
    */
   public record Follower(
       int serverId,
       long lagEntries,
-      long silenceMs,
+      long replyAgeMs,
       boolean isRecovering,
       boolean isReceivingSnapshot,
       boolean isCaughtUp) {}
