@@ -64,7 +64,7 @@ public final class SimNetwork {
   /**
    * Until the next start, the machine refuses connections, as it does after its process is killed.
    */
-  void refuseConnections(int serverId) {
+  public void refuseConnections(int serverId) {
     refusingServerIds.add(serverId);
   }
 
@@ -78,7 +78,7 @@ public final class SimNetwork {
             && getLink(from, to).blockCount > 0);
   }
 
-  Simulator getSimulator() {
+  public Simulator getSimulator() {
     return simulator;
   }
 

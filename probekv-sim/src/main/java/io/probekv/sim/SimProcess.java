@@ -85,7 +85,7 @@ public final class SimProcess {
     clockSkewMicros = skewMs * 1000;
   }
 
-  boolean hasDiscardedState() {
+  public boolean hasDiscardedState() {
     return discardedStates.count() > 0;
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Turns each command of one connection into exactly one {@link Job}. Authentication, settings and
  * {@code MULTI} take effect here, in the order of arrival.
  */
-final class CommandInterpreter {
+public final class CommandInterpreter {
   private static final Job OK = new Job.Immediate(RespValue.OK);
   private static final Job QUEUED = new Job.Immediate(new RespValue.SimpleString("QUEUED"));
   private static final Job EXECABORT =
@@ -34,14 +34,14 @@ final class CommandInterpreter {
   private @Nullable MultiBlock multiBlock;
   private boolean quitReceived;
 
-  CommandInterpreter(
+  public CommandInterpreter(
       ConnectionCommands connectionCommands, HybridClock ageClock, JobScheduler scheduler) {
     this.connectionCommands = connectionCommands;
     this.ageClock = ageClock;
     this.scheduler = scheduler;
   }
 
-  void submitCommand(RespCommand command) {
+  public void submitCommand(RespCommand command) {
     Job job;
     try {
       job = quitReceived ? null : createJob(command);

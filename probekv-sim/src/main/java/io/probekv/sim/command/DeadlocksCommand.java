@@ -1,7 +1,7 @@
 package io.probekv.sim.command;
 
 import io.probekv.protocol.LockMode;
-import io.probekv.sim.deadlock.ContentionSimulation;
+import io.probekv.sim.deadlock.ContentionCommand;
 import io.probekv.sim.deadlock.GrantPolicyCommand;
 import io.probekv.sim.deadlock.MeasureCommand;
 import io.probekv.sim.explore.ExplorationBounds;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
     name = "deadlocks",
     subcommands = {
       OracleCommand.class,
-      ContentionSimulation.class,
+      ContentionCommand.class,
       MeasureCommand.class,
       GrantPolicyCommand.class
     },

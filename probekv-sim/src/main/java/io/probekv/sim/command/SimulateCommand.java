@@ -7,8 +7,8 @@ import io.probekv.sim.batch.TraceableSeedBatch;
 import io.probekv.sim.fault.FaultSimulation;
 import io.probekv.sim.fleet.CountersCommand;
 import io.probekv.sim.fleet.RecoveryCommand;
-import io.probekv.sim.fleet.TimelineSimulation;
-import io.probekv.sim.placement.FleetSimulation;
+import io.probekv.sim.fleet.TimelineCommand;
+import io.probekv.sim.placement.FleetCommand;
 import io.probekv.sim.raft.RaftCommand;
 import java.util.Arrays;
 import picocli.CommandLine;
@@ -20,8 +20,8 @@ import picocli.CommandLine.Option;
     name = "simulate",
     subcommands = {
       RaftCommand.class,
-      FleetSimulation.class,
-      TimelineSimulation.class,
+      FleetCommand.class,
+      TimelineCommand.class,
       CountersCommand.class,
       RecoveryCommand.class,
       DeadlocksCommand.class

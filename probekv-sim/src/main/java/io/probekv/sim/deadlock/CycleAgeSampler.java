@@ -6,7 +6,7 @@ import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.shard.Shard;
 import io.probekv.protocol.TxnId;
-import io.probekv.sim.SimCluster;
+import io.probekv.sim.cluster.SimCluster;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

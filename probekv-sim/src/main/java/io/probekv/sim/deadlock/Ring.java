@@ -8,7 +8,7 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ShardInfo;
-import io.probekv.sim.SimCluster;
+import io.probekv.sim.cluster.SimCluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

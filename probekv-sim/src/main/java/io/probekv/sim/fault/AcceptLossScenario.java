@@ -7,10 +7,10 @@ import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.sim.SeedRange;
-import io.probekv.sim.SimCluster;
-import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.batch.Coverage;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 
 /**

@@ -1,6 +1,6 @@
 package io.probekv.sim.fault;
 
-import io.probekv.sim.SimServer;
+import io.probekv.sim.cluster.SimServer;
 
 /** One kind of fault or administrative operation. */
 record Fault(String name, Injector injector) {

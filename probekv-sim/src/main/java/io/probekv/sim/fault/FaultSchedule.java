@@ -3,11 +3,11 @@ package io.probekv.sim.fault;
 import static java.util.Objects.requireNonNull;
 
 import io.probekv.sim.SeedRange;
-import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimProcess;
-import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.batch.Coverage;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimServer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;

@@ -2,9 +2,9 @@ package io.probekv.sim.fault;
 
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.sim.SimCluster;
-import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimServer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

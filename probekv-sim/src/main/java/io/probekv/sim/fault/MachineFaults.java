@@ -1,10 +1,10 @@
 package io.probekv.sim.fault;
 
 import io.probekv.core.node.Node;
-import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimProcess;
-import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimServer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

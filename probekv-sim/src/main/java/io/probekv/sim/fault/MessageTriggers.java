@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.sim.Envelope;
-import io.probekv.sim.SimCluster;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.cluster.SimCluster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -8,10 +8,10 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.sim.SeedRange;
-import io.probekv.sim.SimCluster;
-import io.probekv.sim.SimConnection;
-import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimConnection;
+import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 
 /**

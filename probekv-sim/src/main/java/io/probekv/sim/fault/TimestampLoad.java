@@ -1,6 +1,6 @@
 package io.probekv.sim.fault;
 
-import static io.probekv.sim.SimTransaction.createPut;
+import static io.probekv.sim.cluster.SimTransaction.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.ErrorCode;
@@ -13,12 +13,12 @@ import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.sim.SimCluster;
-import io.probekv.sim.SimConnection;
-import io.probekv.sim.SimServer;
-import io.probekv.sim.SimTransaction;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.batch.Coverage;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimConnection;
+import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.probekv.sim.fleet;
 
-import io.probekv.client.SimClient;
 import io.probekv.core.node.Node;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.core.txn.lifecycle.ReplySink;
@@ -9,6 +8,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.sim.SimLoop;
+import io.probekv.sim.client.SimClient;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,7 +6,7 @@ import io.probekv.bench.driver.Target;
 import io.probekv.bench.driver.TargetTransaction;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.sim.SimServer;
+import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.placement.DeltaAttempt;
 import io.probekv.sim.placement.SimPayments;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;

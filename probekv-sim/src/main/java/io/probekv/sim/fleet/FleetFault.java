@@ -3,7 +3,7 @@ package io.probekv.sim.fleet;
 import java.util.List;
 
 /**
- * The events of a {@link TimelineSimulation}. The zone that is cut off is the first server's. The
+ * The events of a {@link TimelineCommand}. The zone that is cut off is the first server's. The
  * events from {@link #DELAY} on apply to a list of target servers.
  */
 enum FleetFault {

@@ -8,7 +8,7 @@ import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.SimNetwork;
-import io.probekv.sim.SimServer;
+import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.disk.SimDisk;
 import java.util.function.IntFunction;
 

@@ -16,7 +16,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.sim.PoissonArrivals;
-import io.probekv.sim.SimCluster;
+import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.placement.SimPayments;
 import java.util.ArrayList;
 import java.util.EnumMap;

@@ -11,7 +11,7 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.sim.NetworkConditions;
-import io.probekv.sim.SimCluster;
+import io.probekv.sim.cluster.SimCluster;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

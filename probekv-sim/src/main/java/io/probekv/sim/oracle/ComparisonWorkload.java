@@ -1,7 +1,7 @@
 package io.probekv.sim.oracle;
 
 import io.probekv.protocol.Key;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;

@@ -3,9 +3,9 @@ package io.probekv.sim.oracle;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ShardInfo;
-import io.probekv.sim.SimCluster;
-import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimServer;
 
 /** Changes leaders by transfers, kills, pauses and partitions, one server at a time. */
 final class LeaderFaults {

@@ -2,8 +2,8 @@ package io.probekv.sim.oracle;
 
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
-import io.probekv.sim.SimTransaction;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

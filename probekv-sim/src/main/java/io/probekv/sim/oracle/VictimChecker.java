@@ -10,7 +10,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.WaitEdge;
-import io.probekv.sim.SimServer;
+import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.oracle.ClusterObserver.Conflict;
 import java.util.ArrayList;
 import java.util.HashMap;

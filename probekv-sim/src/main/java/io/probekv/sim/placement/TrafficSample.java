@@ -2,7 +2,7 @@ package io.probekv.sim.placement;
 
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Envelope;
-import io.probekv.sim.SimCluster;
+import io.probekv.sim.cluster.SimCluster;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.HashMap;

@@ -13,7 +13,7 @@ import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.sim.SimServer;
+import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.disk.SimDisk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package io.probekv.sim.commit;
 
-import static io.probekv.sim.SimTransaction.createPut;
+import static io.probekv.sim.cluster.SimTransaction.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.ErrorCode;
@@ -10,8 +10,8 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
-import io.probekv.sim.SimServer;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
 import io.probekv.sim.disk.SimDisk;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

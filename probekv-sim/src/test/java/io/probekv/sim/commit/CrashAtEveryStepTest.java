@@ -7,7 +7,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.SimProcess;
-import io.probekv.sim.SimServer;
+import io.probekv.sim.cluster.SimServer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;

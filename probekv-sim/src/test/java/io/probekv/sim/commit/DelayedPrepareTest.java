@@ -7,7 +7,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.NetworkConditions;
-import io.probekv.sim.SimServer;
+import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,6 +1,6 @@
 package io.probekv.sim.commit;
 
-import static io.probekv.sim.SimTransaction.createPut;
+import static io.probekv.sim.cluster.SimTransaction.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Condition;
@@ -13,7 +13,7 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
-import io.probekv.sim.SimServer;
+import io.probekv.sim.cluster.SimServer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

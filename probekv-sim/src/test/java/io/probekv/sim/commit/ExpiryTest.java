@@ -1,6 +1,6 @@
 package io.probekv.sim.commit;
 
-import static io.probekv.sim.SimTransaction.createPut;
+import static io.probekv.sim.cluster.SimTransaction.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Key;
@@ -13,8 +13,8 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.sim.SimServer;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
-import io.probekv.sim.SimServer;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

@@ -8,7 +8,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

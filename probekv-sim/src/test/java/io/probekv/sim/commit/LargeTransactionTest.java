@@ -9,7 +9,7 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.probekv.sim.commit;
 
-import static io.probekv.sim.SimTransaction.createPut;
+import static io.probekv.sim.cluster.SimTransaction.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.ErrorCode;
@@ -8,7 +8,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

@@ -2,7 +2,7 @@ package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.sim.SimServer;
+import io.probekv.sim.cluster.SimServer;
 import org.junit.jupiter.api.Test;
 
 class StalledCheckpointTest extends TwoShardFixture {

@@ -6,7 +6,7 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.sim.SimServer;
+import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

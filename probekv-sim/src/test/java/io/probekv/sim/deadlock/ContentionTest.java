@@ -95,7 +95,7 @@ class ContentionTest {
 
   @Test
   void overloadWithTwoWalletsAShardCommitsAsManyAsAGlobalConcurrencyCap() {
-    ContentionSimulation simulation = new ContentionSimulation();
+    ContentionCommand simulation = new ContentionCommand();
     simulation.serverCount = 12;
     simulation.shardCount = 120;
     simulation.walletCount = 240;
@@ -108,14 +108,14 @@ class ContentionTest {
 
   @Test
   void overloadOfAKeyThatIsLockedLastIsRefusedAtTheStartAndKeepsItsGoodput() {
-    ContentionSimulation simulation = new ContentionSimulation();
+    ContentionCommand simulation = new ContentionCommand();
     simulation.serverCount = 3;
     simulation.shardCount = 6;
     simulation.runsCheckouts = true;
     simulation.feeAccountCount = 1;
     simulation.rate = 250;
     simulation.durationSeconds = 30;
-    ContentionSimulation.Result result = simulation.measureLoad();
+    ContentionCommand.Result result = simulation.measureLoad();
     assertThat(result.commitRate()).isGreaterThan(1000 / (2 * simulation.hopMs));
     assertThat(result.abortCounts().get(ErrorCode.OVERLOADED))
         .isGreaterThan(5 * result.abortCounts().getOrDefault(ErrorCode.LOCK_TIMEOUT, 0));
@@ -123,7 +123,7 @@ class ContentionTest {
 
   @Test
   void lastingOverloadOfWalletsKeepsNoLongBacklog() {
-    ContentionSimulation simulation = new ContentionSimulation();
+    ContentionCommand simulation = new ContentionCommand();
     simulation.serverCount = 3;
     simulation.shardCount = 6;
     simulation.walletCount = 100;

@@ -14,7 +14,7 @@ import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimNetwork;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

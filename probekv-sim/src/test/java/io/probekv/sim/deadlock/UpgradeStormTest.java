@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,6 @@
 package io.probekv.sim.feed;
 
-import static io.probekv.sim.SimTransaction.createPut;
+import static io.probekv.sim.cluster.SimTransaction.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,8 +21,8 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.sim.SimServer;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

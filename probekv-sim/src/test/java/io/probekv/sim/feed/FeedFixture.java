@@ -3,7 +3,6 @@ package io.probekv.sim.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.client.ProbeKvClient;
-import io.probekv.client.SimClusterClients;
 import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedOptions;
@@ -14,6 +13,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
+import io.probekv.sim.client.SimClusterClients;
 import io.probekv.sim.commit.TwoShardFixture;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

@@ -6,7 +6,7 @@ import io.probekv.cli.backup.BackupEntry;
 import io.probekv.cli.backup.SimBackup;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
-import io.probekv.sim.SimServer;
+import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,7 +1,7 @@
 package io.probekv.sim.flow;
 
-import static io.probekv.sim.SimTransaction.createPut;
-import static io.probekv.sim.SimTransaction.getErrorCode;
+import static io.probekv.sim.cluster.SimTransaction.createPut;
+import static io.probekv.sim.cluster.SimTransaction.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.flow.MemoryBudget;
@@ -10,11 +10,11 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
-import io.probekv.sim.SimCluster;
-import io.probekv.sim.SimConnection;
-import io.probekv.sim.SimServer;
-import io.probekv.sim.SimTransaction;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimConnection;
+import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ShardInfo;
-import io.probekv.sim.SimCluster;
-import io.probekv.sim.SimConnection;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimConnection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,7 +3,7 @@ package io.probekv.sim.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Key;
-import io.probekv.sim.SimConnection;
+import io.probekv.sim.cluster.SimConnection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -10,7 +10,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
-import io.probekv.sim.SimServer;
+import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -6,7 +6,7 @@ import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
-import io.probekv.sim.SimCluster;
+import io.probekv.sim.cluster.SimCluster;
 import org.junit.jupiter.api.Test;
 
 final class ServerLimitTest {

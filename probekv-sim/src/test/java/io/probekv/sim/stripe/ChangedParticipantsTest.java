@@ -11,7 +11,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimNetwork;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

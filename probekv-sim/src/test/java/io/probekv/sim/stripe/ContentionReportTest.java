@@ -6,7 +6,7 @@ import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.ContentionReport;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

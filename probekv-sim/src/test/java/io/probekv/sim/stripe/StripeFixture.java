@@ -8,11 +8,11 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
-import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimLoop;
-import io.probekv.sim.SimServer;
-import io.probekv.sim.SimTransaction;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

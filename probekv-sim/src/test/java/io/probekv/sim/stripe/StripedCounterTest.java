@@ -1,8 +1,8 @@
 package io.probekv.sim.stripe;
 
-import static io.probekv.sim.SimTransaction.createPut;
-import static io.probekv.sim.SimTransaction.decodeValues;
-import static io.probekv.sim.SimTransaction.getErrorCode;
+import static io.probekv.sim.cluster.SimTransaction.createPut;
+import static io.probekv.sim.cluster.SimTransaction.decodeValues;
+import static io.probekv.sim.cluster.SimTransaction.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
@@ -22,9 +22,9 @@ import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
-import io.probekv.sim.SimConnection;
-import io.probekv.sim.SimServer;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimConnection;
+import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

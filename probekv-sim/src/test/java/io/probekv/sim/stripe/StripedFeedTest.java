@@ -3,12 +3,12 @@ package io.probekv.sim.stripe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.client.ProbeKvClient;
-import io.probekv.client.SimClusterClients;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.Subscription;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.Write;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.client.SimClusterClients;
+import io.probekv.sim.cluster.SimTransaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.sim.SimServer;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
 import org.junit.jupiter.api.Test;
 
 /** A transaction on every stripe of a counter is recovered without its coordinator. */

@@ -1,7 +1,11 @@
-package io.probekv.client;
+package io.probekv.sim.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.probekv.client.AsyncTransaction;
+import io.probekv.client.ClientInternals;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.TransactionOptions;
 import io.probekv.core.txn.lifecycle.ReplySink;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Request;
@@ -34,13 +38,7 @@ public final class SimClient {
   private final ProbeKvClient client;
 
   public SimClient(SimLoop simLoop, ClusterMap map, LinkFactory links) {
-    client =
-        new ProbeKvClient(
-            List.of(new SimRuntime(simLoop, links)),
-            () -> {},
-            List.of(map.servers().get(0).address()),
-            map,
-            ClientOptions.DEFAULT);
+    client = ClientInternals.createClient(new SimRuntime(simLoop, links), map);
   }
 
   /** Returns the client. Only its asynchronous methods work in the simulator. */

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "timeline",
     description =
         "Run payments and faults on simulated machines of finite speed, and print each second.")
-public final class TimelineSimulation implements Runnable {
+public final class TimelineCommand implements Runnable {
   /** The cluster size for which the data set and the lock scenarios have their full size. */
   private static final int FULL_SERVER_COUNT = 400;
 

@@ -1,7 +1,10 @@
-package io.probekv.client;
+package io.probekv.sim.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.client.AsyncTransaction;
+import io.probekv.client.TransactionOptions;
+import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,14 +96,14 @@ class ClientUpgradeTest extends SimClientFixture {
             values -> {
               for (int i = 0; i < keys.size(); i++) {
                 Key key = keys.get(i);
-                transaction.putLong(key, AsyncTransaction.parseCounter(key, values.get(i)) + 1);
+                transaction.putLong(key, Decimals.parseLong(values.get(i)).orElseThrow() + 1);
               }
             });
   }
 
   private long sumCounters() {
     return awaitResult(client.getAllAsync(KEYS)).stream()
-        .mapToLong(value -> AsyncTransaction.parseCounter(KEYS.get(0), value))
+        .mapToLong(value -> Decimals.parseLong(value).orElseThrow())
         .sum();
   }
 }

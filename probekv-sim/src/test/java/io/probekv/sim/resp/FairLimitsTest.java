@@ -1,8 +1,8 @@
-package io.probekv.server.resp;
+package io.probekv.sim.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.server.resp.SimRespCluster.Client;
+import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 

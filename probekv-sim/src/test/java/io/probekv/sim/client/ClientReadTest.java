@@ -1,13 +1,17 @@
-package io.probekv.client;
+package io.probekv.sim.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.probekv.client.AsyncTransaction;
+import io.probekv.client.Operations;
+import io.probekv.client.ScanPage;
+import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Outcome;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
-import io.probekv.sim.SimTransaction;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

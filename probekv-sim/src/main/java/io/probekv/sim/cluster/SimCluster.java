@@ -1,4 +1,4 @@
-package io.probekv.sim;
+package io.probekv.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +12,9 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.sim.Envelope;
+import io.probekv.sim.SimNetwork;
+import io.probekv.sim.Simulator;
 import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.Comparator;

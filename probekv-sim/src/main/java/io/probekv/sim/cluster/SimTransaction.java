@@ -1,4 +1,4 @@
-package io.probekv.sim;
+package io.probekv.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,8 +1,9 @@
-package io.probekv.sim;
+package io.probekv.sim.cluster;
 
 import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.sim.Envelope;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;

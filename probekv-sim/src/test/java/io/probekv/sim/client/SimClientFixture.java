@@ -1,8 +1,9 @@
-package io.probekv.client;
+package io.probekv.sim.client;
 
+import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.sim.SimCluster;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.cluster.SimCluster;
 import java.util.concurrent.CompletableFuture;
 
 /** The production client and a simulated cluster. Partitions do not affect the client's links. */

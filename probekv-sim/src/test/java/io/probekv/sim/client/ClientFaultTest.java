@@ -1,14 +1,19 @@
-package io.probekv.client;
+package io.probekv.sim.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.probekv.client.AsyncTransaction;
+import io.probekv.client.Operations;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.TransactionOptions;
+import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
-import io.probekv.sim.SimConnection;
+import io.probekv.sim.cluster.SimConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -144,7 +149,7 @@ class ClientFaultTest extends SimClientFixture {
 
   private String readBalance() {
     byte[] value = awaitResult(client.getAllAsync(List.of(Key.of(BALANCE)))).get(0);
-    return Long.toString(AsyncTransaction.parseCounter(Key.of(BALANCE), value));
+    return Long.toString(Decimals.parseLong(value).orElseThrow());
   }
 
   private static CompletableFuture<?> pay(ProbeKvClient payer, Decline decline) {

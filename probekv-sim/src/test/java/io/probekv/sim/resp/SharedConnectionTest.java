@@ -1,10 +1,10 @@
-package io.probekv.server.resp;
+package io.probekv.sim.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.server.resp.SimRespCluster.Client;
+import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

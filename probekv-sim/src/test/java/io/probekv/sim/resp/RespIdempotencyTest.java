@@ -1,6 +1,6 @@
-package io.probekv.server.resp;
+package io.probekv.sim.resp;
 
-import static io.probekv.server.resp.SimRespCluster.parseToken;
+import static io.probekv.sim.resp.SimRespCluster.parseToken;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.IdempotencyRecord;
@@ -12,7 +12,7 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
-import io.probekv.server.resp.SimRespCluster.Client;
+import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,4 +1,4 @@
-package io.probekv.sim;
+package io.probekv.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +12,10 @@ import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.sim.CpuModel;
+import io.probekv.sim.SimLoop;
+import io.probekv.sim.SimNetwork;
+import io.probekv.sim.SimProcess;
 import io.probekv.sim.disk.SimDisk;
 import java.util.LinkedHashSet;
 import java.util.List;

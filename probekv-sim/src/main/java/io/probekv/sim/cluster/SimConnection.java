@@ -1,4 +1,4 @@
-package io.probekv.sim;
+package io.probekv.sim.cluster;
 
 import io.probekv.core.node.Node;
 import io.probekv.core.txn.ClientSession;
@@ -8,6 +8,8 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.sim.SimLoop;
+import io.probekv.sim.Simulator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,9 @@
-package io.probekv.server.resp;
+package io.probekv.sim.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.server.resp.SimRespCluster.Client;
 import io.probekv.sim.NetworkConditions;
+import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

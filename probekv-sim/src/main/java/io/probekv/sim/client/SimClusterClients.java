@@ -1,11 +1,13 @@
-package io.probekv.client;
+package io.probekv.sim.client;
 
+import io.probekv.client.ClientInternals;
+import io.probekv.client.ProbeKvClient;
 import io.probekv.core.txn.lifecycle.ReplySink;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.sim.SimCluster;
-import io.probekv.sim.SimConnection;
 import io.probekv.sim.SimLoop;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimConnection;
 import java.util.concurrent.CompletableFuture;
 
 /** Creates production clients of a {@link SimCluster}. Partitions do not affect their links. */
@@ -25,7 +27,7 @@ public final class SimClusterClients {
   /** Runs the simulation until {@code call} ends, and returns its result or throws its failure. */
   public <T> T awaitResult(CompletableFuture<T> call) {
     cluster.getSimulator().runUntil("the call's end", 60_000, call::isDone);
-    return BlockingCalls.awaitResult(() -> call);
+    return ClientInternals.awaitResult(call);
   }
 
   private SimClient.Link openLink(String address, ReplySink replies, Runnable onReset) {

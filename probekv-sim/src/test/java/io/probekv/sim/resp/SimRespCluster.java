@@ -1,9 +1,10 @@
-package io.probekv.server.resp;
+package io.probekv.sim.resp;
 
 import io.probekv.core.node.Node;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.TokenMessage;
+import io.probekv.server.resp.CommandInterpreter;
 import io.probekv.server.resp.attempt.SessionAccess;
 import io.probekv.server.resp.codec.RespCommand;
 import io.probekv.server.resp.codec.RespValue;
@@ -12,11 +13,11 @@ import io.probekv.server.resp.scheduling.JobScheduler;
 import io.probekv.server.resp.scheduling.RespService;
 import io.probekv.server.security.Authenticator;
 import io.probekv.server.security.Role;
-import io.probekv.sim.SimCluster;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.SimProcess;
-import io.probekv.sim.SimServer;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimServer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

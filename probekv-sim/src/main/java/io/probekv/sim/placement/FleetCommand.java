@@ -6,9 +6,9 @@ import io.probekv.core.placement.map.InitialMap;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.sim.SimCluster;
-import io.probekv.sim.SimConnection;
-import io.probekv.sim.SimServer;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimConnection;
+import io.probekv.sim.cluster.SimServer;
 import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "fleet",
     description = "Count the messages of a simulated cluster, idle and under the payments mix.")
-public final class FleetSimulation implements Runnable {
+public final class FleetCommand implements Runnable {
   private static final Accounts FLEET_ACCOUNTS = new Accounts(40_000_000, 10_000, 64, 2_000);
 
   @Option(names = "--servers")

@@ -5,7 +5,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.SimProcess;
-import io.probekv.sim.SimServer;
+import io.probekv.sim.cluster.SimServer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "contention",
     description = "Measure goodput and latency of group transfers or locking checkouts.")
-public final class ContentionSimulation implements Runnable {
+public final class ContentionCommand implements Runnable {
   private static final long STALL_INTERVAL_MS = 5000;
 
   @Option(names = "--servers")

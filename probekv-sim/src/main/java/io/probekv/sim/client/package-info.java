@@ -1,0 +1,2 @@
+/** The production Java client on a simulated loop. */
+package io.probekv.sim.client;

@@ -1,0 +1,2 @@
+/** The entry point of {@code bin/simulate}. */
+package io.probekv.sim.command;

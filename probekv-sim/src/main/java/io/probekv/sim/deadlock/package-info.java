@@ -1,0 +1,2 @@
+/** Scripted lock conflicts and loads that measure deadlock handling. */
+package io.probekv.sim.deadlock;

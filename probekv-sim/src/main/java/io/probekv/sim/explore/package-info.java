@@ -1,0 +1,2 @@
+/** Visits every state of small deadlock scenarios. */
+package io.probekv.sim.explore;

@@ -1,0 +1,2 @@
+/** The fault simulation: random fault schedules and the checks after them. */
+package io.probekv.sim.fault;

@@ -1,0 +1,2 @@
+/** Checks deadlock handling against the true wait-for graph. */
+package io.probekv.sim.oracle;
