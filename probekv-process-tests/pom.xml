@@ -14,13 +14,6 @@
       <groupId>io.probekv</groupId>
       <artifactId>probekv-cli</artifactId>
     </dependency>
-    <!-- This also orders the modules, so that the simulated tests never starve these of CPU time. -->
-    <dependency>
-      <groupId>io.probekv</groupId>
-      <artifactId>probekv-sim</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>

@@ -23,7 +23,6 @@ final class LayeringTest {
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
-          .withImportOption(location -> !location.contains("/probekv-sim/"))
           .importPackages("io.probekv");
   private static final Map<String, Set<String>> ALLOWED_CORE_DEPENDENCIES =
       Map.ofEntries(

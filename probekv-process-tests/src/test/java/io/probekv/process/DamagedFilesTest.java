@@ -17,12 +17,11 @@ import io.probekv.core.storage.log.LogSettings;
 import io.probekv.protocol.Key;
 import io.probekv.server.bootstrap.Bootstrapper;
 import io.probekv.server.bootstrap.JoinSettings;
+import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.storage.DataDirectory;
 import io.probekv.server.storage.ServerIdentity;
 import io.probekv.server.storage.ServerStorage;
 import io.probekv.server.storage.StorageSettings;
-import io.probekv.sim.SimLoop;
-import io.probekv.sim.Simulator;
 import io.probekv.transport.ConnectionOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -234,6 +233,7 @@ final class DamagedFilesTest {
         new StorageSettings(
             16 << 20, new LogSettings(SEGMENT_BYTES, 1 << 30, 100_000), 0, root.resolve("counter"));
     List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+    ServerLoop loop = ServerLoop.startLoops(1, new SimpleMeterRegistry()).get(0);
     try (DataDirectory directory = DataDirectory.open(root.resolve("data"));
         Bootstrapper bootstrapper =
             new Bootstrapper(
@@ -249,8 +249,7 @@ final class DamagedFilesTest {
               ServerStorage.open(
                   directory, 1, settings, new SimpleMeterRegistry(), fatalErrors::add);
           StoreView view = storage.openStore(Runnable::run).openView()) {
-        LogStore log =
-            storage.openLogStore(SimLoop.startIsolatedLoop(new Simulator(1), 1), task -> {});
+        LogStore log = storage.openLogStore(loop, task -> {});
         List<byte[]> keys = new ArrayList<>();
         view.scan(StoreKeys.getDataRange(0, Key.SLOT_COUNT), (key, value) -> keys.add(key));
         assertThat(fatalErrors).isEmpty();
@@ -260,6 +259,8 @@ final class DamagedFilesTest {
             log.takeRecoveredLogs().values().stream().mapToInt(group -> group.terms().length).sum(),
             keys.size());
       }
+    } finally {
+      loop.stopLoop(10_000);
     }
   }
 }
