@@ -56,15 +56,20 @@ final class RestorePoint implements Closeable {
     if (entry.timestamp() > timestamp) {
       return;
     }
-    if (IdlePeriod.isEncodedIn(entry)) {
-      idlePeriods.add(IdlePeriod.fromEntry(entry));
-      return;
+    FeedEntry.Content content = entry.decodeContent();
+    if (content instanceof IdlePeriod period) {
+      idlePeriods.add(period);
+    } else if (content instanceof FeedEntry.Writes part) {
+      addWrites(entry.timestamp(), part.writes());
     }
-    for (Write write : entry.decodeWrites()) {
+  }
+
+  private void addWrites(long commitTimestamp, List<Write> writes) throws IOException {
+    for (Write write : writes) {
       // A range's snapshot includes the commits up to its timestamp.
-      if (entry.timestamp() > getSnapshotTimestamp(SlotRanges.findIndex(write.key()))
+      if (commitTimestamp > getSnapshotTimestamp(SlotRanges.findIndex(write.key()))
           && write.key().startsWith(prefix)) {
-        changes.addChange(new ChangeBuckets.Change(entry.timestamp(), write));
+        changes.addChange(new ChangeBuckets.Change(commitTimestamp, write));
       }
     }
   }

@@ -3,9 +3,8 @@ package io.probekv.client.internal;
 import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedCursor;
-import io.probekv.protocol.Write;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.feed.FeedEntry;
-import io.probekv.protocol.feed.IdlePeriod;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,17 +21,16 @@ public final class EntryBatch implements FeedBatch {
   @Override
   public List<FeedCommit> listCommits() {
     List<FeedCommit> commits = new ArrayList<>();
-    for (int end = 0; end < entries.size(); ) {
-      FeedEntry first = entries.get(end);
-      if (IdlePeriod.isEncodedIn(first)) {
-        end++;
-        continue;
+    TxnId lastTxnId = null;
+    for (FeedEntry entry : entries) {
+      if (entry.decodeContent() instanceof FeedEntry.Writes part) {
+        // The parts of one transaction are adjacent.
+        if (!entry.txnId().equals(lastTxnId)) {
+          lastTxnId = entry.txnId();
+          commits.add(new FeedCommit(lastTxnId.toString(), entry.timestamp(), new ArrayList<>()));
+        }
+        commits.get(commits.size() - 1).writes().addAll(part.writes());
       }
-      List<Write> writes = new ArrayList<>();
-      for (; end < entries.size() && entries.get(end).txnId().equals(first.txnId()); end++) {
-        writes.addAll(entries.get(end).decodeWrites());
-      }
-      commits.add(new FeedCommit(first.txnId().toString(), first.timestamp(), writes));
     }
     return commits;
   }

@@ -158,7 +158,9 @@ public final class FeedLog {
       long timestamp, int firstSlot, int endSlot, boolean mayHaveTtls) {
     if (timestamp - lastLoggedTimestamp > MIN_IDLE_MICROS && mayHaveTtls && isRecording()) {
       addEntry(
-          new IdlePeriod(firstSlot, endSlot, lastLoggedTimestamp, timestamp).toEntry(), timestamp);
+          FeedEntry.ofIdlePeriod(
+              new IdlePeriod(firstSlot, endSlot, lastLoggedTimestamp, timestamp)),
+          timestamp);
     }
     lastLoggedTimestamp = Math.max(lastLoggedTimestamp, timestamp);
   }

@@ -4,7 +4,6 @@ import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedPosition;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
-import io.probekv.protocol.feed.IdlePeriod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -51,7 +50,7 @@ final class FeedPageBuilder {
 
   /** Only backups, which hold a lease, receive idle periods. */
   private @Nullable FeedEntry selectEntry(FeedEntry entry) {
-    if (IdlePeriod.isEncodedIn(entry)) {
+    if (entry.isIdlePeriod()) {
       return read.leaseId() == FeedRequest.NO_LEASE ? null : entry;
     }
     return read.filter().filterEntry(entry);

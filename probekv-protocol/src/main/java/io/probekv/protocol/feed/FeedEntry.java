@@ -10,22 +10,43 @@ import java.util.List;
  * One shard's part of a committed transaction, or an {@link IdlePeriod}. Shards and backups store
  * this form.
  *
- * @param encodedWrites the client's writes, which most readers only copy
+ * @param encodedContent the {@link Content}, which most readers only copy
  */
-public record FeedEntry(@Fixed long timestamp, TxnId txnId, byte[] encodedWrites) {
+public record FeedEntry(@Fixed long timestamp, TxnId txnId, byte[] encodedContent) {
   /** About the size of an entry apart from its writes, encoded and in memory. */
   private static final int OVERHEAD_BYTES = 32;
 
-  private static final Codec<Writes> CODEC = Codec.of(Writes.class);
+  /** The stored form has no tag, and marks an idle period with this id. No server has the id 0. */
+  private static final TxnId IDLE_PERIOD_ID = new TxnId(0, 0, 0, 0);
 
-  private record Writes(List<Write> writes) {}
+  private static final Codec<Writes> WRITES_CODEC = Codec.of(Writes.class);
+  private static final Codec<IdlePeriod> IDLE_PERIOD_CODEC = Codec.of(IdlePeriod.class);
+
+  /** What an entry records. */
+  public sealed interface Content permits Writes, IdlePeriod {}
+
+  /** The client's writes to the shard. */
+  public record Writes(List<Write> writes) implements Content {}
 
   public static FeedEntry ofWrites(long timestamp, TxnId txnId, List<Write> writes) {
-    return new FeedEntry(timestamp, txnId, CODEC.encode(new Writes(writes)));
+    return new FeedEntry(timestamp, txnId, WRITES_CODEC.encode(new Writes(writes)));
   }
 
-  public List<Write> decodeWrites() {
-    return CODEC.decode(encodedWrites).writes();
+  /** The entry is at the period's start, so a reader has it before any timestamp within it. */
+  public static FeedEntry ofIdlePeriod(IdlePeriod period) {
+    return new FeedEntry(
+        period.startTimestamp() + 1, IDLE_PERIOD_ID, IDLE_PERIOD_CODEC.encode(period));
+  }
+
+  /** Returns whether the content is an {@link IdlePeriod}, without decoding it. */
+  public boolean isIdlePeriod() {
+    return txnId.equals(IDLE_PERIOD_ID);
+  }
+
+  public Content decodeContent() {
+    return isIdlePeriod()
+        ? IDLE_PERIOD_CODEC.decode(encodedContent)
+        : WRITES_CODEC.decode(encodedContent);
   }
 
   public FeedPosition getPosition() {
@@ -33,7 +54,7 @@ public record FeedEntry(@Fixed long timestamp, TxnId txnId, byte[] encodedWrites
   }
 
   public int getSizeBytes() {
-    return OVERHEAD_BYTES + encodedWrites.length;
+    return OVERHEAD_BYTES + encodedContent.length;
   }
 
   /** Orders entries as their positions. */

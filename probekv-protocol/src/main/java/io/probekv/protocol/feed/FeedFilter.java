@@ -32,11 +32,12 @@ public record FeedFilter(Key prefix, int partitionIndex, int partitionCount) {
     if ((hash >>> Integer.SIZE) % partitionCount != partitionIndex) {
       return null;
     }
-    if (prefix.getBytes().length == 0) {
+    if (prefix.getBytes().length == 0
+        || !(entry.decodeContent() instanceof FeedEntry.Writes content)) {
       return entry;
     }
     List<Write> writes =
-        entry.decodeWrites().stream().filter(write -> write.key().startsWith(prefix)).toList();
+        content.writes().stream().filter(write -> write.key().startsWith(prefix)).toList();
     return writes.isEmpty() ? null : FeedEntry.ofWrites(entry.timestamp(), txnId, writes);
   }
 }
