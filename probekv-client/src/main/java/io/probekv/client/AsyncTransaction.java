@@ -38,7 +38,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   /** Null unless a {@link Call} commits and retries this transaction. */
   private final @Nullable LockPlanner lockPlanner;
 
-  private Attempt.@Nullable RequestFactory execution;
+  private @Nullable RequestFactory execution;
   private int commitSlot;
   private boolean hasRead;
   private boolean ended;
@@ -365,14 +365,14 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   }
 
   private synchronized <T extends @Nullable Object> CompletableFuture<T> sendRead(
-      int slot, List<Key> keys, Attempt.RequestFactory factory, Function<Reply, T> decoder) {
+      int slot, List<Key> keys, RequestFactory factory, Function<Reply, T> decoder) {
     requireUsable();
     hasRead = true;
     return sendChecked(slot, keys, factory, decoder);
   }
 
   private <T extends @Nullable Object> CompletableFuture<T> sendChecked(
-      int slot, List<Key> keys, Attempt.RequestFactory factory, Function<Reply, T> decoder) {
+      int slot, List<Key> keys, RequestFactory factory, Function<Reply, T> decoder) {
     String violation = Limits.checkKeys(keys);
     if (violation != null) {
       attempt.decline(new RequestException(ErrorCode.ERR, violation));

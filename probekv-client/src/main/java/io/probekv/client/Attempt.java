@@ -4,7 +4,6 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.retry.RetryPolicy;
@@ -28,12 +27,7 @@ import org.jspecify.annotations.Nullable;
  * a <em>decline</em>, and is reported only after validation, because a deposed leader serves stale
  * reads.
  */
-final class Attempt {
-  /** Builds a request once the handle is known. Only the first request has {@code begin}. */
-  interface RequestFactory {
-    TxnRequest createRequest(long handle, @Nullable TxnOptions begin);
-  }
-
+final class Attempt implements ScanRecovery.Owner {
   /** How long after its deadline a commit waits for the coordinator to report its outcome. */
   private static final long OUTCOME_GRACE_MICROS = 250_000;
 
@@ -59,7 +53,6 @@ final class Attempt {
   private @Nullable ProbeKvException failure;
   private @Nullable Connection connection;
   private @Nullable DirectLocks directLocks;
-  private @Nullable KeepAliveTimer keepAlive;
   private @Nullable ScanRecovery scanRecovery;
   private long handle;
   private long firstRequestId;
@@ -231,10 +224,7 @@ final class Attempt {
     runOnLoop(
         () -> {
           if (!outcome.isDone()) {
-            keepAlive =
-                Objects.requireNonNullElseGet(
-                    keepAlive, () -> new KeepAliveTimer(loop, this::sendKeepAlive));
-            keepAlive.addScan();
+            getScanRecovery().beginScan();
           }
         });
   }
@@ -242,21 +232,23 @@ final class Attempt {
   void endScan() {
     runOnLoop(
         () -> {
-          if (keepAlive != null) {
-            keepAlive.removeScan();
+          if (scanRecovery != null) {
+            scanRecovery.endScan();
           }
         });
   }
 
-  private void sendKeepAlive() {
+  private ScanRecovery getScanRecovery() {
+    if (scanRecovery == null) {
+      scanRecovery = new ScanRecovery(loop, options, this);
+    }
+    return scanRecovery;
+  }
+
+  @Override
+  public void sendIfIdle(RequestFactory factory, Consumer<Reply> callback) {
     if (openOnServer && connection != null && pendingReads.isEmpty()) {
-      sendRequest(
-          new TxnRequest.KeepAlive(handle),
-          reply -> {
-            if (reply instanceof Reply.Failure cause) {
-              tryResumeSnapshot(cause);
-            }
-          });
+      sendRequest(factory.createRequest(handle, null), callback);
     }
   }
 
@@ -325,8 +317,7 @@ final class Attempt {
       routingSlot = connection == null ? slot : routingSlot;
       TxnRequest request = createRequest(factory, this);
       if (request instanceof TxnRequest.Scan scan) {
-        scanRecovery = scanRecovery != null ? scanRecovery : new ScanRecovery(loop, options);
-        sentScan = scanRecovery.createRequest(scan);
+        sentScan = getScanRecovery().createRequest(scan);
         request = sentScan;
       }
       if (request != null && !trySendDirectly(request)) {
@@ -362,19 +353,17 @@ final class Attempt {
         return;
       }
       if (reply instanceof Reply.Failure refusal) {
-        if (!mayResume() || !tryResumeSnapshot(refusal)) {
-          handleFailure(
-              isResumption() && refusal.code() == ErrorCode.ABORTED
-                  ? Reply.Failure.of(ErrorCode.UNAVAILABLE, refusal.message())
-                  : refusal);
+        Reply.Failure cause =
+            scanRecovery == null || connection == null
+                ? refusal
+                : scanRecovery.recoverRead(factory, sentScan, refusal, connection.isResponsive());
+        if (cause != null) {
+          handleFailure(cause);
         }
         return;
       }
-      if (scanRecovery != null && sentScan != null && reply instanceof TxnReply.Page page) {
-        scanRecovery.recordPage(sentScan, page);
-      }
-      if (scanRecovery != null && (!isResumption() || pendingReads.size() == 1)) {
-        scanRecovery.resetRetries();
+      if (scanRecovery != null) {
+        scanRecovery.recordReply(factory, sentScan, reply, pendingReads.size());
       }
       if (reply instanceof TxnReply.Values values) {
         loop.getRoutingTable().recordLeader(slot, values.leaderId());
@@ -401,21 +390,6 @@ final class Attempt {
       sendCommitIfReady();
     }
 
-    /** A read-only attempt has no other barrier. */
-    private boolean isResumption() {
-      return isBarrier && options.readOnly();
-    }
-
-    /** Any other read may have failed because the version cache has dropped the snapshot. */
-    private boolean mayResume() {
-      return scanRecovery != null
-          && connection != null
-          && (isResumption()
-              || !connection.isResponsive()
-              || (sentScan instanceof TxnRequest.LongScan longScan
-                  && scanRecovery.isRetained(longScan.scan())));
-    }
-
     private void failWithAttempt() {
       ClientThreads.runOnCompletion(
           outcome,
@@ -425,41 +399,34 @@ final class Attempt {
     }
   }
 
-  /**
-   * Moves the attempt to a new transaction with the same snapshot, and repeats its pending reads
-   * there. The old one is not rolled back, which would end the snapshot's retention.
-   */
-  private boolean tryResumeSnapshot(Reply.Failure cause) {
-    if (scanRecovery == null || outcome.isDone() || commitStarted || loop.isClosed()) {
-      return false;
-    }
-    long delayMicros = scanRecovery.recordFailure(cause);
-    if (delayMicros == RetryPolicy.NO_RETRY) {
-      return false;
-    }
-    suspectCoordinator(cause.code());
+  @Override
+  public boolean canRestart() {
+    return !outcome.isDone() && !commitStarted && !loop.isClosed();
+  }
+
+  @Override
+  public void restartTransaction(ErrorCode cause, RequestFactory firstRequest, long delayMicros) {
+    suspectCoordinator(cause);
     connection = null;
     handle = 0;
     firstRequestId = 0;
     lastRequestId = 0;
     openOnServer = false;
     awaitsBarrier = true;
-    pendingReads.removeIf(Read::isResumption);
+    pendingReads.removeIf(read -> read.factory == firstRequest);
     for (Read<?> read : pendingReads) {
       read.isSent = false;
       read.requestId = 0;
     }
-    Read<Reply> resumption =
-        new Read<>(routingSlot, scanRecovery::createResumption, reply -> reply, true);
-    pendingReads.add(0, resumption);
+    Read<Reply> barrier = new Read<>(routingSlot, firstRequest, reply -> reply, true);
+    pendingReads.add(0, barrier);
     loop.schedule(
         delayMicros,
         guardTask(
             () -> {
               awaitsBarrier = false;
-              resumption.send();
+              barrier.send();
             }));
-    return true;
   }
 
   private void sendCommitIfReady() {
@@ -564,8 +531,8 @@ final class Attempt {
               deliverReply(sentHandle, callback, reply);
             });
     firstRequestId = isFirst ? lastRequestId : firstRequestId;
-    if (keepAlive != null) {
-      keepAlive.recordRequest();
+    if (scanRecovery != null) {
+      scanRecovery.recordRequest();
     }
     return lastRequestId;
   }
@@ -606,8 +573,8 @@ final class Attempt {
 
   /** Ends the attempt, with success if {@code cause} is null. Its pending reads fail. */
   private void endAttempt(Reply.@Nullable Failure cause) {
-    if (keepAlive != null) {
-      keepAlive.stop();
+    if (scanRecovery != null) {
+      scanRecovery.stopKeepAlive();
     }
     loop.guardTask(() -> releaseLocks(reply -> {}), error -> {}).run();
     if (cause == null) {

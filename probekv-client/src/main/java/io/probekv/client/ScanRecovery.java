@@ -7,18 +7,38 @@ import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.retry.RetryPolicy;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which scans of a read-only attempt are long, and how the attempt resumes their snapshot
- * on another coordinator. Used only on its loop.
+ * Keeps the snapshot of a read-only attempt's scans available. It sends keep-alives while the
+ * application processes pages, makes shards retain the snapshot for long scans, and resumes it on
+ * another coordinator after a failure. Used only on its loop.
  */
 final class ScanRecovery {
+  /** The attempt that scans. */
+  interface Owner {
+    /** Sends a request if the transaction is open and has no pending read. */
+    void sendIfIdle(RequestFactory factory, Consumer<Reply> callback);
+
+    boolean canRestart();
+
+    /**
+     * Opens a new transaction with {@code firstRequest} after {@code delayMicros}, and repeats the
+     * pending reads there. The old one is not rolled back, which would end the snapshot's
+     * retention.
+     */
+    void restartTransaction(ErrorCode cause, RequestFactory firstRequest, long delayMicros);
+  }
+
   /** A smaller first page within a hash tag is usually the only one that is read. */
   private static final int MIN_LONG_PAGE_KEYS = 1000;
 
   private final ClientLoop loop;
   private final TransactionOptions options;
+  private final Owner owner;
+  private final KeepAliveTimer keepAlive;
+  private final RequestFactory resumption = this::createResumption;
 
   /** The request that made shards retain the slots of the latest long scan. */
   private TxnRequest.@Nullable Scan retainingScan;
@@ -28,9 +48,27 @@ final class ScanRecovery {
   /** Null unless there was a failure since the last page. */
   private @Nullable RetryPolicy retries;
 
-  ScanRecovery(ClientLoop loop, TransactionOptions options) {
+  ScanRecovery(ClientLoop loop, TransactionOptions options, Owner owner) {
     this.loop = loop;
     this.options = options;
+    this.owner = owner;
+    keepAlive = new KeepAliveTimer(loop, this::sendKeepAlive);
+  }
+
+  void beginScan() {
+    keepAlive.addScan();
+  }
+
+  void endScan() {
+    keepAlive.removeScan();
+  }
+
+  void recordRequest() {
+    keepAlive.recordRequest();
+  }
+
+  void stopKeepAlive() {
+    keepAlive.stop();
   }
 
   TxnRequest createRequest(TxnRequest.Scan scan) {
@@ -41,7 +79,19 @@ final class ScanRecovery {
     return isLong ? new TxnRequest.LongScan(scan, 0) : scan;
   }
 
-  void recordPage(TxnRequest request, TxnReply.Page page) {
+  /** Takes the successful reply to a read. {@code sentScan} is null unless it is a scan. */
+  void recordReply(
+      RequestFactory read, @Nullable TxnRequest sentScan, Reply reply, int pendingReadCount) {
+    if (sentScan != null && reply instanceof TxnReply.Page page) {
+      recordPage(sentScan, page);
+    }
+    // A resumption does not end an outage while the read that failed is still pending.
+    if (read != resumption || pendingReadCount == 1) {
+      retries = null;
+    }
+  }
+
+  private void recordPage(TxnRequest request, TxnReply.Page page) {
     snapshotTimestamp = page.snapshotTimestamp();
     if (request instanceof TxnRequest.LongScan longScan
         && page.nextCursor() != null
@@ -56,25 +106,54 @@ final class ScanRecovery {
         && (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.OVERLOADED);
   }
 
-  /** Returns the delay before the snapshot is resumed, or {@link RetryPolicy#NO_RETRY}. */
-  long recordFailure(Reply.Failure failure) {
-    if (!survivesFailure(failure)) {
-      return RetryPolicy.NO_RETRY;
+  /** Returns the failure that ends the attempt, or null if {@code read} will be repeated. */
+  Reply.@Nullable Failure recoverRead(
+      RequestFactory read,
+      @Nullable TxnRequest sentScan,
+      Reply.Failure failure,
+      boolean isCoordinatorResponsive) {
+    // Any other read may have failed because the version cache has dropped the snapshot.
+    boolean mayResume =
+        read == resumption
+            || !isCoordinatorResponsive
+            || (sentScan instanceof TxnRequest.LongScan longScan && isRetained(longScan.scan()));
+    if (mayResume && tryResumeSnapshot(failure)) {
+      return null;
+    }
+    return read == resumption && failure.code() == ErrorCode.ABORTED
+        ? Reply.Failure.of(ErrorCode.UNAVAILABLE, failure.message())
+        : failure;
+  }
+
+  private void sendKeepAlive() {
+    owner.sendIfIdle(
+        (handle, begin) -> new TxnRequest.KeepAlive(handle),
+        reply -> {
+          if (reply instanceof Reply.Failure failure) {
+            tryResumeSnapshot(failure);
+          }
+        });
+  }
+
+  private boolean tryResumeSnapshot(Reply.Failure failure) {
+    if (!owner.canRestart() || !survivesFailure(failure)) {
+      return false;
     }
     if (retries == null) {
       retries =
           options.withMaxAttempts(Integer.MAX_VALUE).createRetryPolicy(loop.getNowMicros(), null);
     }
-    return retries.recordFailure(failure, loop.getNowMicros(), loop.getRuntime().getRandom());
-  }
-
-  /** Starts a new retry timeout at the next failure. */
-  void resetRetries() {
-    retries = null;
+    long delayMicros =
+        retries.recordFailure(failure, loop.getNowMicros(), loop.getRuntime().getRandom());
+    if (delayMicros == RetryPolicy.NO_RETRY) {
+      return false;
+    }
+    owner.restartTransaction(failure.code(), resumption, delayMicros);
+    return true;
   }
 
   /** Returns the request that pins the retained slots again. Its page is discarded. */
-  TxnRequest createResumption(long handle, @Nullable TxnOptions begin) {
+  private TxnRequest createResumption(long handle, @Nullable TxnOptions begin) {
     TxnRequest.Scan scan = Objects.requireNonNull(retainingScan);
     return new TxnRequest.LongScan(
         new TxnRequest.Scan(handle, begin, scan.prefix(), scan.cursor(), 1, scan.bounds()),
@@ -82,7 +161,7 @@ final class ScanRecovery {
   }
 
   /** Returns whether the shards retain every slot that {@code scan} has left. */
-  boolean isRetained(TxnRequest.Scan scan) {
+  private boolean isRetained(TxnRequest.Scan scan) {
     return retainingScan != null
         && retainingScan.getFirstSlot() <= scan.getFirstSlot()
         && retainingScan.getEndSlot() >= scan.getEndSlot();
