@@ -2,7 +2,6 @@ package io.probekv.cli.locks;
 
 import io.probekv.cli.ConnectOptions;
 import io.probekv.cli.JsonOutput;
-import io.probekv.cli.OptionChecks;
 import io.probekv.cli.ServerReplies;
 import io.probekv.protocol.ContentionReport;
 import io.probekv.protocol.Printable;
@@ -16,7 +15,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** {@code probekv contention}. */
 @Command(
@@ -31,18 +29,11 @@ public final class ContentionCommand implements Callable<Integer> {
 
   @Mixin ConnectOptions connect = new ConnectOptions();
 
-  @Option(names = "--json", description = "Print one JSON object.")
-  boolean isJson;
-
-  @Option(
-      names = "--limit",
-      paramLabel = "N",
-      description = "Show at most N keys (default: ${DEFAULT-VALUE}).")
-  int limit = 20;
+  @Mixin ListingOptions listing = new ListingOptions(20);
 
   @Override
   public Integer call() throws IOException {
-    OptionChecks.requireRange("--limit", limit, 1, InspectRequest.GetContention.MAX_LIMIT);
+    int limit = listing.getLimit(InspectRequest.GetContention.MAX_LIMIT);
     ServerReplies<InspectReply.Contention> result =
         ServerReplies.queryServers(
             connect,
@@ -54,7 +45,7 @@ public final class ContentionCommand implements Callable<Integer> {
             .stream()
             .limit(limit)
             .toList();
-    if (isJson) {
+    if (listing.isJson) {
       JsonOutput.printValue(new Listing(reports, result.errors()));
     } else if (reports.isEmpty()) {
       System.out.println("No lock waiting was reported for the last hour.");

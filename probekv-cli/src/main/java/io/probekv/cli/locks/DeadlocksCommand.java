@@ -2,7 +2,6 @@ package io.probekv.cli.locks;
 
 import io.probekv.cli.ConnectOptions;
 import io.probekv.cli.JsonOutput;
-import io.probekv.cli.OptionChecks;
 import io.probekv.cli.ServerReplies;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.DeadlockReport;
@@ -25,24 +24,17 @@ public final class DeadlocksCommand implements Callable<Integer> {
 
   @Mixin ConnectOptions connect = new ConnectOptions();
 
-  @Option(names = "--json", description = "Print one JSON object.")
-  boolean isJson;
-
   @Option(
       names = {"--graphviz", "--dot"},
       description = "Print one graph in the DOT language.")
   boolean isGraphviz;
 
-  @Option(
-      names = "--limit",
-      paramLabel = "N",
-      description = "Show at most N cycles (default: ${DEFAULT-VALUE}).")
-  int limit = 20;
+  @Mixin ListingOptions listing = new ListingOptions(20);
 
   @Override
   public Integer call() throws IOException {
-    OptionChecks.requireRange("--limit", limit, 1, 100_000);
-    if (isJson && isGraphviz) {
+    int limit = listing.getLimit(100_000);
+    if (listing.isJson && isGraphviz) {
       throw new IllegalArgumentException("--json and --graphviz are mutually exclusive");
     }
     ServerReplies<InspectReply.Deadlocks> result =
@@ -54,7 +46,7 @@ public final class DeadlocksCommand implements Callable<Integer> {
             .sorted(Comparator.comparingLong(DeadlockReport::resolvedAtMs).reversed())
             .limit(limit)
             .toList();
-    if (isJson) {
+    if (listing.isJson) {
       JsonOutput.printValue(new Listing(deadlocks, result.errors()));
     } else if (isGraphviz) {
       System.out.print(

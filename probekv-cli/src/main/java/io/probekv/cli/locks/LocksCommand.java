@@ -2,7 +2,6 @@ package io.probekv.cli.locks;
 
 import io.probekv.cli.ConnectOptions;
 import io.probekv.cli.JsonOutput;
-import io.probekv.cli.OptionChecks;
 import io.probekv.cli.ServerReplies;
 import io.probekv.protocol.LockReport;
 import io.probekv.protocol.Printable;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** {@code probekv locks}. */
 @Command(
@@ -26,18 +24,11 @@ public final class LocksCommand implements Callable<Integer> {
 
   @Mixin ConnectOptions connect = new ConnectOptions();
 
-  @Option(names = "--json", description = "Print one JSON object.")
-  boolean isJson;
-
-  @Option(
-      names = "--limit",
-      paramLabel = "N",
-      description = "Show at most N locks (default: ${DEFAULT-VALUE}).")
-  int limit = 100;
+  @Mixin ListingOptions listing = new ListingOptions(100);
 
   @Override
   public Integer call() throws IOException {
-    OptionChecks.requireRange("--limit", limit, 1, InspectRequest.GetLocks.MAX_LIMIT);
+    int limit = listing.getLimit(InspectRequest.GetLocks.MAX_LIMIT);
     ServerReplies<InspectReply.Locks> result =
         ServerReplies.queryServers(
             connect, new InspectRequest.GetLocks(limit), InspectReply.Locks.class);
@@ -47,7 +38,7 @@ public final class LocksCommand implements Callable<Integer> {
             .sorted(Comparator.comparingInt(LockReport::waiterCount).reversed())
             .limit(limit)
             .toList();
-    if (isJson) {
+    if (listing.isJson) {
       JsonOutput.printValue(new Listing(locks, result.errors()));
     } else if (locks.isEmpty()) {
       System.out.println("No locks were reported.");

@@ -2,7 +2,6 @@ package io.probekv.cli.locks;
 
 import io.probekv.cli.ConnectOptions;
 import io.probekv.cli.JsonOutput;
-import io.probekv.cli.OptionChecks;
 import io.probekv.cli.ServerReplies;
 import io.probekv.client.ClientOptions;
 import io.probekv.protocol.Key;
@@ -23,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** {@code probekv transactions}. */
 @Command(
@@ -47,18 +45,11 @@ public final class TransactionsCommand implements Callable<Integer> {
 
   @Mixin ConnectOptions connect = new ConnectOptions();
 
-  @Option(names = "--json", description = "Print one JSON object.")
-  boolean isJson;
-
-  @Option(
-      names = "--limit",
-      paramLabel = "N",
-      description = "Show at most N transactions (default: ${DEFAULT-VALUE}).")
-  int limit = 100;
+  @Mixin ListingOptions listing = new ListingOptions(100);
 
   @Override
   public Integer call() throws IOException {
-    OptionChecks.requireRange("--limit", limit, 1, InspectRequest.GetTransactions.MAX_COUNT);
+    int limit = listing.getLimit(InspectRequest.GetTransactions.MAX_COUNT);
     ClientOptions options = connect.createClientOptions();
     ClusterMap map = ServerReplies.fetchMap(connect.getAddresses(), options);
     InspectRequest getLocks = new InspectRequest.GetLocks(InspectRequest.GetLocks.MAX_LIMIT);
@@ -81,7 +72,7 @@ public final class TransactionsCommand implements Callable<Integer> {
                 Comparator.comparingInt(Row::blockedCount).thenComparingLong(Row::ageMs).reversed())
             .limit(limit)
             .toList();
-    if (isJson) {
+    if (listing.isJson) {
       JsonOutput.printValue(new Listing(rows, result.errors()));
     } else if (rows.isEmpty()) {
       System.out.println("No transaction is open.");
