@@ -42,7 +42,8 @@ public final class ClusterOptions {
   @Option(
       names = "--loops",
       paramLabel = "N",
-      description = "Event loops per server (default: half of its share of the CPUs, 1 to 4).")
+      description =
+          "Event loops per server (default: three quarters of its share of the CPUs, 1 to 4).")
   int loopCount;
 
   @Option(
