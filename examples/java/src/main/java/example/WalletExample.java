@@ -25,7 +25,7 @@ public final class WalletExample {
       throw new IllegalArgumentException("usage: WalletExample HOST:PORT[,HOST:PORT...]");
     }
     try (ProbeKvClient client = ProbeKvClient.connect(args[0])) {
-      client.runTransaction(WalletExample::openAccount);
+      client.runTransactionWithoutResult(WalletExample::openAccount);
       // The second call finds the record and does not pay again.
       payOnce(client, CUSTOMER + ":payment:1", 500);
       payOnce(client, CUSTOMER + ":payment:1", 500);
@@ -35,7 +35,7 @@ public final class WalletExample {
         System.out.println("another payment under the same key: " + e.getCode());
       }
       try {
-        client.runTransaction(txn -> refundCustomer(txn, 9_000));
+        client.runTransactionWithoutResult(txn -> refundCustomer(txn, 9_000));
       } catch (ProbeKvException e) {
         System.out.println("refund: " + e.getCode());
       }
@@ -47,9 +47,8 @@ public final class WalletExample {
     }
   }
 
-  private static Void openAccount(Transaction txn) {
+  private static void openAccount(Transaction txn) {
     txn.putLong(CUSTOMER + ":balance", 1_000);
-    return null;
   }
 
   /** The digest tells a repeat of this payment from another payment under {@code paymentKey}. */
@@ -70,10 +69,9 @@ public final class WalletExample {
     return balance - amount;
   }
 
-  private static Void refundCustomer(Transaction txn, long amount) {
+  private static void refundCustomer(Transaction txn, long amount) {
     txn.add(MERCHANT + ":balance", -amount, 0);
     txn.add(CUSTOMER + ":balance", amount);
-    return null;
   }
 
   private static List<ScanEntry> listPayments(Transaction txn) {
