@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore succeeds only if the cluster then equals the backup, and it replaces no key. */
 @Timeout(120)
@@ -78,6 +81,31 @@ final class RestoreProcessTest {
     Process backup = createProcess("backup", "-").start();
     backup.getInputStream().close();
     assertThat(backup.waitFor()).isEqualTo(1);
+    assertThat(client.getFeedAdmin().fetchSummary().leaseCount()).isEqualTo(leaseCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void blockedStreamBackupReleasesItsLeaseOnSigtermOrBrokenPipe(boolean isTerminated)
+      throws Exception {
+    byte[] incompressible = new byte[512 << 10];
+    new Random(1).nextBytes(incompressible);
+    client.write(List.of(new Write.Put(FIRST_KEY, incompressible, 0)));
+    int leaseCount = client.getFeedAdmin().fetchSummary().leaseCount();
+    Process backup = createProcess("backup", "-").start();
+    try {
+      // The rest of the value exceeds the pipe's capacity, so its write blocks.
+      assertThat(backup.getInputStream().readNBytes(128 << 10)).hasSize(128 << 10);
+      assertThat(client.getFeedAdmin().fetchSummary().leaseCount()).isEqualTo(leaseCount + 1);
+      if (isTerminated) {
+        backup.toHandle().destroy();
+      } else {
+        backup.getInputStream().close();
+      }
+      assertThat(backup.waitFor()).isEqualTo(isTerminated ? 143 : 1);
+    } finally {
+      backup.destroyForcibly();
+    }
     assertThat(client.getFeedAdmin().fetchSummary().leaseCount()).isEqualTo(leaseCount);
   }
 

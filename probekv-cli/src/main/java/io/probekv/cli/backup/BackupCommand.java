@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Spec;
 public final class BackupCommand implements Callable<Integer> {
   private static final Path STANDARD_OUTPUT = Path.of("-");
 
-  /** How long a terminated continuous backup waits for the last commits. */
+  /** How long a terminated backup waits for the last commits, or for the release of its lease. */
   private static final long STOP_TIMEOUT_SECONDS = 5;
 
   @Mixin ClusterAccess cluster = new ClusterAccess();
@@ -52,51 +53,60 @@ public final class BackupCommand implements Callable<Integer> {
         isContinuous
             ? OutageRetries.retryUntilAvailable(cluster::connectClient, spec.commandLine().getErr())
             : cluster.connectClient()) {
+      BackupLease lease = new BackupLease(client, spec.commandLine().getErr());
       if (isContinuous) {
-        writeToDirectory(client);
+        writeToDirectory(client, lease);
       } else if (path.equals(STANDARD_OUTPUT)) {
-        writeToStandardOutput(client);
+        writeToStandardOutput(client, lease);
       } else {
-        writeToFile(client);
+        writeToFile(client, lease);
       }
     }
     return 0;
   }
 
-  private BackupRun openBackup(ProbeKvClient client, BackupDestination destination)
-      throws IOException {
+  private BackupRun openBackup(
+      ProbeKvClient client, BackupLease lease, BackupDestination destination) throws IOException {
     BackupRun run =
         new BackupRun(
             client,
             destination,
+            lease,
             cluster.getThreadCount(client, ClusterAccess.BACKUP_THREADS_PER_SERVER),
             spec.commandLine().getErr());
     run.openBackup(!isContinuous);
     return run;
   }
 
-  private void writeToStandardOutput(ProbeKvClient client)
+  private void writeToStandardOutput(ProbeKvClient client, BackupLease lease)
       throws IOException, InterruptedException {
+    // A stream cannot be resumed. This thread may be blocked in a write when a signal arrives.
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeLease(lease)));
     try (BackupDestination destination =
         new StreamDestination("standard output", new FileOutputStream(FileDescriptor.out))) {
-      BackupRun run = openBackup(client, destination);
-      try {
-        run.copyCluster(false);
-        destination.writeBlock(new BackupBlock.End());
-      } finally {
-        run.releaseLease();
-      }
+      BackupRun run = openBackup(client, lease, destination);
+      run.copyCluster(false);
+      destination.writeBlock(new BackupBlock.End());
       spec.commandLine().getErr().println(run.describeCopiedKeys());
+    } finally {
+      lease.close();
     }
   }
 
-  private void writeToFile(ProbeKvClient client) throws IOException, InterruptedException {
+  private static void closeLease(BackupLease lease) {
+    CompletableFuture.runAsync(lease::close)
+        .completeOnTimeout(null, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
+  }
+
+  private void writeToFile(ProbeKvClient client, BackupLease lease)
+      throws IOException, InterruptedException {
     try (FileDestination destination = new FileDestination(path)) {
-      BackupRun run = openBackup(client, destination);
+      BackupRun run = openBackup(client, lease, destination);
       run.copyCluster(false);
       destination.writeBlock(new BackupBlock.End());
       destination.publishFile();
-      run.releaseLease();
+      lease.release();
       spec.commandLine()
           .getOut()
           .printf(
@@ -108,10 +118,11 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private void writeToDirectory(ProbeKvClient client) throws IOException, InterruptedException {
+  private void writeToDirectory(ProbeKvClient client, BackupLease lease)
+      throws IOException, InterruptedException {
     CountDownLatch stopped = new CountDownLatch(1);
     try (BackupDestination destination = new DirectoryDestination(path)) {
-      BackupRun run = openBackup(client, destination);
+      BackupRun run = openBackup(client, lease, destination);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopBackup(run, stopped)));
       run.copyCluster(true);
       spec.commandLine()

@@ -1,7 +1,6 @@
 package io.probekv.cli.backup;
 
 import io.probekv.client.ProbeKvClient;
-import io.probekv.client.ProbeKvException;
 import io.probekv.client.ScanPage;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
@@ -37,6 +36,7 @@ final class BackupRun {
 
   private final ProbeKvClient client;
   private final BackupDestination destination;
+  private final BackupLease lease;
   private final PrintWriter messages;
   private final int threadCount;
   private final List<FeedEntry> bufferedEntries = new ArrayList<>();
@@ -46,9 +46,14 @@ final class BackupRun {
   private volatile boolean isStopRequested;
 
   BackupRun(
-      ProbeKvClient client, BackupDestination destination, int threadCount, PrintWriter messages) {
+      ProbeKvClient client,
+      BackupDestination destination,
+      BackupLease lease,
+      int threadCount,
+      PrintWriter messages) {
     this.client = client;
     this.destination = destination;
+    this.lease = lease;
     this.threadCount = threadCount;
     this.messages = messages;
   }
@@ -76,14 +81,14 @@ final class BackupRun {
       messages.println("Starting again: " + obstacle + ".");
     }
     long backupId = new SecureRandom().nextLong() | 1;
-    FeedSummary summary = client.getFeedAdmin().setLease(backupId, true);
+    FeedSummary summary = lease.acquire(backupId);
     try {
       destination.startBackup(
           new BackupBlock.Header(
               client.getClusterMap().clusterId(), backupId, summary.resolvedTimestamp()));
     } catch (IOException | RuntimeException e) {
       // Without a header, no later run can resume with backupId.
-      releaseLease(backupId);
+      lease.release();
       throw e;
     }
   }
@@ -94,30 +99,15 @@ final class BackupRun {
       return "the earlier backup is of cluster "
           + ClusterMap.formatClusterId(state.header().clusterId());
     }
-    long startTimestamp =
-        client.getFeedAdmin().setLease(state.header().backupId(), true).startTimestamp();
+    long startTimestamp = lease.acquire(state.header().backupId()).startTimestamp();
     if (startTimestamp <= state.resolvedTimestamp()) {
       return null;
     }
-    releaseLease();
+    lease.release();
     return "the earlier backup ends at "
         + FeedCursor.toInstant(state.resolvedTimestamp())
         + ", and there is a gap to the cluster's oldest change, at "
         + FeedCursor.toInstant(startTimestamp);
-  }
-
-  void releaseLease() {
-    releaseLease(destination.getState().header().backupId());
-  }
-
-  private void releaseLease(long backupId) {
-    try {
-      client.getFeedAdmin().setLease(backupId, false);
-    } catch (ProbeKvException e) {
-      messages.println(
-          "The backup's lease will expire by itself: "
-              + Printable.escapeText(String.valueOf(e.getMessage())));
-    }
   }
 
   /** Makes {@link #copyCluster} return once it has every commit acknowledged so far. */
