@@ -2,6 +2,7 @@ package io.probekv.process;
 
 import static org.awaitility.Awaitility.await;
 
+import io.probekv.server.command.ServerMain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ final class ExtraServer implements AutoCloseable {
                 "-XX:TieredStopAtLevel=1",
                 "-cp",
                 System.getProperty("java.class.path"),
-                "io.probekv.cli.Main",
+                ServerMain.class.getName(),
                 "server",
                 "--loops=1",
                 "--data-dir=" + dataDirectory,

@@ -1,12 +1,12 @@
 package io.probekv.cli.admin;
 
 import io.probekv.cli.ConnectOptions;
-import io.probekv.cli.OptionChecks;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
+import io.probekv.server.command.OptionChecks;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Mixin;

@@ -1,9 +1,9 @@
 package io.probekv.cli.admin;
 
 import io.probekv.cli.ConnectOptions;
-import io.probekv.cli.OptionChecks;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.server.command.OptionChecks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

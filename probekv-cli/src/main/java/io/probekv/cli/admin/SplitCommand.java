@@ -1,11 +1,11 @@
 package io.probekv.cli.admin;
 
 import io.probekv.cli.ConnectOptions;
-import io.probekv.cli.OptionChecks;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.server.command.OptionChecks;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

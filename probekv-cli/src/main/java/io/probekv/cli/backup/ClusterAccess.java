@@ -1,8 +1,8 @@
 package io.probekv.cli.backup;
 
 import io.probekv.cli.ConnectOptions;
-import io.probekv.cli.OptionChecks;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.server.command.OptionChecks;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -2,7 +2,7 @@ package io.probekv.cli.bench;
 
 import io.probekv.bench.fleet.Fleet;
 import io.probekv.bench.fleet.StoreFleet;
-import io.probekv.cli.OptionChecks;
+import io.probekv.server.command.OptionChecks;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 

@@ -5,7 +5,7 @@ import io.probekv.bench.payments.PaymentMix;
 import io.probekv.bench.payments.PaymentType;
 import io.probekv.bench.run.BenchSettings;
 import io.probekv.bench.run.RateStep;
-import io.probekv.cli.OptionChecks;
+import io.probekv.server.command.OptionChecks;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;

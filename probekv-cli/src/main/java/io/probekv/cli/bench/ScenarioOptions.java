@@ -11,7 +11,7 @@ import io.probekv.bench.scenario.HotCounterScenarios;
 import io.probekv.bench.scenario.HotKeyScenario;
 import io.probekv.bench.scenario.Scenario;
 import io.probekv.bench.scenario.UpgradeStormScenario;
-import io.probekv.cli.OptionChecks;
+import io.probekv.server.command.OptionChecks;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;

@@ -1,6 +1,6 @@
 package io.probekv.cli.bench;
 
-import io.probekv.cli.OptionChecks;
+import io.probekv.server.command.OptionChecks;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

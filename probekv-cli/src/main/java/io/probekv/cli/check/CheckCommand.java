@@ -1,12 +1,12 @@
 package io.probekv.cli.check;
 
 import io.probekv.bench.history.HistoryLoad;
-import io.probekv.cli.OptionChecks;
 import io.probekv.cli.TlsOptions;
 import io.probekv.cli.cluster.ClusterOptions;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.Printable;
+import io.probekv.server.command.OptionChecks;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;

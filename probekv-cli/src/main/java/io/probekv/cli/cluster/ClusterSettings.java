@@ -1,6 +1,6 @@
 package io.probekv.cli.cluster;
 
-import static io.probekv.cli.OptionChecks.requireRange;
+import static io.probekv.server.command.OptionChecks.requireRange;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.probekv.client.ClientOptions;

@@ -1,7 +1,7 @@
 package io.probekv.cli.cluster;
 
-import io.probekv.cli.OptionChecks;
 import io.probekv.cli.admin.ClusterInitializer;
+import io.probekv.server.command.OptionChecks;
 import io.probekv.server.storage.ServerIdentity;
 import io.probekv.server.storage.StorageSettings;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package io.probekv.cli.cluster;
 
+import io.probekv.server.command.ServerMain;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +14,10 @@ import java.util.Optional;
 /** Starts, finds and signals the processes of local servers. */
 final class ServerProcesses {
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
+  /** {@code bin/probekv} sets the property. A test's servers share the test's class path. */
+  private static final String SERVER_CLASS_PATH =
+      System.getProperty("probekv.server.class.path", System.getProperty("java.class.path"));
 
   private static final String ERROR_PREFIX = "probekv: ";
 
@@ -38,7 +43,7 @@ final class ServerProcesses {
     command.addAll(getJvmOptions(settings));
     command.addAll(
         List.of(
-            "io.probekv.cli.Main",
+            ServerMain.class.getName(),
             "server",
             getDataArgument(server),
             "--zone=" + server.zone(),
@@ -56,7 +61,7 @@ final class ServerProcesses {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(server.getLogFile().toFile()));
     // On the command line, the class path would hide the arguments that findProcess reads.
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("CLASSPATH", SERVER_CLASS_PATH);
     Process process = builder.start();
     process.getOutputStream().close();
     return process.pid();

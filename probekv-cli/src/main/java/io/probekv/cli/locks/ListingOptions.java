@@ -1,6 +1,6 @@
 package io.probekv.cli.locks;
 
-import io.probekv.cli.OptionChecks;
+import io.probekv.server.command.OptionChecks;
 import picocli.CommandLine.Option;
 
 /** The output options of the commands that list transactions, locks or deadlocks. */

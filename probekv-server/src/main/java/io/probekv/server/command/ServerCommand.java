@@ -1,6 +1,6 @@
-package io.probekv.cli;
+package io.probekv.server.command;
 
-import static io.probekv.cli.OptionChecks.requireRange;
+import static io.probekv.server.command.OptionChecks.requireRange;
 
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.PlacementSettings;
@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     description =
         "Run one server in the foreground. An empty one joins through --seeds, or waits for 'probekv init'.")
-final class ServerCommand implements Callable<Integer> {
+public final class ServerCommand implements Callable<Integer> {
   private static final int HEAP_MB = (int) (Runtime.getRuntime().maxMemory() >> 20);
 
   /** The heap that the young generation and all bounded buffers need at full load. */

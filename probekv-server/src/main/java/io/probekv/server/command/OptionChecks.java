@@ -1,4 +1,4 @@
-package io.probekv.cli;
+package io.probekv.server.command;
 
 /** Validation of option values. A failure exits with the usage code. */
 public final class OptionChecks {

@@ -1,0 +1,66 @@
+package io.probekv.server.command;
+
+import io.probekv.protocol.Printable;
+import io.probekv.protocol.wire.ClusterVersions;
+import java.nio.file.FileSystemException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code probekv} command. Exit codes: 0 success, 1 failure, 2 invalid arguments. */
+@Command(
+    name = "probekv",
+    description = "A sharded, replicated, serializable key-value store.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    versionProvider = RootCommand.VersionProvider.class,
+    sortOptions = false,
+    usageHelpWidth = 100)
+public final class RootCommand {
+  private RootCommand() {}
+
+  public static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    CommandLine parser = new CommandLine(new RootCommand());
+    subcommands.forEach(parser::addSubcommand);
+    return parser
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((error, arguments) -> reportInvalidArguments(error))
+        .setExecutionExceptionHandler(
+            (error, command, parseResult) -> reportFailure(error, command));
+  }
+
+  private static int reportInvalidArguments(ParameterException error) {
+    CommandLine command = error.getCommandLine();
+    printError(command, error.getMessage());
+    UnmatchedArgumentException.printSuggestions(error, command.getErr());
+    command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    return ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception error, CommandLine command) {
+    LoggerFactory.getLogger(RootCommand.class).debug("Command failed", error);
+    // The message of a FileSystemException is often only a path, so its type is part of the text.
+    boolean needsType = error.getMessage() == null || error instanceof FileSystemException;
+    printError(command, needsType ? error.toString() : error.getMessage());
+    return error instanceof IllegalArgumentException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+
+  private static void printError(CommandLine command, @Nullable String message) {
+    command.getErr().println("probekv: " + Printable.escapeText(String.valueOf(message)));
+  }
+
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"probekv " + ClusterVersions.getReleaseName()};
+    }
+  }
+}
