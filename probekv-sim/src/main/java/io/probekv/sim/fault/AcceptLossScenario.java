@@ -11,6 +11,8 @@ import io.probekv.sim.Simulator;
 import io.probekv.sim.batch.Coverage;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.load.StripeChurn;
+import io.probekv.sim.load.TransferLoad;
 import java.util.List;
 
 /**

@@ -5,6 +5,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.load.SimLoad;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

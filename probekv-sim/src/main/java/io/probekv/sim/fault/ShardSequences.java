@@ -8,6 +8,7 @@ import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.load.SimLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

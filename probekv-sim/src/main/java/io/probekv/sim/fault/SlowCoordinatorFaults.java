@@ -9,6 +9,7 @@ import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.batch.Coverage;
 import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.load.TransferLoad;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;

@@ -9,7 +9,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.client.SimClient;
-import io.probekv.sim.placement.DeltaAttempt;
+import io.probekv.sim.load.DeltaAttempt;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

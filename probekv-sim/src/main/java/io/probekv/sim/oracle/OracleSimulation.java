@@ -5,7 +5,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.sim.NetworkConditions;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
-import io.probekv.sim.fault.StripeChurn;
+import io.probekv.sim.load.StripeChurn;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -9,6 +9,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimConnection;
 import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.load.SimPayments;
 import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

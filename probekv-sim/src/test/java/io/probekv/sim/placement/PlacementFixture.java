@@ -9,6 +9,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.load.SimPayments;
 import java.util.function.BooleanSupplier;
 
 /** A simulated cluster under payment load, with the operator's requests. */

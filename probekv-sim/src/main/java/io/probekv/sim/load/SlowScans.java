@@ -1,4 +1,4 @@
-package io.probekv.sim.fault;
+package io.probekv.sim.load;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;

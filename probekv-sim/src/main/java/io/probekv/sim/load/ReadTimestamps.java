@@ -1,4 +1,4 @@
-package io.probekv.sim.fault;
+package io.probekv.sim.load;
 
 import io.probekv.bench.history.Attempt;
 import io.probekv.protocol.TxnId;

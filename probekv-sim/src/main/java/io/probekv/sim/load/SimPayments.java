@@ -1,4 +1,4 @@
-package io.probekv.sim.placement;
+package io.probekv.sim.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +15,6 @@ import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
-import io.probekv.sim.PoissonArrivals;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimServer;
@@ -40,7 +39,7 @@ public final class SimPayments {
   private final PoissonArrivals arrivals;
   private int pendingCount;
 
-  SimPayments(SimCluster cluster, Accounts accounts) {
+  public SimPayments(SimCluster cluster, Accounts accounts) {
     this.cluster = cluster;
     simulator = cluster.getSimulator();
     mix = new PaymentMix(accounts, PaymentMix.DEFAULT_SHARES, 0.99, false);
@@ -56,16 +55,16 @@ public final class SimPayments {
         new Schedule(0, List.of(new Schedule.Step(1, 1))), System.currentTimeMillis());
   }
 
-  SimTarget getTarget() {
+  public SimTarget getTarget() {
     return target;
   }
 
-  long getCommitCount() {
+  public long getCommitCount() {
     return ledger.getCommitCount();
   }
 
   /** Starts the arrivals, or changes their rate. */
-  void setRate(double paymentsPerSecond) {
+  public void setRate(double paymentsPerSecond) {
     arrivals.setRate(paymentsPerSecond * mix.computeArrivalsPerPayment());
   }
 
@@ -81,7 +80,7 @@ public final class SimPayments {
    * Stops the arrivals, and requires that no payment failed and that every running voter has the
    * ledger's balances.
    */
-  void stopAndAudit() {
+  public void stopAndAudit() {
     arrivals.setRate(0);
     simulator.runUntil("the last payments", 60_000, () -> pendingCount == 0);
     simulator.runForMs(3_000);

@@ -1,4 +1,4 @@
-package io.probekv.sim.fault;
+package io.probekv.sim.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  * Writes keys with a TTL during the faults, and reads each twice in one transaction. A key must
  * outlive its TTL, keep one state in a transaction, never return, and expire in the end.
  */
-final class ExpiryLoad {
+public final class ExpiryLoad {
   private static final long MAX_TTL_MS = 4000;
   private static final long MAX_STEP_INTERVAL_MS = 300;
   private static final long MAX_REREAD_DELAY_MS = 600;
@@ -46,7 +46,7 @@ final class ExpiryLoad {
   private int openConnectionCount;
   private boolean stopped;
 
-  ExpiryLoad(SimCluster cluster, Coverage coverage) {
+  public ExpiryLoad(SimCluster cluster, Coverage coverage) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.coverage = coverage;
@@ -54,7 +54,7 @@ final class ExpiryLoad {
   }
 
   /** Stops the load, and requires the healed cluster to expire every key. */
-  void checkKeysExpire() {
+  public void checkKeysExpire() {
     stopped = true;
     cluster.waitUntilResolved(
         "unanswered request", 60_000, () -> openConnectionCount == 0 ? null : "an expiry client");

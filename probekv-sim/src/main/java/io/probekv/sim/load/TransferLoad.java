@@ -1,4 +1,4 @@
-package io.probekv.sim.fault;
+package io.probekv.sim.load;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * applied. An unchecked transfer adds 1 to both counters. A checked one moves a multiple of 2^32
  * and writes a receipt, so the high 32 bits of each counter depend on checked transfers alone.
  */
-final class TransferLoad {
+public final class TransferLoad {
   private static final int CHECKED_SHIFT = 32;
   private static final int ACCOUNT_COUNT = 8;
   private static final int CLIENT_COUNT = 6;
@@ -54,7 +54,7 @@ final class TransferLoad {
   private boolean locksReceipts;
   private boolean isStopped;
 
-  TransferLoad(SimCluster cluster) {
+  public TransferLoad(SimCluster cluster) {
     this.cluster = cluster;
     simulator = cluster.getSimulator();
     accounts =
@@ -66,22 +66,22 @@ final class TransferLoad {
     }
   }
 
-  void setMaxIntervalMs(long intervalMs) {
+  public void setMaxIntervalMs(long intervalMs) {
     maxIntervalMs = intervalMs;
   }
 
   /** Checks every transfer that starts from now on. */
-  void startChecking() {
+  public void startChecking() {
     isChecking = true;
   }
 
   /** Makes most checked transfers hold an uncontended read lock when they commit their adds. */
-  void startLockingReceipts() {
+  public void startLockingReceipts() {
     locksReceipts = true;
   }
 
   /** Runs until {@code count} more checked transfers are acknowledged, and then stops the load. */
-  void stopAfterCommits(int count) {
+  public void stopAfterCommits(int count) {
     int expectedCount = acknowledgedCount + count;
     simulator.runUntil(count + " transfers", TIMEOUT_MS, () -> acknowledgedCount >= expectedCount);
     isStopped = true;
@@ -89,7 +89,7 @@ final class TransferLoad {
   }
 
   /** Requires that every member can lock all accounts, and reads what the replies imply. */
-  void checkBalances() {
+  public void checkBalances() {
     List<Key> keys = new ArrayList<>(accounts);
     checkedTransfers.forEach(transfer -> keys.add(transfer.receipt));
     for (SimServer server : cluster.getServers()) {

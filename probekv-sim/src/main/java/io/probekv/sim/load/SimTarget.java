@@ -1,4 +1,4 @@
-package io.probekv.sim.placement;
+package io.probekv.sim.load;
 
 import static java.util.Objects.requireNonNull;
 
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Runs the benchmark's transactions on a simulated cluster, coordinated by the leader of the first
  * key.
  */
-final class SimTarget implements Target {
+public final class SimTarget implements Target {
   private static final long RETRY_TIMEOUT_MS = 20_000;
 
   private static final long MAX_BACKOFF_MS = 200;
@@ -66,7 +66,7 @@ final class SimTarget implements Target {
   }
 
   /** Returns the sorted latencies of the transactions that committed since the previous call. */
-  long[] takeLatenciesMicros() {
+  public long[] takeLatenciesMicros() {
     long[] sorted = latenciesMicros.longStream().sorted().toArray();
     latenciesMicros.clear();
     return sorted;

@@ -1,4 +1,6 @@
-package io.probekv.sim;
+package io.probekv.sim.load;
+
+import io.probekv.sim.Simulator;
 
 /** Runs a task at random times of the virtual clock, at a mean rate that can change. */
 public final class PoissonArrivals {

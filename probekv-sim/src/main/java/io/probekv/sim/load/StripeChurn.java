@@ -1,4 +1,4 @@
-package io.probekv.sim.fault;
+package io.probekv.sim.load;
 
 import io.probekv.core.stripe.StripeSettings;
 import io.probekv.protocol.Key;
@@ -20,7 +20,8 @@ import java.util.random.RandomGenerator;
  */
 public final class StripeChurn {
   /** Stripes a counter at its first adds, and merges it after a few reads. */
-  static final StripeSettings EAGER_SETTINGS = new StripeSettings(200, 7, 0, 2000, 1, 8, 64, 2);
+  public static final StripeSettings EAGER_SETTINGS =
+      new StripeSettings(200, 7, 0, 2000, 1, 8, 64, 2);
 
   private static final int MAX_STRIPE_COUNT = 7;
 

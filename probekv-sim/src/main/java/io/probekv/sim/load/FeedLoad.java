@@ -1,4 +1,4 @@
-package io.probekv.sim.fault;
+package io.probekv.sim.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Consumers that divide the change feed among themselves during the faults. They pause, and restart
  * from their saved cursors. Together they must receive exactly the recorded history.
  */
-final class FeedLoad {
+public final class FeedLoad {
 
   private static final double RESTART_PROBABILITY = 0.02;
   private static final double PAUSE_PROBABILITY = 0.03;
@@ -89,7 +89,7 @@ final class FeedLoad {
     }
   }
 
-  FeedLoad(SimCluster cluster) {
+  public FeedLoad(SimCluster cluster) {
     this.cluster = cluster;
     simulator = cluster.getSimulator();
     cluster.getNetwork().addFilter(readTimestamps);
@@ -107,7 +107,7 @@ final class FeedLoad {
   }
 
   /** Checks what the consumers received, what a new one reads from the stores, and the backup. */
-  void checkFeed(SimLoad load, Attempt finalRead, Coverage coverage) {
+  public void checkFeed(SimLoad load, Attempt finalRead, Coverage coverage) {
     simulator.runUntil("the end of the slow scans", 60_000, scans::tryStop);
     long endTimestamp = readTimestamp();
     Reader lateReader = new Reader(FeedOptions.DEFAULT);
@@ -135,7 +135,7 @@ final class FeedLoad {
         backup.checkRestores(commits, history.getKeySpace().getPrefix(), endTimestamp));
   }
 
-  void close() {
+  public void close() {
     client.close();
   }
 

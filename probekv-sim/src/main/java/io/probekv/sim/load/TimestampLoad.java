@@ -1,4 +1,4 @@
-package io.probekv.sim.fault;
+package io.probekv.sim.load;
 
 import static io.probekv.sim.cluster.SimTransaction.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Repeats two sequences on fresh keys during the faults, each of which a snapshot could contradict.
  * Random transactions rarely produce them. A sequence ends unchecked at its first failure.
  */
-final class TimestampLoad {
+public final class TimestampLoad {
 
   private static final long MAX_INTERVAL_MS = 1500;
   private static final long MAX_CLOCK_STEP_MS = 200;
@@ -46,14 +46,14 @@ final class TimestampLoad {
   private int keyCount;
   private boolean stopped;
 
-  TimestampLoad(SimCluster cluster, Coverage coverage) {
+  public TimestampLoad(SimCluster cluster, Coverage coverage) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.coverage = coverage;
     startSequence();
   }
 
-  void stop() {
+  public void stop() {
     stopped = true;
     List.copyOf(connections).forEach(SimConnection::close);
   }

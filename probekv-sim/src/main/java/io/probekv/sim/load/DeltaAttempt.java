@@ -1,4 +1,4 @@
-package io.probekv.sim.placement;
+package io.probekv.sim.load;
 
 import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.driver.RecordId;

@@ -1,4 +1,4 @@
-package io.probekv.sim.fault;
+package io.probekv.sim.load;
 
 import io.probekv.bench.history.Attempt;
 import io.probekv.bench.history.CheckWorkload;
@@ -54,7 +54,7 @@ public final class SimLoad {
     startClient(openConnection(), attemptCount, maxIntervalMs);
   }
 
-  void startClient(SimConnection connection, int attemptCount, long maxIntervalMs) {
+  public void startClient(SimConnection connection, int attemptCount, long maxIntervalMs) {
     activeClientCount++;
     runAttempts(connection, attemptCount, maxIntervalMs);
   }

@@ -1,4 +1,4 @@
-package io.probekv.sim.fault;
+package io.probekv.sim.load;
 
 import io.probekv.protocol.client.AttemptIdentity;
 import io.probekv.protocol.client.DirectGrant;
