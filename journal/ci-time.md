@@ -21,3 +21,17 @@ Parallel tests needed two changes:
 
 `FullDiskTest` needed a mounted file system and never ran. A library that fakes `ENOSPC` would have to guess which calls
 RocksDB and the JDK make, so the test mounts a real tmpfs in a user namespace instead.
+
+## Overlapping the simulated tests
+
+CI later grew to 522 s on 30 cores, with 1,448 simulated tests. They now have a module of their own, on which the process tests
+do not depend, so Maven lints and tests both modules at once.
+
+| Option | Decision |
+|---|---|
+| Both at normal priority | Rejected: the simulated tests have a runnable thread for every core. |
+| Disjoint sets of CPUs | Rejected: each set is idle once its tests end, and the split needs tuning for each machine. |
+| The simulated tests' JVM under `SCHED_IDLE` | Chosen: every other thread preempts it, and its tests have no real timeouts. |
+
+Only the third was built. Surefire has no option for a launcher, so `.ci/run` names a script as the JVM. Its first version
+executed itself forever, because Surefire points `JAVA_HOME` at the script's directory.
