@@ -62,7 +62,7 @@ The prepare now cancels that waiter too. A case of `InDoubtWaiterTest` throws th
 ## A scripted test for each failed seed
 
 Each row of `failed-seeds.csv` names a scripted test, and `FaultSimulationTest` checks that it exists. The seeds still run.
-To prove a test, its fix alone was removed from the current code. Of the 19 seeds before the last two rows, only 3 then failed.
+To prove a test, its fix alone was removed from the current code. Of the 19 seeds above 620563 in the table, only 3 then failed.
 
 | Seeds | Fault | Fix, and the part removed | Test | The test without the fix | Seeds that fail without it |
 |---|---|---|---|---|---|
@@ -78,6 +78,9 @@ To prove a test, its fix alone was removed from the current code. Of the 19 seed
 | 500000001941 | A later vote survived | `601592a`: `raiseToVote` | `survivingVoteThatIsLater...`, new | The seed's exception | It fails. |
 | 620563 | The audit rejected a late commit | `3c7f0d9`: the replay ends at the final read | `countsUnknownOutcomeThatCommits...`, new | The seed's violation | It fails. |
 | 621272 | A batch job gave up | `3c7f0d9`: no retry budget | `callsWithBoundedConcurrency...` | `OVERLOADED` | It fails, [with its schedule restored](test-changes.md#the-independent-check-of-3c7f0d9). |
+| 7850829 | Direct locks were dropped | `66359e8`: the refusal | `everyDirectLockAtAServer...` | Requests stay unanswered. | It fails. |
+| 7254491 | The harness copied its copies | `66359e8`: one copy | `forwardedCopyOfADecision...`, new | The decision circulates. | It fails. |
+| 7604847 | The harness threw for an address | `66359e8`: a refused connection | `clientUsesAnotherServerIfNoProcess...`, new | The seed's exception | It fails. |
 
 Two tests that had been written with their fixes passed without them, because later changes hid the fault from their scripts.
 

@@ -236,3 +236,32 @@ After a late commit, the final read, the history check and the audit are repeate
 
 `FeedAuditTest` has seven more anomalies. 500 feed seeds pass: 100 each from 500,000 and 620,000, and from 500,000 above 10¹¹, 5 × 10¹¹ and 10¹².
 No third model checked this edit. The check on real processes keeps the old audit, so it would still report a late commit.
+
+## The harness changes of `66359e8`
+
+**Model-labelled verdict: the harness was wrong in [both seeds](final-checks.md), and is as strict now.** No check changed, and each seed fails again without its change alone.
+
+| Change | Evidence |
+|---|---|
+| `AttemptFaults` copies a decision once | The product forwards only a decision that comes from its coordinator's server, so at most twice. The loop needed that server to be a follower that gets a copy. In 100 seeds from 250,004, 17,145 copies are sent and 3,969 omitted. Each omitted one repeats a copy to the same server. |
+| `SimClusterClients` refuses an unknown address | The client gets the closed connection that a stopped server gives it. The old code threw there, so no seed that passed has changed. |
+
+## `SheddingTest` at the limit of a slow server
+
+The test is unchanged, and passes with its seed. On `4700fc4` and shortly before, its scenario gave:
+
+| Slowdown | Seeds with three transfers | Mean score 4 to 8 s after the slowdown, as a multiple of the limit |
+|---|---|---|
+| 9 | 22 of 24 | 0.99 |
+| 10, as in the test | 18 of 24 | 1.09 |
+| 11 | 11 of 24 | 1.14 |
+| 10, without deferred followers | 8 of 12 | 0.89 |
+
+In all 84 runs the straggler had one leadership after 2 s, and no later sample, 2 s apart, had more. Each fourth transfer took its last leadership,
+except one at 11 between two healthy servers. At 10 these are seeds 2, 4, 9, 11, 17 and 21; [earlier](slow-machines.md#a-fourth-transfer) they were 3, 9, 14 and 21.
+
+So the scenario is at the detector's limit, and noise decides whether the verdict comes within 14 s. The guess that a deferred follower's batches cause it
+was wrong: without them the mean falls, but as many seeds get a verdict. No product change is proposed. A higher limit would only move the boundary, and
+withhold a verdict that helps: at 10, the median p99 of the last 2 s was 37 ms with it and 42 ms without.
+
+`standingQueueIsStillReported...` stays at 172 ms, for [the measured reason](congestion.md#a-slower-rise-of-the-baseline). That was not measured again.
