@@ -64,6 +64,9 @@ public final class ScanService {
   }
 
   public void pinSnapshot(ShardMessage.PinSnapshot pin) {
+    if (pins.tryRepeatResponse(pin)) {
+      return;
+    }
     RetainedSnapshot retained =
         retainedSnapshots.findSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
     Runnable pinAfterCheckpoint =
@@ -78,11 +81,12 @@ public final class ScanService {
   }
 
   private void addPin(ShardMessage.PinSnapshot pin, @Nullable RetainedSnapshot retained) {
-    if (context.log.isClosed() || !context.checkSlot(pin, pin.endSlot() - 1)) {
+    if (context.log.isClosed()
+        || pins.tryRepeatResponse(pin)
+        || !context.checkSlot(pin, pin.endSlot() - 1)) {
       return;
     }
-    boolean isResent = pins.hasPin(pin);
-    if (!isResent && pins.size() >= SnapshotPins.MAX_PIN_COUNT) {
+    if (pins.size() >= SnapshotPins.MAX_PIN_COUNT) {
       environment.rejectCall(
           pin,
           ErrorCode.OVERLOADED,
@@ -94,28 +98,21 @@ public final class ScanService {
           retained != null
               ? retained.stripedKeys()
               : data.listStripedKeys(pin.timestamp(), pin.firstSlot(), pin.endSlot());
-      if (isResent || tryPinSnapshot(pin, retained)) {
-        environment.sendResponse(
-            new CoordinatorMessage.Pinned(pin.txnId(), pin.waitId(), stripedKeys));
-      } else {
+      PinnedSnapshot snapshot =
+          retained != null
+              ? retainedSnapshots.pinSnapshot(retained)
+              : data.pinSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
+      if (snapshot == null) {
         rejectUnretainedSnapshot(pin);
+        return;
       }
+      CoordinatorMessage.Pinned response =
+          new CoordinatorMessage.Pinned(pin.txnId(), pin.waitId(), stripedKeys);
+      pins.addPin(pin, snapshot, response);
+      environment.sendResponse(response);
     } catch (SnapshotTooOldException e) {
       environment.rejectOldSnapshot(pin, e);
     }
-  }
-
-  /** Returns false if {@code retained} has been dropped. */
-  private boolean tryPinSnapshot(ShardMessage.PinSnapshot pin, @Nullable RetainedSnapshot retained)
-      throws SnapshotTooOldException {
-    PinnedSnapshot snapshot =
-        retained != null
-            ? retainedSnapshots.pinSnapshot(retained)
-            : data.pinSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
-    if (snapshot != null) {
-      pins.addPin(pin, snapshot);
-    }
-    return snapshot != null;
   }
 
   private void rejectUnretainedSnapshot(ShardMessage.PinSnapshot pin) {

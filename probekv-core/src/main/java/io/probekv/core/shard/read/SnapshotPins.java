@@ -39,6 +39,9 @@ public final class SnapshotPins {
 
   private record ReadResult(CoordinatorMessage.Response response, long sizeBytes) {}
 
+  private record Pin(
+      ShardMessage.PinSnapshot call, PinnedSnapshot snapshot, CoordinatorMessage.Pinned response) {}
+
   private static final class Owner {
     /** The reads that are queued or active, by wait id. A resent one is ignored. */
     final Set<Integer> pendingWaitIds = new HashSet<>();
@@ -46,8 +49,7 @@ public final class SnapshotPins {
     int activeReadCount;
     boolean isReleased;
 
-    final Map<Integer, PinnedSnapshot> snapshotsByWaitId = new HashMap<>();
-    final Map<Integer, ShardMessage.PinSnapshot> pinsByWaitId = new HashMap<>();
+    final Map<Integer, Pin> pinsByWaitId = new HashMap<>();
     final int shardId;
     int unansweredCheckCount;
 
@@ -75,24 +77,32 @@ public final class SnapshotPins {
     return pinCount;
   }
 
-  boolean hasPin(ShardMessage.PinSnapshot pin) {
-    return findSnapshot(pin.txnId(), pin.waitId()) != null;
+  /**
+   * Repeats the response to {@code call}, or returns false if it has no pin here. A new response
+   * could fail, or list the striped keys of another snapshot than the pinned one.
+   */
+  boolean tryRepeatResponse(ShardMessage.PinSnapshot call) {
+    Pin pin = findPin(call.txnId(), call.waitId());
+    if (pin != null) {
+      loop.send(call.txnId().serverId(), pin.response());
+    }
+    return pin != null;
   }
 
   /**
-   * Takes over {@code snapshot}, which serves {@code pin}. The pin must be new, and within {@link
+   * Takes over {@code snapshot}, which serves {@code call}. The pin must be new, and within {@link
    * #MAX_PIN_COUNT}.
    */
-  void addPin(ShardMessage.PinSnapshot pin, PinnedSnapshot snapshot) {
-    Owner owner = owners.computeIfAbsent(pin.txnId(), unused -> new Owner(pin.shardId()));
-    owner.snapshotsByWaitId.put(pin.waitId(), snapshot);
-    owner.pinsByWaitId.put(pin.waitId(), pin);
+  void addPin(
+      ShardMessage.PinSnapshot call, PinnedSnapshot snapshot, CoordinatorMessage.Pinned response) {
+    Owner owner = owners.computeIfAbsent(call.txnId(), unused -> new Owner(call.shardId()));
+    owner.pinsByWaitId.put(call.waitId(), new Pin(call, snapshot, response));
     pinCount++;
   }
 
   public void readPage(ShardMessage.ReadPage read) {
-    PinnedSnapshot snapshot = findSnapshot(read.txnId(), read.pinWaitId());
-    if (snapshot == null) {
+    Pin pin = findPin(read.txnId(), read.pinWaitId());
+    if (pin == null) {
       loop.send(
           read.txnId().serverId(),
           new CoordinatorMessage.Rejected(
@@ -102,7 +112,7 @@ public final class SnapshotPins {
               "lost the scan's snapshot on server " + loop.getServerId()));
       return;
     }
-    queueRead(read, () -> collectPage(snapshot, read));
+    queueRead(read, () -> collectPage(pin.snapshot(), read));
   }
 
   /**
@@ -114,11 +124,9 @@ public final class SnapshotPins {
     if (owner == null || read.mode() != ShardMessage.SnapshotMode.READ_AT) {
       return false;
     }
-    for (Map.Entry<Integer, ShardMessage.PinSnapshot> entry : owner.pinsByWaitId.entrySet()) {
-      if (coversRead(entry.getValue(), read)) {
-        PinnedSnapshot snapshot =
-            Objects.requireNonNull(owner.snapshotsByWaitId.get(entry.getKey()));
-        queueRead(read, () -> collectValues(snapshot, read));
+    for (Pin pin : owner.pinsByWaitId.values()) {
+      if (coversRead(pin.call(), read)) {
+        queueRead(read, () -> collectValues(pin.snapshot(), read));
         return true;
       }
     }
@@ -219,8 +227,8 @@ public final class SnapshotPins {
 
   private void closeIfIdle(Owner owner) {
     if (owner.activeReadCount == 0) {
-      pinCount -= owner.snapshotsByWaitId.size();
-      owner.snapshotsByWaitId.values().forEach(PinnedSnapshot::close);
+      pinCount -= owner.pinsByWaitId.size();
+      owner.pinsByWaitId.values().forEach(pin -> pin.snapshot().close());
     }
   }
 
@@ -254,8 +262,8 @@ public final class SnapshotPins {
     }
   }
 
-  private @Nullable PinnedSnapshot findSnapshot(TxnId txnId, int waitId) {
+  private @Nullable Pin findPin(TxnId txnId, int waitId) {
     Owner owner = owners.get(txnId);
-    return owner == null ? null : owner.snapshotsByWaitId.get(waitId);
+    return owner == null ? null : owner.pinsByWaitId.get(waitId);
   }
 }
