@@ -20,6 +20,7 @@ public interface ReplicatedLog {
 
   /**
    * Runs {@code onConfirmed} once a quorum has confirmed, after this call, that this replica leads.
+   * It never runs unless the calling state machine leads from this call until then.
    */
   void confirmLeadership(Runnable onConfirmed);
 

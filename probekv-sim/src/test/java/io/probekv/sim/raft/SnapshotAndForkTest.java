@@ -9,6 +9,7 @@ import io.probekv.sim.NetworkConditions;
 import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SnapshotAndForkTest {
@@ -54,6 +55,24 @@ class SnapshotAndForkTest {
     cluster.getServer(1).killProcess();
     cluster.commitValue();
     assertThat(lagging.findOwner(0)).isNotNull();
+  }
+
+  @Test
+  void stateMachineThatASnapshotReplacedCannotConfirmItsSuccessorsLeadership() {
+    ListStateMachine replaced = lagging.getOwner(0);
+    cluster.network.isolateServer(3);
+    cluster.overflowLog(0);
+    cluster.network.healPartitions();
+    cluster.awaitConvergence();
+    cluster.transferLeadership(3);
+    assertThat(lagging.getOwner(0)).isNotSameAs(replaced);
+
+    CompletableFuture<Integer> staleRead = new CompletableFuture<>();
+    replaced.log.confirmLeadership(() -> staleRead.complete(replaced.getLength(0)));
+
+    // Confirmations complete in the order of their requests.
+    cluster.waitUntil("a later read", lagging.readLength(0)::isDone);
+    assertThat(staleRead).isNotDone();
   }
 
   @Test
