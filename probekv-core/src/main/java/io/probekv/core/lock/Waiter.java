@@ -88,7 +88,7 @@ public final class Waiter {
     return !lock.isCompatible(mode, null);
   }
 
-  public boolean hasInheritedAge() {
+  boolean hasInheritedAge() {
     return effectiveAge < owner.getAge();
   }
 

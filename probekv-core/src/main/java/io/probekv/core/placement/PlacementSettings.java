@@ -75,8 +75,8 @@ public record PlacementSettings(
    *     queueing is measured. It should exceed the duration of a spike.
    * @param detectionMs how long a suspect has before it counts as slow. A single pause affects the
    *     reports for up to two measurement windows, so it must be longer than those.
-   * @param maxProbationMs bounds the time for which a slow server must be normal again, which
-   *     starts at twice {@code detectionMs} and doubles with each relapse
+   * @param maxHoldDownMs bounds the time for which a slow server must be normal again, which starts
+   *     at twice {@code detectionMs} and doubles with each recurrence
    */
   public record Detection(
       double latencyFactor,
@@ -89,7 +89,7 @@ public record PlacementSettings(
       long minWriteStallMs,
       long queueingAverageMs,
       long detectionMs,
-      long maxProbationMs) {
+      long maxHoldDownMs) {
     public static final Detection DEFAULT =
         new Detection(2.5, 1.75, 8, 0.1, 5, 20, 10, 2_000, 30_000, 3_000, 600_000);
   }

@@ -43,8 +43,8 @@ final class SlowServerDetector {
     /** The limit of {@link #suspicionMs} while the server is slow. */
     double maxSuspicionMs;
 
-    /** Until then, another slow period is a relapse. */
-    long relapseUntilMs;
+    /** Until then, another slow period doubles the hold-down time. */
+    long backoffUntilMs;
   }
 
   private final Loop loop;
@@ -200,8 +200,8 @@ final class SlowServerDetector {
     if (!server.isSlow && server.suspicionMs >= detectionMs) {
       server.isSlow = true;
       server.maxSuspicionMs =
-          nowMs < server.relapseUntilMs
-              ? Math.min(settings.maxProbationMs() / 2.0, 2 * server.maxSuspicionMs)
+          nowMs < server.backoffUntilMs
+              ? Math.min(settings.maxHoldDownMs() / 2.0, 2 * server.maxSuspicionMs)
               : (double) detectionMs;
       server.suspicionMs = server.maxSuspicionMs;
       LOG.warn(
@@ -211,7 +211,7 @@ final class SlowServerDetector {
           server.description.describeLatency());
     } else if (server.isSlow && server.suspicionMs == 0) {
       server.isSlow = false;
-      server.relapseUntilMs = nowMs + settings.maxProbationMs();
+      server.backoffUntilMs = nowMs + settings.maxHoldDownMs();
       LOG.info("Server {} is no longer slow", server.description.serverId());
     } else if (server.isSlow) {
       server.suspicionMs = Math.min(server.suspicionMs, server.maxSuspicionMs);

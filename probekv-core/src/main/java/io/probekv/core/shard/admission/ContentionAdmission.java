@@ -123,8 +123,8 @@ public final class ContentionAdmission {
 
   /**
    * Takes each request for a lock, before the lock table does. Only the Java client's retrying
-   * calls read uncommitted values. They end a storm by themselves, with exclusive locks in key
-   * order, so their upgrades do not count and their reads need no permit.
+   * calls read uncommitted values. They end repeated upgrade deadlocks by themselves, with
+   * exclusive locks in key order, so their upgrades do not count and their reads need no permit.
    */
   public void recordAccess(
       LockOwner transaction, Key key, LockMode mode, boolean readsUncommitted) {

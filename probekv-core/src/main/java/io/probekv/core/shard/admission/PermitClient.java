@@ -47,7 +47,7 @@ public final class PermitClient {
    * After this many rounds of resends without a reply, which exceeds an election, the shard also
    * uses its own pool.
    */
-  private static final int MAX_SILENT_ROUNDS = 7;
+  private static final int MAX_UNANSWERED_ROUNDS = 7;
 
   /** Keeps the queues of a few stalled keys from lowering the limit for all. */
   private static final int MAX_CONFLICT_SAMPLE = 2;
@@ -88,7 +88,7 @@ public final class PermitClient {
   private final PermitPool ownPool;
   private final Map<TxnId, Requester> deferred = new LinkedHashMap<>();
   private final Map<TxnId, Requester> admitted = new LinkedHashMap<>();
-  private int silentRoundCount;
+  private int unansweredRoundCount;
   private long poolFullUntilMs;
   private long backlogUntilMs = Long.MIN_VALUE;
   private long longBacklogUntilMs = Long.MIN_VALUE;
@@ -196,8 +196,8 @@ public final class PermitClient {
    * Repeats the unanswered requests and renews the permits, once per {@link #RESEND_INTERVAL_MS}.
    */
   void resendRequests(long nowMs) {
-    if (!deferred.isEmpty() && silentRoundCount < MAX_SILENT_ROUNDS) {
-      silentRoundCount++;
+    if (!deferred.isEmpty() && unansweredRoundCount < MAX_UNANSWERED_ROUNDS) {
+      unansweredRoundCount++;
     }
     for (Requester requester : deferred.values()) {
       if (nowMs - requester.sinceMs >= RESEND_INTERVAL_MS) {
@@ -231,7 +231,7 @@ public final class PermitClient {
 
   private void handleReply(PermitMessage.PermitReply reply) {
     if (reply.senderShardId() != context.shardId) {
-      silentRoundCount = 0;
+      unansweredRoundCount = 0;
     }
     Requester requester = deferred.get(reply.txnId());
     if (requester == null) {
@@ -299,7 +299,7 @@ public final class PermitClient {
     PermitMessage.RequestPermit request = createRequest(requester, false);
     sendToPool(request);
 
-    if (silentRoundCount == MAX_SILENT_ROUNDS && requester.poolShardId != context.shardId) {
+    if (unansweredRoundCount == MAX_UNANSWERED_ROUNDS && requester.poolShardId != context.shardId) {
       ownPool.requestPermit(loop.getServerId(), request, loop.getMonotonicMs());
     }
   }

@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The keys of one replica whose latest value is a {@link StripedCounter}. Checkpoints store it. */
+/**
+ * The keys of one replica whose latest value is a {@link io.probekv.protocol.StripedCounter}.
+ * Checkpoints store it.
+ */
 public final class StripeIndex {
   private final Map<Key, Integer> stripeCounts = new FilteredKeyMap<>();
   private long lastMergeTimestamp;

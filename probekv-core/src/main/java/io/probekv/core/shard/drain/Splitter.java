@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * journal/hot-split.md.
  */
 public final class Splitter {
-  public static final String REFUSAL_REASON = "aborted the transaction for a shard split";
+  private static final String REFUSAL_REASON = "aborted the transaction for a shard split";
 
   /** Bounds the delay of deferred calls, whose wait the deadlock detector cannot see. */
   private static final long DRAIN_TIMEOUT_MS = 100;

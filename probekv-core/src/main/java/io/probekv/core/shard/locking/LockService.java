@@ -22,7 +22,7 @@ public final class LockService
     implements LockTable.Listener<ShardTransaction>, ContentionAdmission.Host, ShardDetector.Host {
 
   public static final String LOCKS_LOST =
-      "lost the transaction's locks in a leader change, after its coordinator was silent, or because a write that it read did not commit";
+      "lost the transaction's locks in a leader change, after its coordinator was unresponsive, or because a write that it read did not commit";
 
   private final LeaderContext context;
   private final LockTable<ShardTransaction> table;

@@ -135,14 +135,14 @@ public final class OutcomeCollector {
   private void finishRound() {
     // A commit that was decided during the round may have a participant that was not asked. One
     // that is decided later is in this shard's own report.
-    IntOpenHashSet silentShardIds = collectShardsToAsk();
-    reportedShardIds.forEach((int shardId) -> silentShardIds.remove(shardId));
+    IntOpenHashSet unresponsiveShardIds = collectShardsToAsk();
+    reportedShardIds.forEach((int shardId) -> unresponsiveShardIds.remove(shardId));
     // The minimum start timestamp must cover what is forgotten, even if this shard's own report was
     // lost.
     context.log.appendLazily(new ShardCommand.RaiseMinStartTimestamp(roundTimestamp));
     context.log.appendLazily(
         new ShardCommand.Forget(
-            roundTimestamp, silentShardIds.toIntArray(), unresolvedTimestamps.toLongArray()));
+            roundTimestamp, unresponsiveShardIds.toIntArray(), unresolvedTimestamps.toLongArray()));
     roundTimestamp = 0;
     pendingShardIds.clear();
     unsentShardIds.clear();

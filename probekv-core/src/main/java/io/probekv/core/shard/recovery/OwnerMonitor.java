@@ -17,9 +17,9 @@ import java.util.Map;
  * Asks coordinators about transactions that stay on a shard for long, in one message per
  * coordinator.
  *
- * <p>A transaction whose coordinator is silent or has ended it is released, or resolved if it is
- * prepared. Silence is counted in rounds, so a pause of this server expires nothing. Under a repair
- * backoff, some rounds check only the transactions that are new to them.
+ * <p>A transaction whose coordinator is unresponsive or has ended it is released, or resolved if it
+ * is prepared. The timeout counts unanswered checks, so a pause of this server expires nothing.
+ * Under a repair backoff, some rounds check only the transactions that are new to them.
  */
 public final class OwnerMonitor {
   private static final long MIN_CHECKED_AGE_MS = 100;

@@ -9,7 +9,8 @@ import java.util.Map;
 
 /**
  * Sends a shard's recovery queries. A participant that has not answered lately gets one query at a
- * time, with backoff, however many transactions wait for it: it may be silent because of its load.
+ * time, with backoff, however many transactions wait for it: it may be unresponsive because of its
+ * load.
  */
 final class VoteQueries {
   /**
@@ -55,11 +56,11 @@ final class VoteQueries {
   boolean recordAnswer(int shardId, int leaderId) {
     long nowMs = context.loop.getMonotonicMs();
     Target target = getTarget(shardId);
-    boolean wasSilent = nowMs >= target.answerExpiryMs;
+    boolean wasUnresponsive = nowMs >= target.answerExpiryMs;
     target.leaderId = leaderId;
     target.answerExpiryMs = nowMs + ANSWER_LIFETIME_MS + context.loop.getRepairBackoffMs();
     target.health.recordAnswer();
-    return wasSilent;
+    return wasUnresponsive;
   }
 
   private Target getTarget(int shardId) {

@@ -143,12 +143,12 @@ final class OutcomeLedger {
     sealChunk();
     forgottenTimestamp = Math.max(forgottenTimestamp, command.timestamp());
     newestStartTimestamps.values().removeIf((long timestamp) -> timestamp < forgottenTimestamp);
-    IntOpenHashSet silent = new IntOpenHashSet(command.silentShardIds());
+    IntOpenHashSet unresponsive = new IntOpenHashSet(command.silentShardIds());
     LongOpenHashSet unresolved = new LongOpenHashSet(command.unresolvedStartTimestamps());
     for (Iterator<Chunk> iterator = chunks.iterator(); iterator.hasNext(); ) {
       Chunk chunk = iterator.next();
       if (chunk.maxStartTimestamp() < command.timestamp()
-          && Arrays.stream(chunk.participants()).noneMatch(silent::contains)
+          && Arrays.stream(chunk.participants()).noneMatch(unresponsive::contains)
           && (unresolved.isEmpty()
               || streamStartTimestamps(chunk.commits()).noneMatch(unresolved::contains))) {
         iterator.remove();

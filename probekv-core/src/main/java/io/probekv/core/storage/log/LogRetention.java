@@ -16,11 +16,11 @@ final class LogRetention {
   private static final long MAX_RELOCATION_BYTES = 128 << 20;
   private final LogFiles files;
   private final LogIndex index;
-  private final FrameWriter writer;
+  private final LogFrameWriter writer;
   private final LogSettings settings;
   private int nextRelocationSegment;
 
-  LogRetention(LogFiles files, LogIndex index, FrameWriter writer, LogSettings settings) {
+  LogRetention(LogFiles files, LogIndex index, LogFrameWriter writer, LogSettings settings) {
     this.files = files;
     this.index = index;
     this.writer = writer;

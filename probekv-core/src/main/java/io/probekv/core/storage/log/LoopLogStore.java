@@ -30,7 +30,7 @@ final class LoopLogStore implements LogStore {
   private final Executor executor;
   private final LogDriver driver;
   private final Map<Integer, RecoveredLog> recoveredLogs;
-  private final FrameWriter writer;
+  private final LogFrameWriter writer;
   private List<LogRecord> records = new ArrayList<>();
   private List<Runnable> callbacks = new ArrayList<>();
   private boolean submitScheduled;
@@ -40,7 +40,7 @@ final class LoopLogStore implements LogStore {
       Executor executor,
       LogDriver driver,
       Map<Integer, RecoveredLog> recoveredLogs,
-      FrameWriter writer) {
+      LogFrameWriter writer) {
     this.loop = loop;
     this.executor = executor;
     this.driver = driver;

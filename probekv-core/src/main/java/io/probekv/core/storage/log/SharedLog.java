@@ -25,14 +25,14 @@ public final class SharedLog {
   private final List<LoopLogStore> handles = new ArrayList<>();
   private final LogFiles files;
   private final LogIndex index;
-  private final FrameWriter writer;
+  private final LogFrameWriter writer;
   private final LogRetention retention;
   private int writtenBatchCount;
   private boolean releaseRequested;
 
   /**
    * Recovers the log, or creates it if there are no segments. Throws {@link
-   * DamagedStorageException}.
+   * io.probekv.core.storage.DamagedStorageException}.
    */
   public SharedLog(
       LogFiles files,
@@ -44,7 +44,7 @@ public final class SharedLog {
     index = new LogIndex(settings.segmentBytes());
     LogRecovery recovery = new LogRecovery(files, index);
     writer =
-        new FrameWriter(
+        new LogFrameWriter(
             files, counter, index, settings.segmentBytes(), recovery.getLastFrame(), random);
     retention = new LogRetention(files, index, writer, settings);
     for (int i = 0; i < loopCount; i++) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Appends frames, one unsynced frame at a time, and keeps the index and the sync counter in step
  * with them.
  */
-final class FrameWriter {
+final class LogFrameWriter {
   private static final int INITIAL_BUFFER_BYTES = 4 << 10;
   private static final int MAX_RETAINED_BUFFER_BYTES = 8 << 20;
   private final LogFiles files;
@@ -26,7 +26,7 @@ final class FrameWriter {
   private @Nullable List<LogRecord> unsyncedRecords;
   private int[] unsyncedOffsets = new int[0];
 
-  FrameWriter(
+  LogFrameWriter(
       LogFiles files,
       SyncCounter counter,
       LogIndex index,

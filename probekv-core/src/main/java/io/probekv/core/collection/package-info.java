@@ -1,0 +1,2 @@
+/** Collections that several packages use on the payment path. */
+package io.probekv.core.collection;
