@@ -52,6 +52,7 @@ final class LayeringTest {
           Map.entry(
               "node",
               Set.of(
+                  "deadlock",
                   "flow",
                   "placement",
                   "replication",
