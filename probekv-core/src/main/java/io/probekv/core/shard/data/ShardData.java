@@ -86,6 +86,11 @@ public final class ShardData {
     return cache.getVersion(loadNewest(key)).copyValue();
   }
 
+  /** Returns the newest value's expiry time, without copying the value. */
+  public long readLatestExpiry(Key key) {
+    return cache.getVersion(loadNewest(key)).getExpiry();
+  }
+
   /** Returns whether {@code key} may have an applied write after {@code timestamp}. */
   public boolean mayHaveChangedAfter(Key key, long timestamp) {
     return cache.getVersion(loadNewest(key)).getMaxTimestamp() > timestamp
@@ -151,8 +156,7 @@ public final class ShardData {
       return false;
     }
     long position = cache.findNewest(key);
-    if (position < firstValidPosition
-        || StoredValues.getExpiry(cache.getVersion(position).copyValue()) == expiry) {
+    if (position < firstValidPosition || cache.getVersion(position).getExpiry() == expiry) {
       appendCommit(key, null, position, timestamp);
     }
     return true;

@@ -44,9 +44,14 @@ public final class StoredValues {
   }
 
   public static long getExpiry(byte @Nullable [] stored) {
-    return stored == null || (stored[0] & EXPIRY_FLAG) == 0
+    return stored == null ? NO_EXPIRY : getExpiry(stored, 0);
+  }
+
+  /** Returns the expiry time of the stored value that starts at {@code offset}. */
+  static long getExpiry(byte[] bytes, int offset) {
+    return (bytes[offset] & EXPIRY_FLAG) == 0
         ? NO_EXPIRY
-        : ByteBuffer.wrap(stored).getLong(1);
+        : ByteBuffer.wrap(bytes).getLong(offset + 1);
   }
 
   /** Returns the user's bytes, or null for a missing value. */

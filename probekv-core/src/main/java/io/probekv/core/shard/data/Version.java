@@ -174,6 +174,12 @@ record Version(byte[] segment, long position) {
         : Arrays.copyOfRange(segment, getValueOffset(), getValueOffset() + length);
   }
 
+  long getExpiry() {
+    return getInt(VALUE_LENGTH) == 0
+        ? StoredValues.NO_EXPIRY
+        : StoredValues.getExpiry(segment, getValueOffset());
+  }
+
   void writeTo(StoreWriter writer) {
     int keyOffset = getOffset() + HEADER_BYTES;
     if (getInt(VALUE_LENGTH) == 0) {

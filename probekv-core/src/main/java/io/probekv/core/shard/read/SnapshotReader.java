@@ -2,7 +2,6 @@ package io.probekv.core.shard.read;
 
 import io.probekv.core.shard.commit.Voter;
 import io.probekv.core.shard.data.SnapshotTooOldException;
-import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.leader.CallLoader;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.leader.ShardEnvironment;
@@ -157,8 +156,7 @@ public final class SnapshotReader {
       context.expiry.proposeCutoff();
     } else if (context.state.mayHaveDueKeys()) {
       for (Key key : keys) {
-        context.expiry.expireIfDue(
-            key, StoredValues.getExpiry(context.state.getData().readLatest(key)));
+        context.expiry.expireIfDue(key, context.state.getData().readLatestExpiry(key));
       }
     }
   }
