@@ -52,3 +52,4 @@ The first two smaller changes left the coverage counts of 200 simulator seeds id
 whose transactions are refused because they have no tokens, which is an upgrade step of `c272b4d`.
 
 The commit that added the module broke the examples' `checkout` profile, which lists the client's modules by itself.
+Reading the server class path once, into a constant, broke `RollingUpgradeTest` and `OldReleaseJoinTest`, which change it between starts.

@@ -15,10 +15,6 @@ import java.util.Optional;
 final class ServerProcesses {
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
-  /** {@code bin/probekv} sets the property. A test's servers share the test's class path. */
-  private static final String SERVER_CLASS_PATH =
-      System.getProperty("probekv.server.class.path", System.getProperty("java.class.path"));
-
   private static final String ERROR_PREFIX = "probekv: ";
 
   /** An error, suggested options and a reference to {@code --help}. */
@@ -61,7 +57,7 @@ final class ServerProcesses {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(server.getLogFile().toFile()));
     // On the command line, the class path would hide the arguments that findProcess reads.
-    builder.environment().put("CLASSPATH", SERVER_CLASS_PATH);
+    builder.environment().put("CLASSPATH", getServerClassPath());
     Process process = builder.start();
     process.getOutputStream().close();
     return process.pid();
@@ -111,6 +107,11 @@ final class ServerProcesses {
         + server.getLogFile()
         + "): "
         + cause.replace(ERROR_PREFIX, "");
+  }
+
+  /** {@code bin/probekv} sets the property. A test's servers share the test's class path. */
+  private static String getServerClassPath() {
+    return System.getProperty("probekv.server.class.path", System.getProperty("java.class.path"));
   }
 
   private static String getDataArgument(LocalServer server) {
