@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.probekv.cli.ServerReplies;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.cli.cluster.LocalServer;
+import io.probekv.cli.common.ServerReplies;
 import io.probekv.client.ClientOptions;
 import io.probekv.protocol.LockReport;
 import io.probekv.protocol.client.InspectReply;

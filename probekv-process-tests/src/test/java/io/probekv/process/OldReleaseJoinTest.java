@@ -2,11 +2,11 @@ package io.probekv.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.cli.ServerReplies;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.cli.cluster.LocalServer;
 import io.probekv.cli.cluster.LoopbackPorts;
+import io.probekv.cli.common.ServerReplies;
 import io.probekv.client.ClientOptions;
 import java.nio.file.Path;
 import java.util.List;

@@ -5,10 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.probekv.cli.Subcommands;
 import io.probekv.cli.backup.RestorableRange;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.cli.common.Subcommands;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.protocol.Key;

@@ -2,9 +2,9 @@ package io.probekv.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.cli.ServerReplies;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.cli.common.ServerReplies;
 import io.probekv.client.ClientOptions;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;

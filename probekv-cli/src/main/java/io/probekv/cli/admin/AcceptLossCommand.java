@@ -1,6 +1,6 @@
 package io.probekv.cli.admin;
 
-import io.probekv.cli.ConnectOptions;
+import io.probekv.cli.common.ConnectOptions;
 import io.probekv.cli.status.ClusterReport;
 import io.probekv.cli.status.ShardHealth;
 import io.probekv.protocol.Printable;

@@ -1,6 +1,6 @@
 package io.probekv.cli.admin;
 
-import io.probekv.cli.ConnectOptions;
+import io.probekv.cli.common.ConnectOptions;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.internal.Conversions;

@@ -1,6 +1,6 @@
 package io.probekv.cli.admin;
 
-import io.probekv.cli.ConnectOptions;
+import io.probekv.cli.common.ConnectOptions;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ClusterMap;

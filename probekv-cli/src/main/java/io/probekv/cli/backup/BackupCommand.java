@@ -1,6 +1,6 @@
 package io.probekv.cli.backup;
 
-import io.probekv.cli.OutageRetries;
+import io.probekv.cli.common.OutageRetries;
 import io.probekv.client.ProbeKvClient;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

@@ -1,6 +1,6 @@
 package io.probekv.cli.backup;
 
-import io.probekv.cli.ConnectOptions;
+import io.probekv.cli.common.ConnectOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.server.command.OptionChecks;
 import org.jspecify.annotations.Nullable;

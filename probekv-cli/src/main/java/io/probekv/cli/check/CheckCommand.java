@@ -1,9 +1,9 @@
 package io.probekv.cli.check;
 
 import io.probekv.bench.history.HistoryLoad;
-import io.probekv.cli.TlsOptions;
 import io.probekv.cli.cluster.ClusterOptions;
 import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.cli.common.TlsOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.Printable;
 import io.probekv.server.command.OptionChecks;

@@ -2,12 +2,12 @@ package io.probekv.cli.check;
 
 import io.probekv.bench.driver.Namespace;
 import io.probekv.bench.history.FeedAudit;
-import io.probekv.cli.Subcommands;
 import io.probekv.cli.backup.RestorableRange;
 import io.probekv.cli.backup.RestoreCommand;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.FileTrees;
 import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.cli.common.Subcommands;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedBatch;

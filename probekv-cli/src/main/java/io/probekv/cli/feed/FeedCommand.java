@@ -1,7 +1,7 @@
 package io.probekv.cli.feed;
 
-import io.probekv.cli.ConnectOptions;
-import io.probekv.cli.JsonOutput;
+import io.probekv.cli.common.ConnectOptions;
+import io.probekv.cli.common.JsonOutput;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.feed.FeedAdmin;
 import io.probekv.client.feed.FeedCursor;

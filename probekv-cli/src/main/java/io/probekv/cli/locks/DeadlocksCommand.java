@@ -1,8 +1,8 @@
 package io.probekv.cli.locks;
 
-import io.probekv.cli.ConnectOptions;
-import io.probekv.cli.JsonOutput;
-import io.probekv.cli.ServerReplies;
+import io.probekv.cli.common.ConnectOptions;
+import io.probekv.cli.common.JsonOutput;
+import io.probekv.cli.common.ServerReplies;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.client.InspectReply;

@@ -1,7 +1,7 @@
 package io.probekv.cli.locks;
 
-import io.probekv.cli.ConnectOptions;
-import io.probekv.cli.ServerReplies;
+import io.probekv.cli.common.ConnectOptions;
+import io.probekv.cli.common.ServerReplies;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;

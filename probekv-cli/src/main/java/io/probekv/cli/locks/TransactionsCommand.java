@@ -1,8 +1,8 @@
 package io.probekv.cli.locks;
 
-import io.probekv.cli.ConnectOptions;
-import io.probekv.cli.JsonOutput;
-import io.probekv.cli.ServerReplies;
+import io.probekv.cli.common.ConnectOptions;
+import io.probekv.cli.common.JsonOutput;
+import io.probekv.cli.common.ServerReplies;
 import io.probekv.client.ClientOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockReport;

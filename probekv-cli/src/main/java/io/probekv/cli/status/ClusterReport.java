@@ -1,6 +1,6 @@
 package io.probekv.cli.status;
 
-import io.probekv.cli.ServerReplies;
+import io.probekv.cli.common.ServerReplies;
 import io.probekv.client.ClientOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.InspectReply;

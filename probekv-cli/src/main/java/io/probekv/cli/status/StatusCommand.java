@@ -1,7 +1,7 @@
 package io.probekv.cli.status;
 
-import io.probekv.cli.ConnectOptions;
-import io.probekv.cli.JsonOutput;
+import io.probekv.cli.common.ConnectOptions;
+import io.probekv.cli.common.JsonOutput;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardSize;

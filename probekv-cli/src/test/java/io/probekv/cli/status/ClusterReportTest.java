@@ -2,7 +2,7 @@ package io.probekv.cli.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.cli.ServerReplies;
+import io.probekv.cli.common.ServerReplies;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.InspectReply;

@@ -1,4 +1,4 @@
-package io.probekv.cli;
+package io.probekv.cli.common;
 
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;

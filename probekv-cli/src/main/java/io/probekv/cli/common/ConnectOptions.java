@@ -1,4 +1,4 @@
-package io.probekv.cli;
+package io.probekv.cli.common;
 
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
