@@ -8,6 +8,7 @@ import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
@@ -44,10 +45,13 @@ final class PrepareBuilder {
    */
   @Nullable String resolveWrites(ShardTransaction transaction, LockTable<ShardTransaction> table) {
     for (Condition condition : request.conditions()) {
+      // A longer value exists, and is neither equal nor a counter. Copying all of it for each
+      // condition would let a small request block the loop for seconds.
+      int prefixBytes = condition.getSizeBytes() + Limits.TRUNCATED_VALUE_BYTES;
       String violation =
           condition.findViolation(
               StoredValues.decodeValue(
-                  context.expiry.readLocked(request.txnId(), condition.key())));
+                  context.expiry.readLocked(request.txnId(), condition.key(), prefixBytes)));
       if (violation != null) {
         return violation;
       }

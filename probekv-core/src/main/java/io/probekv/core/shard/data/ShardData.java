@@ -83,7 +83,12 @@ public final class ShardData {
 
   /** Returns the newest value, even if it has expired. */
   public byte @Nullable [] readLatest(Key key) {
-    return cache.getVersion(loadNewest(key)).copyValue();
+    return readLatest(key, Integer.MAX_VALUE);
+  }
+
+  /** Like {@link #readLatest(Key)}, but may omit the user's bytes after {@code prefixBytes}. */
+  public byte @Nullable [] readLatest(Key key, int prefixBytes) {
+    return cache.getVersion(loadNewest(key)).copyValue(prefixBytes);
   }
 
   /** Returns the newest value's expiry time, without copying the value. */

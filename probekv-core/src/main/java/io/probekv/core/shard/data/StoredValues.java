@@ -17,6 +17,8 @@ public final class StoredValues {
   /** The expiry time of a value that never expires. */
   public static final long NO_EXPIRY = 0;
 
+  static final int MAX_HEADER_BYTES = 1 + Long.BYTES;
+
   private static final int EXPIRY_FLAG = 1;
 
   /** Indexed by the stored code, so a new kind goes last. Format 1 always wrote code 0. */
@@ -27,7 +29,7 @@ public final class StoredValues {
   private StoredValues() {}
 
   public static byte[] encodeValue(byte[] value, long expiry, ValueKind kind) {
-    int headerBytes = expiry == NO_EXPIRY ? 1 : 1 + Long.BYTES;
+    int headerBytes = expiry == NO_EXPIRY ? 1 : MAX_HEADER_BYTES;
     byte[] stored = new byte[headerBytes + value.length];
     stored[0] = (byte) (getKindCode(kind) << 1);
     if (expiry != NO_EXPIRY) {
@@ -65,7 +67,7 @@ public final class StoredValues {
   static int getValueLength(byte @Nullable [] stored) {
     return stored == null
         ? 0
-        : stored.length - ((stored[0] & EXPIRY_FLAG) == 0 ? 1 : 1 + Long.BYTES);
+        : stored.length - ((stored[0] & EXPIRY_FLAG) == 0 ? 1 : MAX_HEADER_BYTES);
   }
 
   /** Returns the lifetime that an unexpired value has at {@code shardTime}, or 0 for no limit. */

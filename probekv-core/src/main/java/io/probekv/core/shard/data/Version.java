@@ -168,7 +168,13 @@ record Version(byte[] segment, long position) {
 
   /** Returns the stored value, or null if the key is missing. A stored value is never empty. */
   byte @Nullable [] copyValue() {
-    int length = getInt(VALUE_LENGTH);
+    return copyValue(Integer.MAX_VALUE);
+  }
+
+  /** Like {@link #copyValue()}, but may omit the user's bytes after {@code prefixBytes}. */
+  byte @Nullable [] copyValue(int prefixBytes) {
+    int length =
+        (int) Math.min(getInt(VALUE_LENGTH), (long) StoredValues.MAX_HEADER_BYTES + prefixBytes);
     return length == 0
         ? null
         : Arrays.copyOfRange(segment, getValueOffset(), getValueOffset() + length);

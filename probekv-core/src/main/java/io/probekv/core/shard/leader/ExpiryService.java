@@ -103,7 +103,14 @@ public final class ExpiryService {
    * lock.
    */
   public byte @Nullable [] readLocked(TxnId readerId, Key key) {
-    byte[] stored = state.getData().readLatest(key);
+    return readLocked(readerId, key, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Like {@link #readLocked(TxnId, Key)}, but may omit the user's bytes after {@code prefixBytes}.
+   */
+  public byte @Nullable [] readLocked(TxnId readerId, Key key, int prefixBytes) {
+    byte[] stored = state.getData().readLatest(key, prefixBytes);
     long expiry = StoredValues.getExpiry(stored);
     if (expiry == StoredValues.NO_EXPIRY) {
       return stored;
@@ -182,7 +189,7 @@ public final class ExpiryService {
         isComplete -> {
           if (isComplete && !log.isClosed()) {
             for (TxnId txnId : List.copyOf(restoredPrepares)) {
-              listUndecidedKeys(txnId).forEach(key -> readLocked(txnId, key));
+              listUndecidedKeys(txnId).forEach(key -> readLocked(txnId, key, 0));
             }
             restoredPrepares.clear();
           }

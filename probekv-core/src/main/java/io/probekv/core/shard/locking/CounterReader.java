@@ -4,6 +4,7 @@ import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
 import java.util.OptionalLong;
 
 /** Reads the committed value on which escrow decides the adds to a key. */
@@ -27,7 +28,7 @@ final class CounterReader {
   }
 
   private OptionalLong readPlainCounter(Key key) {
-    byte[] stored = context.state.getData().readLatest(key);
+    byte[] stored = context.state.getData().readLatest(key, Limits.TRUNCATED_VALUE_BYTES);
     if (StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY) {
       return Decimals.parseLong(StoredValues.decodeValue(stored));
     }
