@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectLocks {
   /** The coordinator sees no direct request, so they must not outlast its idle timeout. */
-  private static final long MAX_SILENCE_MICROS = 250_000;
+  private static final long MAX_REPORT_INTERVAL_MICROS = 250_000;
 
   private final ClientLoop loop;
   private final AttemptIdentity attempt;
@@ -47,7 +47,7 @@ final class DirectLocks {
     long nowMicros = loop.getNowMicros();
     if (keys.isEmpty()
         || keys.size() > TxnRequest.TryLock.MAX_KEY_COUNT
-        || nowMicros - reportedAtMicros > MAX_SILENCE_MICROS) {
+        || nowMicros - reportedAtMicros > MAX_REPORT_INTERVAL_MICROS) {
       return false;
     }
     ShardInfo shard = loop.getRoutingTable().getMap().findShard(keys.get(0).getSlot());

@@ -52,7 +52,7 @@ public final class Connection implements Transport.Listener {
   private int serverLoopCount;
 
   // Counted in ticks, so that a pause of this process is not attributed to the server.
-  private long silentMs;
+  private long inputAgeMs;
   private boolean established;
   private boolean responsive;
   private boolean pingPending;
@@ -155,16 +155,16 @@ public final class Connection implements Transport.Listener {
     if (closeCause != null || (established && pendingRequests.isEmpty())) {
       return;
     }
-    silentMs += TICK_MS;
-    boolean isSilent = silentMs >= PING_TIMEOUT_SHARE * options.failoverTimeout().toMillis();
-    if (established && !pingPending && (isSilent || serverLoopCount == 0)) {
+    inputAgeMs += TICK_MS;
+    boolean isPingDue = inputAgeMs >= PING_TIMEOUT_SHARE * options.failoverTimeout().toMillis();
+    if (established && !pingPending && (isPingDue || serverLoopCount == 0)) {
       sendPing();
     }
-    if (silentMs >= options.connectionTimeout().toMillis()) {
-      close(createUnavailable("no reply for " + silentMs + " ms"));
-    } else if (silentMs >= options.failoverTimeout().toMillis()) {
+    if (inputAgeMs >= options.connectionTimeout().toMillis()) {
+      close(createUnavailable("no reply for " + inputAgeMs + " ms"));
+    } else if (inputAgeMs >= options.failoverTimeout().toMillis()) {
       responsive = false;
-      failRequests(this::canAbandon, createUnavailable("no reply for " + silentMs + " ms"));
+      failRequests(this::canAbandon, createUnavailable("no reply for " + inputAgeMs + " ms"));
     }
   }
 
@@ -239,7 +239,7 @@ public final class Connection implements Transport.Listener {
 
   @Override
   public void onInput() {
-    silentMs = 0;
+    inputAgeMs = 0;
   }
 
   @Override

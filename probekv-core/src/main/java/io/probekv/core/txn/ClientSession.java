@@ -2,13 +2,13 @@ package io.probekv.core.txn;
 
 import io.probekv.core.txn.commit.CommitSequence;
 import io.probekv.core.txn.lifecycle.ClientOrigin;
-import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.ReplySink;
 import io.probekv.core.txn.lifecycle.Session;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.core.txn.lifecycle.TransactionTable;
 import io.probekv.core.txn.read.LockingRead;
-import io.probekv.core.txn.read.ScanPage;
+import io.probekv.core.txn.read.ScanRead;
 import io.probekv.core.txn.read.SnapshotRead;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
@@ -84,12 +84,12 @@ public final class ClientSession extends Session {
       if (transaction != null && transaction.getOptions().readOnly()) {
         transaction.recordActivity();
       }
-      sendReply(requestId, Operation.OK);
+      sendReply(requestId, CoordinatorOperation.OK);
     } else if (request instanceof TxnRequest.Ping) {
       sendReply(requestId, new TxnReply.Pong(context.loop().getLoopCount()));
     } else {
       rollBack((TxnRequest.Rollback) request);
-      sendReply(requestId, Operation.OK);
+      sendReply(requestId, CoordinatorOperation.OK);
     }
   }
 
@@ -138,7 +138,7 @@ public final class ClientSession extends Session {
   }
 
   private void startRead(Transaction transaction, long requestId, TxnRequest.Read read) {
-    Operation operation =
+    CoordinatorOperation operation =
         transaction.getOptions().readOnly()
             ? new SnapshotRead(transaction, requestId, read.keys(), transaction::completeRequest)
             : new LockingRead(
@@ -155,7 +155,7 @@ public final class ClientSession extends Session {
       long requestId, TxnRequest.Scan scan, boolean isLong, long resumedTimestamp, ReplySink sink) {
     Transaction transaction = resolveTransaction(requestId, scan.handle(), scan.begin(), sink);
     if (transaction != null && admitScan(transaction, requestId, scan.prefix())) {
-      new ScanPage(transaction, requestId, scan, isLong, resumedTimestamp)
+      new ScanRead(transaction, requestId, scan, isLong, resumedTimestamp)
           .start(RequestChecks.checkScan(transaction, scan));
     }
   }

@@ -1,7 +1,7 @@
 package io.probekv.core.txn;
 
 import io.probekv.core.runtime.Loop;
-import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;
@@ -107,7 +107,7 @@ final class Execution {
           IdempotencyRecord.decodeRecord(request.idempotencyKey(), value, kind, digest);
       return record.type() == IdempotencyRecord.ResultType.CONDITION_FAILED
           ? Reply.Failure.of(ErrorCode.CONDITION_FAILED, record.getPayloadText())
-          : Operation.OK;
+          : CoordinatorOperation.OK;
     } catch (RequestException e) {
       return Reply.Failure.of(e.getCode(), e.getMessage());
     }

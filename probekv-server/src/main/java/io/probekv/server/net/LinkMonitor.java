@@ -14,7 +14,7 @@ public final class LinkMonitor {
   private static final long REPLY_TIMEOUT_MS = 200;
 
   /** Replicas answer each other several times a second. */
-  private static final long RAFT_SILENCE_MS = 1000;
+  private static final long MAX_RAFT_INPUT_AGE_MS = 1000;
 
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
@@ -28,7 +28,7 @@ public final class LinkMonitor {
     boolean isDue =
         firstPingMs != NOT_WAITING
             || (indicatesDelay(message) && inputAgeMs >= REPLY_TIMEOUT_MS)
-            || (message instanceof RaftMessage && inputAgeMs >= RAFT_SILENCE_MS);
+            || (message instanceof RaftMessage && inputAgeMs >= MAX_RAFT_INPUT_AGE_MS);
     if (!isDue || nowMs < nextPingMs) {
       return false;
     }
@@ -55,12 +55,12 @@ public final class LinkMonitor {
    * A connection that delivers other messages is only slow: TCP soon stops if either direction is
    * cut.
    */
-  boolean isSilent(long nowMs) {
-    return getSilentMs(nowMs) >= REPLY_TIMEOUT_MS;
+  boolean isUnresponsive(long nowMs) {
+    return getUnansweredMs(nowMs) >= REPLY_TIMEOUT_MS;
   }
 
   /** Returns how long a ping has waited without any input, or a negative value if none waits. */
-  long getSilentMs(long nowMs) {
+  long getUnansweredMs(long nowMs) {
     return nowMs - Math.max(firstPingMs, lastInputMs);
   }
 

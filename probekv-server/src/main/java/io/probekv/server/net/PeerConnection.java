@@ -109,8 +109,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Only the epoll transport can give the kernel a timeout, so the others use their pings. */
-  void closeIfUnacknowledged(long silentMs) {
-    if (!hasKernelTimeout && silentMs >= UNACKNOWLEDGED_TIMEOUT_MS && isOpen()) {
+  void closeIfUnacknowledged(long unansweredMs) {
+    if (!hasKernelTimeout && unansweredMs >= UNACKNOWLEDGED_TIMEOUT_MS && isOpen()) {
       // A reset discards the unsent data, which the kernel would otherwise keep retransmitting.
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
       ChannelErrors.closeChannel(channel);

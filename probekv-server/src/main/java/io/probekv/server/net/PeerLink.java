@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * acknowledgements then travel with replies, and a restarted peer replaces its dead connection at
  * once.
  *
- * <p>Other loops may call {@link #isOpen}, {@link #isSilent}, {@link #hasDialFailed} and {@link
- * #findVersionMismatch}.
+ * <p>Other loops may call {@link #isOpen}, {@link #isUnresponsive}, {@link #hasDialFailed} and
+ * {@link #findVersionMismatch}.
  */
 final class PeerLink {
   private static final long REDIAL_DELAY_MS = 100;
@@ -94,18 +94,18 @@ final class PeerLink {
    * Returns whether the open connection has stopped answering, after sending any ping that {@code
    * message} calls for.
    */
-  boolean checkSilent(PeerMessage message) {
+  boolean checkUnresponsive(PeerMessage message) {
     long nowMs = loop.getMonotonicMs();
     if (isOpen() && monitor.tryStartPing(message, nowMs)) {
       sendMessage(new LinkPing(false));
     }
     if (connection != null) {
-      connection.closeIfUnacknowledged(monitor.getSilentMs(nowMs));
+      connection.closeIfUnacknowledged(monitor.getUnansweredMs(nowMs));
     }
-    if (monitor.isSilent(nowMs) && !isOpen()) {
+    if (monitor.isUnresponsive(nowMs) && !isOpen()) {
       startDialing();
     }
-    return monitor.isSilent(nowMs - loop.getCongestionAllowanceMs());
+    return monitor.isUnresponsive(nowMs - loop.getCongestionAllowanceMs());
   }
 
   private void receiveMessage(int senderId, PeerMessage message) {
@@ -124,8 +124,8 @@ final class PeerLink {
     return hasDialFailed;
   }
 
-  boolean isSilent(long nowMs) {
-    return monitor.isSilent(nowMs);
+  boolean isUnresponsive(long nowMs) {
+    return monitor.isUnresponsive(nowMs);
   }
 
   boolean isOpen() {

@@ -99,10 +99,12 @@ public final class PeerTransport {
     counters.countMessage(message);
     PeerLink link = getLink(serverId);
     boolean isBroken = settings.blockedPeers().isBlocked(serverId) || link.checkUnreachable();
-    boolean isSilent = !isBroken && link.checkSilent(message);
+    boolean isUnresponsive = !isBroken && link.checkUnresponsive(message);
     // A silent peer may be only congested. If it is cut off, its connection soon breaks.
     boolean needsThirdServer =
-        (isBroken || (isSilent && !loop.getRepairBudget().isExhausted(loop.getMonotonicMicros())))
+        (isBroken
+                || (isUnresponsive
+                    && !loop.getRepairBudget().isExhausted(loop.getMonotonicMicros())))
             && isRelayable(message);
     if (!(needsThirdServer && trySendThroughThirdServer(serverId, message)) && !isBroken) {
       link.sendMessage(message);
@@ -130,7 +132,7 @@ public final class PeerTransport {
       if (link != null
           && link.isOpen()
           && !settings.blockedPeers().isBlocked(serverId)
-          && !link.isSilent(loop.getMonotonicMs())) {
+          && !link.isUnresponsive(loop.getMonotonicMs())) {
         byte[] payload = PeerConnection.CODEC.encode(message);
         loop.send(serverId, new RelayedMessage(loop.getServerId(), targetId, payload));
         return true;

@@ -19,8 +19,8 @@ class LinkMonitorTest {
   void linkThatDeliversOtherMessagesIsNotSilent() {
     assertThat(monitor.tryStartPing(SEARCH, 1000)).isTrue();
     monitor.recordInput(1150);
-    assertThat(monitor.isSilent(1349)).isFalse();
-    assertThat(monitor.isSilent(1350)).isTrue();
+    assertThat(monitor.isUnresponsive(1349)).isFalse();
+    assertThat(monitor.isUnresponsive(1350)).isTrue();
   }
 
   @Test
@@ -29,7 +29,7 @@ class LinkMonitorTest {
     monitor.recordInput(1000);
     assertThat(monitor.tryStartPing(message, 1999)).isFalse();
     assertThat(monitor.tryStartPing(message, 2000)).isTrue();
-    assertThat(monitor.getSilentMs(5000)).isEqualTo(3000);
+    assertThat(monitor.getUnansweredMs(5000)).isEqualTo(3000);
   }
 
   @Test
@@ -43,7 +43,7 @@ class LinkMonitorTest {
   @Test
   void ordinaryCommitTrafficSendsNoPing() {
     assertThat(monitor.tryStartPing(DECISION, 1000)).isFalse();
-    assertThat(monitor.isSilent(9000)).isFalse();
+    assertThat(monitor.isUnresponsive(9000)).isFalse();
   }
 
   @Test
@@ -51,9 +51,9 @@ class LinkMonitorTest {
     assertThat(monitor.tryStartPing(SEARCH, 1000)).isTrue();
     assertThat(monitor.tryStartPing(SEARCH, 1050)).isFalse();
     assertThat(monitor.tryStartPing(DECISION, 1100)).isTrue();
-    assertThat(monitor.isSilent(1199)).isFalse();
-    assertThat(monitor.isSilent(1200)).isTrue();
+    assertThat(monitor.isUnresponsive(1199)).isFalse();
+    assertThat(monitor.isUnresponsive(1200)).isTrue();
     monitor.recordReply();
-    assertThat(monitor.isSilent(1300)).isFalse();
+    assertThat(monitor.isUnresponsive(1300)).isFalse();
   }
 }

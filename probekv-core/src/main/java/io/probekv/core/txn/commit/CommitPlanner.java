@@ -1,7 +1,7 @@
 package io.probekv.core.txn.commit;
 
 import io.probekv.core.stripe.GatheredCounter;
-import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
@@ -38,7 +38,7 @@ final class CommitPlanner {
     return keys;
   }
 
-  static Operation planAttempt(CommitSequence sequence) {
+  static CoordinatorOperation planAttempt(CommitSequence sequence) {
     Transaction transaction = sequence.transaction;
     long requestId = sequence.requestId;
     TxnRequest.Commit commit = sequence.request;
@@ -61,7 +61,7 @@ final class CommitPlanner {
               .toList();
     }
     return writes.isEmpty() && conditions.isEmpty()
-        ? new ReadOnlyCommit(transaction, requestId, Operation.OK)
+        ? new ReadOnlyCommit(transaction, requestId, CoordinatorOperation.OK)
         : new WriteCommit(
             sequence,
             transaction.getSession().accessesStripes()

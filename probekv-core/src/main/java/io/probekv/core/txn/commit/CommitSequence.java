@@ -1,6 +1,6 @@
 package io.probekv.core.txn.commit;
 
-import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.core.txn.read.LockingRead;
 import io.probekv.protocol.Key;
@@ -51,7 +51,7 @@ public final class CommitSequence {
     if (problem == null) {
       lockKeysAndAttempt(List.of(), LockMode.EXCLUSIVE);
     } else {
-      new ReadOnlyCommit(transaction, requestId, Operation.OK).start(problem);
+      new ReadOnlyCommit(transaction, requestId, CoordinatorOperation.OK).start(problem);
     }
   }
 

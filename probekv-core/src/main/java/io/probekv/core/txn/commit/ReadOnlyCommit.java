@@ -1,6 +1,6 @@
 package io.probekv.core.txn.commit;
 
-import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.protocol.TxnId;
@@ -13,7 +13,7 @@ import io.probekv.protocol.peer.ShardMessage;
  * nothing. If it may have read a write ahead of the coordinator's clock, an earlier round learns
  * the commit timestamps of the writers.
  */
-final class ReadOnlyCommit extends Operation {
+final class ReadOnlyCommit extends CoordinatorOperation {
   /** The reply if the reads were valid. */
   private final Reply outcome;
 

@@ -1,6 +1,6 @@
 package io.probekv.core.txn.commit;
 
-import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.protocol.LockMode;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The round between two attempts of a commit. Every participant ends the refused attempt and keeps
  * the transaction's read locks. Meanwhile the add that was blocked, if any, waits for its lock.
  */
-final class Withdrawal extends Operation {
+final class Withdrawal extends CoordinatorOperation {
   private final int[] participants;
   private final long startTimestamp;
   private final int refusingShardId;

@@ -2,7 +2,7 @@ package io.probekv.core.txn.commit;
 
 import io.probekv.core.flow.Costs;
 import io.probekv.core.txn.context.ShardLinks;
-import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.state.CommitAttempt;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.protocol.Condition;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * served a read has voted, which proves that the read's lock was never lost, and has logged a
  * timestamp that is no earlier than the decline's.
  */
-final class WriteCommit extends Operation implements CommitAttempt {
+final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
   private final CommitSequence sequence;
   private final List<Write> writes;
   private final List<Condition> conditions;

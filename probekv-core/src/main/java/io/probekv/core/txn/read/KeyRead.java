@@ -3,7 +3,7 @@ package io.probekv.core.txn.read;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.stripe.GatheredCounter;
 import io.probekv.core.stripe.StripeGather;
-import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.protocol.ErrorCode;
@@ -25,7 +25,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A read of keys on any number of shards, which returns the values in the order of the keys. */
-abstract class KeyRead extends Operation {
+abstract class KeyRead extends CoordinatorOperation {
   /** Sends the call for one shard's keys. */
   interface CallSender {
     ShardCall sendKeys(int shardId, List<Key> shardKeys);

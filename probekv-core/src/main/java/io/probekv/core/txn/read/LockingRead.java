@@ -1,7 +1,7 @@
 package io.probekv.core.txn.read;
 
 import io.probekv.core.flow.Costs;
-import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.core.txn.state.WaitChain;
@@ -26,7 +26,7 @@ public final class LockingRead extends KeyRead {
 
   private final LockMode mode;
   private final boolean readsUncommitted;
-  private final BiConsumer<Operation, Reply> onValues;
+  private final BiConsumer<CoordinatorOperation, Reply> onValues;
 
   /** Null before the first round of stripes. */
   private @Nullable StripeLocks stripeLocks;
@@ -40,7 +40,7 @@ public final class LockingRead extends KeyRead {
       List<Key> keys,
       LockMode mode,
       boolean readsUncommitted,
-      BiConsumer<Operation, Reply> onValues) {
+      BiConsumer<CoordinatorOperation, Reply> onValues) {
     super(transaction, requestId, keys);
     this.mode = mode;
     this.readsUncommitted = readsUncommitted;

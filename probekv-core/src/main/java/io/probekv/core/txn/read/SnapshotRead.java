@@ -1,6 +1,6 @@
 package io.probekv.core.txn.read;
 
-import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.core.txn.state.Snapshot;
@@ -19,7 +19,7 @@ import java.util.function.BiConsumer;
  * may have acknowledged later adds, and starts over.
  */
 public final class SnapshotRead extends KeyRead {
-  private final BiConsumer<Operation, Reply> onValues;
+  private final BiConsumer<CoordinatorOperation, Reply> onValues;
   private ShardMessage.SnapshotMode mode = ShardMessage.SnapshotMode.READ_AT;
   private boolean choosesTimestamp;
   private boolean hasChosenWithStripes;
@@ -32,7 +32,7 @@ public final class SnapshotRead extends KeyRead {
       Transaction transaction,
       long requestId,
       List<Key> keys,
-      BiConsumer<Operation, Reply> onValues) {
+      BiConsumer<CoordinatorOperation, Reply> onValues) {
     this(transaction, requestId, keys, Collections.emptyNavigableMap(), onValues);
   }
 
@@ -41,7 +41,7 @@ public final class SnapshotRead extends KeyRead {
       long requestId,
       List<Key> keys,
       NavigableMap<Integer, Snapshot.Pin> pins,
-      BiConsumer<Operation, Reply> onValues) {
+      BiConsumer<CoordinatorOperation, Reply> onValues) {
     super(transaction, requestId, keys);
     this.pins = pins;
     this.onValues = onValues;

@@ -1,7 +1,7 @@
 package io.probekv.core.txn.read;
 
 import io.probekv.core.storage.StoreKeys;
-import io.probekv.core.txn.lifecycle.Operation;
+import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.core.txn.state.Snapshot;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * shard that the scan will reach, so later pages do not depend on retained versions. If it finds
  * striped counters without having asked every shard, it chooses again with their stripes' shards.
  */
-public final class ScanPage extends Operation {
+public final class ScanRead extends CoordinatorOperation {
   /** Most transactions end sooner, and never visit the stripes of a counter that they skip. */
   private static final long PREFETCH_DELAY_MS = 100;
 
@@ -64,7 +64,7 @@ public final class ScanPage extends Operation {
   private int pageEndSlot;
   private CoordinatorMessage.@Nullable PageRead page;
 
-  public ScanPage(
+  public ScanRead(
       Transaction transaction,
       long requestId,
       TxnRequest.Scan scan,

@@ -12,7 +12,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import org.jspecify.annotations.Nullable;
 
 /** One client request in progress. It sends rounds of calls to shards, and ends with one reply. */
-public abstract class Operation extends PendingRequest {
+public abstract class CoordinatorOperation extends PendingRequest {
   public static final Reply OK = new Reply.Ok();
 
   protected final Transaction transaction;
@@ -21,11 +21,11 @@ public abstract class Operation extends PendingRequest {
 
   private int pendingCallCount;
 
-  protected Operation(Transaction transaction, long requestId) {
+  protected CoordinatorOperation(Transaction transaction, long requestId) {
     this(transaction, requestId, 0);
   }
 
-  protected Operation(Transaction transaction, long requestId, long payloadBytes) {
+  protected CoordinatorOperation(Transaction transaction, long requestId, long payloadBytes) {
     super(requestId, payloadBytes);
     this.transaction = transaction;
     this.context = transaction.getContext();
