@@ -298,8 +298,7 @@ public final class Shard implements StateMachine {
     if (leader != null) {
       leader.tick();
     }
-    // Bulk writes are refused at twice this amount, which they reach before the periodic
-    // checkpoint.
+    // Bulk writes would otherwise stop a follower's applies before its periodic checkpoint.
     if (state.getData().getDirtyBytes() > ShardData.MAX_DIRTY_BYTES / 4) {
       requestCheckpoint();
     }

@@ -2,7 +2,6 @@ package io.probekv.core.shard.commit;
 
 import io.probekv.core.flow.Costs;
 import io.probekv.core.shard.admission.ContentionAdmission;
-import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.leader.ShardEnvironment;
 import io.probekv.core.shard.locking.CallLocker;
@@ -221,10 +220,13 @@ public final class Participant implements CallLocker.Listener {
       @Nullable ShardTransaction transaction, ShardMessage.LockingCall call) {
     long costBytes = Costs.estimateMessage(call);
     boolean isBulkWrite = costBytes >= Costs.BULK_BYTES && call instanceof ShardMessage.Prepare;
+    if (isBulkWrite && state.getData().needsEarlyCheckpoint()) {
+      context.replica.requestCheckpoint(() -> {});
+    }
     if (isBulkWrite && context.replica.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
       return "has more than " + MAX_UNAPPLIED_BYTES + " bytes waiting for replication";
     }
-    if (isBulkWrite && state.getData().isStoreBehind(ShardData.MAX_DIRTY_BYTES / 2)) {
+    if (isBulkWrite && state.getData().isStoreBehind()) {
       return "has too many writes waiting for its store";
     }
     // A transaction with locks on another shard is not new.

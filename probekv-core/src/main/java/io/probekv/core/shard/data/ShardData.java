@@ -32,6 +32,9 @@ public final class ShardData {
   private static final long NO_LIMIT = Long.MAX_VALUE;
   private static final double NEAR_EVICTION_AGE = 0.75;
 
+  /** The share of {@link #MAX_DIRTY_BYTES}, and of the cache, that bulk writes may fill. */
+  private static final double MAX_BULK_SHARE = 0.5;
+
   /** Bounds the lookups in the store's memory for one call. Other threads do the rest. */
   private static final int MAX_STORE_LOOKUPS = 64;
 
@@ -237,16 +240,29 @@ public final class ShardData {
    * Returns whether versions that the store lacks are about to keep the cache above its capacity.
    */
   public boolean isBlockingEviction() {
-    return computeUnwrittenAge() > NEAR_EVICTION_AGE;
+    return computeAge(getFirstUnwrittenPosition()) > NEAR_EVICTION_AGE;
   }
 
   /** Returns whether bulk writes must stop, so that the replica never stops applying others. */
-  public boolean isStoreBehind(long maxDirtyBytes) {
-    return dirtyBytes > maxDirtyBytes || computeUnwrittenAge() > 0.5;
+  public boolean isStoreBehind() {
+    return exceedsShare(getFirstUnwrittenPosition(), MAX_BULK_SHARE);
   }
 
-  private double computeUnwrittenAge() {
-    return cache.computeAge(Math.min(getFirstUnwrittenPosition(), cache.getEndPosition()));
+  /**
+   * Returns whether the changes since the last checkpoint are halfway to {@link #isStoreBehind},
+   * which bulk writes would reach before the periodic checkpoint.
+   */
+  public boolean needsEarlyCheckpoint() {
+    return exceedsShare(firstDirtyPosition, MAX_BULK_SHARE / 2);
+  }
+
+  private boolean exceedsShare(long firstPosition, double share) {
+    return dirtyBytes > share * MAX_DIRTY_BYTES || computeAge(firstPosition) > share;
+  }
+
+  /** Returns 0 if {@code position} is {@link #NO_LIMIT}. */
+  private double computeAge(long position) {
+    return cache.computeAge(Math.min(position, cache.getEndPosition()));
   }
 
   /**
