@@ -7,7 +7,7 @@ to a page. A review found pages unreadable for a newcomer: formulas as prose, an
 |---|---|
 | Shorter sentences | Rejected. The dense passages were the complaint. |
 | Drop the pages on mechanisms | Rejected. Their reasons and safety arguments span many classes, so no comment holds them. |
-| Keep what a user can observe, and each mechanism's reason; leave tuning constants to the code | Chosen: 24,200 words |
+| Keep what a user can observe, and each mechanism's reason; leave tuning constants to the code | Chosen: 24,300 words |
 
 - `concepts.md` defines the shared terms. A page defines its own in italics, at their first use.
 - Speed figures are only in `performance.md`. [Further runs](manual-figures.md) moved here. Several figures had been published
