@@ -49,3 +49,79 @@ None is adopted.
   A saturated server might then never compile its hot code, and stay saturated. That must be tested first.
 - **Compaction with `SCHED_IDLE`** gains 0.7 to 2 ms of p90, but the server has no call for it: it would need native code or a helper program.
 - **Slower compaction** was not tried. It would move the load's debt out of idle time and into the payments.
+
+# Accounts far beyond the caches
+
+## Problem
+
+[Two comparisons](one-machine-runs.md) with `c272b4d` showed a higher p99 at 30,000/s since `10da494`, and a 22% longer run since `54985dd`.
+
+## Method
+
+The same 4 million customers, `cache-mb=16`, `storage-memory-mb=64` and 0.5 ms reads. Three servers with two loops each shared
+8 virtual CPUs of an Intel Xeon, and the generator had 2. Other work kept the 32-CPU machine at a load average of 20 to 48, so latencies
+vary by a factor of four between equal runs. Builds alternated, and each variant is `3c7f0d9` with only the named changes.
+A p99 is the mean of four one-second p99s. These runs stopped before their audit; one more run with both changes passed it.
+
+## The longer run: a refused bulk load
+
+A shard refuses bulk writes when its unwritten changes reach 16 MiB or span half of the cache. Only the first limit started an early
+checkpoint, so with a small cache the load waited for the periodic one while the store was idle. `c0ec7dc` copies small values forward,
+which turns the ring up to twice as fast, and so exposed it. Now a bulk write starts a checkpoint halfway to either limit.
+
+| Build, with three loops | Load, s |
+|---|---|
+| `10da494` | 14.1, 13.7, 11.8 |
+| `3c7f0d9` | 29.9, 20.8, 25.5 |
+| Without `c0ec7dc`'s credit for small values | 10.1, 11.6, 12.5 |
+| **With the credit and the early checkpoint** | 9.8, 8.5, 8.7 |
+
+The first version checked the cache's limit on every tick, whatever the writes. It loaded in 7.1 s (one run), but added checkpoints to plain
+payments for no clear gain, and `SlowServerTest` failed with `QUARTER_CPU`. **That verdict is marginal without the change too**:
+it took over 10 s in 2 of 16 seeds, and in 4 of 16 with that version. In all of them the server had shed three of its four leaderships within 4 s.
+
+## The higher p99: probably recompilation
+
+`--warmup-seconds 8 --rate 7000:4,14000:4,28000:4` reproduced it. An overload of 8 s before the measured steps removed it.
+
+| | `c272b4d` | `3c7f0d9` |
+|---|---|---|
+| p99 at 14,000/s, ms | 99, 94, 64, 82 | 323, 201, 107, 91 |
+| Committed/s of 28,000 | 24,643, 25,155, 25,642, 26,818 | 21,660, 21,204, 20,644, 22,750 |
+| C2 compilers in those two steps, % of a core | 51, 42, 53, 47 | 82, 89, 73, 71 |
+| After an overload: p99 at 14,000/s, ms | 65, 208, 548, 213 | 51, 109, 207, 94 |
+| After an overload: committed/s of 28,000 | 24,536, 24,018, 24,908, 23,531 | 27,612, 21,650, 21,873, 26,244 |
+
+The newer build compiles more when queues first form, and the CPUs have no slack for that. The compiled methods were not identified, and
+the earlier overload also gives compaction more time, so this is not a proof. In three later pairs on a busier machine, the compilers'
+gap remained, but the first step's p99 did not differ: 132, 124 and 238 ms against 80, 138 and 218 ms. Nothing was changed for it.
+
+## Wake-ups of read threads
+
+At 14,000/s the loops waited for a CPU about as long as they ran. Each cache miss woke one read thread from its loop. Now one thread is woken at
+a time and wakes the next, and a thread that finishes a read takes a queued one. The last three rows follow an overload.
+
+| | `3c7f0d9` | Early checkpoint | **And one wake-up at a time** |
+|---|---|---|---|
+| p99 in the first step at 14,000/s, ms | 80, 138, 218 | 868, 192, 727 | 105, 101, 147 |
+| p99 at 14,000/s, ms | 109, 207, 94 | 147, 103, 178 | 67, 85, 85 |
+| Committed/s of 28,000 | 21,650, 21,873, 26,244 | 23,367, 23,869, 23,604 | 27,064, 24,828, 26,614 |
+| Read threads' CPU per read, µs | 131, 132, 119 | 117, 118, 114 | 98, 110, 94 |
+
+The wake-ups alone gain 4 to 16% of throughput. The early checkpoint alone made the first step worse, although payments never start one.
+Its shorter load probably leaves more compaction and compilation to that step. `10da494` may have had the same effect.
+
+Ordinary `payments` hardly runs either change. At 70,000/s offered it committed 70,005, 69,817 and 69,653/s at 97, 92 and 94 µs before, and 69,866, 68,307
+and 67,834/s at 90, 100 and 97 µs after. At 28,000/s, p99 was 19, 29 and 19 ms before, and 40, 59 and 20 ms after. All audits passed.
+
+## Roofline
+
+A payment needs 1.0 reads over all replicas. Six loops with 64 reads of 0.5 ms each allow 768,000/s, so the disk is not the limit. CPU is: a cached payment takes 95 µs,
+and a read adds 100 µs on its thread and about 20 µs for the loop's lookup in RocksDB's memory. Eight CPUs therefore allow 37,000/s, against 84,000/s cached.
+RocksDB's `Get` was 42% of a read thread's profile; most of the rest was sleeping, waking and the library that adds the delay.
+
+**The goal of half the cached rate within the SLO is missed**: saturated throughput is at most 39% of the cached one, and 14,000/s misses the SLO here.
+It needs reads without a thread each, such as io_uring, which was not tried.
+
+- Wrong guess: the bulk pauses. They remain, and the load is faster than before them.
+- `slow_disk.c` also delays each 8 KiB read of a compaction, which a real disk would read ahead. Compactions therefore run at 6 MB/s and overlap every step.
