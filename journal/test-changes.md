@@ -235,7 +235,20 @@ After a late commit, the final read, the history check and the audit are repeate
 | Its adds are applied twice | **Passes** | "unwritten value" |
 
 `FeedAuditTest` has seven more anomalies. 500 feed seeds pass: 100 each from 500,000 and 620,000, and from 500,000 above 10¹¹, 5 × 10¹¹ and 10¹².
-No third model checked this edit. The check on real processes keeps the old audit, so it would still report a late commit.
+The check on real processes keeps the old audit, so it would still report a late commit.
+
+**A third model's verdict on this edit, model-labelled: as strict as before `3c7f0d9`, except that an unknown outcome may commit after the first final read.**
+The last audit has no late commit, so it replays the whole feed as the old one did. A wrong timestamp from `ReadTimestamps` does not make 620563 pass:
+`Long.MAX_VALUE` gives "the feed's replay differs", and 1 gives "commit after the final read".
+
+## Two fixtures that changed with the simulator's module
+
+**Model-labelled verdict, by a model that wrote neither: no assertion, limit, load or seed changed.**
+
+| Test | Change | Finding |
+|---|---|---|
+| `AdmissionTest` | `SimLoop` replaces a stub | The queueing delay has the same formula. Without the start rate limit, 6 of its 7 cases fail. The stub threw on a sent message, and `SimLoop` does not; the router still throws. |
+| `DamagedFilesTest` | `ServerLoop` replaces `SimLoop` | The loop only opens the log store whose recovered entries the test counts. |
 
 ## The harness changes of `66359e8`
 
