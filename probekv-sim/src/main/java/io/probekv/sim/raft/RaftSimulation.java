@@ -217,9 +217,13 @@ final class RaftSimulation {
     heal.run();
     lostGroupId = status.groupId();
     for (RaftServer server : lostServers) {
+      // A server that has meanwhile stopped as replaced already has a scheduled restart.
+      boolean wasRunning = server.getProcess().isRunning();
       server.losePower();
       server.disk.wipe();
-      scheduleRestart(server);
+      if (wasRunning) {
+        scheduleRestart(server);
+      }
     }
   }
 
