@@ -493,6 +493,8 @@ Against the step before that one, the ratio is 1.39.
 | 18,000 | 175 | 18,009 | 18.0 | 78.5 | 698.5 | 0 | 105 | 6.99 | 2.0, 26.8 |
 
 Counting the warm-up, the leader of the top merchant's home key was off from second 55 to 75, and its zone was cut off from 107 to 167.
+The network floor's p99 was 27 ms. The power loss gave two seconds with a p99 of 69 and 535 ms, then 42 ms; the cut 1,100 and 773 ms, then 79 ms; and the
+zone's return 227 and 375 ms, then 48 ms. All 2,306 constructed cycles ended within 0.72 s.
 Two generators had a p99 of 111 and 86 ms in the first step. 47 attempts got `ABORTED`. Four had an undecided or aborted earlier writer. The other 43,
 all during the cut, "waited for an overloaded key while it blocked another lock holder". 12 cycles and 4 near-cycles could not be set up; none of the other 553 near-cycles had a victim.
 
@@ -590,3 +592,57 @@ with cold JVMs; 19,472 and 18,136 payments then failed with `OVERLOADED`. Every 
 | 27,000 | 446 | `c578119` | 17.1 | 49.0 | 73 | 726 | 2,050 | 1.9, 16.9 |
 | 27,000 | 485 | `c578119` | 17.9 | 69.4 | 143 | 709 | 2,018 | 2.0, 22.3 |
 | 27,000 | 524 | `10da494` | 17.0 | 75.1 | 140 | 704 | 2,043 | 2.2, 17.4 |
+
+## Eighth series
+
+One cluster of 48 two-core servers with pre-touched heaps and 20 two-core generators, for 29.3 core-hours. It measures `6c93850`, after the core's
+packages were restructured, against `f3ad843`, 53 commits earlier. Neither build had a patch. Each run was made once, and all three audits passed.
+
+### Run 33: before and after the restructuring
+
+**The restructuring has no measurable cost at 18,000/s.** The median server CPU per payment is 854 µs before it and 850 µs after it. The newer build's
+lower p99 is no evidence of a gain: the older build's two slow steps also had the most steal time and the highest network floor.
+
+The method and options are those of run 32, with `--warmup-seconds 0 --rate 0-13000:25,13000:55,0:8,$STEPS`. `$STEPS` had six periods:
+`18000:6,18000:30,0:8` for the loaded build, and `0:44` for the other. No payment failed, of 2.8 million for each build.
+
+| From second | Build | Committed/s | p50 ms | p99 ms | p99.9 ms | Floor's p99 ms | Server CPU, µs | Generator CPU, µs | Messages a payment | Steal %, median and highest |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 94 | `f3ad843` | 17,980 | 15.4 | 69.6 | 132 | 43.9 | 897 | 204 | 6.05 | 6.2, 43.1 |
+| 138 | `6c93850` | 17,990 | 11.7 | 43.7 | 84 | 30.2 | 858 | 192 | 6.08 | 3.1, 25.2 |
+| 182 | `6c93850` | 18,022 | 13.0 | 46.5 | 76 | 34.2 | 850 | 197 | 6.00 | 3.6, 40.1 |
+| 226 | `f3ad843` | 18,016 | 13.0 | 53.4 | 143 | 42.1 | 845 | 198 | 6.02 | 5.5, 37.9 |
+| 270 | `f3ad843` | 17,926 | 11.4 | 42.9 | 66 | 31.7 | 854 | 190 | 6.09 | 4.5, 41.7 |
+| 314 | `6c93850` | 17,924 | 11.8 | 46.2 | 81 | 25.4 | 841 | 188 | 6.03 | 4.2, 25.7 |
+
+One build's steps differ by 2 to 6% in CPU, so a smaller cost would not show. Neither build was driven to its capacity.
+
+### Run 34: faults
+
+This repeats run 30 on the `6c93850` servers of run 33, after the other build's were killed. [Performance](../docs/performance.md#faults-on-48-servers)
+has the command and the chart. [A script](fleet-runs-zone-loss.py) draws it from the [figures of each second](fleet-runs-zone-loss.csv). Those are the
+output of `bin/bench-summary --timeline`, which merges all generators' histograms and counts a payment in the second in which it ends.
+
+**No payment failed, but p99 was worse than in run 30, and within 50 ms in only 14 of 200 seconds.** Seconds include the warm-up.
+
+| Seconds | Phase | Committed/s | p50 ms | p99 ms | p99.9 ms | Floor's p99 ms | Steal %, median and highest |
+|---|---|---|---|---|---|---|---|
+| 20 to 45 | The first step | 17,973 | 13.4 | 66 | 159 | 42 | 4.8, 43.3 |
+| 57 to 60 | Power loss | 17,938 | 15.1 | 463 | 937 | 38 | 2.8, 43.5 |
+| 60 to 75 | The server is down | 18,009 | 12.9 | 60 | 94 | 36 | 4.3, 44.9 |
+| 75 to 107 | It has restarted | 17,989 | 13.0 | 71 | 149 | 40 | 5.4, 42.3 |
+| 107 to 110 | Zone cut | 17,942 | 27.8 | 1,082 | 1,805 | 31 | 2.1, 39.9 |
+| 110 to 167 | The zone stays cut off | 18,026 | 22.2 | 100 | 251 | 49 | 3.5, 41.2 |
+| 167 to 169 | The zone returns | 18,042 | 29.5 | 211 | 337 | 41 | 2.8, 37.5 |
+| 169 to 220 | Afterwards | 18,001 | 12.9 | 68 | 179 | 42 | 4.2, 40.6 |
+
+- The power loss, the cut and the return came at seconds 57.7, 107.5 and 167.5, each within 0.5 s. The floor counts only probes that were
+  answered, 357 of 2,559 while the zone stayed cut off. No generator was in that zone.
+- **The cut missed the top merchant's new leader.** It hit zone b, that of the server that had lost power, and the leadership had moved to zone c.
+- The server restarted at second 75.4 without its sync counter, as after a reboot. Its 12 replicas had recovered 7 s later.
+- The first step's p99 is 7 ms above run 30's, and the floor's 15 ms. The median steal time was 4.8% against 2.0%, and one generator's exceeded 50%
+  ([each machine's](fleet-runs-steal.csv), over seconds 20 to 220). Given run 33, the machines are the likely cause, but `7afe1bf` was not run on them.
+- p99 also exceeded 200 ms in seconds 39, 112, 113, 127, 184 and 218. The causes were not isolated.
+- Clients retried 6,360 `UNAVAILABLE` attempts, and 94 got `OUTCOME_UNKNOWN`. 131 got `ABORTED`, against 47 in run 30: 71 within 3 s of the power loss,
+  and 60 within 5 s of the cut. Their reasons were not recorded.
+- One of the 2,347 cycles ended through a lost lock. 5 cycles and 2 near-cycles could not be set up; none of the other 594 near-cycles had a victim.
