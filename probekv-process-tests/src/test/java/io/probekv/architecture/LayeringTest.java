@@ -89,8 +89,9 @@ final class LayeringTest {
   }
 
   @Test
-  void coreAndServerPackagesHaveNoCycles() {
-    for (String pattern : List.of("core.(*)..", "core.(**)", "server.(*)..", "server.(**)")) {
+  void coreServerAndBenchPackagesHaveNoCycles() {
+    for (String pattern :
+        List.of("core.(*)..", "core.(**)", "server.(*)..", "server.(**)", "bench.(**)")) {
       slices().matching("io.probekv." + pattern).should().beFreeOfCycles().check(CLASSES);
     }
   }

@@ -1,6 +1,5 @@
 package io.probekv.bench.driver;
 
-import io.probekv.bench.generator.BoundedTasks;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

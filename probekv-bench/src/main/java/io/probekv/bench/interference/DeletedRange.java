@@ -1,9 +1,9 @@
 package io.probekv.bench.interference;
 
+import io.probekv.bench.driver.BoundedTasks;
 import io.probekv.bench.driver.Namespace;
 import io.probekv.bench.driver.ProbeKvDataset;
 import io.probekv.bench.driver.Scans;
-import io.probekv.bench.generator.BoundedTasks;
 import io.probekv.bench.payments.Ledger;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;

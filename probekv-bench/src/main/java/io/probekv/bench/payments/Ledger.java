@@ -1,11 +1,11 @@
 package io.probekv.bench.payments;
 
 import io.probekv.bench.driver.Accounts;
+import io.probekv.bench.driver.BoundedTasks;
 import io.probekv.bench.driver.RecordId;
 import io.probekv.bench.driver.Retries;
 import io.probekv.bench.driver.Target;
 import io.probekv.bench.driver.TargetErrors;
-import io.probekv.bench.generator.BoundedTasks;
 import io.probekv.protocol.ErrorCode;
 import java.util.List;
 import java.util.Objects;

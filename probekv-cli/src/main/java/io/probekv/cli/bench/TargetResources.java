@@ -1,7 +1,6 @@
 package io.probekv.cli.bench;
 
 import io.probekv.bench.driver.Accounts;
-import io.probekv.bench.driver.ClusterUsageSampler;
 import io.probekv.bench.driver.KeyValueTarget;
 import io.probekv.bench.driver.Namespace;
 import io.probekv.bench.driver.ProbeKvDataset;
@@ -9,6 +8,7 @@ import io.probekv.bench.driver.ProbeKvKeyValueTarget;
 import io.probekv.bench.driver.ProbeKvTarget;
 import io.probekv.bench.driver.ProcessUsageSampler;
 import io.probekv.bench.driver.Target;
+import io.probekv.bench.fleet.ClusterUsageSampler;
 import io.probekv.bench.fleet.Fleet;
 import io.probekv.bench.postgres.PostgresDataset;
 import io.probekv.bench.postgres.PostgresTarget;

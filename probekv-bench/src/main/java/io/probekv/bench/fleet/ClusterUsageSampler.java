@@ -1,6 +1,5 @@
-package io.probekv.bench.driver;
+package io.probekv.bench.fleet;
 
-import io.probekv.bench.fleet.Fleet;
 import io.probekv.bench.measure.Metrics;
 import io.probekv.bench.measure.UsageSampler;
 import io.probekv.client.ClientOptions;

@@ -1,4 +1,4 @@
-package io.probekv.bench.generator;
+package io.probekv.bench.driver;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
