@@ -413,3 +413,28 @@ The figures published before, from another machine with `9582fb2`, were 139,397 
 
 Three alternating runs of the same `bin/bench-slow-disk` command. At 30,000/s, p99 was 1,078, 539 and 290 ms, with 1,960, 2 and 0
 failures, against 183, 105 and 39 ms for `c272b4d`. The whole run took 76 s against 63 s; with `10da494` the times were equal.
+
+## `57b9d39` against `eea03ff`, `6840f73` and PostgreSQL
+
+Three rounds on one idle 32-vCPU AMD EPYC (family 25) VM, each in the order of the table. Each commit ran its own generator, and
+PostgreSQL 18.6 that of `57b9d39`. All twelve audits passed, and no confirmed run had a failed payment.
+
+```sh
+bin/bench-suite payments -- --trial-seconds 2 --seconds 15   # and postgres-payments
+taskset -c 16-31 bin/probekv bench --cpus 0-11 --search-from 30000 --trial-seconds 2 --seconds 15   # 6840f73
+```
+
+| System | Payments/s | Server CPU, µs | p50 ms | p99 ms | p99.9 ms | Trials |
+|---|---|---|---|---|---|---|
+| `eea03ff` | 110,941, 99,229, 93,845 | 77, 82, 91 | 5.6, 4.4, 4.6 | 33, 29, 24 | 63, 52, 38 | 13, 17, 9 |
+| `6840f73` | 38,643, 43,028, 42,140 | 97, 86, 94 | 7.7, 9.6, 10.3 | 17, 19, 20 | 45, 48, 45 | not recorded |
+| `57b9d39` | 86,912, 113,461, 139,500 | 122, 97, 81 | 3.6, 4.2, 5.7 | 16, 20, 34 | 26, 44, 80 | 19, 14, 14 |
+| PostgreSQL | 6,169, 6,257, 5,738 | 797, 754, 781 | 3.8, 3.7, 2.6 | 37, 29, 16 | 54, 46, 32 | 12, 9, 9 |
+
+- **No gain over `eea03ff` is shown.** The medians differ by 14,232/s, and `eea03ff`'s own runs by 17,096/s. The rounds' ratios are
+  0.78, 1.14 and 1.49. At a similar rate, `57b9d39` takes more CPU: 97 µs at 113,461/s against 77 µs at 110,941/s.
+- The rounds' ratios to `6840f73` are 2.2, 2.6 and 3.3. It passed 2 s trials at 46,266 to 52,688/s, but had a p99.9 of 29 to 36 s in
+  their confirmations.
+- The ratios to PostgreSQL are 14, 18 and 24, so **the goal of 30 is missed** in every round.
+- The lowest search of `57b9d39` confirmed a p99 of only 16 ms. The vCPUs waited 9 s for the host during it and the following
+  PostgreSQL search, against 1 to 2 s in the other pairs. Its trials were not kept, so the cause is unknown.
