@@ -2,8 +2,13 @@ package io.probekv.server.command;
 
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.wire.ClusterVersions;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -24,6 +29,14 @@ import picocli.CommandLine.UnmatchedArgumentException;
     sortOptions = false,
     usageHelpWidth = 100)
 public final class RootCommand {
+  /** The JDK reports these errors by their type, and puts only the path in the message. */
+  private static final Map<Class<?>, String> FILE_ERROR_REASONS =
+      Map.of(
+          NoSuchFileException.class, "No such file or directory",
+          AccessDeniedException.class, "Permission denied",
+          FileAlreadyExistsException.class, "File exists",
+          NotDirectoryException.class, "Not a directory");
+
   private RootCommand() {}
 
   public static CommandLine createCommandLine(List<Class<?>> subcommands) {
@@ -47,10 +60,21 @@ public final class RootCommand {
 
   private static int reportFailure(Exception error, CommandLine command) {
     LoggerFactory.getLogger(RootCommand.class).debug("Command failed", error);
-    // The message of a FileSystemException is often only a path, so its type is part of the text.
-    boolean needsType = error.getMessage() == null || error instanceof FileSystemException;
-    printError(command, needsType ? error.toString() : error.getMessage());
+    printError(command, describeFailure(error));
     return error instanceof IllegalArgumentException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+
+  private static String describeFailure(Exception error) {
+    String message = error.getMessage();
+    if (message == null) {
+      return error.toString();
+    }
+    if (error instanceof FileSystemException fileError && fileError.getReason() == null) {
+      return message
+          + ": "
+          + FILE_ERROR_REASONS.getOrDefault(error.getClass(), error.getClass().getSimpleName());
+    }
+    return message;
   }
 
   private static void printError(CommandLine command, @Nullable String message) {
