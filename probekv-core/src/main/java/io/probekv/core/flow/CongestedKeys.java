@@ -46,14 +46,20 @@ public final class CongestedKeys {
   public void recordBacklog(Key key, long nowMs) {
     if (!containsKey(key) || nowMs - lastThirdLockMs < TTL_MS) {
       markKey(key, nowMs);
-      recordFirstLock(key);
+      recordFirstLocks(List.of(key));
     }
   }
 
-  public void recordFirstLock(Key key) {
-    if (containsKey(key)) {
-      firstLockKeys.add(key);
+  /** Notes that a transaction starts on {@code keys}, and returns how many of them are marked. */
+  public int recordFirstLocks(List<Key> keys) {
+    int markedCount = 0;
+    for (Key key : keys) {
+      if (containsKey(key)) {
+        firstLockKeys.add(key);
+        markedCount++;
+      }
     }
+    return markedCount;
   }
 
   public boolean containsKey(Key key) {

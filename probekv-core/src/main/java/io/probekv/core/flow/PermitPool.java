@@ -54,7 +54,7 @@ public final class PermitPool {
   private final QueuePolicy policy;
   private final Object2ObjectLinkedOpenHashMap<TxnId, Entry> backlog =
       new Object2ObjectLinkedOpenHashMap<>();
-  private final Map<TxnId, Entry> permits = new LinkedHashMap<>();
+  private final PermitLeases permits = new PermitLeases();
   private final Map<Integer, Entry> lastRequestByShard = new LinkedHashMap<>();
   private int congestedKeyCount;
   private long nextNoticeMs = Long.MIN_VALUE;
@@ -99,9 +99,10 @@ public final class PermitPool {
     if (request.isAdmitted()) {
       backlog.remove(request.txnId());
       adaptLimit(request.conflictSample());
-      permits.put(request.txnId(), entry);
+      renewLease(entry);
       entry.otherCalls().forEach(call -> sendReply(call, PermitMessage.Status.GRANTED));
-    } else if (permits.containsKey(request.txnId())) {
+    } else if (permits.hasLease(request.txnId())) {
+      permits.chargeKeys(request);
       sendReply(entry, PermitMessage.Status.GRANTED);
     } else if (queued != null) {
       backlog.put(request.txnId(), entry);
@@ -117,21 +118,21 @@ public final class PermitPool {
       backlog.put(request.txnId(), entry);
       grantPermits(nowMs);
     }
-    if (permits.size() >= getLimit()) {
+    if (permits.getUsedCount() >= getLimit()) {
       sendFullNotices(nowMs);
     }
   }
 
   public void releasePermit(PermitMessage.ReleasePermit release, long nowMs) {
     backlog.remove(release.txnId());
-    permits.remove(release.txnId());
+    permits.removeLease(release.txnId());
     adaptLimit(release.conflictSample());
     grantPermits(nowMs);
   }
 
   public void tick(long nowMs) {
     if (!lastRequestByShard.isEmpty()) {
-      permits.values().removeIf(entry -> nowMs - entry.lastSeenMs() >= LEASE_MS);
+      permits.removeExpiredLeases(nowMs);
       lastRequestByShard.values().removeIf(e -> nowMs - e.lastSeenMs() >= CongestedKeys.TTL_MS);
       congestedKeyCount =
           lastRequestByShard.values().stream().mapToInt(e -> e.request().congestedKeyCount()).sum();
@@ -183,13 +184,18 @@ public final class PermitPool {
   }
 
   private void grantPermits(long nowMs) {
-    while (!backlog.isEmpty() && permits.size() < getLimit()) {
+    while (!backlog.isEmpty() && permits.getUsedCount() < getLimit()) {
       Entry entry = backlog.removeFirst();
       if (nowMs - entry.lastSeenMs() < LEASE_MS) {
-        permits.put(entry.request().txnId(), entry);
+        renewLease(entry);
         sendReply(entry, PermitMessage.Status.GRANTED);
       }
     }
+  }
+
+  private void renewLease(Entry entry) {
+    permits.renewLease(entry.request(), entry.lastSeenMs());
+    entry.otherCalls().forEach(call -> permits.chargeKeys(call.request()));
   }
 
   private long getHeadWaitMs(long nowMs) {

@@ -41,6 +41,22 @@ public final class Lock {
     return holdCount > MAX_FEW_HOLDERS;
   }
 
+  /**
+   * Returns whether one of its first readers, other than {@code writer}, is wide and waits for a
+   * lock in order to write.
+   */
+  public boolean hasBlockedWideReader(LockOwner writer) {
+    Hold hold = sharedCount == 0 ? null : firstHold;
+    for (int i = 0; i < MAX_FEW_HOLDERS && hold != null; i++, hold = hold.next) {
+      LockOwner reader = hold.owner;
+      Waiter waiter = reader.firstWaiter;
+      if (reader != writer && waiter != null && waiter.mode != LockMode.SHARED && reader.isWide()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether it has a hold whose serial is at most {@code serial}. */
   public boolean isHeldSince(long serial) {
     return firstHold != null && firstHold.serial <= serial;

@@ -24,6 +24,8 @@ public class LockOwner {
     }
   }
 
+  private static final int MIN_WIDE_HOLD_COUNT = 4;
+
   private final TxnId txnId;
   private final long age;
   private final String label;
@@ -93,6 +95,15 @@ public class LockOwner {
 
   public final boolean hasHolds() {
     return firstHold != null;
+  }
+
+  /** Returns whether it has at least {@link #MIN_WIDE_HOLD_COUNT} holds. */
+  public final boolean isWide() {
+    Hold hold = firstHold;
+    for (int i = 1; i < MIN_WIDE_HOLD_COUNT && hold != null; i++) {
+      hold = hold.nextOfOwner;
+    }
+    return hold != null;
   }
 
   public final boolean hasWaiters() {

@@ -313,7 +313,8 @@ public sealed interface ShardMessage extends PeerMessage {
 
     /**
      * Asks for a permit, or takes or renews one for a transaction that {@code isAdmitted}. The
-     * sender has {@code congestedKeyCount} congested keys.
+     * sender has {@code congestedKeyCount} congested keys, and the transaction starts on {@code
+     * requestedKeyCount} of them.
      */
     @Tag(70)
     record RequestPermit(
@@ -323,6 +324,7 @@ public sealed interface ShardMessage extends PeerMessage {
         @Fixed long age,
         int remainingMs,
         int congestedKeyCount,
+        int requestedKeyCount,
         boolean isAdmitted,
         int conflictSample)
         implements PermitMessage {}

@@ -106,7 +106,6 @@ public final class ContentionAdmission {
               : !call.readsUncommitted() && upgradeDeadlockKeys.containsKey(key);
       // A repeated call may have its locks already.
       if ((isStalled || isCongested) && !transaction.hasHolds()) {
-        congestedKeys.recordFirstLock(key);
         return permits.requestPermit(call, host.getCreatedMs(transaction), key, !isStalled);
       }
     }
@@ -130,15 +129,30 @@ public final class ContentionAdmission {
       LockOwner transaction, Key key, LockMode mode, boolean readsUncommitted) {
     if (mode == LockMode.SHARED) {
       upgradeDeadlockKeys.recordRead(key);
-    } else if (transaction.hasHolds()
-        && !readsUncommitted
-        && table.getHeldMode(transaction, key) == LockMode.SHARED) {
-      Waiter head = Objects.requireNonNull(table.findLock(key)).getHead();
+    } else if (transaction.hasHolds() && !readsUncommitted) {
+      recordHolderWrite(transaction, key);
+    }
+  }
+
+  private void recordHolderWrite(LockOwner transaction, Key key) {
+    boolean isUpgrade = table.getHeldMode(transaction, key) == LockMode.SHARED;
+    boolean isWide = transaction.isWide();
+    if (!isUpgrade && !isWide) {
+      return;
+    }
+    long nowMs = loop.getMonotonicMs();
+    Lock lock = table.findLock(key);
+    if (isUpgrade) {
+      Waiter head = Objects.requireNonNull(lock).getHead();
       boolean isDeadlocked = head != null && head.isUpgrade() && head.getOwner() != transaction;
-      upgradeDeadlockKeys.recordUpgrade(key, isDeadlocked, loop.getMonotonicMs());
-      if (upgradeDeadlockKeys.containsKey(key)) {
-        congestedKeys.markKey(key, loop.getMonotonicMs());
-      }
+      upgradeDeadlockKeys.recordUpgrade(key, isDeadlocked, nowMs);
+    }
+    if (isWide) {
+      boolean isConflict = lock != null && lock.hasBlockedWideReader(transaction);
+      upgradeDeadlockKeys.recordWideWrite(key, isConflict, nowMs);
+    }
+    if (upgradeDeadlockKeys.containsKey(key)) {
+      congestedKeys.markKey(key, nowMs);
     }
   }
 

@@ -57,6 +57,7 @@ public final class PermitClient {
     final ShardMessage.Acquire call;
     final long createdMs;
     final Key key;
+    final int keyCount;
     final int poolShardId;
 
     /** The time of its deferral, and then of its admission. */
@@ -64,10 +65,11 @@ public final class PermitClient {
 
     int conflictSample = PermitMessage.NO_SAMPLE;
 
-    Requester(ShardMessage.Acquire call, long createdMs, Key key, int poolShardId) {
+    Requester(ShardMessage.Acquire call, long createdMs, Key key, int keyCount, int poolShardId) {
       this.call = call;
       this.createdMs = createdMs;
       this.key = key;
+      this.keyCount = keyCount;
       this.sinceMs = createdMs;
       this.poolShardId = poolShardId;
     }
@@ -122,7 +124,8 @@ public final class PermitClient {
    */
   boolean requestPermit(
       ShardMessage.Acquire call, long createdMs, Key key, boolean mayPresumePermit) {
-    Requester requester = new Requester(call, createdMs, key, findPoolShardId());
+    int keyCount = congestedKeys.recordFirstLocks(call.keys());
+    Requester requester = new Requester(call, createdMs, key, keyCount, findPoolShardId());
     if (mayPresumePermit && presumesFreePermit()) {
       takePermit(requester);
       return false;
@@ -225,6 +228,7 @@ public final class PermitClient {
         requester.call.options().age(),
         requester.call.options().remainingMs(),
         congestedKeys.getFirstLockKeyCount(),
+        requester.keyCount,
         isAdmitted,
         requester.takeConflictSample());
   }
