@@ -776,3 +776,82 @@ None of this breaks a promise. Faults overlap every step, and each commit ran on
 | p99 in that step | 30.2 s | 14.3 s |
 
 In the settlement check, 5,205 of 66,026 backlog credits got `ABORTED`, against none before. Their messages were not kept. RESP [aborts queued commands](../docs/resp.md#pipelines-and-shared-connections) that delay others, but the cause was not isolated.
+
+## Nine machines with duplicates and mixed versions: `7d16517`
+
+A model that wrote none of the product ran each schedule once. The schedules were fixed beforehand, and no rule was changed. There were nine servers, four clients and a spare machine, each with two cores. The hosts stole 3.2 to 7.0% of each server's time. **Every check passed on these machines. A local rehearsal [failed one case](#the-rehearsals-violation).**
+
+The promises are those of docs/guarantees.md, and docs/testing.md maps them to rules. The recent features are covered as follows.
+
+| Feature | Checked by | Evidence that it ran |
+|---|---|---|
+| Tokens and resends | `RESEND`, `MISMATCH`, `EXACTLY_ONCE`, `ROLLBACK` | Their cases |
+| Stripes | `STRIPED`, `MIRRORED`, the settlement check | At least 263 and 249 restripes |
+| Direct locks | The history check's Java clients, and the audits | None: no metric counts them |
+| Wrong clocks | The expiry rules, `CURRENT`, `FEED_ORDER` | `date` on the servers |
+| Duplicate identities | All checks, and a second recording at the original and its copy | The servers' exit codes |
+| Feed and restores | The settlement check, and the ledger rules on 13 restored backups | Their cases |
+| Mixed versions | All checks, and a history check with the next release's client | The logs name each component that `NextRelease` adds, except `TxnOptions.required` |
+
+### Schedules
+
+The first schedule repeats [that of `6757dbb`](#nine-machines-with-overload-6757dbb), with its commands and seeds. The scripts were written anew, and the checks started at second 0 of that table instead of 3 or 4.
+
+The second used a new store. Its clocks were wrong from the start (1: +300 s, 5: -600 s, 7: +3 s), and were corrected at second 260. Servers advertise names from a file (`-Djdk.net.hosts.file`), so a name can resolve differently in each zone.
+
+| Second | Step | Result |
+|---|---|---|
+| 8, 16 | A copy of server 5 starts on its machine, and then on the spare. | Each exits: another process answers. |
+| 26-34 | The copy starts beside the paused original. | It exits: the sync counter is in use. |
+| 42-60 | Server 5 is cut off from the servers, but not from clients. The copy starts on the spare. Only zone a and one client resolve the name to it. | The copy acknowledges 338 of the second recording's commits, and the original none. The original exits with code 70 about 1 s after the partition. |
+| 70-72 | The spare loses power. The original restarts with its old sync counter. | It rejoins. |
+| 86-102 | Server 8 is paused, and a copy starts with another counter directory. | The original exits with code 70, 0.7 s after it resumes. |
+| 110-114 | That machine loses power, and starts on the original directory. | It rejoins. |
+| 135-175 | Servers 1, 2, 4, 7 and 5 are upgraded, 10 s apart, without waiting for healthy shards. | |
+| 185-190, 208-213, 235-240 | Power loss of zone b, of server 1 and of all | |
+| 258 | `upgrade finalize` | Refused; it names servers 3, 6, 8 and 9. |
+| 266, 277-282 | Server 2 is rolled back after SIGTERM, and servers 4 and 7 together after power loss. | |
+| 304-364, 376 | The seven old servers are upgraded. `upgrade finalize` | Version 2 |
+| 408-411 | Server 3 loses power, and starts with the old release first. | That exits with code 1: it is too old. |
+| 432-437 | Power loss of all | Healthy at the end |
+
+Splits were at 170, 225, 355 and 422. The load was `payments-locking` at 1,500/s for 120 s, and then `payments` at 3,000/s through the Java client (146-276) and RESP (310-460). Each had a spike to 40,000/s (206-226, 385-405).
+
+### Results
+
+| Cases | First | Second | Second, at the duplicates |
+|---|---|---|---|
+| Attempts | 140,753 | 185,602 | 58,340 |
+| `DURABLE`, `ABORTED` | 5,458, 8,175 | 7,880, 11,939 | 2,407, 4,382 |
+| `ATOMIC`, `CURRENT` | 5,190 | 7,202 | 1,724 |
+| `RESEND`, `STRIPED` | 4,265, 22,179 | 5,689, 21,373 | 1,855, 6,247 |
+| `TRUE_CYCLE` | 2,143 | 3,533 | 965 |
+| Ring break time: p99, maximum | 1.10 s, 2.55 s | 0.70 s, 1.62 s | 0.50 s, 1.22 s |
+| `LOCK_TIMEOUT` | 1,660 | 2,130 | 511 |
+| `NOT_EXPIRED`, `EXPIRED` | 5,503, 1,895 | 7,912, 2,173 | 2,237, 780 |
+| Commits in the feed | 82,035 | 128,041 | |
+| History check | 45,422 | 65,755, and 33,324 with the next client | |
+| Audited payments | 1,662,842 | 1,253,502 | |
+
+These observations break no promise. Faults overlap every step.
+
+- In the first schedule's spikes, Java committed 22,167 and 14,887/s, and RESP 6,345 and 8,485/s. Of 1.6 million payments each, 614,075 and 1,034,054 failed.
+- `payments-locking` committed only 279/s. With two fee accounts, the offered rate was an overload throughout.
+- Of the backlog credits, 25,687 of 66,030 and 14,351 of 87,036 got `OVERLOADED`, nearly all for a shard's unanswered commits, and outside spikes too. In the second schedule, 2,838 credits of one pipeline got `ABORTED` during the upgrade.
+
+### The rehearsal's violation
+
+The second schedule was first run with `22ea6f2` on three local CPUs, with SIGKILL for power loss. `LOCK_TIMEOUT` failed in one of 2,023 cases, 15 s after the restart of all servers. Two connections each sent six `INCRBY` commands for one key:
+
+| Connection | Command | Could start at second | Answered | Reply |
+|---|---|---|---|---|
+| B | Third | 255.12 | 256.22 | The value |
+| A | Sixth | 255.64 | 257.23 | `LOCK_TIMEOUT shard 12 did not grant a lock within 1300 ms` |
+| B | Fourth | 256.22 | 256.97 | The value |
+| B | Fifth | 256.97 | 258.61 | `OVERLOADED shard 12 admits no new transaction to the lock queue` |
+
+The first guess was a slow holder, and a rule that wrongly demands 10 s of an `INCRBY`. But B's fourth command passed A's sixth. `ContentionAdmission` defers a first lock on a stalled key until the pool grants a permit, even if the key becomes free. Later requests find the key free and unmarked, until the pool's reply marks it.
+
+A temporary test on `FullPoolFixture` reproduced this: two requests passed while the reply was withheld, none afterwards, and the deferred one timed out on a free key. The rehearsal's locks were not recorded, so its cause is inferred. `ContentionAdmissionTest` requires the deferral, and docs/load-control.md now describes it. Neither the product nor the rule was changed, so the rule can fail this way again.
+
+In the same rehearsal, a copy replaced its running original instead of exiting, and no other rule failed for the main recording. On less busy CPUs it exited, so the probable cause is the 1 s timeout of the address check. The recording at the duplicates failed `RECOVERED` there, because its final reads went on through the upgrade and to the stopped copies. That was the script's mistake, and it was corrected before the real run.
