@@ -12,6 +12,7 @@ import io.probekv.protocol.peer.CoordinatorMessage;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /**
  * Decides the stripe count of each counter whose home key a shard leader has, keeps its home value
@@ -45,6 +46,7 @@ public final class StripePlanner {
   private final ShardRouter router;
   private final StripeSettings settings;
   private final Map<Key, Integer> stripeCounts;
+  private final ToIntFunction<Key> countLeasableStripes;
   private final Function<Key, OptionalLong> readHomeValue;
   private final Map<Key, CounterUsage> usageByKey = new FilteredKeyMap<>();
   private final Interval reviewInterval;
@@ -53,6 +55,7 @@ public final class StripePlanner {
   /**
    * Creates the planner of a shard. {@code stripeCounts} is a view of its committed striped keys.
    *
+   * @param countLeasableStripes returns the number of stripes that no prepared write removes
    * @param readHomeValue returns a counter's value without its stripes, if that is cached
    */
   public StripePlanner(
@@ -60,11 +63,13 @@ public final class StripePlanner {
       ShardRouter router,
       StripeSettings settings,
       Map<Key, Integer> stripeCounts,
+      ToIntFunction<Key> countLeasableStripes,
       Function<Key, OptionalLong> readHomeValue) {
     this.loop = loop;
     this.router = router;
     this.settings = settings;
     this.stripeCounts = stripeCounts;
+    this.countLeasableStripes = countLeasableStripes;
     this.readHomeValue = readHomeValue;
     reviewInterval = new Interval(settings.periodMs());
   }
@@ -127,7 +132,7 @@ public final class StripePlanner {
 
   private int getUsableCount(Key key) {
     CounterUsage usage = usageByKey.get(key);
-    int stripeCount = stripeCounts.getOrDefault(key, 0);
+    int stripeCount = countLeasableStripes.applyAsInt(key);
     return usage == null ? stripeCount : Math.min(stripeCount, usage.targetCount);
   }
 

@@ -10,11 +10,14 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.disk.SimDisk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -45,6 +48,43 @@ final class AcceptLossTest extends TwoShardFixture {
     assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
     simulator.runForMs(1000);
     assertThat(deposed.getShard(1).readAppliedValue(firstKey)).asString().isEqualTo("1");
+  }
+
+  @Test
+  void creditsCountWhileARestoredMergeOfRecreatedStripesIsInDoubt() {
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    restripeSecondKey(0, 1);
+    Runnable resumeDecisions = holdMessages(message -> message instanceof ShardMessage.Decide);
+    restripeSecondKey(1, 0);
+    waitUntilPrepared(1, 2);
+    // The survivor has the merge's prepare, but neither its outcome nor the next stripe.
+    List<SimServer> victims = stopSurvivor(2, observer);
+    resumeDecisions.run();
+    heldMessages.forEach(network::deliverMessage);
+    restripeSecondKey(0, 1);
+    assertThat(getLeader(1).getShard(1).readAppliedValue(secondKey.getStripe(1))).isNotNull();
+    destroyDisks(victims, observer);
+    Runnable resumeReports = holdMessages(message -> message instanceof ShardMessage.VoteReport);
+    acceptLosses();
+    // The coordinator asks for a lease of the stripe.
+    network.deliverMessage(
+        new Envelope(
+            coordinator.getId(),
+            getLeader(2).getId(),
+            new ShardMessage.QueryStripes(2, 0, secondKey)));
+    simulator.runForMs(20);
+
+    List<CompletableFuture<Reply>> credits = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      credits.add(startCommit());
+      simulator.runForMs(20);
+    }
+    resumeReports.run();
+    long commitCount = credits.stream().map(cluster::awaitReply).filter(OK::equals).count();
+    simulator.runForMs(5000);
+
+    assertThat(commitCount).isPositive();
+    assertThat(readBothKeys()).containsOnly(Long.toString(1 + commitCount));
   }
 
   @Test
@@ -308,6 +348,15 @@ final class AcceptLossTest extends TwoShardFixture {
   }
 
   /** Returns a key of shard 2 whose slot is below that of {@code key}. */
+  private void restripeSecondKey(int currentCount, int targetCount) {
+    network.deliverMessage(
+        new Envelope(
+            coordinator.getId(),
+            coordinator.getId(),
+            new CoordinatorMessage.Restripe(0, secondKey, currentCount, targetCount)));
+    simulator.runForMs(200);
+  }
+
   private Key findKeyBefore(Key key) {
     return IntStream.range(0, 100_000)
         .mapToObj(index -> cluster.findKey(2, "parent" + index))

@@ -27,6 +27,9 @@ import java.util.function.Function;
  * the counter's stripes.
  */
 public final class StripeGuard {
+  /** A prepared write that leaves the home key {@code key} only {@code stripeCount} stripes. */
+  private record PendingMerge(ShardTransaction transaction, Key key, int stripeCount) {}
+
   private final ShardData data;
   private final LockTable<ShardTransaction> table;
   private final Function<Key, OptionalLong> readCounter;
@@ -38,6 +41,8 @@ public final class StripeGuard {
    * this shard learns the outcome, so the key already counts as striped.
    */
   private final Map<Key, ShardTransaction> pendingAdditions = new HashMap<>();
+
+  private final List<PendingMerge> pendingMerges = new ArrayList<>();
 
   /** {@code readCounter} returns the value on which escrow decides adds to a key. */
   StripeGuard(
@@ -54,6 +59,7 @@ public final class StripeGuard {
             context.environment.router,
             context.environment.stripeSettings,
             stripeCounts,
+            this::countLeasableStripes,
             readCounter);
   }
 
@@ -91,8 +97,36 @@ public final class StripeGuard {
       if (writes.get(i) instanceof Write.AddStripes addition) {
         pendingAdditions.values().removeIf(other -> other.released);
         pendingAdditions.put(addition.key(), transaction);
+      } else if (!stripeCounts.isEmpty() && !(writes.get(i) instanceof Write.Add)) {
+        recordMerge(transaction, writes.get(i));
       }
     }
+  }
+
+  private void recordMerge(ShardTransaction transaction, Write write) {
+    int remainingCount =
+        write instanceof Write.Put put && put.kind() == ValueKind.STRIPED
+            ? StripedCounter.decodeValue(put.value()).stripeCount()
+            : 0;
+    if (remainingCount < stripeCounts.getOrDefault(write.key(), 0)) {
+      pendingMerges.removeIf(merge -> merge.transaction.released);
+      pendingMerges.add(new PendingMerge(transaction, write.key(), remainingCount));
+    }
+  }
+
+  /**
+   * Returns how many stripes {@code key} keeps whatever its prepared writes' outcomes are. After an
+   * accepted loss, a merge can commit here although its stripes still exist and accept credits.
+   */
+  private int countLeasableStripes(Key key) {
+    pendingMerges.removeIf(merge -> merge.transaction.released);
+    int stripeCount = stripeCounts.getOrDefault(key, 0);
+    for (PendingMerge merge : pendingMerges) {
+      if (merge.key.equals(key)) {
+        stripeCount = Math.min(stripeCount, merge.stripeCount);
+      }
+    }
+    return stripeCount;
   }
 
   /** Returns the keys that {@code request} may not write or check as it does. */
