@@ -15,3 +15,24 @@ Sixteen batches of 6,250 covered every seed range, and took 27 core-hours. Three
 500 new oracle seeds from 9,000,000 passed. Of 15,000 replication seeds from there, 9000181 failed in the harness. A server stopped,
 correctly, as replaced by its duplicate while `loseQuorumOfDisks` waited for its commit. Both then scheduled its restart, and the
 second found it running. The fault now restarts only a server that it has stopped itself.
+
+2,000 more oracle seeds and 50 `counters` seeds passed. Two of 20 `--large --wide` oracle seeds did not finish, which led to
+[permits by key count](wide-admission.md).
+
+## 95,000 seeds on `b7e8f35`
+
+The run was stopped before its last three batches ended. Five seeds failed, four of them in the range of accepted losses, where the first
+run's 6,250 had none. This entry covers three; 500007013696 left a shard stopped, and 7612585 was a fault of the harness.
+
+**Seeds 500007011725, 500007013133 and 500007015357 lost an acknowledged credit after `accept-loss`.** In the first, which was traced:
+
+1. The surviving replica of a counter's home shard has the prepare of a merge, but not its outcome.
+2. The merge commits, and a later restripe creates the stripes again. The other two disks are lost.
+3. The resumed leader still lists the stripes, because the merge is in doubt, and leases them to the coordinators.
+4. Recovery commits the merge, so the counter is plain. The new stripes exist, and accept credits that no read includes.
+
+The lease assumed that a merge deletes the stripes whenever the home key drops them, so that a stale hint is refused. A loss breaks
+that for any merge that was prepared before it, also if a stripe's shard is the one that loses its disks. The rule is now that a leader
+leases only the stripes that it keeps under every outcome of its prepared writes. Earlier leases end within the delay of `accept-loss`.
+
+In all three seeds, the first difference with the fix is the missing hint. The scripted test loses five credits without it.
