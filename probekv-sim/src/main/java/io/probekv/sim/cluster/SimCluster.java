@@ -127,6 +127,11 @@ public final class SimCluster {
     return settings;
   }
 
+  /** Returns null for a server that has joined the map, but has not been started. */
+  public @Nullable SimServer findServer(int serverId) {
+    return servers.get(serverId);
+  }
+
   public SimServer getServer(int serverId) {
     return requireNonNull(servers.get(serverId));
   }

@@ -2,6 +2,7 @@ package io.probekv.sim.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import io.probekv.sim.Envelope;
 import io.probekv.sim.SeedRange;
 import io.probekv.sim.SimProcess;
 import io.probekv.sim.Simulator;
@@ -136,12 +137,8 @@ final class FaultSchedule {
     triggers.armTrigger(
         triggers.drawType(),
         envelope -> {
-          SimServer sender = cluster.getServer(envelope.from());
-          SimServer target =
-              random.nextBoolean()
-                  ? sender
-                  : Objects.requireNonNullElse(cluster.getServer(envelope.to()), sender);
-          SimProcess sendingProcess = sender.getProcess();
+          SimServer target = drawTarget(envelope);
+          SimProcess sendingProcess = cluster.getServer(envelope.from()).getProcess();
           simulator.traceEvent(() -> "trigger on " + envelope);
           if (random.nextBoolean()) {
             injectFault(fault, target);
@@ -152,6 +149,13 @@ final class FaultSchedule {
           }
           return sendingProcess.isRunning() || random.nextBoolean();
         });
+  }
+
+  SimServer drawTarget(Envelope envelope) {
+    SimServer sender = cluster.getServer(envelope.from());
+    return random.nextBoolean()
+        ? sender
+        : Objects.requireNonNullElse(cluster.findServer(envelope.to()), sender);
   }
 
   private void injectFault(Fault fault, SimServer target) {
