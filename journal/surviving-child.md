@@ -1,0 +1,37 @@
+# A child that survives its parent's accepted loss
+
+## Problem
+
+In seed 500007013696, two replicas of shard 2 waited for a snapshot for 120 s. The first guess was that the leader sent none.
+The trace shows that it kept offering one, and that both refused it.
+
+Server 5 had missed the split of shard 2, and the child had moved a replica from server 4 to server 1. After the loss of disks 3 and 4,
+the parent resumed unsplit from server 5, and the child from server 1. Both claimed the child's keys, so a server that had one refused the other.
+[accept-loss.md](accept-loss.md#limits) listed this case as a limit. Its code is the same in `3c7f0d9`, before replication was restructured.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fork the child again in the new epoch | Replaces a working child by older data. |
+| Fork it in the old epoch | Two different states would have one log position. |
+| Discard the slots whenever the child has another voter | Deletes the last copy if that voter's disk is lost too. Tried: one test fails. |
+| Let the placement leader decide from its reports | Only leaders report, and the parent's claims can deny the child a quorum. |
+| **Discard the slots once a member of the child confirms that it has a state** | Chosen. |
+
+The parent's leader sends `LostSplit` to the child's members. One with a state answers with a split whose child is `NO_CHILD`.
+That split drains and commits like any other, and its checkpoint deletes the keys instead of creating a replica.
+
+Without that answer alone, the seed fails as before, and so do four of the five cases of `SurvivingChildTest`. Without the deletion, one does.
+Triggers draw from all message types, so the new type changes the fault schedules of existing seeds.
+
+## Limits
+
+- If the child has state on both of the parent's emptied servers first, the parent has no quorum to commit the split. It stays down until
+  one of those child replicas moves away; a test does that. Clearing a child replica automatically would reduce the copies of intact data, and was not built.
+- If the child's new voter has lost its disk too, the parent keeps its copy, and the child stays down unless the parent moves to the child's voters.
+
+## A trigger for a server without a process
+
+In seed 7612585 a trigger fired on a message to a server that had joined the map but had not started. The fallback to the sender
+used a lookup that throws. The fix draws the same random numbers, and the seed passed with it alone.
