@@ -438,3 +438,45 @@ taskset -c 16-31 bin/probekv bench --cpus 0-11 --search-from 30000 --trial-secon
 - The ratios to PostgreSQL are 14, 18 and 24, so **the goal of 30 is missed** in every round.
 - The lowest search of `57b9d39` confirmed a p99 of only 16 ms. The vCPUs waited 9 s for the host during it and the following
   PostgreSQL search, against 1 to 2 s in the other pairs. Its trials were not kept, so the cause is unknown.
+
+## `5b7a8f2` against `c272b4d`: accounts beyond the caches, and interference
+
+Three alternating runs on idle 32-vCPU VMs, with the commands of [performance.md](../docs/performance.md#other-loads) and a new cluster
+for each load. Every completed run passed its audit.
+
+| Accounts beyond the caches | `c272b4d` | `5b7a8f2` |
+|---|---|---|
+| Loading 4 million keys, s | 19.7, 18.9, 17.4 | 6.4, 5.8, 5.8 |
+| p99 ms at 15,000/s | 8.2, 7.6, 65.7 | 8.0, 7.7, 8.6 |
+| p50 ms at 30,000/s | 16.9, 11.7, 13.6 | 11.1, 8.1, 7.8 |
+| p99 ms at 30,000/s | 186, 56, 72 | 295 (3 failed), 47, 38 |
+| Committed/s of 60,000 offered | 45,516, 47,429, 48,025 | 52,271, 47,922, 50,042 |
+| Failed in that step | 43,855, 35,691, 33,436 | 22,725, 37,567, 29,357 |
+| p99 ms in that step | 1,256, 1,123, 1,187 | 628, 903, 1,034 |
+
+After [the changes for cold data](cold-data.md), loading is three times as fast as in `c272b4d`, and the regression of `54985dd` no longer
+shows in the median. The difference in p99 at 30,000/s is inside the noise. The goal, half of the cached rate or 57,000/s, is still missed.
+
+The interference runs had servers on 6 vCPUs and one generator on 2. The two read loads ran through `bin/bench-slow-disk 1:0` with
+`SLOW_DISK_READ_DELAY_US=1000`, 2 million customers, `cache-mb=16` and `storage-memory-mb=64`, without pre-touching.
+
+| Load | `c272b4d`: payment p99 ms | `5b7a8f2` | `c272b4d`: the load's operations | `5b7a8f2` |
+|---|---|---|---|---|
+| `bulk_puts` | 53.2, 52.9, 54.4 | 50.1, 52.4, 30.0 | 195, 190, 186 | 185, 196, 201 |
+| `large_locks` | 118.7, 96.2, 123.4 | 39.2, 42.1, 33.8 | 25, 25, 24 | 15, 18, 17 |
+| `large_puts=10` | 29.1, 29.0, 26.5 | 42.7, 28.3, 28.1 | 430, 387, 492 | 684, 705, 698 |
+| `large_gets=10` | 16.1, 12.5, 16.3 | 22.1, 18.8, 32.2 | 50, 45, 45 | 43, 51, 45 |
+| `random_gets=10` | 8.4, 9.8, 8.8 | 14.9, 11.4, 33.8 | about 360,000 | about 360,000 |
+| `ttl_writes=10` | 45.0, 19.3, 40.5 | 56.1, 29.0, 70.5 | about 60,000 | about 60,000 |
+| `floor_account=10` | 66.1, 22.8, 13.7 | 15.8, 10.1, 20.8 | | |
+| `unread_replies=10` | 14.1, 15.1, 13.1 | 23.2, 17.9, 28.9 | | |
+| `bulk_puts=10` | 258, 259, 250 | 305, 257, 303 | 164, 184, 130 | 195, 235, 199 |
+| `large_locks=10` | stopped, 484, 578 | stopped three times | unknown, 9, 5 | |
+
+- **`large_locks` now meets the goal of 50 ms**, at a cost to that load: its median latency rose from 6 or 7 s to between 12 and 17 s.
+- **Four loads at ten times are worse in every pair:** `large_gets`, `random_gets`, `unread_replies` and `ttl_writes`. Only the last
+  misses the goal, and only its ranges overlap. `bulk_puts=10` is worse in two pairs, with more operations. None was profiled.
+- **`large_locks=10` has no valid figure for `5b7a8f2`.** A limit of 75 s stopped the runs after their last measured second and before
+  the audit, probably while the generator waited for the load's queued transactions. Those took up to 58 s in `c272b4d`. The last two
+  seconds of each run had a p99 of 700 and 13, 12 and 12, and 17 and 111 ms.
+- Not run: `scans_after_deletes`, `ttl_after_deletes`, payments alone, and the other loads at their normal size.
