@@ -248,7 +248,9 @@ final class RaftSimulation {
     if (lostGroupId != 0
         || duplicate != null
         || simulator.getNowMs() < lastClaimArrivalMs
-        || (isIdentityUnsettled && !cluster.hasConverged())) {
+        || (isIdentityUnsettled
+            && !(cluster.hasConverged()
+                && cluster.servers.stream().allMatch(RaftServer::isActive)))) {
       return false;
     }
     isIdentityUnsettled = false;
