@@ -88,6 +88,33 @@ final class AcceptLossTest extends TwoShardFixture {
   }
 
   @Test
+  void commitWithALostChildDoesNotBlockItsSplitAfterALeaderChange() {
+    Key parentKey = findKeyBefore(secondKey);
+    Runnable resumeDecisions = holdMessages(message -> message instanceof ShardMessage.Decide);
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    simulator.runForMs(200);
+    List<SimServer> victims = stopSurvivor(2, observer);
+    resumeDecisions.run();
+    heldMessages.forEach(network::deliverMessage);
+    splitAt(secondKey.getSlot());
+    destroyDisks(victims, observer);
+    // The survivor's first prepare stays in doubt, and delays the repeated split.
+    Runnable resumeReports = holdMessages(message -> message instanceof ShardMessage.VoteReport);
+    acceptLosses();
+    var unused =
+        beginTransaction(observer).commit(createAdd(parentKey, 1), createAdd(secondKey, 1));
+    simulator.runForMs(500);
+    SimServer leader = getLeader(2);
+    leader.kill();
+    leader.start();
+    resumeReports.run();
+    simulator.runForMs(15_000);
+
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    assertThat(readBothKeys()).containsExactly("2", "2");
+  }
+
+  @Test
   void lostSplitIsRepeatedWithTheSurvivingData() {
     assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
     simulator.runForMs(500);

@@ -13,6 +13,7 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +102,8 @@ public final class Splitter {
 
   /** Returns whether {@code call} was deferred or refused. */
   public boolean interceptCall(ShardMessage.LockingCall call) {
-    if (mappedEndSlot < context.getEndSlot() && usesSlotOfLostChild(call)) {
+    if (mappedEndSlot < context.getEndSlot()
+        && (usesSlotOfLostChild(call) || needsVoteOfLostChild(call))) {
       participant.refuseCall(call, REFUSAL_REASON);
       return true;
     }
@@ -134,7 +136,20 @@ public final class Splitter {
     int maxSlot =
         Math.max(
             LeaderContext.getMaxSlot(call), transaction == null ? 0 : transaction.getMaxSlot());
-    return maxSlot >= mappedEndSlot && maxSlot < context.getEndSlot();
+    return isSlotOfLostChild(maxSlot);
+  }
+
+  /** A new leader does not know a prepare's read locks, so to it any prepare uses every slot. */
+  private boolean needsVoteOfLostChild(ShardMessage.LockingCall call) {
+    return call instanceof ShardMessage.Prepare prepare
+        && context.environment.router.getClusterMap().shards().stream()
+            .filter(shard -> isSlotOfLostChild(shard.firstSlot()))
+            .anyMatch(
+                child -> IntStream.of(prepare.participants()).anyMatch(id -> id == child.id()));
+  }
+
+  private boolean isSlotOfLostChild(int slot) {
+    return slot >= mappedEndSlot && slot < context.getEndSlot();
   }
 
   private int readMappedEndSlot() {
