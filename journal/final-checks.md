@@ -36,3 +36,15 @@ that for any merge that was prepared before it, also if a stripe's shard is the 
 leases only the stripes that it keeps under every outcome of its prepared writes. Earlier leases end within the delay of `accept-loss`.
 
 In all three seeds, the first difference with the fix is the missing hint. The scripted test loses five credits without it.
+The loss scenario alone, in the 30,000 striped seeds among 60,000 from 500008000000, fails 8 seeds without the fix and none with it.
+
+## 100,000 seeds on `470dc38`
+
+One failed, with a stopped shard. In 500007080584 an accepted loss had removed a split. A restored prepare delayed its repetition, and
+meanwhile the parent prepared a transaction whose other participant was the lost child. That one had no key in the child's slots. But
+the leadership moved, and a new leader assumes that a restored prepare has read locks on every slot. So the split waited for the prepare,
+and the prepare for the child's vote. A parent now refuses such a prepare. The scripted test fails without that.
+
+By reading, the same wait remains possible if the parent prepares the transaction before its own map has the child. No seed has reached that.
+
+Six of the nine failed seeds of these three runs are accepted losses, which are a sixteenth of the seeds. That is the least settled part.

@@ -278,3 +278,10 @@ was wrong: without them the mean falls, but as many seeds get a verdict. No prod
 withhold a verdict that helps: at 10, the median p99 of the last 2 s was 37 ms with it and 42 ms without.
 
 `standingQueueIsStillReported...` stays at 172 ms, for [the measured reason](congestion.md#a-slower-rise-of-the-baseline). That was not measured again.
+
+## Replication seed 7021845
+
+**Model-labelled verdict, by a model that did not write the change: as strict.** The simulation injects a disk or identity fault only
+while no other is unrepaired. It took a paused process of server 2, which its duplicate had replaced, for a current one, and duplicated
+server 3. Both then counted as lost disks, and the groups stopped and said so, as documented. An identity is now settled only while all
+servers run unpaused. No assertion or limit changed, and `RAFT_QUORUM_LOSS` seeds still lose two disks on purpose.
