@@ -285,3 +285,12 @@ withhold a verdict that helps: at 10, the median p99 of the last 2 s was 37 ms w
 while no other is unrepaired. It took a paused process of server 2, which its duplicate had replaced, for a current one, and duplicated
 server 3. Both then counted as lost disks, and the groups stopped and said so, as documented. An identity is now settled only while all
 servers run unpaused. No assertion or limit changed, and `RAFT_QUORUM_LOSS` seeds still lose two disks on purpose.
+
+## Seeds 9000181 and 7612585
+
+**Model-labelled verdict, by a model that wrote neither change: both are as strict, and both old harnesses were wrong.**
+
+| Change | Evidence |
+|---|---|
+| `7d16517`: `RaftSimulation` restarts a replaced server once | With the old file, seed 9000181 opens one disk twice, and the simulated disk throws. With the new one it passes, and still loses a quorum. Every selected disk is still wiped. All servers run when the fault starts, and one that stops as replaced schedules its own restart. No assertion changed. |
+| `51e5a9f`: `FaultSchedule` targets the sender if the receiver has not started | By reading, the old fallback was unreachable, because `getServer` throws instead of returning null. The random draws are the same, and the fault is still injected, so only runs that threw have changed. `FaultScheduleTest` passes. The seed was not replayed. |
