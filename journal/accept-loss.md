@@ -88,5 +88,5 @@ An acceptance is not withdrawn if a member stops afterwards.
 - A lost child that is only in the map of a server outside its group is never forked again, so that server cannot reach its slots. No seed has reached this.
 - A placement group that is rebuilt from the maps can reuse the id of a removed server, if that was the highest.
 - A child that has a voter outside its parent's is not forked again, because it may be alive. Parent and child then claim one range on the
-  servers that they share, and one of them stays down. Seed 500007013696 later reached this; [surviving-child.md](surviving-child.md) has the fix.
+  servers that they share, and one of them stays down. Seed 500007013696 later reached this; [surviving-child.md](surviving-child.md) has a fix that was reverted.
 - A server that joined just before the loss, is in no other server's map, and is down for the 10 s, is forgotten.

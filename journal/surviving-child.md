@@ -1,5 +1,7 @@
 # A child that survives its parent's accepted loss
 
+**The fix below was reverted, and the case is still a limit.** [surviving-child.patch](surviving-child.patch) has its code and tests.
+
 ## Problem
 
 In seed 500007013696, two replicas of shard 2 waited for a snapshot for 120 s. The first guess was that the leader sent none.
@@ -30,6 +32,15 @@ Triggers draw from all message types, so the new type changes the fault schedule
 - If the child has state on both of the parent's emptied servers first, the parent has no quorum to commit the split. It stays down until
   one of those child replicas moves away; a test does that. Clearing a child replica automatically would reduce the copies of intact data, and was not built.
 - If the child's new voter has lost its disk too, the parent keeps its copy, and the child stays down unless the parent moves to the child's voters.
+
+## Why it was reverted
+
+A review reproduced the deletion of a last copy. The child moves off the server that missed the split, and then loses all three disks.
+It reports that no server has a copy, because it asks only its members, and the operator lets it resume empty. That empty child answers
+`LostSplit`, and the parent deletes its keys. By reading, a parent whose map lacks a higher child could also discard that child's slots.
+
+A stopped shard is better than deleted data, so seed 500007013696 fails again. A complete fix must first make `TotalLoss` ask every
+server for a parent's copy, and discard only the slots that the confirming child has.
 
 ## A trigger for a server without a process
 

@@ -134,18 +134,6 @@ public sealed interface PlacementMessage extends PeerMessage {
       implements PlacementMessage {}
 
   /**
-   * An accepted loss has removed a split from the log of the sender's shard {@code parentShardId}.
-   * A receiver that has a state of the child answers with a {@link SplitShard} without a child.
-   */
-  @Tag(176)
-  record LostSplit(int parentShardId, int childShardId) implements PlacementMessage {
-    @Override
-    public int getRoutingKey() {
-      return childShardId;
-    }
-  }
-
-  /**
    * An instruction of the placement leader to a group's leader. A stale or repeated one is
    * harmless.
    */
@@ -170,10 +158,7 @@ public sealed interface PlacementMessage extends PeerMessage {
   @Tag(170)
   record TransferLeader(int groupId, long term, int targetServerId) implements Directive {}
 
-  /**
-   * Gives the slots from {@code splitSlot} on to the new shard {@code childShardId}, or discards
-   * them if that is -1.
-   */
+  /** Gives the slots from {@code splitSlot} on to the new shard {@code childShardId}. */
   @Tag(171)
   record SplitShard(int groupId, int splitSlot, int childShardId) implements Directive {}
 }

@@ -374,7 +374,6 @@ final class AcceptLossTest extends TwoShardFixture {
     assertThat(readBothKeys()).containsExactly("1", "1");
   }
 
-  /** Returns a key of shard 2 whose slot is below that of {@code key}. */
   private void restripeSecondKey(int currentCount, int targetCount) {
     network.deliverMessage(
         new Envelope(
@@ -384,6 +383,7 @@ final class AcceptLossTest extends TwoShardFixture {
     simulator.runForMs(200);
   }
 
+  /** Returns a key of shard 2 whose slot is below that of {@code key}. */
   private Key findKeyBefore(Key key) {
     return IntStream.range(0, 100_000)
         .mapToObj(index -> cluster.findKey(2, "parent" + index))

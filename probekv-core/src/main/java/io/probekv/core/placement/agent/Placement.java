@@ -108,11 +108,7 @@ public final class Placement implements ReplicaListener {
   }
 
   public void handleMessage(int from, PlacementMessage message) {
-    if (message instanceof PlacementMessage.LostSplit lostSplit) {
-      if (agent != null) {
-        agent.handleLostSplit(from, lostSplit);
-      }
-    } else if (!(message instanceof PlacementMessage.Directive directive)) {
+    if (!(message instanceof PlacementMessage.Directive directive)) {
       getServer().handleMessage(from, message);
     } else if (agent != null) {
       agent.handleDirective(directive);

@@ -5,7 +5,6 @@ import io.probekv.core.placement.map.MapRouter;
 import io.probekv.core.placement.report.RateMeter;
 import io.probekv.core.replication.EmptyGroup;
 import io.probekv.core.replication.LossEpochs;
-import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.host.ReplicaHost;
 import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
@@ -146,8 +145,7 @@ final class ReplicaAgent {
       targets.remove(groupId);
       return;
     }
-    ShardInfo lostChild = findLostChild(status);
-    if (lostChild != null && !mayHaveSurvived(lostChild, status)) {
+    if (findLostChild(status) != null) {
       return;
     }
     Membership members = status.membership();
@@ -183,38 +181,17 @@ final class ReplicaAgent {
     return serverIds.stream().filter(id -> !excluded.contains(id)).findFirst().orElse(0);
   }
 
-  /** A second fork would replace a surviving child's state by the parent's older one. */
   void repeatLostSplit(ReplicaStatus status) {
     ShardInfo child = findLostChild(status);
-    if (child == null) {
-      return;
-    }
-    if (mayHaveSurvived(child, status)) {
-      for (int serverId : child.listMembers()) {
-        loop.send(serverId, new PlacementMessage.LostSplit(status.groupId(), child.id()));
-      }
-    } else {
+    if (child != null) {
       shards.requestSplit(status.groupId(), child.firstSlot(), child.id());
     }
   }
 
-  /** Until a member of the child has a state, the parent's copy of the slots may be the last. */
-  void handleLostSplit(int from, PlacementMessage.LostSplit lostSplit) {
-    LocalShards.SlotRange childRange = shards.findRange(lostSplit.childShardId());
-    if (childRange != null) {
-      loop.send(
-          from,
-          new PlacementMessage.SplitShard(
-              lostSplit.parentShardId(), childRange.firstSlot(), ReplicatedLog.NO_CHILD));
-    }
-  }
-
-  /** If a voter of the parent had a state of {@code child}, the parent would have the split. */
-  private static boolean mayHaveSurvived(ShardInfo child, ReplicaStatus parent) {
-    return !parent.membership().voters().containsAll(child.replicas());
-  }
-
-  /** Returns a child that the map shows, and whose split an accepted loss removed from the log. */
+  /**
+   * Returns a child that the map shows, and whose split an accepted loss removed from the log. If
+   * its voters are all the parent's, it has no state left, or the parent would have the split.
+   */
   private @Nullable ShardInfo findLostChild(ReplicaStatus status) {
     if (status.role() != ReplicaStatus.Role.LEADER || !LossEpochs.isAfterLoss(status.term())) {
       return null;
@@ -224,7 +201,10 @@ final class ReplicaAgent {
       return null;
     }
     ShardInfo child = router.getClusterMap().findShard(range.endSlot() - 1);
-    return child.id() != status.groupId() ? child : null;
+    return child.id() != status.groupId()
+            && status.membership().voters().containsAll(child.replicas())
+        ? child
+        : null;
   }
 
   /**
