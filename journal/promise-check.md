@@ -833,6 +833,10 @@ Splits were at 170, 225, 355 and 422. The load was `payments-locking` at 1,500/s
 | History check | 45,422 | 65,755, and 33,324 with the next client | |
 | Audited payments | 1,662,842 | 1,253,502 | |
 
+In `mutate` mode, all 26 rules rejected their corruption of each of the three records, and all 12 settlement rules that of both.
+
+Two runs of `restore --prefix` started at seconds 201 and 386. A scan found all 400,000 keys right. But they took 100 and 112 s, of which their progress lines cover under 10 s, and no concurrent backup was refused. So they probably spent the spikes in the scan that checks for existing keys, and **their writes missed the spikes**. The next run corrects that.
+
 These observations break no promise. Faults overlap every step.
 
 - In the first schedule's spikes, Java committed 22,167 and 14,887/s, and RESP 6,345 and 8,485/s. Of 1.6 million payments each, 614,075 and 1,034,054 failed.
@@ -855,3 +859,30 @@ The first guess was a slow holder, and a rule that wrongly demands 10 s of an `I
 A temporary test on `FullPoolFixture` reproduced this: two requests passed while the reply was withheld, none afterwards, and the deferred one timed out on a free key. The rehearsal's locks were not recorded, so its cause is inferred. `ContentionAdmissionTest` requires the deferral, and docs/load-control.md now describes it. Neither the product nor the rule was changed, so the rule can fail this way again.
 
 In the same rehearsal, a copy replaced its running original instead of exiting, and no other rule failed for the main recording. On less busy CPUs it exited, so the probable cause is the 1 s timeout of the address check. The recording at the duplicates failed `RECOVERED` there, because its final reads went on through the upgrade and to the stopped copies. That was the script's mistake, and it was corrected before the real run.
+
+## Nine machines with a restore in a spike: `470dc38`
+
+The same model ran one more schedule, of 340 s, after further fixes. **The independent check's verdict was `FAIL`,** with four of 1,412 `LOCK_TIMEOUT` cases. Every other rule, the recording at the duplicate, the other checks and both audits passed. docs/testing.md has the counts. No rule was changed, and the run was not repeated. In `mutate` mode, every rule rejected its corruption of the main record or the settlement record.
+
+| Step | Seconds, and server ids or zones |
+|---|---|
+| `restore --prefix` of 2,000,000 keys | Writes from 16 to about 63, and compares until 109 |
+| Spike to 40,000/s | 23-93 (Java), and 15 s from about 188 (RESP) |
+| Power loss | 22-27 (1), 45-52 (c), 72-77 (all), 150-154 (8), 212-217 (all), 308-312 (2, then an empty disk) |
+| Clock step | 35 (1: +300 s, 5: -600 s, 7: +3 s) |
+| Split | 30, 190 |
+| Full partition | 108-116 (a) |
+| A copy replaces its paused original | 126-144 (8) |
+| Upgrade, rollback, upgrade, finalization | 172-196 (1, 4, 7, 2), 232 (4), 240-280 (the rest), 294 |
+
+The restore wrote about two thirds of its keys in the spike, and needed no `--resume`. A scan through RESP found every key right. Payments committed only 4,768/s in that spike, which also had three power losses.
+
+### The four violations
+
+At second 239.30, 22 s after the restart of all servers, two connections sent pipelines of `MSET` for the same two keys to server 6. Three other `MSET` commands for those keys committed slowly, with replies at 240.48, 240.80 and 241.16. The last of these replies was `OUTCOME_UNKNOWN`.
+
+Each pipeline's first command got `LOCK_TIMEOUT` at 240.94, which the rule accepts. Its second and third got the same reply within 30 microseconds, which the rule rejects, because a command's wait starts after its predecessor's reply. No read returned their values.
+
+That matches `AutocommitExecutor.timeoutsByKey`: after a retryable error, later commands of the batch on those keys get it at once, so that each does not add a timeout. It is deliberate, but docs/resp.md of that commit does not say so, and the message names a wait that those commands did not have. None of the five promises is affected.
+
+Server 5 also logged a `RejectedExecutionException` as a warning, for a connection that arrived during its shutdown.
