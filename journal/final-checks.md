@@ -47,4 +47,4 @@ and the prepare for the child's vote. A parent now refuses such a prepare. The s
 
 By reading, the same wait remains possible if the parent prepares the transaction before its own map has the child. No seed has reached that.
 
-Six of the nine failed seeds of these three runs are accepted losses, which are a sixteenth of the seeds. That is the least settled part.
+Five of the nine failed seeds of these three runs are accepted losses, which are a sixteenth of the seeds. That is the least settled part.
