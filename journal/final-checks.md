@@ -48,3 +48,20 @@ and the prepare for the child's vote. A parent now refuses such a prepare. The s
 By reading, the same wait remains possible if the parent prepares the transaction before its own map has the child. No seed has reached that.
 
 Five of the nine failed seeds of these three runs are accepted losses, which are a sixteenth of the seeds. That is the least settled part.
+
+## 113,400 seeds on `992bbd1`
+
+Three fail, and none is fixed. 500007013696 fails again too, because [its fix was reverted](surviving-child.md#why-it-was-reverted).
+
+| Seed | What the trace shows |
+|---|---|
+| 7813034 | Server 1 recovers on an old disk as incarnation 2. An earlier process's claim of incarnation 3 arrives 0.6 s later, and the running process exits as replaced. Confirming a claim in a second round trip might prevent that. |
+| 500007070492 | After a drain, a split and an accepted loss, two members wait for a snapshot and the third cannot win an election. It resembles the surviving child; the cause is not traced. |
+| 500007064155 | After an accepted loss, group 1 has a leader, but only two servers list a replica of it. The cause is not traced. |
+
+## Other checks
+
+- `.ci/run` passed on `992bbd1` from a new clone in 5 min 29 s, on 27 cores.
+- On `470dc38`, both README commands passed from a new clone with an empty Maven repository, on 2 cores.
+- The [last run on real machines](promise-check.md) failed `LOCK_TIMEOUT`, because pipelined commands inherit an error. The manual now says so.
+  Neither the product nor the rule was changed, and the run was not repeated.
