@@ -12,6 +12,9 @@ public final class ClusterVersions {
   /** The version of release 1.0.0, and of all data that earlier builds stored. */
   public static final int FIRST = 1;
 
+  /** The version of release 1.1.0. */
+  public static final int SECOND = 2;
+
   private ClusterVersions() {}
 
   public static String getReleaseName() {
@@ -25,6 +28,6 @@ public final class ClusterVersions {
   }
 
   public static int getNewestSupported() {
-    return FIRST;
+    return SECOND;
   }
 }

@@ -35,7 +35,7 @@ public final class SimServer {
   private final Set<SimConnection> connections = new LinkedHashSet<>();
   private ClusterMap map;
   private Release release = Release.getCurrent();
-  private int savedClusterVersion = ClusterVersions.FIRST;
+  private int savedClusterVersion = ClusterVersions.getNewestSupported();
   private @Nullable String exitReason;
   private int loopCount;
   private long clockSkewMs;
