@@ -180,7 +180,7 @@ class AdditionTest {
     for (long id : new long[] {0xFF00_0000_0000_0000L, 0xFF00_0000_0000_0001L, 5}) {
       assertThat(codec.decode(codec.encode(new Stamp(id)))).isEqualTo(new Stamp(id));
       byte[] nextBytes = Codec.of(NextStamp.class).encode(new NextStamp(id, 1));
-      assertThat(codec.decode(nextBytes)).isEqualTo(new Stamp(id));
+      assertThat(codec.read(new WireReader(nextBytes), 1)).isEqualTo(new Stamp(id));
       assertThat(codec.openBody(nextBytes).readFixedLong()).isEqualTo(id);
     }
   }

@@ -12,6 +12,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
@@ -69,6 +70,11 @@ public final class SimCluster {
 
   /** Initializes a cluster. Its groups elect leaders once the simulator runs. */
   public SimCluster(Simulator simulator, Settings settings) {
+    this(simulator, settings, ClusterVersions.getNewestSupported());
+  }
+
+  /** Initializes a cluster that stays at {@code clusterVersion} until an upgrade is finalized. */
+  public SimCluster(Simulator simulator, Settings settings, int clusterVersion) {
     this.simulator = simulator;
     this.settings = settings;
     this.network = new SimNetwork(simulator);
@@ -78,13 +84,19 @@ public final class SimCluster {
     ClusterMap map =
         InitialMap.build(simulator.getRandom().nextLong(), members, settings.shardCount());
     for (ServerInfo member : members) {
-      createServer(member, map).startProcess(true);
+      SimServer server = createServer(member, map);
+      server.setSavedClusterVersion(clusterVersion);
+      server.startProcess(true);
     }
   }
 
   /** Initializes a cluster and runs it until it is healthy. */
   public static SimCluster startCluster(long seed, Settings settings) {
-    SimCluster cluster = new SimCluster(new Simulator(seed), settings);
+    return startCluster(seed, settings, ClusterVersions.getNewestSupported());
+  }
+
+  public static SimCluster startCluster(long seed, Settings settings, int clusterVersion) {
+    SimCluster cluster = new SimCluster(new Simulator(seed), settings, clusterVersion);
     cluster.waitUntilHealthy();
     return cluster;
   }

@@ -6,6 +6,7 @@ import io.probekv.core.placement.PlacementSettings;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimServer;
@@ -21,12 +22,17 @@ final class PlacementFixture {
   final SimPayments payments;
 
   PlacementFixture(long seed, int serverCount, int shardCount) {
+    this(seed, serverCount, shardCount, ClusterVersions.getNewestSupported());
+  }
+
+  PlacementFixture(long seed, int serverCount, int shardCount, int clusterVersion) {
     PlacementSettings placement = new PlacementSettings(REBUILD_DELAY_MS, 2_000, 1_000, true);
     cluster =
         SimCluster.startCluster(
             seed,
             new SimCluster.Settings(
-                serverCount, shardCount, 2, NodeSettings.DEFAULT.withPlacement(placement)));
+                serverCount, shardCount, 2, NodeSettings.DEFAULT.withPlacement(placement)),
+            clusterVersion);
     simulator = cluster.getSimulator();
     // As in the real transport, a sender needs the receiver's address from its own map.
     cluster

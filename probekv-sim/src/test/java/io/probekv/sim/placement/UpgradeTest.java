@@ -32,7 +32,7 @@ final class UpgradeTest {
   private PlacementFixture fixture;
 
   private void startCluster(long seed, int serverCount, Release release) {
-    fixture = new PlacementFixture(seed, serverCount, serverCount);
+    fixture = new PlacementFixture(seed, serverCount, serverCount, OLD.newestVersion());
     restartAll(release);
   }
 
