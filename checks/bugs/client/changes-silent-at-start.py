@@ -1,0 +1,25 @@
+"""While the cluster is unavailable, at the start too, `changes` must say so every 10 s."""
+from common import *
+
+OBSERVED_SECONDS = 45
+MAX_SILENCE_SECONDS = 25
+
+
+def check():
+    with Cluster() as cluster:
+        cursor = json.loads(cluster.run_cli("feed", "--connect", cluster.addresses, "--retention", "1h", "--json"))["oldest_cursor"]
+        for index in (1, 2):
+            cluster.send_signal(index, signal.SIGKILL)
+        time.sleep(2)
+        process = subprocess.Popen([cluster.launcher, "changes", "--connect", cluster.addresses, *(["--from", cursor] * IS_CONTROL)],
+                                   env=create_command_environment(), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+        start_time = time.monotonic()
+        threading.Timer(OBSERVED_SECONDS, process.kill).start()
+        warning_seconds = [round(time.monotonic() - start_time) for _ in process.stderr]
+        process.wait()
+        bounds = [0, *warning_seconds, OBSERVED_SECONDS]
+        return max(end - start for start, end in zip(bounds, bounds[1:])) > MAX_SILENCE_SECONDS, (
+            f"in {OBSERVED_SECONDS} s, changes warned at {warning_seconds} s")
+
+
+run_main(check)

@@ -1,0 +1,15 @@
+"""A repeated execute must not report "not committed" for a payment whose record is COMMITTED."""
+from common import *
+
+
+def check():
+    with Cluster() as cluster, JavaProgram("RepeatedExecute.java", cluster.addresses, not IS_CONTROL) as program:
+        *codes, outcome = program.read_until("RESULT").split()
+        assert outcome == "COMMITTED", outcome
+        resp_reply = Connection(cluster.ports[0]).call(*(
+            "TXN.EXEC {customer:7}:payment:1043 TIMEOUT 1000 ADDMIN {customer:7}:balance -500 0 ADD {merchant:3}:balance 500").split())
+        return not set(codes) <= {"OK", "OUTCOME_UNKNOWN"}, (
+            f"the record is {outcome}; repeats got {codes} from execute, and {get_outcome(resp_reply)} from TXN.EXEC")
+
+
+run_main(check)

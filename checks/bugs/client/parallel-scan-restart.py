@@ -1,0 +1,22 @@
+"""Slot ranges that one transaction scans in parallel must survive the restart of one server."""
+from common import *
+
+
+def check():
+    with Cluster("--shards", 6) as cluster:
+        range_count = 1 if IS_CONTROL else 4
+        with JavaProgram("ParallelScan.java", cluster.addresses, range_count) as program:
+            coordinator_id = int(program.read_until("PAUSED"))
+            index = next(index for index, server in enumerate(cluster.servers) if server["id"] != coordinator_id)
+            cluster.send_signal(index, signal.SIGTERM)
+            deadline = time.monotonic() + 20
+            while cluster.is_running(index) and time.monotonic() < deadline:
+                time.sleep(0.1)
+            cluster.start_server(index)
+            time.sleep(4)
+            program.send_line()
+            result = program.read_until("RESULT")
+        return not result.startswith("complete"), f"{range_count} ranges: {result}"
+
+
+run_main(check)

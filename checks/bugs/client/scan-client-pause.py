@@ -1,0 +1,20 @@
+"""A scan must survive 35 s without contact to its client; the documented limit is 2 minutes."""
+from common import *
+
+PAUSE_SECONDS = 35
+
+
+def check():
+    with Cluster() as cluster, JavaProgram("PausedScan.java", cluster.addresses) as program:
+        program.read_until("PAUSED")
+        # In the control only the consumer waits, and the process keeps running.
+        if not IS_CONTROL:
+            program.process.send_signal(signal.SIGSTOP)
+        time.sleep(PAUSE_SECONDS)
+        program.process.send_signal(signal.SIGCONT)
+        program.send_line()
+        result = program.read_until("RESULT")
+        return not result.startswith("complete"), result
+
+
+run_main(check)

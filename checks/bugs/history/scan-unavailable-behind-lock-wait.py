@@ -1,0 +1,24 @@
+"""On a healthy cluster, a scan of keys that nobody locks or writes does not get UNAVAILABLE.
+
+A commit of other keys waits 6 s for a lock, within its 10 s lock timeout. With --control that lock is free.
+"""
+import threading
+from common import *
+
+
+def check():
+    with Cluster("--shards", 4, "--server-option", "no-balancing=true") as cluster:
+        holder, writer, reader = (Connection(port) for port in cluster.ports)
+        assert reader.call("SET", "{report}:1", "1") == "OK"
+        token = holder.call("TXN.BEGIN", "GETFORUPDATE", "unused" if IS_CONTROL else "account:0")[0]
+        writer.socket.sendall(encode_command(["TXN.EXEC", "payment:1", *(word for index in range(40) for word in ("SET", f"account:{index}", 1))]))
+        release = threading.Timer(6, holder.call, ("TXN.ROLLBACK", token))
+        release.start()
+        time.sleep(1)
+        page = reader.call("TXN.SCAN", reader.call("TXN.BEGIN", "READONLY")[0], "{report}:", 0)
+        release.join()
+        assert writer.read_reply() == "OK"
+        return isinstance(page, RespError), f"TXN.SCAN got {page}"
+
+
+run_check(check)
