@@ -46,6 +46,7 @@ public final class Shard implements StateMachine {
   private final DeferredMessages deferredMessages;
   private final LeaderSearches searches;
   private @Nullable ShardLeader leader;
+  private boolean isCheckpointRequested;
 
   /** The last decoded entry, which is loaded and then applied. */
   private byte @Nullable [] decodedEntry;
@@ -219,6 +220,7 @@ public final class Shard implements StateMachine {
 
   @Override
   public StoreBatch takeCheckpoint() {
+    isCheckpointRequested = false;
     return state.takeCheckpoint();
   }
 
@@ -291,15 +293,17 @@ public final class Shard implements StateMachine {
 
   /** An idle shard logs nothing more, so nothing else would write the last deletions. */
   private void requestCheckpoint() {
-    log.requestCheckpoint(() -> {});
+    if (!isCheckpointRequested) {
+      isCheckpointRequested = true;
+      log.requestCheckpoint(() -> {});
+    }
   }
 
   void tick() {
     if (leader != null) {
       leader.tick();
     }
-    // Bulk writes would otherwise stop a follower's applies before its periodic checkpoint.
-    if (state.getData().getDirtyBytes() > ShardData.MAX_DIRTY_BYTES / 4) {
+    if (state.getData().needsCheckpoint()) {
       requestCheckpoint();
     }
     if (!isBacklogged()) {

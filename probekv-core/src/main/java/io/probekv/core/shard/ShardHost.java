@@ -41,6 +41,7 @@ public final class ShardHost {
   private static final long TICK_MS = 25;
 
   private final ShardEnvironment environment;
+  private final VersionCache cache;
   private final SnapshotPins pins;
   private final ContentionSampler contention;
   private final KeyPrefetcher prefetcher;
@@ -55,9 +56,8 @@ public final class ShardHost {
       long cacheBytes,
       StripeSettings stripeSettings,
       FlowSettings flow) {
-    KeyLoader keyLoader =
-        new KeyLoader(
-            store, new VersionCache(cacheBytes), loop.getMeters(), loop::getMonotonicMicros);
+    cache = new VersionCache(cacheBytes);
+    KeyLoader keyLoader = new KeyLoader(store, cache, loop.getMeters(), loop::getMonotonicMicros);
     this.environment =
         new ShardEnvironment(loop, router, clock, keyLoader, isDiskFull, stripeSettings, flow);
     pins = new SnapshotPins(loop, store, environment.readBudget);
@@ -100,6 +100,10 @@ public final class ShardHost {
   /** Returns the last hour's lock waiting on this loop, with several reports for a key. */
   public List<ContentionReport> listContention() {
     return contention.listReports();
+  }
+
+  public long getCacheBytes() {
+    return cache.getAllocatedBytes();
   }
 
   public int getPinnedSnapshotCount() {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Loads uncached keys into one loop's cache, on the store's threads.
  *
  * <p>Small and large loads have separate queues, so a bulk read never delays a payment. The loads
- * of a queue take turns. See journal/blocking-reads.md.
+ * of a queue take turns. No read starts while the cache is full. See journal/blocking-reads.md.
  */
 public final class KeyLoader {
   /** Is told on the loop when a load ends. */
@@ -131,12 +131,18 @@ public final class KeyLoader {
     return store.get(storeKey);
   }
 
+  /** Starts the reads that waited for space in the cache. */
+  void resumeReads() {
+    startReads(smallLoads);
+    startReads(largeLoads);
+  }
+
   private LoadQueue selectQueue(int keyCount) {
     return keyCount <= MAX_SMALL_LOAD_KEYS ? smallLoads : largeLoads;
   }
 
   private void startReads(LoadQueue queue) {
-    while (queue.readCount < queue.maxReadCount && !queue.loads.isEmpty()) {
+    while (queue.readCount < queue.maxReadCount && !queue.loads.isEmpty() && !cache.isFull()) {
       Load next = queue.loads.remove();
       next.isQueued = false;
       submitRead(queue, next);

@@ -109,7 +109,7 @@ public final class ShardData {
     return cache.findNewest(key) >= firstValidPosition;
   }
 
-  /** Caches those of {@code keys} that need no disk, and returns the others. */
+  /** Caches those of {@code keys} that need no disk and fit in the cache. Returns the others. */
   public List<Key> findUncachedKeys(List<Key> keys) {
     List<Key> uncachedKeys = new ArrayList<>(0);
     int lookupCount = 0;
@@ -124,7 +124,7 @@ public final class ShardData {
       if (store.mayContain(storeKey)) {
         lookup = lookupCount++ < MAX_STORE_LOOKUPS ? store.findInMemory(storeKey) : null;
       }
-      if (lookup == null) {
+      if (lookup == null || cache.isFull()) {
         uncachedKeys.add(key);
       } else {
         cache.appendVersion(key, lookup.value(), position, 0);
@@ -256,6 +256,17 @@ public final class ShardData {
     return exceedsShare(firstDirtyPosition, MAX_BULK_SHARE / 2);
   }
 
+  /**
+   * Returns whether the changes since the last checkpoint cannot wait for the periodic one. Other
+   * replicas' writes and reads age them too, and a replica that applies no entry has no periodic
+   * checkpoint.
+   */
+  public boolean needsCheckpoint() {
+    return dirtyBytes > MAX_DIRTY_BYTES / 4
+        || computeAge(firstDirtyPosition) > MAX_BULK_SHARE
+        || (dirtyBytes > 0 && cache.isFull());
+  }
+
   private boolean exceedsShare(long firstPosition, double share) {
     return dirtyBytes > share * MAX_DIRTY_BYTES || computeAge(firstPosition) > share;
   }
@@ -283,6 +294,7 @@ public final class ShardData {
 
   public void onCheckpointWritten() {
     firstCheckpointPosition = NO_LIMIT;
+    loader.resumeReads();
   }
 
   /**
@@ -347,7 +359,12 @@ public final class ShardData {
   public void close() {
     isClosed = true;
     // A checkpoint in progress still reads the segments, and the store writes batches in order.
-    store.write(writer -> {}, () -> cache.removeEvictionLimit(evictionLimit));
+    store.write(
+        writer -> {},
+        () -> {
+          cache.removeEvictionLimit(evictionLimit);
+          loader.resumeReads();
+        });
   }
 
   private long getFirstUnwrittenPosition() {

@@ -74,6 +74,16 @@ public final class VersionCache {
     evictionLimits.remove(limit);
   }
 
+  /** Returns the size of the segments, which exceeds the capacity only if eviction is blocked. */
+  public long getAllocatedBytes() {
+    return allocatedBytes;
+  }
+
+  /** Returns whether versions that the store lacks keep the cache above its capacity. */
+  boolean isFull() {
+    return allocatedBytes > capacityBytes && getSegmentPosition(1) > computeEvictionLimit();
+  }
+
   /** Returns the timestamp below which snapshots are incomplete. */
   long getMaxEvictedTimestamp() {
     return maxEvictedTimestamp;
@@ -223,11 +233,14 @@ public final class VersionCache {
     getVersion(position).setNextInBucket(getVersion(target).getNextInBucket());
   }
 
+  private long computeEvictionLimit() {
+    return evictionLimits.stream().mapToLong(LongSupplier::getAsLong).min().orElse(Long.MAX_VALUE);
+  }
+
   /** Adds a segment with at least {@code freeBytes} unused. */
   private void addSegment(int freeBytes) {
     int sizeBytes = Math.max(freeBytes, segmentBytes);
-    long limit =
-        evictionLimits.stream().mapToLong(LongSupplier::getAsLong).min().orElse(Long.MAX_VALUE);
+    long limit = computeEvictionLimit();
     Segment reusable = null;
     long reusablePosition = Version.NO_POSITION;
     while (allocatedBytes + sizeBytes > capacityBytes
