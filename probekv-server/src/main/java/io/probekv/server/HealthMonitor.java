@@ -191,6 +191,10 @@ final class HealthMonitor {
       if (replica.status().leaderId() == 0) {
         return "shard " + groupId + " has no known leader";
       }
+      // Its group could not commit without another member, so no other server may stop.
+      if (replica.status().role() == Role.FOLLOWER && !replica.status().waitReason().isEmpty()) {
+        return "shard " + groupId + " reports: " + replica.status().waitReason();
+      }
     }
     return "";
   }

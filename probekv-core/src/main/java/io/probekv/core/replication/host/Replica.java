@@ -410,6 +410,7 @@ final class Replica
   }
 
   ReplicaStatus getStatus() {
-    return new StatusBuilder(state, appliedState, elector, leader, recovery).buildStatus();
+    return new StatusBuilder(state, appliedState, elector, receiver, leader, recovery)
+        .buildStatus();
   }
 }

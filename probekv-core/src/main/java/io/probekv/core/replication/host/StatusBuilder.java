@@ -5,6 +5,7 @@ import io.probekv.core.replication.raft.Elector;
 import io.probekv.core.replication.raft.LeaderState;
 import io.probekv.core.replication.recovery.Recovery;
 import io.probekv.core.replication.state.ReplicaState;
+import io.probekv.core.replication.stream.LogReceiver;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import java.util.List;
@@ -15,6 +16,7 @@ record StatusBuilder(
     ReplicaState state,
     AppliedState appliedState,
     Elector elector,
+    LogReceiver receiver,
     @Nullable LeaderState leader,
     @Nullable Recovery recovery) {
 
@@ -59,6 +61,9 @@ record StatusBuilder(
     }
     if (!appliedState.isComplete()) {
       return "waiting for a complete snapshot";
+    }
+    if (state.leaderTracker().getLeaderId() != 0 && !receiver.hasReachedSenderCommitIndex()) {
+      return "catching up with the leader's log";
     }
     return state.leaderTracker().getLeaderId() == 0
         ? "no leader: an election needs "

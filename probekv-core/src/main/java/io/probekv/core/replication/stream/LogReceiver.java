@@ -40,6 +40,7 @@ public final class LogReceiver {
   /** The log is known to match the current stream up to here. */
   private long verifiedIndex;
 
+  private boolean hasReachedSenderCommitIndex;
   private boolean isAcknowledgementScheduled;
   private @Nullable SnapshotReceiver snapshot;
 
@@ -58,6 +59,11 @@ public final class LogReceiver {
     this.catchUpStreams = catchUpStreams;
     this.isCurrentStream = isCurrentStream;
     loop = state.context().loop;
+  }
+
+  /** Returns whether the log has had all of a sender's commits since the start or last snapshot. */
+  public boolean hasReachedSenderCommitIndex() {
+    return hasReachedSenderCommitIndex;
   }
 
   public void handleRequest(int from, RaftMessage.StreamMessage request) {
@@ -115,6 +121,7 @@ public final class LogReceiver {
     if (append.header().sequence() > acceptedHeader.sequence()) {
       acceptedHeader = append.header();
     }
+    hasReachedSenderCommitIndex |= verifiedIndex >= append.commitIndex();
     log.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
     if (knownCount == entries.size()) {
       scheduleAcknowledgement();
@@ -159,6 +166,7 @@ public final class LogReceiver {
     if (offered.tryStart()) {
       close();
       snapshot = offered;
+      hasReachedSenderCommitIndex = false;
     }
   }
 
