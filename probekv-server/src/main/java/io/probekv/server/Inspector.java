@@ -50,7 +50,9 @@ final class Inspector {
       List<InspectReply.MessageCount> messageCounts,
       int openTransactionCount,
       List<SlowServer> slowServers,
-      List<InspectReply.Replica> replicas) {}
+      List<InspectReply.Replica> replicas,
+      long mapVersion,
+      boolean isCutOffFromPlacement) {}
 
   private final List<LoopContext> loops;
   private final List<Node> nodes;
@@ -91,7 +93,9 @@ final class Inspector {
                         nodes.get(loop.getLoopIndex()).getReplicaHost().getStatuses().stream()
                             .map(status -> addVersionMismatches(status, member.transport()))
                             .map(status -> describeReplica(nodes.get(loop.getLoopIndex()), status))
-                            .toList())))
+                            .toList(),
+                        nodes.get(loop.getLoopIndex()).getRouter().getClusterMap().version(),
+                        nodes.get(loop.getLoopIndex()).isCutOffFromPlacement())))
         .thenApply(this::mergeStatuses);
   }
 
@@ -126,7 +130,9 @@ final class Inspector {
         statuses.stream().mapToInt(LoopStatus::openTransactionCount).sum(),
         storage.isDiskFull(),
         statuses.stream().flatMap(status -> status.slowServers().stream()).toList(),
-        statuses.stream().flatMap(status -> status.replicas().stream()).toList());
+        statuses.stream().flatMap(status -> status.replicas().stream()).toList(),
+        statuses.stream().mapToLong(LoopStatus::mapVersion).min().orElseThrow(),
+        statuses.stream().anyMatch(LoopStatus::isCutOffFromPlacement));
   }
 
   private static ReplicaStatus addVersionMismatches(ReplicaStatus status, PeerTransport transport) {

@@ -5,11 +5,9 @@ import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.ErrorCode;
-import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.transport.RequestFailedException;
 import io.probekv.transport.ServerConnection;
 import java.time.Duration;
@@ -113,19 +111,5 @@ final class AdminClient {
     if (reply instanceof Reply.Failure failure) {
       throw new RequestFailedException(failure);
     }
-  }
-
-  ClusterMap fetchMap() {
-    return callServer(new ClusterRequest.GetMap(), ClusterReply.CurrentMap.class).map();
-  }
-
-  /** Returns a client of all members except {@code serverId}. */
-  AdminClient excludeServer(int serverId) {
-    return new AdminClient(
-        fetchMap().servers().stream()
-            .filter(server -> server.id() != serverId)
-            .map(ServerInfo::address)
-            .toList(),
-        options);
   }
 }

@@ -1,6 +1,7 @@
 package io.probekv.cli.admin;
 
 import io.probekv.protocol.cluster.ServerState;
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Command;
@@ -16,7 +17,7 @@ public final class DrainCommand implements Callable<Integer> {
   boolean isCancellation;
 
   @Override
-  public Integer call() throws InterruptedException, TimeoutException {
+  public Integer call() throws IOException, InterruptedException, TimeoutException {
     if (isCancellation) {
       evacuation.setState(ServerState.ACTIVE);
     } else {

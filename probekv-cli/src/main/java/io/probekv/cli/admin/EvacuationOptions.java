@@ -1,12 +1,16 @@
 package io.probekv.cli.admin;
 
 import io.probekv.cli.common.ConnectOptions;
+import io.probekv.cli.common.ServerReplies;
+import io.probekv.client.ClientOptions;
 import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.server.command.OptionChecks;
+import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Mixin;
@@ -15,6 +19,7 @@ import picocli.CommandLine.Option;
 /** The options and the procedure that {@code drain} and {@code remove} share. */
 final class EvacuationOptions {
   private static final long POLL_INTERVAL_MS = 500;
+  private static final long POLL_INTERVAL_MS_PER_SERVER = 10;
 
   @Mixin ConnectOptions connect = new ConnectOptions();
 
@@ -43,38 +48,44 @@ final class EvacuationOptions {
    * Sets {@code state}, and prints progress until the server has no replicas or, if removed, is no
    * longer a member.
    */
-  void evacuateServer(ServerState state) throws InterruptedException, TimeoutException {
+  void evacuateServer(ServerState state)
+      throws IOException, InterruptedException, TimeoutException {
     setState(state);
     if (timeoutSeconds == 0) {
       return;
     }
-    AdminClient otherMembers = new AdminClient(connect).excludeServer(serverId);
+    ClientOptions options = connect.createClientOptions();
+    ClusterMap map = ServerReplies.fetchMap(connect.getAddresses(), options);
+    EvacuationProgress progress = new EvacuationProgress(serverId, state);
     long startNanos = System.nanoTime();
     long printedCount = -1;
-    while (System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(timeoutSeconds)) {
-      ClusterMap map = otherMembers.fetchMap();
-      ServerInfo server = map.findServer(serverId);
-      long replicaCount =
-          map.listGroups().stream().filter(group -> group.hasMember(serverId)).count();
-      if (replicaCount != printedCount) {
-        System.out.println("Replicas on server " + serverId + ": " + replicaCount);
-        printedCount = replicaCount;
+    while (true) {
+      ServerReplies<InspectReply.Status> statuses =
+          ServerReplies.queryMembers(
+                  map, options, new InspectRequest.GetStatus(), InspectReply.Status.class)
+              .requireReply();
+      map = statuses.map();
+      String obstacle = progress.findObstacle(statuses);
+      if (progress.getReplicaCount() != printedCount) {
+        printedCount = progress.getReplicaCount();
+        System.out.println("Replicas on server " + serverId + ": " + printedCount);
       }
-      if (state == ServerState.REMOVING
-          ? server == null
-          : server != null && server.state() == state && replicaCount == 0) {
+      if (obstacle == null) {
         System.out.println("Server " + serverId + " can be stopped.");
         return;
       }
-      Thread.sleep(POLL_INTERVAL_MS);
+      if (System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(timeoutSeconds)) {
+        throw new TimeoutException(
+            "server %d %s after --timeout-seconds %d%s"
+                .formatted(
+                    serverId,
+                    obstacle,
+                    timeoutSeconds,
+                    printedCount > 0 && !map.isActive(serverId)
+                        ? "; the cluster continues to move them"
+                        : ""));
+      }
+      Thread.sleep(Math.max(POLL_INTERVAL_MS, POLL_INTERVAL_MS_PER_SERVER * map.servers().size()));
     }
-    throw new TimeoutException(
-        "server "
-            + serverId
-            + " still has "
-            + printedCount
-            + " replicas after --timeout-seconds "
-            + timeoutSeconds
-            + "; the cluster continues to move them");
   }
 }

@@ -1,6 +1,7 @@
 package io.probekv.cli.admin;
 
 import io.probekv.protocol.cluster.ServerState;
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Command;
@@ -15,7 +16,7 @@ public final class RemoveCommand implements Callable<Integer> {
   @Mixin EvacuationOptions evacuation = new EvacuationOptions();
 
   @Override
-  public Integer call() throws InterruptedException, TimeoutException {
+  public Integer call() throws IOException, InterruptedException, TimeoutException {
     evacuation.evacuateServer(ServerState.REMOVING);
     return 0;
   }

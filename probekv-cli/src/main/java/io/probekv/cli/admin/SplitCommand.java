@@ -1,11 +1,13 @@
 package io.probekv.cli.admin;
 
 import io.probekv.cli.common.ConnectOptions;
+import io.probekv.cli.common.ServerReplies;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.server.command.OptionChecks;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -36,14 +38,16 @@ public final class SplitCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     if (position.shardId == null) {
       OptionChecks.requireRange("--slot", position.slot, 1, Key.SLOT_COUNT - 1);
     }
-    AdminClient client = new AdminClient(connect);
     // This also reports wrong addresses at once, which the retries below would not.
-    ClusterMap map = client.fetchMap();
-    int slot = position.shardId == null ? position.slot : findMiddleSlot(map, position.shardId);
+    AdminClient client = new AdminClient(connect);
+    int slot =
+        position.shardId == null
+            ? position.slot
+            : findMiddleSlot(ServerReplies.fetchNewestMap(connect), position.shardId);
     client.callUntilCompleted(new ClusterRequest.Split(slot), TIMEOUT);
     System.out.println("A shard starts at slot " + slot + ".");
     return 0;

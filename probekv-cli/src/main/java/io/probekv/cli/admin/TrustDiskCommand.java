@@ -1,6 +1,7 @@
 package io.probekv.cli.admin;
 
 import io.probekv.cli.common.ConnectOptions;
+import io.probekv.cli.common.ServerReplies;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -33,7 +34,7 @@ public final class TrustDiskCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterMap map = new AdminClient(connect).fetchMap();
+    ClusterMap map = ServerReplies.fetchNewestMap(connect);
     ServerInfo server = map.findServer(serverId);
     if (server == null) {
       throw new IllegalArgumentException("--server " + serverId + " is not a member");

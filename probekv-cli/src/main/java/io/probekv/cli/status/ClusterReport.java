@@ -174,15 +174,24 @@ public record ClusterReport(
         result.replies().values().stream().flatMap(status -> status.replicas().stream()).toList();
     Map<Integer, List<InspectReply.Replica>> replicasByGroup =
         replicas.stream().collect(Collectors.groupingBy(replica -> replica.status().groupId()));
+    boolean hasPlacementLeader =
+        replicasByGroup.getOrDefault(ClusterMap.PLACEMENT_GROUP_ID, List.of()).stream()
+            .anyMatch(replica -> replica.status().role() == Role.LEADER);
     List<ServerRow> servers =
-        result.map().servers().stream().map(server -> describeServer(server, result)).toList();
+        result.map().servers().stream()
+            .map(server -> describeServer(server, result, hasPlacementLeader))
+            .toList();
     Map<Integer, String> causesByServer = diagnoseServers(result);
+    ReplicaRequirement requirement = new ReplicaRequirement(result.map());
     List<ShardHealth> shards =
         result.map().listGroups().stream()
             .map(
                 group ->
                     ShardHealth.diagnoseGroup(
-                        group, replicasByGroup.getOrDefault(group.id(), List.of()), causesByServer))
+                        group,
+                        replicasByGroup.getOrDefault(group.id(), List.of()),
+                        causesByServer,
+                        requirement))
             .toList();
     List<BlockerRow> longBlockers = findLongBlockers(replicas);
     return new ClusterReport(
@@ -228,7 +237,7 @@ public record ClusterReport(
   }
 
   private static ServerRow describeServer(
-      ServerInfo server, ServerReplies<InspectReply.Status> result) {
+      ServerInfo server, ServerReplies<InspectReply.Status> result, boolean hasPlacementLeader) {
     InspectReply.Status status = result.replies().get(server.id());
     if (status == null) {
       return new ServerRow(
@@ -258,11 +267,20 @@ public record ClusterReport(
             .filter(replica -> replica.status().role() == Role.LEADER)
             .count(),
         status.openTransactionCount(),
-        status.isDiskFull() ? "the disk is full" : "",
+        describeProblem(status, hasPlacementLeader),
         status.slowServers().stream()
             .filter(slow -> slow.serverId() == server.id())
             .map(slow -> "slow: " + slow.describeLatency())
             .collect(Collectors.joining()));
+  }
+
+  private static String describeProblem(InspectReply.Status status, boolean hasPlacementLeader) {
+    if (status.isDiskFull()) {
+      return "the disk is full";
+    }
+    return hasPlacementLeader && status.isCutOffFromPlacement()
+        ? "it cannot reach the placement group's leader"
+        : "";
   }
 
   private static List<BlockerRow> findLongBlockers(List<InspectReply.Replica> replicas) {

@@ -49,7 +49,10 @@ public record ShardHealth(
 
   /** {@code causesByServer} has the problems that affect every replica of a server. */
   static ShardHealth diagnoseGroup(
-      ShardInfo group, List<InspectReply.Replica> replicas, Map<Integer, String> causesByServer) {
+      ShardInfo group,
+      List<InspectReply.Replica> replicas,
+      Map<Integer, String> causesByServer,
+      ReplicaRequirement requirement) {
     InspectReply.Replica leader =
         replicas.stream()
             .filter(replica -> replica.status().role() == Role.LEADER)
@@ -71,6 +74,7 @@ public record ShardHealth(
         causes.add("server " + serverId + " " + cause);
       }
     }
+    causes.addAll(requirement.listViolations(voters));
     if (leader != null && leader.stats() != null && leader.stats().inDoubtCount() > 0) {
       causes.add(leader.stats().inDoubtCount() + " transactions are in doubt");
     }

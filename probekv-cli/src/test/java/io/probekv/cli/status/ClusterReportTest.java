@@ -17,6 +17,7 @@ import io.probekv.protocol.cluster.SlowServer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class ClusterReportTest {
@@ -80,7 +81,7 @@ final class ClusterReportTest {
       replies.put(
           serverId,
           new InspectReply.Status(
-              serverId, version, 0, 0, List.of(), 0, false, List.of(), List.of()));
+              serverId, version, 0, 0, List.of(), 0, false, List.of(), List.of(), 1, false));
     }
     return ClusterReport.fromReplies(new ServerReplies<>(MAP, replies, Map.of()))
         .describeVersions();
@@ -95,6 +96,33 @@ final class ClusterReportTest {
     assertThat(duringTransfer.keepHealthyShards(stable).shards().get(1).isHealthy()).isTrue();
     assertThat(duringTransfer.keepHealthyShards(duringTransfer).shards().get(1).isHealthy())
         .isFalse();
+  }
+
+  @Test
+  void shardIsDegradedWhileTheActiveServersAllowMoreReplicasOrZones() {
+    assertThat(diagnoseZones("a", "b")).isEmpty();
+    assertThat(diagnoseZones("a", "a")).isEmpty();
+    assertThat(diagnoseZones("a", "b", "c")).containsExactly("has 2 of 3 replicas");
+    assertThat(diagnoseZones("a", "a", "a")).containsExactly("has 2 of 3 replicas");
+    assertThat(diagnoseZones("a", "a", "b", "c"))
+        .containsExactly("has 2 of 3 replicas", "has too many replicas in one zone");
+  }
+
+  /** Returns the causes of the shard on servers 1 and 2, in a cluster with these servers' zones. */
+  private static List<String> diagnoseZones(String... zones) {
+    List<ServerInfo> servers =
+        IntStream.rangeClosed(1, zones.length)
+            .mapToObj(id -> new ServerInfo(id, zones[id - 1], "db" + id + ":7400"))
+            .toList();
+    Map<Integer, InspectReply.Status> replies =
+        Map.of(
+            1, createStatus(1, ReplicaStatus.Role.LEADER, List.of(), false),
+            2, createStatus(2, ReplicaStatus.Role.FOLLOWER, List.of(), false));
+    ClusterMap map = new ClusterMap(0xab, 1, servers, MAP.shards(), VOTERS);
+    return ClusterReport.fromReplies(new ServerReplies<>(map, replies, Map.of()))
+        .shards()
+        .get(1)
+        .causes();
   }
 
   @Test
@@ -198,6 +226,8 @@ final class ClusterReportTest {
         0,
         isDiskFull,
         List.of(new SlowServer(2, 45_000, 6_000)),
-        List.of(new InspectReply.Replica(replica, stats, 0, null)));
+        List.of(new InspectReply.Replica(replica, stats, 0, null)),
+        1,
+        false);
   }
 }

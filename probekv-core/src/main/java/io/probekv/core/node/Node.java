@@ -174,6 +174,11 @@ public final class Node {
     return placement.getSlowServers();
   }
 
+  /** See {@link Placement#isCutOff}. */
+  public boolean isCutOffFromPlacement() {
+    return placement.isCutOff();
+  }
+
   /** Handles a message whose routing key selects this loop. */
   public void handleMessage(int from, PeerMessage message) {
     placement.checkSender(from);

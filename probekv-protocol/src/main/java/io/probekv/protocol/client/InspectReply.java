@@ -9,13 +9,20 @@ import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardSize;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.cluster.SlowServer;
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The result of an {@link InspectRequest}. Tags 64 to 95. */
 public sealed interface InspectReply extends Reply {
-  /** The health and load of one server. CPU time and message counts start at 0 with the process. */
+  /**
+   * The health and load of one server. CPU time and message counts start at 0 with the process.
+   *
+   * @param mapVersion the oldest map version of its loops, or 0 from release 1.0.0
+   * @param isCutOffFromPlacement whether no placement leader answers its reports
+   */
   @Tag(64)
   record Status(
       int serverId,
@@ -26,7 +33,9 @@ public sealed interface InspectReply extends Reply {
       int openTransactionCount,
       boolean isDiskFull,
       List<SlowServer> slowServers,
-      List<Replica> replicas)
+      List<Replica> replicas,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long mapVersion,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isCutOffFromPlacement)
       implements InspectReply {}
 
   /** A server's binary, and the cluster version that it has saved, or 0 before it has joined. */

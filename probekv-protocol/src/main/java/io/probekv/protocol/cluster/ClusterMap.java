@@ -87,6 +87,23 @@ public record ClusterMap(
     return server == null || server.state() == ServerState.REMOVING;
   }
 
+  /** Returns whether {@code serverId} is a member that may receive replicas. */
+  public boolean isActive(int serverId) {
+    ServerInfo server = findServer(serverId);
+    return server != null && server.state() == ServerState.ACTIVE;
+  }
+
+  /** Returns how many of a group's voters may share a zone, given the active servers' zones. */
+  public int computeMaxReplicasPerZone() {
+    long zoneCount =
+        servers.stream()
+            .filter(server -> server.state() == ServerState.ACTIVE)
+            .map(ServerInfo::zone)
+            .distinct()
+            .count();
+    return Math.max(1, REPLICATION_FACTOR + 1 - (int) zoneCount);
+  }
+
   public boolean hasReplicaOn(int serverId) {
     return listGroups().stream().anyMatch(group -> group.hasMember(serverId));
   }

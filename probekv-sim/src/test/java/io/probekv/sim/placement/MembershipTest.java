@@ -10,8 +10,11 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.sim.cluster.SimServer;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
@@ -56,6 +59,29 @@ class MembershipTest {
         .isInstanceOf(Reply.Ok.class);
     fixture.waitUntil("replicas again", 40_000, () -> fixture.countReplicas(serverId) >= 3);
     fixture.checkFinalState();
+  }
+
+  @Test
+  void leaderThatKnowsOfADrainIgnoresAnEarlierMoveToTheDrainedServer() {
+    PlacementFixture fixture = new PlacementFixture(3, 6, 2);
+    ShardInfo shard = fixture.cluster.getMap().shards().get(0);
+    int drainedId =
+        IntStream.rangeClosed(1, 6).filter(id -> !shard.hasMember(id)).max().orElseThrow();
+    fixture.sendRequest(new ClusterRequest.SetServerState(drainedId, ServerState.DRAINING));
+    fixture.waitUntil("no replicas", 20_000, () -> fixture.countReplicas(drainedId) == 0);
+    fixture.simulator.runForMs(3_000);
+
+    ShardInfo current = fixture.cluster.getMap().shards().get(0);
+    List<Integer> target = List.of(current.replicas().get(0), current.replicas().get(1), drainedId);
+    SimServer leader = fixture.cluster.getLeader(shard.id());
+    leader
+        .getNode(shard.id())
+        .handleMessage(
+            1, new PlacementMessage.Reconfigure(shard.id(), current.configVersion(), target));
+    for (int elapsedMs = 0; elapsedMs < 2_000; elapsedMs += 10) {
+      assertThat(leader.getStatuses()).noneMatch(status -> status.membership().isMember(drainedId));
+      fixture.simulator.runForMs(10);
+    }
   }
 
   @Test

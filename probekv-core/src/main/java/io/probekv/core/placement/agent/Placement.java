@@ -93,6 +93,11 @@ public final class Placement implements ReplicaListener {
     return server == null ? List.of() : server.getClient().getSlowServers();
   }
 
+  /** Returns whether this is loop 0, and no placement leader answers its reports. */
+  public boolean isCutOff() {
+    return server != null && server.getClient().isCutOff();
+  }
+
   /** Opens the placement group's state machine, on loop 0. */
   public StateMachine openGroup(Store store, ReplicatedLog log, PlacementSettings settings) {
     return getServer().openGroup(store, log, settings);

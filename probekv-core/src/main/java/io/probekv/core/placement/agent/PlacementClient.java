@@ -58,6 +58,10 @@ final class PlacementClient {
     return slowServers;
   }
 
+  boolean isCutOff() {
+    return unansweredCount > QUICK_RETRY_COUNT;
+  }
+
   void setLoopReport(int loopIndex, LoopReport report) {
     LoopReport previousReport = loopReports.set(loopIndex, report);
     isReportRequested |= report.isSaturated() != previousReport.isSaturated();
@@ -100,9 +104,9 @@ final class PlacementClient {
     unansweredCount++;
     nextReportMs =
         nowMs
-            + (unansweredCount <= QUICK_RETRY_COUNT
-                ? ReportIntervals.RETRY_INTERVAL_MS
-                : ReportIntervals.getReportIntervalMs(map));
+            + (isCutOff()
+                ? ReportIntervals.getReportIntervalMs(map)
+                : ReportIntervals.RETRY_INTERVAL_MS);
     if (unansweredCount > ClusterMap.REPLICATION_FACTOR) {
       // The placement group is down, or has moved to servers that this map does not name.
       ServerInfo peer = map.servers().get(loop.getRandom().nextInt(map.servers().size()));

@@ -155,6 +155,9 @@ final class ReplicaAgent {
       replicas.removeMember(groupId, surplusLearnerId);
     } else if (missingVoterId == 0) {
       removeSurplusVoter(status, target.replicas());
+    } else if (!router.getClusterMap().isActive(missingVoterId)) {
+      // The drain command relies on this refusal. The map may also lack a drain's cancellation.
+      router.reportStaleMap();
     } else if (members.isMember(missingVoterId)) {
       replicas.promoteLearner(
           groupId, missingVoterId, findFirstNotIn(members.voters(), target.replicas()));

@@ -2,7 +2,6 @@ package io.probekv.core.placement.planner;
 
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
-import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.cluster.ShardInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,14 +28,7 @@ public final class RepairPlanner {
     this.reports = reports;
     this.actions = actions;
     this.load = load;
-    int zoneCount =
-        (int)
-            map.servers().stream()
-                .filter(server -> server.state() == ServerState.ACTIVE)
-                .map(ServerInfo::zone)
-                .distinct()
-                .count();
-    maxReplicasPerZone = Math.max(1, ClusterMap.REPLICATION_FACTOR + 1 - zoneCount);
+    maxReplicasPerZone = map.computeMaxReplicasPerZone();
     for (ServerInfo server : map.servers()) {
       if (reports.canReceiveReplicas(server.id()) && !actions.isReceiving(server.id())) {
         idleReceivers.add(server.id());
