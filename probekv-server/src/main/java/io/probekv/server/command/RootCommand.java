@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -45,9 +46,23 @@ public final class RootCommand {
     return parser
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(RootCommand::executeCommand)
         .setParameterExceptionHandler((error, arguments) -> reportInvalidArguments(error))
         .setExecutionExceptionHandler(
             (error, command, parseResult) -> reportFailure(error, command));
+  }
+
+  /** The JVM replaces each byte of an argument that its locale cannot decode by U+FFFD. */
+  private static int executeCommand(ParseResult parsed) {
+    for (String argument : parsed.originalArgs()) {
+      if (argument.indexOf(0xFFFD) >= 0) {
+        throw new ParameterException(
+            parsed.commandSpec().commandLine(),
+            "argument '%s' is not valid in the locale's character set, %s"
+                .formatted(argument, System.getProperty("native.encoding")));
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   private static int reportInvalidArguments(ParameterException error) {
