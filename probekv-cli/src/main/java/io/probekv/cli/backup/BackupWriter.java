@@ -7,6 +7,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -40,9 +41,19 @@ final class BackupWriter {
 
   /** Opens {@code file} for writing, and creates it for its owner only. */
   static FileChannel openPrivateFile(Path file) throws IOException {
+    return openFile(file, StandardOpenOption.CREATE);
+  }
+
+  /** Replaces {@code file} by a new one, because others may own an existing one or have it open. */
+  static FileChannel createPrivateFile(Path file) throws IOException {
+    Files.deleteIfExists(file);
+    return openFile(file, StandardOpenOption.CREATE_NEW);
+  }
+
+  private static FileChannel openFile(Path file, StandardOpenOption creation) throws IOException {
     return FileChannel.open(
         file,
-        Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS),
+        Set.of(creation, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 

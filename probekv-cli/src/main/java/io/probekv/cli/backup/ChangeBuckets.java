@@ -11,12 +11,17 @@ import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +35,14 @@ final class ChangeBuckets implements Closeable {
   /** One write of a commit. */
   record Change(@Fixed long timestamp, Write write) {}
 
+  /** What was written to a bucket's file. Each chunk ends with the checksum up to it. */
+  private static final class SpilledFile {
+    final CRC32C checksum = new CRC32C();
+    long chunkCount;
+    int maxChunkBytes;
+  }
+
+  private final Map<Integer, SpilledFile> spilledFilesByIndex = new HashMap<>();
   private final int slotsPerBucket;
   private final long maxBufferedBytes;
   private final Path parentDirectory;
@@ -62,22 +75,43 @@ final class ChangeBuckets implements Closeable {
     }
   }
 
-  /** Passes the changes of the bucket that has {@code slot} to {@code consumer}, in order. */
+  /**
+   * Passes the changes of the bucket that has {@code slot} to {@code consumer}, in order. They are
+   * valid only if it returns.
+   */
   void readBucket(int slot, Consumer<Change> consumer) throws IOException {
     int index = slot / slotsPerBucket;
-    if (directory != null && Files.exists(getFile(directory, index))) {
-      Path file = getFile(directory, index);
-      try (DataInputStream input =
-          new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-        for (long remaining = Files.size(file); remaining > 0; ) {
-          byte[] bytes = new byte[input.readInt()];
-          input.readFully(bytes);
-          decodeChanges(new WireReader(bytes), consumer);
-          remaining -= Integer.BYTES + bytes.length;
-        }
-      }
+    SpilledFile spilled = spilledFilesByIndex.get(index);
+    if (spilled != null) {
+      readFile(getFile(Objects.requireNonNull(directory), index), spilled, consumer);
     }
     decodeChanges(new WireReader(buffers[index].getBuffer(), 0, buffers[index].size()), consumer);
+  }
+
+  private static void readFile(Path file, SpilledFile expected, Consumer<Change> consumer)
+      throws IOException {
+    CRC32C checksum = new CRC32C();
+    try (DataInputStream input =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      for (long chunkIndex = 0; chunkIndex < expected.chunkCount; chunkIndex++) {
+        int length = input.readInt();
+        requireIntact(length >= 0 && length <= expected.maxChunkBytes, file);
+        byte[] bytes = new byte[length];
+        input.readFully(bytes);
+        checksum.update(bytes);
+        requireIntact(input.readInt() == (int) checksum.getValue(), file);
+        decodeChanges(new WireReader(bytes), consumer);
+      }
+    } catch (EOFException e) {
+      throw new IOException("temporary file " + file + " is truncated", e);
+    }
+    requireIntact(checksum.getValue() == expected.checksum.getValue(), file);
+  }
+
+  private static void requireIntact(boolean isIntact, Path file) throws IOException {
+    if (!isIntact) {
+      throw new IOException("temporary file " + file + " is damaged");
+    }
   }
 
   private static void decodeChanges(WireReader input, Consumer<Change> consumer) {
@@ -101,6 +135,12 @@ final class ChangeBuckets implements Closeable {
                         StandardOpenOption.APPEND)))) {
           output.writeInt(buffers[index].size());
           output.write(buffers[index].getBuffer(), 0, buffers[index].size());
+          SpilledFile spilled =
+              spilledFilesByIndex.computeIfAbsent(index, unused -> new SpilledFile());
+          spilled.checksum.update(buffers[index].getBuffer(), 0, buffers[index].size());
+          spilled.chunkCount++;
+          spilled.maxChunkBytes = Math.max(spilled.maxChunkBytes, buffers[index].size());
+          output.writeInt((int) spilled.checksum.getValue());
         }
         buffers[index] = new WireWriter(0);
       }

@@ -15,12 +15,18 @@ final class DirectoryDestination extends BackupDestination {
   private static final long TARGET_FILE_BYTES = 256 << 20;
 
   private final Path directory;
+  private final long targetFileBytes;
   private final FileChannel lock;
   private @Nullable FileChannel channel;
   private int fileCount;
 
   DirectoryDestination(Path directory) throws IOException {
+    this(directory, TARGET_FILE_BYTES);
+  }
+
+  DirectoryDestination(Path directory, long targetFileBytes) throws IOException {
     super(directory.toString());
+    this.targetFileBytes = targetFileBytes;
     this.directory = directory;
     if (Files.exists(directory) && !Files.isDirectory(directory)) {
       throw new IllegalArgumentException(directory + " is not a directory");
@@ -79,22 +85,26 @@ final class DirectoryDestination extends BackupDestination {
         throw new IOException("cannot write " + directory + " after a failed write");
       }
       manifest = new Manifest(getState(), fileCount, synced.position());
-      if (manifest.lastFileBytes() >= TARGET_FILE_BYTES) {
+      if (manifest.lastFileBytes() >= targetFileBytes) {
+        // A resumed backup truncates the manifest's last file, which the next one declares final.
+        syncFile(synced, manifest);
+        synced.close();
         startFile(manifest.state());
+        return;
       }
     }
-    synced.force(true);
-    if (manifest.fileCount() != fileCount) {
-      synced.close();
-    }
+    syncFile(synced, manifest);
+  }
+
+  private void syncFile(FileChannel file, Manifest manifest) throws IOException {
+    file.force(true);
     manifest.writeTo(directory);
   }
 
   private void startFile(BackupState state) throws IOException {
-    FileChannel next = BackupWriter.openPrivateFile(Manifest.getDataFile(directory, ++fileCount));
+    FileChannel next = BackupWriter.createPrivateFile(Manifest.getDataFile(directory, ++fileCount));
     channel = next;
-    setOutput(
-        state, BackupWriter.startFile(Channels.newOutputStream(next.truncate(0)), state.header()));
+    setOutput(state, BackupWriter.startFile(Channels.newOutputStream(next), state.header()));
   }
 
   @Override

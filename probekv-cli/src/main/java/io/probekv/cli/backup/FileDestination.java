@@ -7,6 +7,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.jspecify.annotations.Nullable;
 
 /** A backup to {@code FILE.partial}, which gets its name once it is complete. */
@@ -29,7 +31,37 @@ final class FileDestination extends BackupDestination {
     // Reading the partial file would release a lock on it.
     lockFile = directory.resolve(file.getFileName() + ".partial.lock");
     lock = BackupWriter.lockFile(lockFile, file);
-    channel = BackupWriter.openPrivateFile(partialFile);
+    try {
+      channel = openPartialFile(partialFile);
+    } catch (IOException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  private static FileChannel openPartialFile(Path partialFile) throws IOException {
+    if (!Files.exists(partialFile) || Files.size(partialFile) == 0) {
+      return BackupWriter.createPrivateFile(partialFile);
+    }
+    // Some file systems give every file one owner and mode, so a new file shows what to expect.
+    Path newFile = partialFile.resolveSibling(partialFile.getFileName() + ".tmp");
+    BackupWriter.createPrivateFile(newFile).close();
+    String expected = describeAccess(newFile);
+    Files.delete(newFile);
+    String actual = describeAccess(partialFile);
+    if (!actual.equals(expected)) {
+      throw new IOException(
+          "%s has %s, expected %s; delete it to start again"
+              .formatted(partialFile, actual, expected));
+    }
+    return BackupWriter.openPrivateFile(partialFile);
+  }
+
+  private static String describeAccess(Path file) throws IOException {
+    PosixFileAttributes attributes =
+        Files.readAttributes(file, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+    return "owner %s and mode %s"
+        .formatted(attributes.owner(), PosixFilePermissions.toString(attributes.permissions()));
   }
 
   @Override

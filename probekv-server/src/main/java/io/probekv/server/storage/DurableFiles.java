@@ -21,7 +21,10 @@ public final class DurableFiles {
 
   /** Replaces the contents of {@code file} atomically. */
   public static void replaceFile(Path file, byte[] contents) throws IOException {
-    moveAtomically(Files.write(file.resolveSibling(file.getFileName() + ".tmp"), contents), file);
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    // An existing one may be a link, or belong to another user.
+    Files.deleteIfExists(temporaryFile);
+    moveAtomically(Files.write(temporaryFile, contents, StandardOpenOption.CREATE_NEW), file);
   }
 
   /**
