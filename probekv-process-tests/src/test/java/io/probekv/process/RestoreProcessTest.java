@@ -13,6 +13,9 @@ import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.client.InspectRequest;
+import io.probekv.transport.ServerConnection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -194,6 +197,60 @@ final class RestoreProcessTest {
         .extracting(ScanEntry::key)
         .filteredOn(key -> !key.equals(SHORT_LIVED_KEY) && !KEYS.contains(key))
         .containsExactly(EXPIRING_KEY);
+  }
+
+  @Test
+  void resumeDoesNotWriteALoadedKeyAgain() throws Exception {
+    Path file = takeBackupWith("deleted.backup", createPut(SHORT_LIVED_KEY, 4 * SHORT_TTL_MS));
+    killRestoreAfterFirstBatch(file);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> client.get(SHORT_LIVED_KEY.toString()) == null);
+    runCommand("restore", "--resume", file.toString()).assertExitCode(0);
+    assertClusterEqualsBackup();
+  }
+
+  @Test
+  void writeAfterTheComparisonFailsTheRestore() throws Exception {
+    killRestoreAfterFirstBatch(backupFile);
+    Key startTimeKey =
+        scanEntries().stream()
+            .map(ScanEntry::key)
+            .filter(key -> key.toString().endsWith(":start-time"))
+            .findFirst()
+            .orElseThrow();
+    CompletableFuture<CommandResult> restore;
+    try (Transaction application = client.beginTransaction()) {
+      // Only the deletion of the marker, which follows the comparison, waits for this lock.
+      application.getForUpdate(startTimeKey);
+      restore = CompletableFuture.supplyAsync(() -> runRestore("--resume"));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> {
+                application.getForUpdate(startTimeKey);
+                return hasLockWaiter(startTimeKey);
+              });
+      application.add(FIRST_KEY, -5);
+      application.commit();
+    }
+    assertThat(restore.join().assertExitCode(1).errors()).contains(FIRST_KEY + " was written");
+    assertThat(readBalance(FIRST_KEY)).isEqualTo(95);
+  }
+
+  private static boolean hasLockWaiter(Key key) {
+    try (ServerConnection connection = ServerConnection.open(cluster.getServer(1).address())) {
+      return connection
+          .call(new InspectRequest.GetLocks(1), InspectReply.Locks.class)
+          .locks()
+          .stream()
+          .anyMatch(lock -> lock.key().equals(key) && lock.waiterCount() > 0);
+    }
+  }
+
+  @Test
+  void argumentThatTheLocaleCouldNotDecodeIsRefused() {
+    assertThat(runRestore("--prefix", "m\uFFFD").assertExitCode(2).errors()).contains("locale");
   }
 
   private static List<Write> listExpiringKeyChanges() {

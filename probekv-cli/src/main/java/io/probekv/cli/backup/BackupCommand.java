@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,10 +43,16 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Spec CommandSpec spec = CommandSpec.create();
 
+  /** What a signal does to a continuous backup. */
+  private volatile Runnable stopAction = () -> exitWithUnsavedCommits("copying had not started");
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (isContinuous && path.equals(STANDARD_OUTPUT)) {
       throw new IllegalArgumentException("--continuous needs a directory, not standard output");
+    }
+    if (isContinuous) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAction.run()));
     }
     try (ProbeKvClient client =
         isContinuous
@@ -61,12 +66,15 @@ public final class BackupCommand implements Callable<Integer> {
       } else {
         writeToFile(client, lease);
       }
+    } finally {
+      stopAction = () -> {};
     }
     return 0;
   }
 
   private BackupRun openBackup(
-      ProbeKvClient client, BackupLease lease, BackupDestination destination) throws IOException {
+      ProbeKvClient client, BackupLease lease, BackupDestination destination)
+      throws IOException, InterruptedException {
     BackupRun run =
         new BackupRun(
             client,
@@ -120,25 +128,33 @@ public final class BackupCommand implements Callable<Integer> {
 
   private void writeToDirectory(ProbeKvClient client, BackupLease lease)
       throws IOException, InterruptedException {
-    CountDownLatch stopped = new CountDownLatch(1);
+    CompletableFuture<Boolean> isSaved = new CompletableFuture<>();
     try (BackupDestination destination = new DirectoryDestination(path)) {
       BackupRun run = openBackup(client, lease, destination);
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> stopBackup(run, stopped)));
+      stopAction = () -> stopBackup(run, destination, isSaved);
       run.copyCluster(true);
       spec.commandLine()
           .getOut()
           .println(path + " is " + destination.getState().describeRestorableRange());
+      isSaved.complete(true);
     } finally {
-      stopped.countDown();
+      isSaved.complete(false);
     }
   }
 
-  private static void stopBackup(BackupRun run, CountDownLatch stopped) {
+  private void stopBackup(
+      BackupRun run, BackupDestination destination, CompletableFuture<Boolean> isSaved) {
     run.requestStop();
-    try {
-      var unused = stopped.await(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+    if (!isSaved.completeOnTimeout(false, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+      exitWithUnsavedCommits(destination.getState().describeRestorableRange());
     }
+  }
+
+  /** Runs in the shutdown hook, where only a halt replaces the signal's exit code. */
+  private void exitWithUnsavedCommits(String state) {
+    spec.commandLine()
+        .getErr()
+        .println("probekv: stopped before " + path + " had every acknowledged commit: " + state);
+    Runtime.getRuntime().halt(1);
   }
 }

@@ -3,11 +3,13 @@ package io.probekv.cli.backup;
 import io.probekv.client.AsyncTransaction;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a range's entries in a bounded number of concurrent transactions. Each writes only absent
- * keys, of one shard, and adds their count to the restore's marker.
+ * keys, of one shard, and records them in the restore's marker. No key with a TTL is written twice.
  */
 final class BackupLoader {
   private static final int MAX_BATCH_KEYS = 1000;
@@ -37,8 +39,12 @@ final class BackupLoader {
   private final ProbeKvClient client;
   private final ProgressReporter progress;
   private final RestoreMarker marker;
+  private final Key progressKey;
+  private long expiringKeyCount;
 
-  BackupLoader(ProbeKvClient client, RestoreMarker marker, ProgressReporter progress) {
+  BackupLoader(
+      ProbeKvClient client, RestoreMarker marker, int rangeIndex, ProgressReporter progress) {
+    progressKey = marker.getProgressKey(rangeIndex);
     this.marker = marker;
     this.client = client;
     this.progress = progress;
@@ -58,12 +64,15 @@ final class BackupLoader {
         sizeBytes += entry.key().getBytes().length + entry.value().length;
         batch.add(entry);
       }
-      awaitBatches(MAX_PENDING_BATCHES - 1);
+      long batchExpiringCount = batch.stream().filter(each -> !each.isPersistent()).count();
+      expiringKeyCount += batchExpiringCount;
+      long endProgress = batchExpiringCount == 0 ? 0 : expiringKeyCount;
+      awaitBatches(endProgress == 0 ? MAX_PENDING_BATCHES - 1 : 0);
       pendingBatches.add(
           new PendingBatch(
               batch,
               client.runTransactionAsync(
-                  OPTIONS, transaction -> writeAbsentEntries(transaction, batch))));
+                  OPTIONS, transaction -> writeAbsentEntries(transaction, batch, endProgress))));
     }
     awaitBatches(0);
     progress.recordFinishedRange();
@@ -76,6 +85,9 @@ final class BackupLoader {
       try {
         batch.commit.join();
       } catch (CompletionException e) {
+        if (e.getCause() instanceof IllegalStateException conflict) {
+          throw conflict;
+        }
         throw new IllegalStateException(
             "the restore is incomplete; run it again with --resume: "
                 + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
@@ -85,28 +97,48 @@ final class BackupLoader {
     }
   }
 
+  /** {@code endProgress} is the range's progress after this batch, or 0 if no entry has a TTL. */
   private CompletableFuture<Long> writeAbsentEntries(
-      AsyncTransaction transaction, List<BackupEntry> entries) {
+      AsyncTransaction transaction, List<BackupEntry> entries, long endProgress) {
+    List<Key> keys = new ArrayList<>(entries.stream().map(BackupEntry::key).toList());
+    if (endProgress != 0) {
+      keys.add(progressKey);
+    }
     return transaction
-        .getAllForUpdate(entries.stream().map(BackupEntry::key).toList())
-        .thenApply(values -> bufferWrites(transaction, entries, values));
+        .getAllForUpdate(keys)
+        .thenApply(values -> bufferWrites(transaction, entries, values, endProgress));
   }
 
-  /** Returns the number of keys written. */
+  /** Returns the number of persistent keys written. */
   private long bufferWrites(
-      AsyncTransaction transaction, List<BackupEntry> entries, List<byte @Nullable []> values) {
-    long[] keyCounts = new long[RestoreMarker.TTL_CLASS_COUNT];
-    for (int i = 0; i < entries.size(); i++) {
-      if (values.get(i) == null) {
-        transaction.write(entries.get(i).toWrite());
-        keyCounts[RestoreMarker.getTtlClass(entries.get(i).ttlMs())]++;
+      AsyncTransaction transaction,
+      List<BackupEntry> entries,
+      List<byte @Nullable []> values,
+      long endProgress) {
+    long persistentKeyCount = 0;
+    // The batches of a resumed restore can have other bounds, so only a suffix may be new.
+    long unloadedCount =
+        endProgress != 0
+            ? endProgress - Decimals.parseLong(values.get(entries.size())).orElse(0)
+            : 0;
+    if (unloadedCount > 0) {
+      transaction.write(new Write.Put(progressKey, Decimals.formatLong(endProgress), 0));
+    }
+    for (int i = entries.size() - 1; i >= 0; i--) {
+      BackupEntry entry = entries.get(i);
+      if (entry.isPersistent() && values.get(i) == null) {
+        transaction.write(entry.toWrite());
+        persistentKeyCount++;
+      } else if (!entry.isPersistent() && unloadedCount-- > 0) {
+        if (values.get(i) != null) {
+          throw RestoreAudit.createConflict("key " + entry.key() + " was written");
+        }
+        transaction.write(entry.toWrite());
       }
     }
-    for (int ttlClass = 0; ttlClass < keyCounts.length; ttlClass++) {
-      if (keyCounts[ttlClass] > 0) {
-        transaction.add(marker.getCounterKey(ttlClass), keyCounts[ttlClass]);
-      }
+    if (persistentKeyCount > 0) {
+      transaction.add(marker.getCounterKey(), persistentKeyCount);
     }
-    return Arrays.stream(keyCounts).sum();
+    return persistentKeyCount;
   }
 }

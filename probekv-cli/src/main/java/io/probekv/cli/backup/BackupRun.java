@@ -1,7 +1,9 @@
 package io.probekv.cli.backup;
 
+import io.probekv.cli.common.OutageRetries;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ScanPage;
+import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.FeedSummary;
@@ -19,11 +21,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a cluster's missing slot ranges and, at the same time, its changes to a destination. */
@@ -32,7 +36,10 @@ final class BackupRun {
   private static final long WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long IDLE_WRITE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_BUFFERED_BYTES = 8 << 20;
+  private static final TransactionOptions CONTINUOUS_SCAN_OPTIONS =
+      SnapshotScanner.OPTIONS.withRetryTimeout(Duration.ofMillis(Integer.MAX_VALUE));
 
   private final ProbeKvClient client;
   private final BackupDestination destination;
@@ -41,6 +48,7 @@ final class BackupRun {
   private final int threadCount;
   private final List<FeedEntry> bufferedEntries = new ArrayList<>();
   private long bufferedBytes;
+  private final RestoreIntervals restoreIntervals = new RestoreIntervals();
   private final AtomicLong copiedKeyCount = new AtomicLong();
   private boolean isResumed;
   private volatile boolean isStopRequested;
@@ -61,27 +69,28 @@ final class BackupRun {
   /**
    * Takes the lease, and starts or resumes the backup.
    *
-   * @param mayStartAgain whether to replace an earlier run that cannot be continued
+   * @param isContinuous whether to wait out an outage, and to keep an earlier run that cannot be
+   *     continued
    */
-  void openBackup(boolean mayStartAgain) throws IOException {
-    SnapshotScanner.readFirstKeys(client, RestoreMarker.PREFIX)
+  void openBackup(boolean isContinuous) throws IOException, InterruptedException {
+    callCluster(isContinuous, () -> SnapshotScanner.readFirstKeys(client, RestoreMarker.PREFIX))
         .entries()
         .forEach(BackupRun::refuseRestoreMarker);
     BackupState earlier = destination.resumeBackup();
-    String obstacle = earlier == null ? null : tryRenewLease(earlier);
+    String obstacle = earlier == null ? null : tryRenewLease(earlier, isContinuous);
     isResumed = earlier != null && obstacle == null;
     if (isResumed) {
       messages.println("Resuming the backup.");
       return;
     }
     if (obstacle != null) {
-      if (!mayStartAgain) {
+      if (isContinuous) {
         throw new IllegalStateException(obstacle + "; back up to a new directory");
       }
       messages.println("Starting again: " + obstacle + ".");
     }
     long backupId = new SecureRandom().nextLong() | 1;
-    FeedSummary summary = lease.acquire(backupId);
+    FeedSummary summary = callCluster(isContinuous, () -> lease.acquire(backupId));
     try {
       destination.startBackup(
           new BackupBlock.Header(
@@ -93,13 +102,19 @@ final class BackupRun {
     }
   }
 
+  private <T> T callCluster(boolean isContinuous, Supplier<T> call) throws InterruptedException {
+    return isContinuous ? OutageRetries.retryUntilAvailable(call, messages) : call.get();
+  }
+
   /** Returns why {@code state} cannot be continued, or null. */
-  private @Nullable String tryRenewLease(BackupState state) {
+  private @Nullable String tryRenewLease(BackupState state, boolean isContinuous)
+      throws InterruptedException {
     if (state.header().clusterId() != client.getClusterMap().clusterId()) {
       return "the earlier backup is of cluster "
           + ClusterMap.formatClusterId(state.header().clusterId());
     }
-    long startTimestamp = lease.acquire(state.header().backupId()).startTimestamp();
+    long startTimestamp =
+        callCluster(isContinuous, () -> lease.acquire(state.header().backupId())).startTimestamp();
     if (startTimestamp <= state.resolvedTimestamp()) {
       return null;
     }
@@ -141,7 +156,8 @@ final class BackupRun {
       Future<Boolean> snapshot =
           thread.submit(
               () -> {
-                SlotRanges.processRanges(ranges, threadCount, index -> copyRange(index, progress));
+                SlotRanges.processRanges(
+                    ranges, threadCount, index -> copyRange(index, progress, isContinuous));
                 return true;
               });
       copyChanges(subscription, snapshot, endTimestamp);
@@ -149,14 +165,20 @@ final class BackupRun {
       thread.shutdownNow();
       thread.awaitTermination(15, TimeUnit.SECONDS);
     }
+    String interval = restoreIntervals.findInterval(destination.getState().resolvedTimestamp());
+    if (interval != null && !isContinuous) {
+      throw new IllegalStateException(interval + "; repeat the command once the restore has ended");
+    }
   }
 
-  private void copyRange(int rangeIndex, ProgressReporter progress) throws IOException {
+  private void copyRange(int rangeIndex, ProgressReporter progress, boolean isContinuous)
+      throws IOException {
     AtomicLong keyCount = new AtomicLong();
     // The last page completes the range, so it waits until no further attempt is possible.
     BackupBlock.Keys lastPage =
         SnapshotScanner.scanRange(
             client,
+            isContinuous ? CONTINUOUS_SCAN_OPTIONS : SnapshotScanner.OPTIONS,
             SnapshotScanner.ALL_KEYS,
             rangeIndex,
             progress,
@@ -184,15 +206,22 @@ final class BackupRun {
   private void copyChanges(Subscription subscription, Future<?> snapshot, long minEndTimestamp)
       throws IOException, InterruptedException {
     long endTimestamp = minEndTimestamp;
+    CompletableFuture<Long> stopTimestamp = null;
     long writeNanos = System.nanoTime();
+    long progressNanos = writeNanos;
     long reportNanos = writeNanos - REPORT_INTERVAL_NANOS;
     for (boolean isDone = false; !isDone; ) {
-      if (isStopRequested && endTimestamp == Long.MAX_VALUE) {
-        endTimestamp = SnapshotScanner.readTimestamp(client);
+      if (isStopRequested && stopTimestamp == null) {
+        // The read waits for every shard, while resolved changes can still be saved.
+        stopTimestamp = CompletableFuture.supplyAsync(() -> SnapshotScanner.readTimestamp(client));
+      } else if (stopTimestamp != null && stopTimestamp.isDone()) {
+        SlotRanges.awaitResult(stopTimestamp);
+        endTimestamp = stopTimestamp.join();
       }
       EntryBatch batch = (EntryBatch) subscription.poll(POLL_TIMEOUT);
       bufferedEntries.addAll(batch.getEntries());
       batch.getEntries().forEach(entry -> bufferedBytes += entry.getSizeBytes());
+      batch.getEntries().forEach(restoreIntervals::addEntry);
       if (snapshot.isDone()) {
         SlotRanges.awaitResult(snapshot);
         isDone =
@@ -200,6 +229,9 @@ final class BackupRun {
                 >= Math.max(endTimestamp, destination.getState().getEarliestTimestamp());
       }
       long nowNanos = System.nanoTime();
+      if (batch.getResolvedTimestamp() > destination.getState().resolvedTimestamp()) {
+        progressNanos = nowNanos;
+      }
       if (isDone
           || bufferedBytes >= MAX_BUFFERED_BYTES
           || nowNanos - writeNanos
@@ -208,18 +240,29 @@ final class BackupRun {
         writeChanges(batch.getResolvedTimestamp());
       }
       if (nowNanos - reportNanos >= REPORT_INTERVAL_NANOS
-          && reportState(subscription, minEndTimestamp == Long.MAX_VALUE)) {
+          && reportState(
+              subscription,
+              minEndTimestamp == Long.MAX_VALUE,
+              nowNanos - progressNanos >= STALL_NANOS)) {
         reportNanos = nowNanos;
       }
     }
   }
 
   /** Returns whether there was anything to report. */
-  private boolean reportState(Subscription subscription, boolean isContinuous) {
+  private boolean reportState(Subscription subscription, boolean isContinuous, boolean isStalled) {
     BackupState state = destination.getState();
     String delay = subscription.findDelayReason();
+    if (delay == null && isStalled) {
+      delay = "a shard has an undecided transaction or no quorum";
+    }
     if (isContinuous && state.isRestorable()) {
-      messages.println("The backup is " + state.describeRestorableRange() + ".");
+      String interval = restoreIntervals.findInterval(state.resolvedTimestamp());
+      messages.println(
+          "The backup is "
+              + state.describeRestorableRange()
+              + (interval == null ? "" : ", except that " + interval)
+              + ".");
     }
     if (delay != null) {
       messages.println("Waiting for changes: " + Printable.escapeText(delay));

@@ -9,9 +9,9 @@ import io.probekv.protocol.ScanEntry;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * backup is in key order, so one merge finds each created or changed key, and the marker's counters
  * find deleted ones.
  *
- * <p>A key's TTL may differ from the backup's by at most the restore's age. After a complete load,
- * an absent key counts as one with no lifetime left.
+ * <p>A key's TTL may differ from the backup's by at most the restore's age. A loaded key that is
+ * absent counts as one with no lifetime left.
  */
 final class RestoreAudit {
   /** Covers the interval between expiry cutoffs, and the age of the snapshot. */
@@ -33,11 +33,19 @@ final class RestoreAudit {
   private final RestoreMarker marker;
   private final RangeReader reader;
   private final boolean isLoadComplete;
-  private final long[] keyCountsByTtlClass = new long[RestoreMarker.TTL_CLASS_COUNT];
+  private long persistentKeyCount;
+
+  /**
+   * The loaded keys with a TTL minus those read so far. It is negative at one that is not loaded.
+   */
+  private long unreadLoadedCount;
+
   private long maxTtlDifferenceMs;
   private @Nullable Key maxTtlDifferenceKey;
 
-  private RestoreAudit(RestoreMarker marker, RangeReader reader, boolean isLoadComplete) {
+  private RestoreAudit(
+      RestoreMarker marker, RangeReader reader, boolean isLoadComplete, long loadedExpiringCount) {
+    unreadLoadedCount = loadedExpiringCount;
     this.marker = marker;
     this.reader = reader;
     this.isLoadComplete = isLoadComplete;
@@ -52,6 +60,7 @@ final class RestoreAudit {
       PrintWriter messages)
       throws IOException, InterruptedException {
     RestoreMarker marker = new RestoreMarker(point);
+    List<ScanEntry> markerEntries = SnapshotScanner.readAllKeys(client, RestoreMarker.PREFIX);
     ProgressReporter progress =
         new ProgressReporter(messages, "Comparing", point.listRanges().size());
     List<Totals> totals = Collections.synchronizedList(new ArrayList<>());
@@ -65,15 +74,22 @@ final class RestoreAudit {
           if (conflictsByRange.lowerKey(rangeIndex) != null) {
             return;
           }
+          long loadedExpiringCount =
+              findCount(markerEntries, marker.getProgressKey(rangeIndex)).orElse(0);
           try {
             totals.add(
                 SnapshotScanner.scanRange(
                     client,
+                    SnapshotScanner.OPTIONS,
                     point.prefix,
                     rangeIndex,
                     progress,
                     scanner ->
-                        new RestoreAudit(marker, point.openRange(rangeIndex), isLoadComplete)
+                        new RestoreAudit(
+                                marker,
+                                point.openRange(rangeIndex),
+                                isLoadComplete,
+                                loadedExpiringCount)
                             .checkRange(scanner, progress)));
           } catch (IllegalStateException conflict) {
             conflictsByRange.put(rangeIndex, conflict);
@@ -84,15 +100,21 @@ final class RestoreAudit {
       throw conflictsByRange.firstEntry().getValue();
     }
     // Read last, so that the age covers every range's snapshot.
-    checkTotals(
-        marker, SnapshotScanner.readFirstKeys(client, RestoreMarker.PREFIX).entries(), totals);
+    checkTotals(marker, SnapshotScanner.readAllKeys(client, RestoreMarker.PREFIX), totals);
   }
 
   /** What one range's comparison leaves to be checked against the marker. */
   private record Totals(
-      long[] keyCountsByTtlClass, long maxTtlDifferenceMs, @Nullable Key maxTtlDifferenceKey) {}
+      long persistentKeyCount, long maxTtlDifferenceMs, @Nullable Key maxTtlDifferenceKey) {}
 
-  private static IllegalStateException createConflict(String change) {
+  private static OptionalLong findCount(List<ScanEntry> markerEntries, Key key) {
+    return markerEntries.stream()
+        .filter(entry -> entry.key().equals(key))
+        .mapToLong(entry -> Decimals.parseLong(entry.value()).orElse(0))
+        .findAny();
+  }
+
+  static IllegalStateException createConflict(String change) {
     return new IllegalStateException(
         change
             + " since the restore started, so the cluster cannot match the backup;"
@@ -109,15 +131,17 @@ final class RestoreAudit {
       progress.recordKeys(page.entries().size());
     }
     skipToKey(null);
-    return new Totals(keyCountsByTtlClass, maxTtlDifferenceMs, maxTtlDifferenceKey);
+    return new Totals(persistentKeyCount, maxTtlDifferenceMs, maxTtlDifferenceKey);
   }
 
   private void checkEntry(BackupEntry actual) throws IOException {
     BackupEntry expected = skipToKey(actual.key());
-    if (expected == null || !expected.matchesEntry(actual)) {
+    if (expected == null
+        || !expected.matchesEntry(actual)
+        || (!expected.isPersistent() && unreadLoadedCount < 0)) {
       throw createConflict("key " + actual.key() + " was written");
     }
-    keyCountsByTtlClass[RestoreMarker.getTtlClass(expected.ttlMs())]++;
+    persistentKeyCount += expected.isPersistent() ? 1 : 0;
     recordRemainingTtl(expected, actual.ttlMs());
   }
 
@@ -131,15 +155,9 @@ final class RestoreAudit {
 
   private static void checkTotals(
       RestoreMarker marker, List<ScanEntry> markerEntries, List<Totals> totals) {
-    long[] missingKeyCounts = new long[RestoreMarker.TTL_CLASS_COUNT];
-    boolean hasMarker = false;
     long ageMs = Limits.MAX_TTL_MS;
     for (ScanEntry entry : markerEntries) {
-      int countedClass = marker.findCountedClass(entry.key());
-      if (countedClass >= 0) {
-        hasMarker |= countedClass == 0;
-        missingKeyCounts[countedClass] = Decimals.parseLong(entry.value()).orElse(0);
-      } else if (entry.key().equals(marker.getStartTimeKey())) {
+      if (entry.key().equals(marker.getStartTimeKey())) {
         ageMs =
             RestoreMarker.computeAgeMs(
                 BackupEntry.fromScanEntry(entry), System.currentTimeMillis());
@@ -151,14 +169,10 @@ final class RestoreAudit {
         throw createConflict(
             "key " + range.maxTtlDifferenceKey() + " was deleted or got another TTL");
       }
-      Arrays.setAll(missingKeyCounts, i -> missingKeyCounts[i] - range.keyCountsByTtlClass()[i]);
     }
-    for (int ttlClass = 0; ttlClass < missingKeyCounts.length; ttlClass++) {
-      if (!hasMarker
-          || (missingKeyCounts[ttlClass] != 0
-              && !RestoreMarker.mayHaveExpired(ttlClass, maxAgeMs))) {
-        throw createConflict("keys were created or deleted");
-      }
+    if (findCount(markerEntries, marker.getCounterKey()).orElse(-1)
+        != totals.stream().mapToLong(Totals::persistentKeyCount).sum()) {
+      throw createConflict("keys were created or deleted");
     }
   }
 
@@ -168,10 +182,11 @@ final class RestoreAudit {
    */
   private @Nullable BackupEntry skipToKey(@Nullable Key key) throws IOException {
     for (BackupEntry entry; (entry = reader.readEntry()) != null; ) {
+      unreadLoadedCount -= entry.isPersistent() ? 0 : 1;
       if (key != null && entry.key().compareTo(key) >= 0) {
         return entry;
       }
-      if (isLoadComplete) {
+      if (isLoadComplete || (!entry.isPersistent() && unreadLoadedCount >= 0)) {
         checkAbsentEntry(entry);
       }
     }

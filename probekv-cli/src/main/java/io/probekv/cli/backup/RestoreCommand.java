@@ -49,6 +49,11 @@ public final class RestoreCommand implements Callable<Integer> {
   boolean resume;
 
   @Option(
+      names = "--allow-partial",
+      description = "Accept a time at which the backup's cluster held an incomplete restore.")
+  boolean allowsPartialData;
+
+  @Option(
       names = "--temp-dir",
       paramLabel = "D",
       description = "Where to sort the backup's changes (default: the system's directory).")
@@ -71,10 +76,15 @@ public final class RestoreCommand implements Callable<Integer> {
               : RestoreMarker.findTimestamp(
                   index.getState().header(),
                   prefix,
-                  SnapshotScanner.readFirstKeys(client, RestoreMarker.PREFIX).entries());
+                  SnapshotScanner.readAllKeys(client, RestoreMarker.PREFIX));
       long timestamp =
           chooseTimestamp(
               index, requestedTimestamp != null ? requestedTimestamp : startedTimestamp);
+      String interval = RestoreIntervals.readFrom(index).findInterval(timestamp);
+      if (interval != null && !allowsPartialData) {
+        throw new IllegalStateException(
+            "in " + path + ", " + interval + "; choose another --time, or pass --allow-partial");
+      }
       try (RestorePoint point =
           new RestorePoint(
               index, timestamp, prefix, RestorePoint.MAX_BUFFERED_BYTES, temporaryDirectory)) {
@@ -108,9 +118,16 @@ public final class RestoreCommand implements Callable<Integer> {
     SlotRanges.processRanges(
         point.listRanges(),
         threadCount,
-        index -> new BackupLoader(client, marker, progress).loadRange(point.openRange(index)));
-    RestoreAudit.checkCluster(client, point, /* isLoadComplete= */ true, threadCount, messages);
-    writeMarker(client, marker.listDeletes());
+        index ->
+            new BackupLoader(client, marker, index, progress).loadRange(point.openRange(index)));
+    try (RestoreWriteMonitor monitor =
+        new RestoreWriteMonitor(client, marker, point.prefix, messages)) {
+      RestoreAudit.checkCluster(client, point, /* isLoadComplete= */ true, threadCount, messages);
+      monitor.checkComparison();
+      writeMarker(
+          client, marker.listDeletes(SnapshotScanner.readAllKeys(client, RestoreMarker.PREFIX)));
+      monitor.checkMarkerDeletion();
+    }
     return progress.getKeyCount();
   }
 

@@ -5,32 +5,29 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that exist in a cluster from the start of a restore until it succeeds: a start time, and
- * one counter of written keys for each TTL class. Class 0 is the persistent keys, and class {@code
- * n} is the TTLs that have {@code n} significant bits. All of them are in one slot.
+ * The keys that exist in a cluster from the start of a restore until it succeeds: a start time, the
+ * number of written persistent keys, and for each range the number of loaded keys with a TTL. A
+ * range loads those in key order, so that number tells an expired key from one that is not loaded
+ * yet. All of the marker's keys are in one slot.
  */
 final class RestoreMarker {
   static final Key PREFIX = Key.of("{probekv:restore}:");
-  static final int TTL_CLASS_COUNT = getTtlClass(Limits.MAX_TTL_MS) + 1;
 
-  private final List<Key> counterKeys;
+  private final Key counterKey;
   private final Key startTimeKey;
+  private final Key progressPrefix;
 
   RestoreMarker(RestorePoint point) {
     String name = formatBackupName(point.index.getState().header(), point.prefix) + point.timestamp;
-    counterKeys =
-        IntStream.range(0, TTL_CLASS_COUNT)
-            .mapToObj(ttlClass -> Key.of(ttlClass == 0 ? name : name + ":ttl-" + ttlClass))
-            .toList();
+    counterKey = Key.of(name);
     startTimeKey = Key.of(name + ":start-time");
+    progressPrefix = Key.of(name + ":range-");
   }
 
   /** Returns the timestamp of an unfinished restore of this backup and {@code prefix}, or null. */
@@ -57,16 +54,13 @@ final class RestoreMarker {
   }
 
   boolean isOwnKey(Key key) {
-    return findCountedClass(key) >= 0 || key.equals(startTimeKey);
+    return key.equals(counterKey) || key.equals(startTimeKey) || key.startsWith(progressPrefix);
   }
 
-  static int getTtlClass(long ttlMs) {
-    return Long.SIZE - Long.numberOfLeadingZeros(ttlMs);
-  }
-
-  /** Returns whether a key of {@code ttlClass} may have expired within {@code ageMs}. */
-  static boolean mayHaveExpired(int ttlClass, long ageMs) {
-    return ttlClass != 0 && ttlClass <= getTtlClass(ageMs);
+  /** It is the same after a resume, which so releases the lease of an interrupted run. */
+  long getLeaseId() {
+    // The ids of backups are odd.
+    return 2 * (Integer.toUnsignedLong(BlockReader.computeChecksum(counterKey.getBytes())) + 1);
   }
 
   /**
@@ -79,14 +73,14 @@ final class RestoreMarker {
         wallClockMs - Decimals.parseLong(startTime.value()).orElse(wallClockMs));
   }
 
-  /** The counter of class 0 exists throughout the restore. */
-  Key getCounterKey(int ttlClass) {
-    return counterKeys.get(ttlClass);
+  /** Counts the persistent keys. It exists throughout the restore. */
+  Key getCounterKey() {
+    return counterKey;
   }
 
-  /** Returns the class that {@code key} counts, or -1. */
-  int findCountedClass(Key key) {
-    return key.startsWith(PREFIX) ? counterKeys.indexOf(key) : -1;
+  /** Counts a range's loaded keys with a TTL. */
+  Key getProgressKey(int rangeIndex) {
+    return Key.of(progressPrefix.toString() + rangeIndex);
   }
 
   Key getStartTimeKey() {
@@ -95,13 +89,15 @@ final class RestoreMarker {
 
   List<Write> listStartWrites(long wallClockMs) {
     return List.of(
-        new Write.Add(getCounterKey(0), 0, Write.NO_FLOOR),
+        new Write.Add(counterKey, 0, Write.NO_FLOOR),
         new Write.Put(startTimeKey, Decimals.formatLong(wallClockMs), Limits.MAX_TTL_MS));
   }
 
-  List<Write> listDeletes() {
-    List<Write> deletes = new ArrayList<>(List.of(new Write.Delete(startTimeKey)));
-    counterKeys.forEach(key -> deletes.add(new Write.Delete(key)));
-    return deletes;
+  List<Write> listDeletes(List<ScanEntry> markerEntries) {
+    return markerEntries.stream()
+        .map(ScanEntry::key)
+        .filter(this::isOwnKey)
+        .<Write>map(Write.Delete::new)
+        .toList();
   }
 }

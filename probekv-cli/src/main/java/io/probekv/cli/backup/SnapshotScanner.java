@@ -6,9 +6,12 @@ import io.probekv.client.Transaction;
 import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.ScanEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the keys of one snapshot of one slot range, in {@link Key} order. */
@@ -39,12 +42,13 @@ final class SnapshotScanner {
   /** Runs {@code function}, on a new snapshot each time that a server's failure ends one. */
   static <T> T scanRange(
       ProbeKvClient client,
+      TransactionOptions options,
       Key prefix,
       int rangeIndex,
       ProgressReporter progress,
       ScanFunction<T> function) {
     return client.runTransaction(
-        OPTIONS.withAbortListener(progress::reportRetry),
+        options.withAbortListener(progress::reportRetry),
         transaction -> {
           try {
             return function.processSnapshot(new SnapshotScanner(transaction, prefix, rangeIndex));
@@ -64,6 +68,16 @@ final class SnapshotScanner {
             page = transaction.scanPage(prefix, page.nextCursor(), 1000);
           }
           return page;
+        });
+  }
+
+  static List<ScanEntry> readAllKeys(ProbeKvClient client, Key prefix) {
+    return client.runTransaction(
+        OPTIONS,
+        transaction -> {
+          List<ScanEntry> entries = new ArrayList<>();
+          transaction.scan(prefix.toString(), entries::add);
+          return entries;
         });
   }
 

@@ -21,7 +21,11 @@ public final class VerifyBackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    IOException damage = verifyBackup(path, spec.commandLine()).findDamage();
+    BackupIndex index = verifyBackup(path, spec.commandLine());
+    for (String interval : RestoreIntervals.readFrom(index).describeIntervals()) {
+      spec.commandLine().getOut().println("Not restorable: " + interval);
+    }
+    IOException damage = index.findDamage();
     if (damage != null) {
       throw damage;
     }

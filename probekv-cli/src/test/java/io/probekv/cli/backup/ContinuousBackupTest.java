@@ -7,11 +7,16 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ContinuousBackupTest extends BackupFixture {
   private Path backup;
@@ -96,6 +101,81 @@ class ContinuousBackupTest extends BackupFixture {
     Files.delete(backup.resolve(Manifest.FILE_NAME));
 
     assertDamagedAfter(40, "manifest is missing");
+  }
+
+  @Test
+  void nextFileExistsOnlyAfterTheManifestHasTheFinalLengthOfThePrevious() throws IOException {
+    try (BackupDestination destination = new DirectoryDestination(backup, 1)) {
+      destination.resumeBackup();
+      Files.createDirectories(backup.resolve("manifest.tmp/undeletable"));
+      assertThatThrownBy(() -> writeCommit(destination, 50)).isInstanceOf(IOException.class);
+    }
+    assertThat(Manifest.getDataFile(backup, 4)).exists();
+    assertThat(Manifest.getDataFile(backup, 5)).doesNotExist();
+  }
+
+  @Test
+  void preparedFilesReceiveNoData() throws IOException {
+    Path foreign = Files.createFile(directory.resolve("foreign"));
+    Files.setPosixFilePermissions(foreign, PosixFilePermissions.fromString("rw-rw-rw-"));
+    Files.createLink(Manifest.getDataFile(backup, 4), foreign);
+    Files.createSymbolicLink(backup.resolve("manifest.tmp"), foreign);
+    Files.createLink(directory.resolve("single.partial"), foreign);
+    appendCommit(50, createAdd("counter", 1));
+    try (FileDestination destination = new FileDestination(directory.resolve("single"))) {
+      destination.startBackup(HEADER);
+    }
+    assertThat(foreign).isEmptyFile();
+    assertThat(describeState(backup, 50, "counter")).isEqualTo("counter=9");
+  }
+
+  @Test
+  void partialFileThatOthersCanReadIsNotResumed() throws IOException {
+    try (FileDestination destination = new FileDestination(directory.resolve("single"))) {
+      destination.startBackup(HEADER);
+    }
+    Path partial = directory.resolve("single.partial");
+    Files.setPosixFilePermissions(partial, PosixFilePermissions.fromString("rw-r--r--"));
+    assertThatThrownBy(() -> new FileDestination(directory.resolve("single")))
+        .hasMessageContainingAll("single.partial", "rw-r--r--");
+    assertThat(partial).isNotEmptyFile();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "emptied", "flipped"})
+  void damagedTemporaryFileIsAnError(String damage) throws IOException {
+    Path sortDirectory = Files.createDirectory(directory.resolve("sort"));
+    try (RestorePoint point =
+            new RestorePoint(
+                BackupIndex.verifyBackup(backup), START + 40, Key.of("new"), 1, sortDirectory);
+        Stream<Path> paths = Files.walk(sortDirectory)) {
+      Path file = paths.filter(Files::isRegularFile).findFirst().orElseThrow();
+      String contents = Files.readString(file, StandardCharsets.ISO_8859_1);
+      Files.delete(file);
+      if (!damage.equals("deleted")) {
+        Files.writeString(
+            file,
+            damage.equals("emptied") ? "" : contents.replace('x', 'y'),
+            StandardCharsets.ISO_8859_1);
+      }
+      assertThatThrownBy(point.openRange(SlotRanges.findIndex(Key.of("new")))::readEntry)
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining(file.toString());
+    }
+  }
+
+  @Test
+  void timesAtWhichTheClusterHadARestoreMarkerAreFound() throws IOException {
+    String markerKey = RestoreMarker.PREFIX + "name";
+    appendCommit(50, createAdd(markerKey, 0));
+    appendCommit(60, new Write.Delete(Key.of(markerKey)));
+    appendCommit(70, createAdd(markerKey, 0));
+    RestoreIntervals intervals = RestoreIntervals.readFrom(BackupIndex.verifyBackup(backup));
+    assertThat(
+            Stream.of(49, 50, 59, 60, 69, 70)
+                .filter(offset -> intervals.findInterval(START + offset) != null))
+        .containsExactly(50, 59, 70);
+    assertThat(intervals.describeIntervals()).hasSize(2).last().asString().endsWith("backup's end");
   }
 
   private void assertDamagedAfter(long offset, String expectedMessage) throws IOException {

@@ -1,0 +1,19 @@
+# A restore succeeded despite an application's write
+
+A model tester showed two cases.
+
+**A write after its range's comparison.** Each range is compared at its own snapshot. `RestoreWriteMonitor` now reads
+the change feed under a lease, from the end of the load to the commit that deletes the marker, and any write to a
+restored key fails the restore. One snapshot for all ranges would still miss the writes after it. The cost is that the
+shards record their commits during the comparison.
+
+**`--resume` wrote a deleted key again.** The marker counted keys by the bit length of their TTL, and excused a whole
+class once one of its keys could have expired. It now counts each range's loaded keys with a TTL, in key order. Such a
+key is never written twice, and its absence is a conflict unless its own TTL is within the restore's age. The cost is
+that a range's batches with TTLs no longer overlap. A marker key for each batch was rejected: two billion keys would
+need two million of them.
+
+A key whose TTL is within the restore's age may have expired, so its deletion before the comparison is kept but fails nothing.
+
+Tests: `RestoreProcessTest.writeAfterTheComparisonFailsTheRestore`, `resumeDoesNotWriteALoadedKeyAgain`,
+`checks/bugs/outcomes/restore-misses-writes.py`, `checks/bugs/outcomes/resume-restores-deleted-key.py`.

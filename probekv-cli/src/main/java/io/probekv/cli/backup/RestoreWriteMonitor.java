@@ -1,0 +1,100 @@
+package io.probekv.cli.backup;
+
+import io.probekv.cli.feed.ChangesCommand;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.feed.FeedBatch;
+import io.probekv.client.feed.FeedCommit;
+import io.probekv.client.feed.FeedCursor;
+import io.probekv.client.feed.FeedOptions;
+import io.probekv.client.feed.Subscription;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Objects;
+import java.util.concurrent.FutureTask;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds in the change feed the writes to restored keys that follow the load. The comparison reads
+ * each range at its own snapshot, so it cannot see those after that snapshot.
+ */
+final class RestoreWriteMonitor implements AutoCloseable {
+  private record FoundWrite(Key key, long timestamp) {}
+
+  private final ProbeKvClient client;
+  private final RestoreMarker marker;
+  private final Key prefix;
+  private final PrintWriter messages;
+  private final BackupLease lease;
+
+  /** Reads during the comparison, which renews the lease. */
+  private final FutureTask<Boolean> reader;
+
+  private volatile long comparedTimestamp = Long.MAX_VALUE;
+
+  /** Starts after every commit that has been acknowledged. */
+  RestoreWriteMonitor(
+      ProbeKvClient client, RestoreMarker marker, Key prefix, PrintWriter messages) {
+    this.client = client;
+    this.marker = marker;
+    this.prefix = prefix;
+    this.messages = messages;
+    lease = new BackupLease(client, messages);
+    long leaseTimestamp = lease.acquire(marker.getLeaseId()).resolvedTimestamp();
+    long startTimestamp = Math.max(leaseTimestamp, SnapshotScanner.readTimestamp(client));
+    reader = new FutureTask<>(() -> requireNoWrite(startTimestamp, () -> comparedTimestamp), true);
+    new Thread(reader, "restore-write-monitor").start();
+  }
+
+  /** Throws {@link IllegalStateException} if a restored key has been written so far. */
+  void checkComparison() throws IOException, InterruptedException {
+    comparedTimestamp = SnapshotScanner.readTimestamp(client);
+    SlotRanges.awaitResult(reader);
+  }
+
+  /** Continues {@link #checkComparison} up to the commit that has deleted the marker. */
+  void checkMarkerDeletion() {
+    FoundWrite deletion =
+        Objects.requireNonNull(
+            findWrite(
+                RestoreMarker.PREFIX, marker::isOwnKey, comparedTimestamp, () -> Long.MAX_VALUE));
+    requireNoWrite(comparedTimestamp, deletion::timestamp);
+  }
+
+  private void requireNoWrite(long afterTimestamp, LongSupplier endTimestamp) {
+    FoundWrite write =
+        findWrite(prefix, key -> !marker.isOwnKey(key), afterTimestamp, endTimestamp);
+    if (write != null) {
+      throw RestoreAudit.createConflict("key " + write.key() + " was written");
+    }
+  }
+
+  private @Nullable FoundWrite findWrite(
+      Key keyPrefix, Predicate<Key> isMatch, long afterTimestamp, LongSupplier endTimestamp) {
+    FeedCursor cursor = new FeedCursor(client.getClusterMap().clusterId(), afterTimestamp);
+    try (Subscription subscription =
+        client.subscribe(new FeedOptions(cursor, keyPrefix, 0, 1, marker.getLeaseId()))) {
+      for (long timestamp = afterTimestamp; timestamp < endTimestamp.getAsLong(); ) {
+        FeedBatch batch = ChangesCommand.pollBatch(subscription, timestamp, messages);
+        for (FeedCommit commit : batch.listCommits()) {
+          for (Write write : commit.writes()) {
+            if (commit.timestamp() <= endTimestamp.getAsLong() && isMatch.test(write.key())) {
+              return new FoundWrite(write.key(), commit.timestamp());
+            }
+          }
+        }
+        timestamp = batch.getResolvedTimestamp();
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void close() {
+    reader.cancel(true);
+    lease.close();
+  }
+}
