@@ -54,7 +54,7 @@ public final class AttemptFencer {
       declinePrepare(request, refusal.message());
       return;
     }
-    forceVote(
+    fenceAcceptedPrepare(
         new ShardCommand.Fence(request.txnId(), request.startTimestamp(), refusal),
         vote -> voter.sendVote(request, vote, false));
   }
@@ -62,7 +62,7 @@ public final class AttemptFencer {
   /** A decline reports a read, so the writes of every later leader must follow its timestamp. */
   private void declinePrepare(ShardMessage.Prepare request, String violation) {
     Vote declined = new Vote.Declined(context.raiseCeilingToClock(), violation);
-    forceVote(
+    fenceAcceptedPrepare(
         new ShardCommand.Fence(request.txnId(), request.startTimestamp(), REPEATED_DECLINE),
         vote -> voter.sendVote(request, vote.equals(REPEATED_DECLINE) ? declined : vote, false));
   }
@@ -71,7 +71,7 @@ public final class AttemptFencer {
   void withdrawPrepare(
       ShardTransaction transaction, ShardMessage.Prepare request, Vote.Withdrawn cause) {
     abortAttempt(transaction, request.startTimestamp());
-    forceVote(
+    fenceAcceptedPrepare(
         new ShardCommand.Fence(request.txnId(), request.startTimestamp(), Voter.WITHDRAWN),
         vote -> voter.sendVote(request, vote.equals(Voter.WITHDRAWN) ? cause : vote, false));
   }
@@ -80,6 +80,7 @@ public final class AttemptFencer {
   public void handleWithdrawal(ShardMessage.Withdraw withdraw) {
     long startTimestamp = withdraw.startTimestamp();
     ShardTransaction transaction = registry.findTransaction(withdraw.txnId());
+    boolean wasQueued = isQueued(transaction, startTimestamp);
     if (transaction != null
         && transaction.getWithdrawnTimestamp() < startTimestamp
         && transaction.getStartTimestamp() <= startTimestamp) {
@@ -87,6 +88,7 @@ public final class AttemptFencer {
     }
     forceVote(
         new ShardCommand.Fence(withdraw.txnId(), startTimestamp, Voter.WITHDRAWN),
+        wasQueued,
         vote -> voter.sendVote(withdraw, vote, false));
   }
 
@@ -119,11 +121,13 @@ public final class AttemptFencer {
 
   public void cancelPrepare(ShardMessage.Cancel cancel) {
     ShardTransaction transaction = registry.findTransaction(cancel.txnId());
+    boolean wasQueued = isQueued(transaction, cancel.startTimestamp());
     if (transaction != null && transaction.getPrepare() == null) {
       registry.releaseTransaction(transaction);
     }
     forceVote(
         new ShardCommand.Fence(cancel.txnId(), cancel.startTimestamp(), CANCELLED),
+        wasQueued,
         vote -> voter.sendVote(cancel, vote, false));
   }
 
@@ -160,6 +164,15 @@ public final class AttemptFencer {
    * may be no answer while the vote is pending; the sender asks again.
    */
   public void forceVote(ShardCommand.Fence fence, Consumer<Vote> onVote) {
+    forceVote(
+        fence, isQueued(registry.findTransaction(fence.txnId()), fence.startTimestamp()), onVote);
+  }
+
+  /**
+   * {@code wasQueued} is whether this leader has accepted the attempt's prepare and not logged it.
+   * The attempt then has no vote that could have been forgotten, however old it is.
+   */
+  private void forceVote(ShardCommand.Fence fence, boolean wasQueued, Consumer<Vote> onVote) {
     ShardTransaction transaction = endEarlierAttempt(fence.txnId(), fence.startTimestamp());
     if (transaction != null && transaction.getStartTimestamp() > fence.startTimestamp()) {
       onVote.accept(Voter.WITHDRAWN);
@@ -174,13 +187,16 @@ public final class AttemptFencer {
         && transaction.getWithdrawnTimestamp() < fence.startTimestamp()) {
       registry.releaseTransaction(transaction);
     }
-    Vote vote = state.getTransactions().findVote(fence.txnId(), fence.startTimestamp());
+    AttemptId attemptId = new AttemptId(fence.txnId(), fence.startTimestamp());
+    List<Consumer<Vote>> listeners = unappliedFences.get(attemptId);
+    Vote vote =
+        wasQueued || listeners != null
+            ? state.getTransactions().findRetainedVote(fence.txnId(), fence.startTimestamp())
+            : state.getTransactions().findVote(fence.txnId(), fence.startTimestamp());
     if (vote != null) {
       onVote.accept(vote);
       return;
     }
-    AttemptId attemptId = new AttemptId(fence.txnId(), fence.startTimestamp());
-    List<Consumer<Vote>> listeners = unappliedFences.get(attemptId);
     if (listeners != null && listeners.size() < MAX_FENCE_LISTENERS) {
       listeners.add(onVote);
     } else if (listeners == null && unappliedFences.size() < MAX_UNAPPLIED_FENCES) {
@@ -191,5 +207,15 @@ public final class AttemptFencer {
               Objects.requireNonNull(unappliedFences.remove(attemptId))
                   .forEach(listener -> listener.accept(fence.vote())));
     }
+  }
+
+  private void fenceAcceptedPrepare(ShardCommand.Fence fence, Consumer<Vote> onVote) {
+    forceVote(fence, /* wasQueued= */ true, onVote);
+  }
+
+  private static boolean isQueued(@Nullable ShardTransaction transaction, long startTimestamp) {
+    return transaction != null
+        && transaction.getPhase() == ShardTransaction.Phase.PREPARING
+        && transaction.getStartTimestamp() == startTimestamp;
   }
 }

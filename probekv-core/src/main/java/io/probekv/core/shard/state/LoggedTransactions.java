@@ -111,6 +111,18 @@ public final class LoggedTransactions {
    * that it accepted and has not yet applied, or that waits for dependencies.
    */
   public @Nullable Vote findVote(TxnId txnId, long startTimestamp) {
+    Vote vote = findRetainedVote(txnId, startTimestamp);
+    if (vote != null) {
+      return vote;
+    }
+    if (startTimestamp < ledger.getForgottenTimestamp()) {
+      return new Vote.Forgotten();
+    }
+    return startTimestamp < minStartTimestamp ? TOO_OLD_VOTE : null;
+  }
+
+  /** Likewise, but only from a prepare, fence or outcome that has not been forgotten. */
+  public @Nullable Vote findRetainedVote(TxnId txnId, long startTimestamp) {
     long commitTimestamp = ledger.findCommit(txnId.incarnation(), startTimestamp);
     if (commitTimestamp != OutcomeLedger.NOT_FOUND) {
       return new Vote.Committed(commitTimestamp);
@@ -130,10 +142,7 @@ public final class LoggedTransactions {
           ? ABORTED_VOTE
           : new Vote.Prepared(transaction.prepare.timestamp());
     }
-    if (startTimestamp < ledger.getForgottenTimestamp()) {
-      return new Vote.Forgotten();
-    }
-    return startTimestamp < minStartTimestamp ? TOO_OLD_VOTE : null;
+    return null;
   }
 
   @Nullable PreparedTransaction findPrepared(TxnId txnId) {
