@@ -21,6 +21,7 @@ import io.probekv.transport.NettyRuntime;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -278,6 +279,32 @@ class ProbeKvClientTest extends FakeClusterFixture {
       }
       assertThatThrownBy(() -> ProbeKvClient.connect(foreign.getAddress(), pinned))
           .hasMessageContaining("is in cluster ab");
+    }
+  }
+
+  @Test
+  void majorityIsThatOfAllSeeds() throws IOException {
+    List<FakeServer> servers = new ArrayList<>();
+    try {
+      for (int i = 0; i < 7; i++) {
+        servers.add(new FakeServer());
+        servers.get(i).map = createMap(1 + i % 2, 1, 1, servers.get(i));
+      }
+      List<String> addresses = servers.stream().map(FakeServer::getAddress).toList();
+      ClientOptions options = ClientOptions.DEFAULT.withFailoverTimeout(Duration.ofMinutes(1));
+      for (int i = 0; i < 10; i++) {
+        assertThatThrownBy(
+                () -> ProbeKvClient.connect(String.join(",", addresses.subList(0, 6)), options))
+            .hasMessageStartingWith("ERR the listed servers disagree");
+        try (ProbeKvClient connected =
+            ProbeKvClient.connect(String.join(",", addresses), options)) {
+          assertThat(connected.getClusterMap().clusterId()).isEqualTo(1);
+        }
+      }
+    } finally {
+      for (FakeServer server : servers) {
+        server.close();
+      }
     }
   }
 

@@ -9,10 +9,8 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.wire.Handshake;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -20,13 +18,12 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Fetches the first cluster map. Another cluster's server may have a seed's address, so it asks
- * several seeds at once. A majority of them decides; without one, all that answer within the
- * failover timeout must agree. It asks one more seed on every failure, and on every tick until one
- * has answered.
+ * Fetches the first cluster map. Another cluster's server may have a seed's address, so it asks all
+ * seeds at once. A majority of them decides; without one, all that answer within the failover
+ * timeout must agree.
  */
 public final class ClusterDiscovery {
-  private static final int INITIAL_SEED_COUNT = 5;
+
   private static final int MAX_REPORTED_FAILURES = 5;
 
   private final EventLoop loop;
@@ -40,9 +37,8 @@ public final class ClusterDiscovery {
 
   private ClusterDiscovery(EventLoop loop, List<String> seeds, ConnectionOptions options) {
     this.loop = loop;
-    this.seeds = new ArrayList<>(Set.copyOf(seeds));
+    this.seeds = seeds.stream().distinct().toList();
     this.options = options;
-    Collections.shuffle(this.seeds);
   }
 
   /** Blocks until {@code seeds} agree on a map, or throws {@link RequestFailedException}. */
@@ -81,12 +77,9 @@ public final class ClusterDiscovery {
 
   private void tick() {
     List.copyOf(connections).forEach(Connection::tick);
-    if (mapsBySeed.isEmpty()) {
-      int count = connections.isEmpty() ? INITIAL_SEED_COUNT : 1;
-      for (int i = 0; i < count; i++) {
-        askNextSeed();
-      }
-    } else {
+    if (connections.isEmpty()) {
+      seeds.forEach(this::askSeed);
+    } else if (!mapsBySeed.isEmpty()) {
       msSinceFirstAnswer += Connection.TICK_MS;
       if (msSinceFirstAnswer >= options.failoverTimeout().toMillis()) {
         decideWithoutMajority();
@@ -94,20 +87,17 @@ public final class ClusterDiscovery {
     }
   }
 
-  private void askNextSeed() {
-    if (!result.isDone() && connections.size() < seeds.size()) {
-      String seed = seeds.get(connections.size());
-      Connection connection =
-          new Connection(
-              new NettyRuntime(loop, options.sslContext()),
-              seed,
-              options,
-              new Handshake.Client(options.clusterId(), 0),
-              true);
-      connections.add(connection);
-      connection.send(
-          new ClusterRequest.GetMap(), false, reply -> runStep(() -> handleReply(seed, reply)));
-    }
+  private void askSeed(String seed) {
+    Connection connection =
+        new Connection(
+            new NettyRuntime(loop, options.sslContext()),
+            seed,
+            options,
+            new Handshake.Client(options.clusterId(), 0),
+            true);
+    connections.add(connection);
+    connection.send(
+        new ClusterRequest.GetMap(), false, reply -> runStep(() -> handleReply(seed, reply)));
   }
 
   private void handleReply(String seed, Reply reply) {
@@ -115,7 +105,6 @@ public final class ClusterDiscovery {
       handleMap(seed, current.map());
     } else {
       failures.add((Reply.Failure) reply);
-      loop.execute(() -> runStep(this::askNextSeed));
     }
     if (failures.size() + mapsBySeed.size() == seeds.size()) {
       decideWithoutMajority();
@@ -130,7 +119,7 @@ public final class ClusterDiscovery {
     mapsBySeed.put(seed, map);
     long voteCount =
         mapsBySeed.values().stream().filter(other -> other.clusterId() == map.clusterId()).count();
-    if (options.clusterId() != 0 || 2 * voteCount > connections.size()) {
+    if (options.clusterId() != 0 || 2 * voteCount > seeds.size()) {
       result.complete(map);
     }
   }
