@@ -77,6 +77,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
     RetryBudget budget = options.boundedConcurrency() ? null : loop.getRetryBudget();
     Call<T> call = new Call<>(loop, options, function, loop, budget, onEnded);
     ClientThreads.runOnCompletion(call.result, (value, failure) -> call.stop(CANCELLED));
+    call.startDeadlineTimer();
     if (isQueued) {
       loop.getCallQueue().addEntry(call);
     } else {
@@ -96,6 +97,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
     ClientThreads.requireBlockingAllowed();
     BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     Call<T> call = new Call<>(loop, options, function, tasks::add, null, () -> tasks.add(() -> {}));
+    call.startDeadlineTimer();
     call.start();
     try {
       while (!call.ended) {
@@ -126,13 +128,18 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
 
   @Override
   public void start() {
-    if (result.isDone()) {
-      return;
+    if (!result.isDone()) {
+      scheduleFunction();
     }
+  }
+
+  private void startDeadlineTimer() {
     if (options.hasTimeout()) {
-      runOnLoop(() -> cancelTimer = loop.startDeadlineTimer(retries, guardTask(this::expire)));
+      runOnLoop(
+          () ->
+              cancelTimer =
+                  ended ? null : loop.startDeadlineTimer(retries, guardTask(this::expire)));
     }
-    scheduleFunction();
   }
 
   private void scheduleFunction() {

@@ -1,6 +1,7 @@
 package io.probekv.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
@@ -13,11 +14,13 @@ import io.probekv.transport.ClientRuntime;
 import io.probekv.transport.ClientThreads;
 import io.probekv.transport.ConnectionOptions;
 import io.probekv.transport.Transport;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -49,6 +52,21 @@ class CallQueueTest {
     runtime.runTurn();
 
     assertThat(successMicros.getCount()).isEqualTo(CallQueue.STARTS_PER_TURN);
+  }
+
+  @Test
+  void deadlineEndsACallThatIsStillQueued() {
+    submitCalls(CAPACITY_PER_SECOND);
+    CompletableFuture<Boolean> result =
+        Call.startAsync(
+            loop,
+            TransactionOptions.DEFAULT.withTimeout(Duration.ofMillis(100)),
+            transaction -> CompletableFuture.completedFuture(true),
+            () -> {});
+
+    offerLoad(0, 150);
+
+    assertThatThrownBy(() -> result.getNow(false)).hasMessageContaining("TXN_TIMEOUT");
   }
 
   @Test
@@ -229,12 +247,15 @@ class CallQueueTest {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Queue<Runnable> nextTurnTasks = new ArrayDeque<>();
     private final RandomGenerator random = new SplittableRandom(1);
+    private final TreeMap<Long, Runnable> timersByDueMicros = new TreeMap<>();
     private boolean isInTurn;
     long nowMicros;
 
     void runTurn() {
       tasks.addAll(nextTurnTasks);
       nextTurnTasks.clear();
+      tasks.addAll(timersByDueMicros.headMap(nowMicros).values());
+      timersByDueMicros.headMap(nowMicros).clear();
       isInTurn = true;
       while (!tasks.isEmpty()) {
         tasks.remove().run();
@@ -260,7 +281,8 @@ class CallQueueTest {
 
     @Override
     public Runnable startTimer(long delayMicros, Runnable task) {
-      throw new UnsupportedOperationException("the calls have no timeout");
+      timersByDueMicros.put(nowMicros + delayMicros, task);
+      return () -> timersByDueMicros.values().remove(task);
     }
 
     @Override
