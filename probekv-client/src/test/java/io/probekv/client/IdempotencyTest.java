@@ -89,12 +89,14 @@ class IdempotencyTest extends FakeClusterFixture {
   }
 
   @Test
-  void plainValueIsNoRecordButAFormat1RecordIs() {
+  void neitherAPlainNorAFormat1ValueConfirmsACall() {
     scriptReplies(returnValue(Utf8.encodeText("Settled"), ValueKind.PLAIN), SUCCEED);
     assertThatThrownBy(() -> client.runIdempotent("id", transaction -> "paid"))
         .hasMessageStartingWith("IDEMPOTENCY_MISMATCH");
     scriptReplies(returnValue(Utf8.encodeText("L42"), ValueKind.UNTYPED), SUCCEED);
-    assertThat(client.<Long>runIdempotent("id", transaction -> 1L)).isEqualTo(42);
+    assertThatThrownBy(() -> client.runIdempotent("id", transaction -> 1L))
+        .hasMessageStartingWith("OUTCOME_UNKNOWN")
+        .hasMessageContaining("cannot be determined");
     assertThat(listSentWrites()).isEmpty();
   }
 

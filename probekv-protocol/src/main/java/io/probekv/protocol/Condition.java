@@ -9,7 +9,14 @@ public sealed interface Condition extends Operation {
   /** Returns why the condition is false for {@code value}, or null if it is true. */
   @Nullable String findViolation(byte @Nullable [] value);
 
-  /** The key has exactly this value. */
+  /** Likewise, for a value of {@code kind}. */
+  default @Nullable String findViolation(byte @Nullable [] value, ValueKind kind) {
+    return findViolation(value);
+  }
+
+  /**
+   * The key has exactly this value, or an idempotency record whose {@link Outcome} has this name.
+   */
   @Tag(16)
   record Equals(Key key, byte[] value) implements Condition {
     @Override
@@ -20,6 +27,15 @@ public sealed interface Condition extends Operation {
     @Override
     public @Nullable String findViolation(byte @Nullable [] actual) {
       return Arrays.equals(value, actual) ? null : "IFEQ " + key + " is false";
+    }
+
+    @Override
+    public @Nullable String findViolation(byte @Nullable [] actual, ValueKind kind) {
+      Outcome outcome =
+          actual != null && kind == ValueKind.RECORD ? IdempotencyRecord.findOutcome(actual) : null;
+      return outcome != null && Arrays.equals(value, Utf8.encodeText(outcome.name()))
+          ? null
+          : findViolation(actual);
     }
   }
 

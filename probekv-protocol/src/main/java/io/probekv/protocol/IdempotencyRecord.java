@@ -2,6 +2,7 @@ package io.probekv.protocol;
 
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.MalformedMessageException;
+import io.probekv.protocol.wire.WireReader;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,17 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
   public static final int MAX_DIGEST_BYTES = 256;
 
   private static final Codec<IdempotencyRecord> CODEC = Codec.of(IdempotencyRecord.class);
+  private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
+
+  private static final String FORMAT_1_VALUE =
+      "a value of disk format 1, which may be a record or an application's value, so the outcome"
+          + " cannot be determined; check the request, and delete the key only if it never ran";
+
+  /** The components that precede the payload. */
+  public record Header(byte[] digest, ResultType type) {
+    /** Exceeds the encoded size of any header. */
+    public static final int MAX_BYTES = 2 * MAX_DIGEST_BYTES;
+  }
 
   /** The type of a record's result. */
   public enum ResultType {
@@ -48,21 +60,20 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
   }
 
   /**
-   * Decodes the {@code value} of {@code key} as the record of the request with {@code digest}. A
-   * format 1 value has no digest and may be an application's, so it matches only {@link
-   * #NO_DIGEST}.
+   * Decodes the {@code value} of {@code key} as the record of the request with {@code digest}.
    *
-   * @throws RequestException {@code IDEMPOTENCY_MISMATCH} if it is no record, or another request's
+   * @throws RequestException {@code IDEMPOTENCY_MISMATCH} if it is no record, or another request's,
+   *     and {@code OUTCOME_UNKNOWN} for a format 1 value that may be this request's record
    */
   public static IdempotencyRecord decodeRecord(
       Key key, byte[] value, ValueKind kind, byte[] digest) {
     IdempotencyRecord record = decodeAnyRecord(key, value, kind);
     if (!Arrays.equals(record.digest, digest)) {
       throw createMismatch(
-          key,
-          kind == ValueKind.UNTYPED
-              ? "a value of disk format 1, which does not identify its request"
-              : "the record of another request");
+          key, kind == ValueKind.UNTYPED ? FORMAT_1_VALUE : "the record of another request");
+    }
+    if (kind == ValueKind.UNTYPED) {
+      throw new RequestException(ErrorCode.OUTCOME_UNKNOWN, describeContent(key, FORMAT_1_VALUE));
     }
     return record;
   }
@@ -75,21 +86,24 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
    */
   public static @Nullable Outcome decodeOutcome(Key key, byte @Nullable [] value, ValueKind kind) {
     if (value != null && kind == ValueKind.UNTYPED) {
-      throw createMismatch(key, "a value of disk format 1, which may not be an idempotency record");
+      throw createMismatch(key, FORMAT_1_VALUE);
     }
-    return value == null ? null : decodeAnyRecord(key, value, kind).getOutcome();
+    return value == null ? null : toOutcome(decodeAnyRecord(key, value, kind).type);
   }
 
   /**
    * Returns the outcome in a {@code value} of kind {@link ValueKind#RECORD}, or null if it is
-   * malformed.
+   * malformed. It needs only the {@link Header}.
    */
   public static @Nullable Outcome findOutcome(byte[] value) {
-    IdempotencyRecord record = tryDecode(value);
-    return record == null ? null : record.getOutcome();
+    try {
+      return toOutcome(HEADER_CODEC.read(new WireReader(value)).type());
+    } catch (MalformedMessageException e) {
+      return null;
+    }
   }
 
-  private Outcome getOutcome() {
+  private static Outcome toOutcome(ResultType type) {
     return type == ResultType.CONDITION_FAILED ? Outcome.DECLINED : Outcome.COMMITTED;
   }
 
@@ -107,8 +121,11 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
   }
 
   private static RequestException createMismatch(Key key, String content) {
-    return new RequestException(
-        ErrorCode.IDEMPOTENCY_MISMATCH, "idempotency key " + key + " holds " + content);
+    return new RequestException(ErrorCode.IDEMPOTENCY_MISMATCH, describeContent(key, content));
+  }
+
+  private static String describeContent(Key key, String content) {
+    return "idempotency key " + key + " holds " + content;
   }
 
   private static @Nullable IdempotencyRecord tryDecode(byte[] value) {

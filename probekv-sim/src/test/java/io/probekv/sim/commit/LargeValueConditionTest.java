@@ -6,8 +6,10 @@ import com.sun.management.ThreadMXBean;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.Utf8;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
@@ -20,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader copies only a prefix of a large value to evaluate a condition. */
@@ -63,6 +66,24 @@ final class LargeValueConditionTest {
     putValue((digit.repeat(200) + "x").getBytes(StandardCharsets.UTF_8), 0);
 
     assertConditionFails(new Condition.Addable(new Write.Add(KEY, 1, Write.NO_FLOOR)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BYTES,COMMITTED,DECLINED", "CONDITION_FAILED,DECLINED,COMMITTED"})
+  void recordEqualsItsBytesAndTheNameOfItsOutcome(
+      IdempotencyRecord.ResultType type, String name, String otherName) {
+    Write.Put record =
+        new IdempotencyRecord(new byte[272], type, new byte[100_000]).toWrite(KEY, 60_000);
+    assertThat(commit(List.of(), List.of(record))).isEqualTo(OK);
+
+    assertConditionFails(new Condition.Equals(KEY, Utf8.encodeText(otherName)));
+    assertThat(
+            commit(
+                List.of(
+                    new Condition.Equals(KEY, Utf8.encodeText(name)),
+                    new Condition.Equals(KEY, record.value())),
+                List.of()))
+        .isEqualTo(OK);
   }
 
   private void putValue(byte[] value, long ttlMs) {

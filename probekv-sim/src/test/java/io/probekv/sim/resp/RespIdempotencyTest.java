@@ -27,12 +27,14 @@ class RespIdempotencyTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"Submitted", "Blocked", "N", "L42", "Ztrue"})
-  void format1ValueBlocksAPaymentButConfirmsNoDigest(String value) {
+  void format1ValueBlocksAPaymentButConfirmsNone(String value) {
     commitWrite(new Write.Put(Key.of("id"), Utf8.encodeText(value), 0, ValueKind.UNTYPED));
 
     assertThat(client.runCommand("TXN.EXEC id ADDMIN a -5 0 ADD b 5")).startsWith(MISMATCH);
     assertThat(client.runCommand("TXN.BEGIN IDEMPOTENCY id DIGEST pay:5")).startsWith(MISMATCH);
-    assertThat(client.runCommand("TXN.BEGIN IDEMPOTENCY id")).startsWith("-DUPLICATE");
+    assertThat(client.runCommand("TXN.BEGIN IDEMPOTENCY id"))
+        .startsWith("-OUTCOME_UNKNOWN")
+        .contains("cannot be determined");
     assertThat(client.runCommand("MGET id a b")).isEqualTo("[" + value + ", nil, nil]");
   }
 

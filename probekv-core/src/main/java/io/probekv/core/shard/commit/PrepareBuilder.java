@@ -7,8 +7,8 @@ import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Decimals;
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.Limits;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
@@ -45,13 +45,7 @@ final class PrepareBuilder {
    */
   @Nullable String resolveWrites(ShardTransaction transaction, LockTable<ShardTransaction> table) {
     for (Condition condition : request.conditions()) {
-      // A longer value exists, and is neither equal nor a counter. Copying all of it for each
-      // condition would let a small request block the loop for seconds.
-      int prefixBytes = condition.getSizeBytes() + Limits.TRUNCATED_VALUE_BYTES;
-      String violation =
-          condition.findViolation(
-              StoredValues.decodeValue(
-                  context.expiry.readLocked(request.txnId(), condition.key(), prefixBytes)));
+      String violation = findViolation(context, request.txnId(), condition);
       if (violation != null) {
         return violation;
       }
@@ -79,6 +73,15 @@ final class PrepareBuilder {
           });
     }
     return null;
+  }
+
+  /** Evaluates {@code condition}, whose key {@code txnId} has locked. */
+  static @Nullable String findViolation(LeaderContext context, TxnId txnId, Condition condition) {
+    // A longer value exists, and is neither equal nor a counter. Copying all of it for each
+    // condition would let a small request block the loop for seconds.
+    int prefixBytes = condition.getSizeBytes() + IdempotencyRecord.Header.MAX_BYTES;
+    byte[] stored = context.expiry.readLocked(txnId, condition.key(), prefixBytes);
+    return condition.findViolation(StoredValues.decodeValue(stored), StoredValues.getKind(stored));
   }
 
   int getPayloadBytes() {
