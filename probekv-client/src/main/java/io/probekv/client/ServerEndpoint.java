@@ -62,6 +62,7 @@ final class ServerEndpoint {
               options,
               new Handshake.Client(clusterId, loopIndex),
               /* presumedResponsive= */ connection == null);
+      connection.requireClusterMember();
       connectionsByLoopIndex.put(loopIndex, connection);
     }
     return connection;

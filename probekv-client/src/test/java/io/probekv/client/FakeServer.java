@@ -33,6 +33,11 @@ final class FakeServer implements AutoCloseable {
   volatile Handler handler = FakeServer::createSuccess;
   volatile ClusterMap map;
   volatile boolean paused;
+  volatile Reply pingReply = new TxnReply.Pong(1);
+
+  /** The answer to every handshake, or null to accept them. */
+  volatile Reply refusal;
+
   private final ServerSocket listener;
   private final CompletableFuture<Void> acceptor;
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
@@ -74,6 +79,7 @@ final class FakeServer implements AutoCloseable {
     try (socket) {
       DataInputStream input = new DataInputStream(socket.getInputStream());
       Handshake.read(new WireReader(input.readNBytes(input.readInt())));
+      writeReply(socket, Handshake.REFUSAL_REQUEST_ID, refusal);
       while (true) {
         WireReader frame = new WireReader(input.readNBytes(input.readInt()));
         while (paused) {
@@ -93,7 +99,7 @@ final class FakeServer implements AutoCloseable {
       return new ClusterReply.CurrentMap(1, map);
     }
     if (request instanceof TxnRequest.Ping) {
-      return new TxnReply.Pong(1);
+      return pingReply;
     }
     requests.add(request);
     return handler.handleRequest(request);

@@ -53,6 +53,7 @@ public final class Connection implements Transport.Listener {
 
   // Counted in ticks, so that a pause of this process is not attributed to the server.
   private long inputAgeMs;
+  private boolean requiresMember;
   private boolean established;
   private boolean responsive;
   private boolean pingPending;
@@ -75,6 +76,14 @@ public final class Connection implements Transport.Listener {
     this.responsive = presumedResponsive;
     transport = runtime.createTransport(address, handshake, this);
     transport.connect();
+  }
+
+  /**
+   * Writes requests only once the server has answered as a member of the handshake's cluster. Any
+   * other server counts as unavailable, because its address may be a stale seed.
+   */
+  public void requireClusterMember() {
+    requiresMember = true;
   }
 
   public int getServerLoopCount() {
@@ -225,6 +234,10 @@ public final class Connection implements Transport.Listener {
     }
     if (reply instanceof TxnReply.Pong pong) {
       serverLoopCount = Math.max(1, pong.loopCount());
+    } else if (requiresMember && reply instanceof Reply.Failure failure) {
+      // A server that is starting has accepted the handshake without knowing its own cluster.
+      close(createUnavailable(failure.message()));
+      return;
     }
     pingPending = false;
     responsive = true;
@@ -250,9 +263,11 @@ public final class Connection implements Transport.Listener {
   @Override
   public void onReply(long requestId, Reply reply) {
     if (requestId == Handshake.REFUSAL_REQUEST_ID && reply instanceof Reply.Failure refusal) {
+      boolean isForeign =
+          requiresMember && refusal.message().startsWith(Handshake.CLUSTER_ERROR_PREFIX);
       close(
           Reply.Failure.of(
-              refusal.code(),
+              isForeign ? ErrorCode.UNAVAILABLE : refusal.code(),
               "server " + address + " refused the connection: " + refusal.message()));
       return;
     }
