@@ -7,9 +7,11 @@ import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.LockIntent;
 import io.probekv.protocol.peer.ProbeAttachment;
 import io.probekv.protocol.peer.WaitEdge;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   private final ProbeBudget probeBudget;
   private final CycleValidator validator;
   private final HoldForwarder forwarder;
+  private final IntentAnnouncer announcer;
 
   public CoordinatorDetector(Loop loop, ShardRouter router, Host<T> host) {
     this.loop = loop;
@@ -42,6 +45,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
     this.host = host;
     this.probeBudget = new ProbeBudget(loop);
     this.forwarder = new HoldForwarder(loop, host::findTransaction, this::sendToShard);
+    this.announcer = new IntentAnnouncer(loop, router, this::sendToShard);
     this.validator = new CycleValidator(loop, this::abortIfWaiting);
   }
 
@@ -60,6 +64,19 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   /** Records that the later waits of {@code txn} are prepares. */
   public void onCommitStarted(TrackedTransaction txn) {
     txn.hasSentPrepares = true;
+    retractIntents(txn);
+  }
+
+  /** Takes a lock holder with a pending request, in every tick. */
+  public void announceIntents(TrackedTransaction txn, Supplier<List<LockIntent>> listIntents) {
+    if (!txn.isDetectionEnded) {
+      announcer.announceIfDue(txn, listIntents);
+    }
+  }
+
+  /** Records that {@code txn} may no longer need the locks of its announced intents. */
+  public void retractIntents(TrackedTransaction txn) {
+    IntentAnnouncer.retractIntents(txn);
   }
 
   /** Records a shard's report that the call {@code waitId} is in a lock queue. */

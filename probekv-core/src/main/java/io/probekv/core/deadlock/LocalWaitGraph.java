@@ -10,8 +10,8 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.Shortcut;
 import io.probekv.protocol.peer.WaitEdge;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -56,8 +56,19 @@ final class LocalWaitGraph {
   }
 
   Shortcut.LockId getLockId(Lock lock) {
+    Lock.Vertex vertex = lock.getVertex();
     return new Shortcut.LockId(
-        serverId, shardId, table.getEpoch(), lock.getQueueSerial(), lock.hasManyHolders());
+        serverId, shardId, table.getEpoch(), vertex.serial(), vertex.hasManyHolders());
+  }
+
+  /** Returns the locks that have waiters or intents, in an order that is constant while they do. */
+  List<Lock> listAwaitedLocks() {
+    List<Lock> locks = new ArrayList<>(table.getContendedLocks());
+    table.getIntents().getLocks().stream()
+        .filter(lock -> lock.getWaiterCount() == 0)
+        .forEach(locks::add);
+    locks.sort(Comparator.comparingLong(lock -> lock.getVertex().serial()));
+    return locks;
   }
 
   /**
@@ -65,9 +76,10 @@ final class LocalWaitGraph {
    * unreachable coordinator delays all of their validations.
    */
   List<List<WaitEdge>> listUpgradeCycles(Lock lock, RandomGenerator random) {
-    List<Waiter> upgrades = lock.getWaiters().stream().takeWhile(Waiter::isUpgrade).toList();
+    List<Waiter> upgrades = lock.getWaitersAndIntents().stream().filter(Waiter::isUpgrade).toList();
     return IntStream.range(1, upgrades.size())
         .mapToObj(i -> createUpgradeCycle(upgrades.get(i), upgrades.get(random.nextInt(i))))
+        .filter(cycle -> !cycle.isEmpty())
         .toList();
   }
 
@@ -81,12 +93,12 @@ final class LocalWaitGraph {
   }
 
   private List<WaitEdge> createUpgradeCycle(Waiter first, Waiter second) {
-    Lock lock = first.getLock();
-    return first.getOwner() == second.getOwner()
+    Hold firstHold = findHold(first.getLock(), first.getOwner().getTxnId());
+    Hold secondHold = findHold(first.getLock(), second.getOwner().getTxnId());
+    // An intent can outlast its transaction's hold.
+    return firstHold == null || secondHold == null || firstHold == secondHold
         ? List.of()
-        : List.of(
-            createHolderEdge(first, Objects.requireNonNull(lock.findHold(second.getOwner()))),
-            createHolderEdge(second, Objects.requireNonNull(lock.findHold(first.getOwner()))));
+        : List.of(createHolderEdge(first, secondHold), createHolderEdge(second, firstHold));
   }
 
   private @Nullable Hold findHold(Lock lock, TxnId txnId) {
@@ -116,6 +128,13 @@ final class LocalWaitGraph {
     return waiters;
   }
 
+  /** Returns the queued requests and the intents of one wait. */
+  List<Waiter> listWaitersAndIntents(TxnId txnId, int waitId) {
+    List<Waiter> waiters = listWaiters(txnId, waitId);
+    waiters.addAll(table.getIntents().listIntents(txnId, waitId));
+    return waiters;
+  }
+
   /**
    * Returns the waiter of {@code edge}, or null if it has left the queue or belongs to another
    * table.
@@ -124,7 +143,7 @@ final class LocalWaitGraph {
     if (edge.epoch() != table.getEpoch()) {
       return null;
     }
-    return listWaiters(edge.waiter(), edge.waitId()).stream()
+    return listWaitersAndIntents(edge.waiter(), edge.waitId()).stream()
         .filter(waiter -> waiter.getSerial() == edge.waiterSerial())
         .findFirst()
         .orElse(null);

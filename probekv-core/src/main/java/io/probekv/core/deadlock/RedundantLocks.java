@@ -41,7 +41,7 @@ final class RedundantLocks {
   /** Returns an empty list if {@code lock} cannot be redundant. */
   private static List<Member> listMembers(Lock lock, long stalledSerial) {
     List<Member> members = new ArrayList<>(2);
-    for (Waiter waiter : lock.getWaiters()) {
+    for (Waiter waiter : lock.getWaitersAndIntents()) {
       // A wait that only the queue's order causes is ended by a reorder of that one queue.
       if (!waiter.getOwner().hasSeveralWaiters() || !waiter.conflictsWithHolders()) {
         return List.of();

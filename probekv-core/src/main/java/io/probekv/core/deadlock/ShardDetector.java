@@ -11,6 +11,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.LockIntent;
 import io.probekv.protocol.peer.ProbeAttachment;
 import io.probekv.protocol.peer.WaitEdge;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ public final class ShardDetector {
 
     /**
      * Requests the locks of any call of {@code txnId} that admission has deferred. The transaction
-     * blocks another, and a deferred call has no edges.
+     * blocks another, which may have the permit that it waits for.
      */
     default void admitDeferredCall(TxnId txnId) {}
   }
@@ -110,6 +111,9 @@ public final class ShardDetector {
     } else if (message instanceof DetectorMessage.CheckEdges check) {
       answerCheck(from, check);
     } else if (message instanceof DetectorMessage.BlockingWaits blocking) {
+      for (LockIntent.Announcement announcement : blocking.announcements()) {
+        table.getIntents().putIntents(announcement, host.findOwner(announcement.txnId()));
+      }
       for (DetectorMessage.BlockingWait wait : blocking.waits()) {
         host.admitDeferredCall(wait.txnId());
         monitor.addBlockingWait(blocking.round(), wait);

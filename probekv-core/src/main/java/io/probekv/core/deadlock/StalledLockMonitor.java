@@ -70,8 +70,9 @@ final class StalledLockMonitor {
           Math.max(
               round + 1, loop.getWallClockMicros() / 1000 / DetectorLimits.REFRESH_INTERVAL_MS);
       table.expireInheritedAges(DetectorLimits.SHORTCUT_TTL_MS);
-      redundantLocks.findLocks(table.getContendedLocks(), stalledSerial);
-      sendStalledHolds();
+      List<Lock> locks = graph.listAwaitedLocks();
+      redundantLocks.findLocks(locks, stalledSerial);
+      sendStalledHolds(locks);
     }
   }
 
@@ -79,9 +80,9 @@ final class StalledLockMonitor {
     return lock.isHeldSince(stalledSerial) && !redundantLocks.containsLock(lock);
   }
 
-  private void sendStalledHolds() {
+  private void sendStalledHolds(List<Lock> locks) {
     Map<Long, List<BlockingHold>> holdsByCoordinator = new LinkedHashMap<>();
-    for (Lock lock : table.getContendedLocks()) {
+    for (Lock lock : locks) {
       if (!isReported(lock)) {
         continue;
       }
@@ -89,7 +90,7 @@ final class StalledLockMonitor {
           .listUpgradeCycles(lock, loop.getRandom())
           .forEach(cycle -> CycleResolver.resolveCycle(loop, cycle));
       boolean mayBeOnCycle =
-          lock.getWaiters().stream().anyMatch(next -> next.getOwner().mayBlockOthers());
+          lock.getWaitersAndIntents().stream().anyMatch(next -> next.getOwner().mayBlockOthers());
       LockId lockId = mayBeOnCycle ? graph.getLockId(lock) : null;
       AgeInheritance inheritance = new AgeInheritance(lock);
       for (Hold hold : lock.listHolds()) {
@@ -117,7 +118,7 @@ final class StalledLockMonitor {
     graph
         .listWaiters(wait.txnId(), wait.waitId())
         .forEach(waiter -> table.inheritAge(waiter, wait.inheritedAge()));
-    for (Waiter waiter : graph.listWaiters(wait.txnId(), wait.waitId())) {
+    for (Waiter waiter : graph.listWaitersAndIntents(wait.txnId(), wait.waitId())) {
       waiter.getOwner().setFlag(Flag.BLOCKS_OTHERS);
       if (isReported(waiter.getLock())) {
         wait.holds().forEach(hold -> addStep(holdRound, hold, waiter));

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The detector's state for one transaction, at its coordinator. */
 public class TrackedTransaction {
-  /** One lock request or prepare that has not been answered. */
+  /** One lock request or prepare that has not been answered, or the intents on one shard. */
   static final class PendingWait {
     final int waitId;
     int shardId;
@@ -37,6 +37,7 @@ public class TrackedTransaction {
   boolean hasManyStalledHolds;
   boolean isInWaitChain;
   @Nullable LockId vertex;
+  IntentAnnouncer.@Nullable State intentState;
   private int stalledHoldCount;
   private long stalledHoldPeriod;
   // The least ages that its stalled holds inherited in inheritancePeriod, and in the one before.

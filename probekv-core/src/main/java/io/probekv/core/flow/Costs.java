@@ -5,6 +5,8 @@ import io.probekv.protocol.Limits;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.LockIntent;
 import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.RaftMessage;
@@ -67,6 +69,10 @@ public final class Costs {
     return byteCount;
   }
 
+  public static long estimateIntents(List<LockIntent> intents) {
+    return estimateKeys(intents.stream().map(LockIntent::key).toList());
+  }
+
   public static long estimateMessage(PeerMessage message) {
     return BASE_BYTES + estimatePayload(message);
   }
@@ -78,6 +84,10 @@ public final class Costs {
       return estimateKeys(acquire.keys());
     } else if (message instanceof ShardMessage.ReadSnapshot read) {
       return estimateKeys(read.keys());
+    } else if (message instanceof DetectorMessage.BlockingWaits waits) {
+      return waits.announcements().stream()
+          .mapToLong(next -> estimateIntents(next.intents()))
+          .sum();
     } else if (message instanceof CoordinatorMessage.Granted granted) {
       return estimateValues(granted.values());
     } else if (message instanceof CoordinatorMessage.Completed completed) {

@@ -71,7 +71,7 @@ final class GrantScheduler {
   }
 
   boolean reorderForCycle(Waiter waiter) {
-    if (waiter.isUpgrade() || !waiter.lock.isCompatible(waiter.mode, null)) {
+    if (!waiter.isQueued() || waiter.isUpgrade() || waiter.conflictsWithHolders()) {
       return false;
     }
     boolean hasEnded = policy.tryEndWaitByBypass(waiter);
@@ -80,7 +80,6 @@ final class GrantScheduler {
   }
 
   void inheritAge(Waiter waiter, InheritedAge inheritedAge) {
-    WaitQueue queue = waiter.lock.queue;
     long effectiveAge = Math.min(inheritedAge.age(), waiter.owner.getAge());
     // A donor's age may have fallen since it was passed on.
     for (TxnId donorId : inheritedAge.donors()) {
@@ -93,8 +92,8 @@ final class GrantScheduler {
     }
     waiter.inheritedAge = inheritedAge;
     waiter.inheritedAtMs = loop.getMonotonicMs();
-    if (effectiveAge != waiter.effectiveAge && queue != null && queue.containsWaiter(waiter)) {
-      queue.moveWaiter(waiter, waiter.tier, effectiveAge);
+    if (effectiveAge != waiter.effectiveAge && waiter.isQueued()) {
+      waiter.lock.requireQueue().moveWaiter(waiter, waiter.tier, effectiveAge);
       grantWaiters(waiter.lock);
     }
   }
@@ -175,7 +174,8 @@ final class GrantScheduler {
   private void enqueueWaiter(Waiter waiter) {
     Lock lock = waiter.lock;
     if (lock.queue == null) {
-      lock.queue = new WaitQueue(waiter.serial);
+      lock.ensureVertex(waiter.serial);
+      lock.queue = new WaitQueue();
       contendedLocks.add(lock);
     }
     lock.queue.addWaiter(waiter);

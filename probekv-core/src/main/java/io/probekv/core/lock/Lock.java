@@ -7,11 +7,21 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The holders and waiters of one key. It exists only while it has either. */
 public final class Lock {
+  /**
+   * Names a lock in the wait-for graph. It is constant for as long as the lock has waiters or
+   * intents, because paths that name one lock differently are not joined.
+   *
+   * @param hasManyHolders the lock's state when the first of those arrived
+   */
+  public record Vertex(long serial, boolean hasManyHolders) {}
+
   private static final int MAX_FEW_HOLDERS = 8;
 
   final Key key;
@@ -23,6 +33,11 @@ public final class Lock {
   private int addCount;
   private @Nullable Escrow escrow;
   @Nullable WaitQueue queue;
+
+  /** Its entries in the {@link IntentTable}, or null without any. */
+  @Nullable Set<Waiter> intents;
+
+  private @Nullable Vertex vertex;
 
   Lock(Key key) {
     this.key = key;
@@ -62,9 +77,25 @@ public final class Lock {
     return firstHold != null && firstHold.serial <= serial;
   }
 
-  /** Returns a number that identifies the lock in its table for as long as it has waiters. */
-  public long getQueueSerial() {
-    return requireQueue().serial;
+  /** The lock must have waiters or intents. */
+  public Vertex getVertex() {
+    return Objects.requireNonNull(vertex, "vertex is null: the lock has no waiters or intents");
+  }
+
+  /** Takes the serial of a waiter or intent that is about to be added. */
+  void ensureVertex(long serial) {
+    if (queue == null && intents == null) {
+      vertex = new Vertex(serial, hasManyHolders());
+    }
+  }
+
+  /** Returns the waiters in queue order, and then the intents that conflict with a hold. */
+  public Collection<Waiter> getWaitersAndIntents() {
+    return intents == null
+        ? getWaiters()
+        : Stream.concat(
+                getWaiters().stream(), intents.stream().filter(Waiter::conflictsWithHolders))
+            .toList();
   }
 
   /**

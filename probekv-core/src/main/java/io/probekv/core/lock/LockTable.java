@@ -36,11 +36,13 @@ public final class LockTable<O extends LockOwner> {
   public static final long CONVOY_DELAY_MS = 25;
 
   private final GrantScheduler scheduler;
+  private final IntentTable intents;
   private final long epoch;
 
   @SuppressWarnings("unchecked") // Holds and waiters are created only for owners of type O.
   public LockTable(Loop loop, Listener<O> listener) {
     this.scheduler = new GrantScheduler(loop, (Listener<LockOwner>) listener);
+    this.intents = new IntentTable(loop, scheduler);
     this.epoch = loop.getRandom().nextLong();
   }
 
@@ -124,9 +126,14 @@ public final class LockTable<O extends LockOwner> {
         || lock.getWaiters().stream().allMatch(waiter -> age < waiter.owner.getAge());
   }
 
-  /** Lets compatible waiters pass a head that a stalled holder blocks. */
+  public IntentTable getIntents() {
+    return intents;
+  }
+
+  /** Lets compatible waiters pass a head that a stalled holder blocks, and expires intents. */
   public void tick() {
     scheduler.tick();
+    intents.removeExpiredIntents();
   }
 
   /**

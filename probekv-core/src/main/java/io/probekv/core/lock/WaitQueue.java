@@ -19,9 +19,6 @@ final class WaitQueue {
 
   private static final int HANDOVER_AVERAGE_WINDOW = 16;
 
-  /** The serial of the first waiter that was added. */
-  final long serial;
-
   final NavigableSet<Waiter> waiters = new TreeSet<>(QUEUE_ORDER);
 
   /** The exclusive requests whose grant priority is positive, highest first. */
@@ -33,10 +30,6 @@ final class WaitQueue {
   private long meanHandoverIntervalMicros;
   private int exclusiveCount;
   private int addCount;
-
-  WaitQueue(long serial) {
-    this.serial = serial;
-  }
 
   @Nullable Waiter getHead() {
     return waiters.isEmpty() ? null : waiters.first();

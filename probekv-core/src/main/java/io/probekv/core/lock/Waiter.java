@@ -88,6 +88,11 @@ public final class Waiter {
     return !lock.isCompatible(mode, null);
   }
 
+  /** Returns false for an intent, and after the wait has ended. */
+  boolean isQueued() {
+    return lock.queue != null && lock.queue.containsWaiter(this);
+  }
+
   boolean hasInheritedAge() {
     return effectiveAge < owner.getAge();
   }

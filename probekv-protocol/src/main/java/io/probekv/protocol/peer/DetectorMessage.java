@@ -2,7 +2,9 @@ package io.probekv.protocol.peer;
 
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -80,9 +82,22 @@ public sealed interface DetectorMessage extends PeerMessage {
   record BlockingWait(
       TxnId txnId, int waitId, InheritedAge inheritedAge, List<BlockingHold> holds) {}
 
-  /** Forwards {@link BlockingHolds} to a shard on which their transactions wait. */
+  /**
+   * Forwards {@link BlockingHolds} to a shard on which their transactions wait, or announces waits
+   * that are in none of its lock queues.
+   */
   @Tag(126)
-  record BlockingWaits(int shardId, long round, List<BlockingWait> waits) implements ToShard {}
+  record BlockingWaits(
+      int shardId,
+      long round,
+      List<BlockingWait> waits,
+      @Since(value = ClusterVersions.SECOND, ignorable = true)
+          List<LockIntent.Announcement> announcements)
+      implements ToShard {
+    public BlockingWaits(int shardId, long round, List<BlockingWait> waits) {
+      this(shardId, round, waits, List.of());
+    }
+  }
 
   /** Paths whose lower-ranked end is a lock of the shard. */
   @Tag(128)

@@ -1,6 +1,8 @@
 package io.probekv.sim.oracle;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
@@ -20,6 +22,11 @@ import java.util.function.Supplier;
  * age.
  */
 final class ClientPool {
+  /** Receives the locks of each request when it is sent, and none when a read is answered. */
+  interface RequestListener {
+    void onRequestChanged(String label, Map<Key, LockMode> request);
+  }
+
   private static final Reply ROLLED_BACK =
       Reply.Failure.of(ErrorCode.ERR, "the client rolled back");
   private static final long MIN_BACKOFF_MICROS = 1000;
@@ -32,6 +39,7 @@ final class ClientPool {
   private final Map<Integer, SimConnection> connections = new HashMap<>();
   private final Map<String, ClientAttempt> openAttempts = new LinkedHashMap<>();
   private final LongArrayList commitLatenciesMicros = new LongArrayList();
+  private RequestListener requestListener = (label, request) -> {};
   private long lastHandle;
   private long lastAge;
   private int runningClientCount;
@@ -43,6 +51,10 @@ final class ClientPool {
     this.simulator = cluster.getSimulator();
     this.drawPlan = drawPlan;
     this.onOutcome = onOutcome;
+  }
+
+  void setRequestListener(RequestListener requestListener) {
+    this.requestListener = requestListener;
   }
 
   void startClients(int clientCount) {
@@ -146,6 +158,7 @@ final class ClientPool {
       }
       TxnOptions begin =
           index == 0 ? new TxnOptions(false, age, plan.lockTimeoutMs(), label) : null;
+      requestListener.onRequestChanged(label, plan.listLocks(index));
       if (index == plan.steps().size()) {
         hasSentLastRequest = true;
         connection.sendRequest(
@@ -159,6 +172,9 @@ final class ClientPool {
             if (reply instanceof Reply.Failure) {
               endAttempt(reply);
             } else {
+              if (openAttempts.containsKey(label)) {
+                requestListener.onRequestChanged(label, Map.of());
+              }
               simulator.scheduleMicros(step.delayMicros(), () -> runStep(index + 1));
             }
           });

@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,15 @@ final class ClusterObserver {
   }
 
   /** A lock table. It is deposed if its shard has a leader with a higher term. */
-  record Table(int serverId, int shardId, boolean isDeposed, LockTable<?> locks) {}
+  record Table(int serverId, int shardId, boolean isDeposed, LockTable<?> locks) {
+    /** Returns the locks that have waiters or intents. */
+    List<Lock> listAwaitedLocks() {
+      return Stream.concat(
+              locks.getContendedLocks().stream(), locks.getIntents().getLocks().stream())
+          .distinct()
+          .toList();
+    }
+  }
 
   /** A request whose answer its coordinator awaits, and an active holder that conflicts with it. */
   record Conflict(TxnId waiter, TxnId holder, Key key, int shardId) {}
@@ -106,14 +116,16 @@ final class ClusterObserver {
     return txnId;
   }
 
-  /** Returns the lock tables that have waiters. */
+  /** Returns the lock tables that have waiters or intents. */
   List<Table> listTables() {
     List<Table> tables = new ArrayList<>();
     for (SimServer server : cluster.getServers()) {
       for (Node node : server.getNodes()) {
         for (Shard shard : node.getShardHost().getShards()) {
           LockTable<?> locks = shard.getLockTable();
-          if (locks != null && !locks.getContendedLocks().isEmpty()) {
+          if (locks != null
+              && !(locks.getContendedLocks().isEmpty()
+                  && locks.getIntents().getLocks().isEmpty())) {
             tables.add(
                 new Table(server.getId(), shard.getId(), isDeposed(server, shard.getId()), locks));
           }
@@ -130,7 +142,7 @@ final class ClusterObserver {
   WaitForGraph captureConflicts() {
     WaitForGraph graph = new WaitForGraph();
     for (Table table : listTables()) {
-      for (Lock lock : table.locks().getContendedLocks()) {
+      for (Lock lock : table.listAwaitedLocks()) {
         List<Hold> holds = lock.listHolds();
         graph.addLock(
             lock,
@@ -145,9 +157,15 @@ final class ClusterObserver {
   Set<Conflict> listConflicts(Set<TxnId> members, Predicate<Table> filter) {
     Set<Conflict> conflicts = new HashSet<>();
     for (Table table : listTables().stream().filter(filter).toList()) {
+      Map<TxnId, List<Waiter>> intentsByOwner =
+          table.locks().getIntents().getLocks().stream()
+              .flatMap(lock -> lock.getWaitersAndIntents().stream().skip(lock.getWaiterCount()))
+              .collect(Collectors.groupingBy(intent -> intent.getOwner().getTxnId()));
       for (TxnId member : members) {
         LockOwner owner = table.locks().findWaitingOwner(member);
-        for (Waiter waiter : owner == null ? List.<Waiter>of() : owner.listWaiters()) {
+        List<Waiter> waiters = owner == null ? new ArrayList<>() : owner.listWaiters();
+        waiters.addAll(intentsByOwner.getOrDefault(member, List.of()));
+        for (Waiter waiter : waiters) {
           for (Hold hold : waiter.getLock().listHolds()) {
             TxnId holder = hold.getOwner().getTxnId();
             if (members.contains(holder)

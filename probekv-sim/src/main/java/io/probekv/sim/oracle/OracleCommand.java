@@ -15,6 +15,9 @@ public final class OracleCommand extends TraceableSeedBatch {
   @Option(names = "--wide", description = "Add transactions that request 10 to 40 keys at once.")
   boolean isWide;
 
+  @Option(names = "--idle-holders", description = "Add transactions that hold a lock for 4 s.")
+  boolean hasIdleHolders;
+
   @Option(names = "--bypass-validation", description = "Inject a bug that must cause phantoms.")
   boolean bypassesValidation;
 
@@ -27,6 +30,9 @@ public final class OracleCommand extends TraceableSeedBatch {
   @Override
   protected Verdict runSimulation(Simulator simulator) {
     OracleSimulation simulation = new OracleSimulation(simulator, isLarge, isWide);
+    if (hasIdleHolders) {
+      simulation.enableIdleHolders();
+    }
     if (bypassesValidation) {
       SimNetwork network = simulation.getCluster().getNetwork();
       network.addFilter(new ValidationBypass(network));

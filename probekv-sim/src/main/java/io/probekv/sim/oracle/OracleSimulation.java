@@ -22,12 +22,14 @@ final class OracleSimulation {
   private static final long DRAIN_TIMEOUT_MS = 100_000;
 
   private static final int CLIENTS_PER_DRAIN_TIMEOUT = 48;
+  private static final long IDLE_HOLDER_INTERVAL_MS = 1500;
 
   private final Simulator simulator;
   private final SimCluster cluster;
   private final RandomWorkload workload;
   private final boolean isLarge;
   private final int taskMicros;
+  private long nextIdleHolderMs = Long.MAX_VALUE;
 
   OracleSimulation(long seed) {
     this(seed, false);
@@ -75,14 +77,36 @@ final class OracleSimulation {
     return cluster;
   }
 
+  /** Adds transactions that stay idle with a lock, so that others wait without being deadlocked. */
+  void enableIdleHolders() {
+    nextIdleHolderMs = simulator.getNowMs() + IDLE_HOLDER_INTERVAL_MS;
+  }
+
+  private LockPlan drawPlan() {
+    if (simulator.getNowMs() < nextIdleHolderMs) {
+      return workload.drawPlan(simulator);
+    }
+    nextIdleHolderMs += IDLE_HOLDER_INTERVAL_MS;
+    return workload.drawIdlePlan(simulator);
+  }
+
   Findings runChecks() {
     Findings findings = new Findings();
     ClusterObserver observer = new ClusterObserver(cluster, taskMicros);
     VictimChecker victims = new VictimChecker(observer, findings);
     LeaderFaults faults = new LeaderFaults(cluster, observer);
     new CycleAgeChecker(simulator, observer, faults::isReachable, findings, workload).sampleGraph();
+    RequestCycleChecker requests = new RequestCycleChecker(cluster, faults::isReachable, findings);
+    requests.sampleGraph();
     ClientPool clients =
-        new ClientPool(cluster, () -> workload.drawPlan(simulator), victims::checkOutcome);
+        new ClientPool(
+            cluster,
+            this::drawPlan,
+            (label, reply) -> {
+              victims.checkOutcome(label, reply);
+              requests.checkOutcome(label, reply);
+            });
+    clients.setRequestListener(requests);
     long initialTermSum = sumTerms();
     if (simulator.drawBoolean(0.7)) {
       faults.scheduleFaults(simulator.getNowMs() + LOAD_DURATION_MS);

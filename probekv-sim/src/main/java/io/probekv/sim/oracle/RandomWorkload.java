@@ -83,6 +83,13 @@ record RandomWorkload(
         simulator.drawBoolean(rollbackProbability) ? random.nextLong(1, 30_000L * linkDelayMs) : 0);
   }
 
+  /** Returns a transaction that holds one key for longer than any cycle may last. */
+  LockPlan drawIdlePlan(Simulator simulator) {
+    RandomGenerator random = simulator.getRandom();
+    LockPlan.Step step = new LockPlan.Step(drawKeys(random, 1), random.nextBoolean(), 4_000_000);
+    return new LockPlan(List.of(step), List.of(), LockPlan.LONG_LOCK_TIMEOUT_MS, 0);
+  }
+
   private List<Key> drawKeys(RandomGenerator random, int count) {
     return random
         .ints(0, keyCount)

@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The global wait-for graph at one instant. It shares no code with the detector. An edge leads from
@@ -46,15 +48,19 @@ final class WaitForGraph {
   void addLock(Lock lock, Predicate<Waiter> includesWaiter, Predicate<Hold> includesHold) {
     List<Hold> holds = lock.listHolds().stream().filter(includesHold).toList();
     holds.forEach(hold -> addEdge(lock, hold.getOwner().getTxnId()));
+    Set<TxnId> holderIds =
+        lock.listHolds().stream()
+            .map(hold -> hold.getOwner().getTxnId())
+            .collect(Collectors.toSet());
     int upgradeCount = 0;
-    for (Waiter waiter : lock.listWaiters(includesWaiter, Integer.MAX_VALUE)) {
+    for (Waiter waiter : lock.getWaitersAndIntents().stream().filter(includesWaiter).toList()) {
       TxnId txnId = waiter.getOwner().getTxnId();
       // Through the lock, an upgrade would wait for itself. A second one is on a cycle anyway.
-      if (lock.findHold(waiter.getOwner()) == null || upgradeCount++ > 0) {
+      if (!holderIds.contains(txnId) || upgradeCount++ > 0) {
         addEdge(txnId, lock);
       } else {
         holds.stream()
-            .filter(hold -> hold.getOwner() != waiter.getOwner())
+            .filter(hold -> !hold.getOwner().getTxnId().equals(txnId))
             .forEach(hold -> addEdge(txnId, hold.getOwner().getTxnId()));
       }
     }

@@ -2,6 +2,7 @@ package io.probekv.sim.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.sim.SimNetwork;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,33 @@ final class OracleTest {
       phantomCount = simulation.runChecks().getCount(Findings.Count.PHANTOMS);
     }
     assertThat(phantomCount).isPositive();
+  }
+
+  @Test
+  void idleHoldersHideNoCycle() {
+    for (long seed = 0; seed < SEED_COUNT; seed++) {
+      OracleSimulation simulation = new OracleSimulation(seed);
+      simulation.enableIdleHolders();
+      assertNoViolation(simulation);
+    }
+  }
+
+  @Test
+  void droppedIntentsLeaveACycleOfRequests() {
+    List<String> violations = List.of();
+    for (long seed = 0; seed < 10 * SEED_COUNT && violations.isEmpty(); seed++) {
+      OracleSimulation simulation = new OracleSimulation(seed);
+      simulation.enableIdleHolders();
+      simulation
+          .getCluster()
+          .getNetwork()
+          .addFilter(
+              envelope ->
+                  !(envelope.message() instanceof DetectorMessage.BlockingWaits waits)
+                      || waits.announcements().isEmpty());
+      violations = simulation.runChecks().getViolations();
+    }
+    assertThat(violations).singleElement().asString().startsWith("REQUESTED cycle");
   }
 
   @Test

@@ -13,7 +13,9 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.LockIntent;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class ContentionAdmission {
   /** The leader that owns the lock table. */
   public interface Host extends PermitClient.Listener {
+    @Nullable LockOwner findOwner(TxnId txnId);
+
     /** Returns the monotonic time at which {@code owner} reached this leader. */
     long getCreatedMs(LockOwner owner);
 
@@ -41,6 +45,8 @@ public final class ContentionAdmission {
    */
   private static final long MIN_LOCK_TIMEOUT_MS = 250;
 
+  private static final int INTENT_INTERVAL_MS = 100;
+
   private final Loop loop;
   private final FlowSettings settings;
   private final LockTable<?> table;
@@ -49,6 +55,7 @@ public final class ContentionAdmission {
   private final CongestedKeys congestedKeys = new CongestedKeys();
   private final UpgradeDeadlockKeys upgradeDeadlockKeys = new UpgradeDeadlockKeys();
   private final Interval resendInterval = new Interval(PermitClient.RESEND_INTERVAL_MS);
+  private final Interval intentInterval = new Interval(INTENT_INTERVAL_MS);
   private final long markRecoveryEndMs;
 
   public ContentionAdmission(LeaderContext context, LockTable<?> table, Host host) {
@@ -172,6 +179,9 @@ public final class ContentionAdmission {
   public void tick() {
     long nowMs = loop.getMonotonicMs();
     permits.tickOwnPool(nowMs);
+    if (intentInterval.tryStart(nowMs)) {
+      permits.forEachCallDeferredSince(nowMs - INTENT_INTERVAL_MS, this::announceIntents);
+    }
     if (!resendInterval.tryStart(nowMs)) {
       return;
     }
@@ -185,6 +195,21 @@ public final class ContentionAdmission {
           .forEach(key -> host.abortWaitingHolders(key, MAX_HOLDER_WAIT_MS));
     }
     permits.resendRequests(nowMs);
+  }
+
+  /** The transaction of a deferred call may hold locks, even in its first request. */
+  private void announceIntents(ShardMessage.Acquire call) {
+    table
+        .getIntents()
+        .putIntents(
+            new LockIntent.Announcement(
+                call.txnId(),
+                call.options().age(),
+                call.options().label(),
+                call.waitId(),
+                3 * INTENT_INTERVAL_MS,
+                LockIntent.createForKeys(call.keys(), call.mode())),
+            host.findOwner(call.txnId()));
   }
 
   /**

@@ -15,6 +15,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.ShardMessage.PermitMessage;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -167,6 +168,13 @@ public final class PermitClient {
   /** Passes the congested key of each deferred call, and the monotonic time of its deferral. */
   public void forEachDeferredCall(ObjLongConsumer<Key> action) {
     deferred.values().forEach(requester -> action.accept(requester.key, requester.sinceMs));
+  }
+
+  /** Passes each call that has been deferred since the monotonic time {@code maxSinceMs}. */
+  void forEachCallDeferredSince(long maxSinceMs, Consumer<ShardMessage.Acquire> action) {
+    deferred.values().stream()
+        .filter(requester -> requester.sinceMs <= maxSinceMs)
+        .forEach(requester -> action.accept(requester.call));
   }
 
   /** Returns the permit of {@code txnId}, or cancels its request for one. */

@@ -113,6 +113,7 @@ public final class CallLocker {
 
   void onCallAdmitted(ShardMessage.Acquire call) {
     ShardTransaction transaction = Objects.requireNonNull(registry.findTransaction(call.txnId()));
+    table.getIntents().removeIntents(call.txnId(), call.waitId());
     loadAndRequestLocks(transaction, call, transaction.findWait(call.waitId()));
   }
 

@@ -94,15 +94,7 @@ public final class CommitSequence {
       List<Key> counters = vote.refusedKeys().stream().filter(key -> !key.isStripe()).toList();
       nextStep = () -> lockKeysAndAttempt(counters, LockMode.EXCLUSIVE);
     }
-    new Withdrawal(
-            transaction,
-            requestId,
-            attempt.getParticipants(),
-            attempt.getStartTimestamp(),
-            shardId,
-            reservedAdd,
-            nextStep)
-        .start(null);
+    new Withdrawal(transaction, requestId, attempt, shardId, reservedAdd, nextStep).start(null);
   }
 
   private void avoidStripes(Key stripe) {
@@ -121,16 +113,23 @@ public final class CommitSequence {
       CommitPlanner.planAttempt(this).start(null);
       return;
     }
+    List<Key> readKeys = Stream.concat(keys.stream(), counters.stream()).distinct().toList();
+    WriteCommit expectedAttempt =
+        new WriteCommit(
+            this,
+            transaction.getContext().stripeHints().routeAdds(request.writes(), homeKeys),
+            request.conditions());
     new LockingRead(
             transaction,
             requestId,
-            Stream.concat(keys.stream(), counters.stream()).distinct().toList(),
+            readKeys,
             counters.isEmpty() ? mode : LockMode.EXCLUSIVE,
             false,
             (read, values) -> {
               transaction.removeRequest(read);
               CommitPlanner.planAttempt(this).start(null);
             })
+        .withCommitIntents(() -> expectedAttempt.listLocksExcept(readKeys))
         .start(null);
   }
 }

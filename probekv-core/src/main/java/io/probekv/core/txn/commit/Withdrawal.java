@@ -6,6 +6,7 @@ import io.probekv.core.txn.state.ShardCall;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.LockIntent;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,24 +16,20 @@ import org.jspecify.annotations.Nullable;
  * the transaction's read locks. Meanwhile the add that was blocked, if any, waits for its lock.
  */
 final class Withdrawal extends CoordinatorOperation {
-  private final int[] participants;
-  private final long startTimestamp;
+  private final WriteCommit attempt;
   private final int refusingShardId;
   private final Write.@Nullable Add reservedAdd;
   private final Runnable nextStep;
 
-  /** {@code participants} and {@code startTimestamp} are those of the refused attempt. */
   Withdrawal(
       Transaction transaction,
       long requestId,
-      int[] participants,
-      long startTimestamp,
+      WriteCommit attempt,
       int refusingShardId,
       Write.@Nullable Add reservedAdd,
       Runnable nextStep) {
     super(transaction, requestId);
-    this.participants = participants;
-    this.startTimestamp = startTimestamp;
+    this.attempt = attempt;
     this.refusingShardId = refusingShardId;
     this.reservedAdd = reservedAdd;
     this.nextStep = nextStep;
@@ -40,11 +37,14 @@ final class Withdrawal extends CoordinatorOperation {
 
   @Override
   public void run() {
-    for (int shardId : participants) {
+    for (int shardId : attempt.getParticipants()) {
       if (shardId != refusingShardId) {
         sendCall(
             new ShardMessage.Withdraw(
-                shardId, transaction.getTxnId(), transaction.allocateWaitId(), startTimestamp));
+                shardId,
+                transaction.getTxnId(),
+                transaction.allocateWaitId(),
+                attempt.getStartTimestamp()));
       }
     }
     if (reservedAdd != null) {
@@ -52,6 +52,12 @@ final class Withdrawal extends CoordinatorOperation {
     } else if (transaction.getCalls().isEmpty()) {
       onRoundCompleted();
     }
+  }
+
+  @Override
+  public List<LockIntent> listIntents() {
+    return attempt.listLocksExcept(
+        reservedAdd == null ? List.of() : List.of(reservedAdd.key().getHomeKey()));
   }
 
   private void reserveAdd(Write.Add add) {

@@ -8,17 +8,23 @@ import io.probekv.core.txn.state.ShardCall;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.LockIntent;
 import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +94,34 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
 
   boolean hasCondition(Key key) {
     return conditions.stream().anyMatch(condition -> condition.key().equals(key));
+  }
+
+  @Override
+  public List<LockIntent> listIntents() {
+    return startTimestamp == 0 ? listLocksExcept(List.of()) : List.of();
+  }
+
+  /**
+   * Returns the locks of this attempt, other than those on {@code requestedKeys} or their stripes.
+   */
+  List<LockIntent> listLocksExcept(List<Key> requestedKeys) {
+    Map<Key, LockMode> modesByKey = new LinkedHashMap<>();
+    for (Write write : writes) {
+      if (!locks.coversWrites(List.of(write))) {
+        modesByKey.put(write.key(), write.asAdd() == null ? LockMode.EXCLUSIVE : LockMode.ADD);
+      }
+    }
+    for (Condition condition : conditions) {
+      modesByKey.merge(
+          condition.key(),
+          LockMode.SHARED,
+          (first, second) -> first == second ? first : LockMode.EXCLUSIVE);
+    }
+    Set<Key> excludedKeys = new HashSet<>(requestedKeys);
+    return modesByKey.entrySet().stream()
+        .filter(entry -> !excludedKeys.contains(entry.getKey().getHomeKey()))
+        .map(entry -> new LockIntent(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   @Override

@@ -79,6 +79,7 @@ public final class ProgressMonitor {
       transaction.abortAsUnreachable(failedCall.getShardId());
     } else {
       checkOldestRequest(transaction);
+      transaction.announceIntents();
     }
   }
 

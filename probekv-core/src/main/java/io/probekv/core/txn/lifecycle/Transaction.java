@@ -127,6 +127,17 @@ public final class Transaction extends TrackedTransaction {
     return requests.isEmpty() ? null : requests.get(0);
   }
 
+  /** Keeps the waits of a lock holder that are in no lock queue visible to the detector. */
+  void announceIntents() {
+    if (!requests.isEmpty() && preparedCommit == null && !locks.getTokens().isEmpty()) {
+      context
+          .detector()
+          .announceIntents(
+              this,
+              () -> requests.stream().flatMap(request -> request.listIntents().stream()).toList());
+    }
+  }
+
   public void markCommitting() {
     committing = true;
   }
@@ -304,6 +315,7 @@ public final class Transaction extends TrackedTransaction {
   /** Ends {@code request} without a reply. */
   public void removeRequest(PendingRequest request) {
     requests.remove(request);
+    context.detector().retractIntents(this);
     addRequestBytes(-request.getHeldBytes());
     removeFromBulkQueue(request);
     recordActivity();

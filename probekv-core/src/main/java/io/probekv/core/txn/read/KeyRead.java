@@ -58,6 +58,12 @@ abstract class KeyRead extends CoordinatorOperation {
     return gather != null;
   }
 
+  /** Returns the stripes of the counters that the current round has read so far. */
+  final List<Key> listKnownStripes() {
+    StripeGather known = StripeGather.findGather(keys, values, kinds);
+    return known == null ? List.of() : known.getStripeKeys();
+  }
+
   /** Makes the stripes of the counters that were just read the current keys, if there are any. */
   final boolean trySelectStripes() {
     gather = StripeGather.findGather(keys, values, kinds);

@@ -11,9 +11,12 @@ import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.LockIntent;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Locks and reads keys. */
@@ -34,6 +37,8 @@ public final class LockingRead extends KeyRead {
   /** The index of the first key that is not requested yet. */
   private int nextIndex;
 
+  private Supplier<List<LockIntent>> listCommitIntents = List::of;
+
   public LockingRead(
       Transaction transaction,
       long requestId,
@@ -45,6 +50,24 @@ public final class LockingRead extends KeyRead {
     this.mode = mode;
     this.readsUncommitted = readsUncommitted;
     this.onValues = onValues;
+  }
+
+  /** Makes this read a step of a commit, which needs further locks afterwards. */
+  public LockingRead withCommitIntents(Supplier<List<LockIntent>> listIntents) {
+    listCommitIntents = listIntents;
+    return this;
+  }
+
+  @Override
+  public List<LockIntent> listIntents() {
+    List<LockIntent> intents = new ArrayList<>(listCommitIntents.get());
+    intents.addAll(LockIntent.createForKeys(keys.subList(nextIndex, keys.size()), mode));
+    if (stripeLocks != null && stripeLocks.hasReleasedLocks()) {
+      intents.addAll(LockIntent.createForKeys(keys, mode));
+    } else if (!transaction.getSession().accessesStripes()) {
+      intents.addAll(LockIntent.createForKeys(listKnownStripes(), mode));
+    }
+    return intents;
   }
 
   @Override

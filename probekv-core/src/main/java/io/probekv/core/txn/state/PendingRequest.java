@@ -3,6 +3,8 @@ package io.probekv.core.txn.state;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.txn.context.BulkQueue;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.LockIntent;
+import java.util.List;
 
 /** An unanswered client request, as its transaction sees it: its memory and its callbacks. */
 public abstract class PendingRequest implements BulkQueue.Task {
@@ -43,6 +45,11 @@ public abstract class PendingRequest implements BulkQueue.Task {
   /** Takes a response that is neither a redirect nor a rejection. */
   public abstract void handleResponse(
       ShardCall call, int senderId, CoordinatorMessage.Response response);
+
+  /** Returns the locks that it needs, but has not requested from their shards. */
+  public List<LockIntent> listIntents() {
+    return List.of();
+  }
 
   /** Called periodically on a transaction's oldest request. */
   public void checkProgress() {}

@@ -1,0 +1,26 @@
+package io.probekv.protocol.peer;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.wire.Fixed;
+import java.util.List;
+
+/** A lock that a client has requested, but for which its transaction is not queued yet. */
+public record LockIntent(Key key, LockMode mode) {
+  public static List<LockIntent> createForKeys(List<Key> keys, LockMode mode) {
+    return keys.stream().map(key -> new LockIntent(key, mode)).toList();
+  }
+
+  /**
+   * The intents of one transaction on one shard. They replace earlier ones with the same {@code
+   * waitId}, and expire after {@code ttlMs}.
+   */
+  public record Announcement(
+      TxnId txnId,
+      @Fixed long age,
+      String label,
+      int waitId,
+      int ttlMs,
+      List<LockIntent> intents) {}
+}
