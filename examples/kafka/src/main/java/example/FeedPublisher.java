@@ -12,10 +12,13 @@ import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.Subscription;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.TxnReply;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -29,6 +32,14 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * <p>Arguments: probekv addresses, Kafka addresses, topic, prefix.
  */
 public final class FeedPublisher {
+  /** Leaves room for a record's other fields within Kafka's default limit of 1 MiB. */
+  private static final int MAX_OPERATIONS_BYTES = 1_030_000;
+
+  /** Fits one record in Base64, with the longest key. */
+  private static final int MAX_VALUE_PART_BYTES = 750_000;
+
+  private static final int SNAPSHOT_TRANSACTION_BYTES = 1 << 20;
+
   private final KafkaProducer<String, String> producer;
   private final String topic;
 
@@ -79,23 +90,36 @@ public final class FeedPublisher {
     }
   }
 
-  /** Publishes the existing keys as puts, and returns the cursor of their snapshot. */
+  /**
+   * Publishes the existing keys as puts, and returns the cursor of their snapshot. A scan can
+   * outlast a Kafka transaction, so the first record tells readers to discard an unfinished one.
+   */
   private String publishSnapshot(ProbeKvClient client, String prefix) {
     producer.beginTransaction();
+    sendRecord(createRecord("reset", 0));
+    producer.commitTransaction();
     long timestamp = 0;
+    List<Write> puts = new ArrayList<>();
+    long putBytes = 0;
     try (Transaction snapshot = client.beginTransaction(TransactionOptions.READ_ONLY)) {
       for (byte[] position = {}; position != null; ) {
         ScanPage page = snapshot.scanPage(Key.of(prefix), position, 500);
         timestamp = page.snapshotTimestamp();
         position = page.nextCursor();
-        sendCommit(
-            "snapshot",
-            timestamp,
-            page.entries().stream()
-                .<Write>map(entry -> new Write.Put(entry.key(), entry.value(), entry.ttlMs()))
-                .toList());
+        for (ScanEntry entry : page.entries()) {
+          puts.add(new Write.Put(entry.key(), entry.value(), entry.ttlMs()));
+          putBytes += entry.key().getBytes().length + entry.value().length;
+        }
+        if (putBytes >= SNAPSHOT_TRANSACTION_BYTES || position == null) {
+          producer.beginTransaction();
+          sendCommit("snapshot", timestamp, puts);
+          producer.commitTransaction();
+          puts.clear();
+          putBytes = 0;
+        }
       }
     }
+    producer.beginTransaction();
     String cursor = new FeedCursor(client.getClusterMap().clusterId(), timestamp).toString();
     commitCursor(timestamp, cursor);
     return cursor;
@@ -107,23 +131,54 @@ public final class FeedPublisher {
     commitCursor(batch.getResolvedTimestamp(), batch.getCursor());
   }
 
+  /** A large commit becomes consecutive records with the same id. */
   private void sendCommit(String id, long timestamp, List<Write> writes) {
     ObjectNode record = createRecord("commit", timestamp).put("id", id);
     ArrayNode operations = record.putArray("writes");
+    int recordBytes = 0;
     for (Write write : writes) {
-      ObjectNode operation =
-          operations
-              .addObject()
-              .put("key", new String(write.key().getBytes(), StandardCharsets.UTF_8));
-      if (write instanceof Write.Add add) {
-        operation.put("op", "add").put("delta", add.delta());
-      } else if (write instanceof Write.Put put) {
-        operation.put("op", "put").put("value_base64", put.value()).put("ttl_ms", put.ttlMs());
-      } else {
-        operation.put("op", "delete");
+      for (ObjectNode operation : encodeWrite(write)) {
+        int operationBytes = operation.toString().getBytes(StandardCharsets.UTF_8).length + 1;
+        if (recordBytes + operationBytes > MAX_OPERATIONS_BYTES) {
+          sendRecord(record);
+          operations.removeAll();
+          recordBytes = 0;
+        }
+        operations.add(operation);
+        recordBytes += operationBytes;
       }
     }
     sendRecord(record);
+  }
+
+  /** A large value becomes a put of its first part and an append of the rest. */
+  private static List<ObjectNode> encodeWrite(Write write) {
+    if (write instanceof Write.Add add) {
+      return List.of(createOperation(write.key(), "add").put("delta", add.delta()));
+    }
+    if (!(write instanceof Write.Put put)) {
+      return List.of(createOperation(write.key(), "delete"));
+    }
+    List<ObjectNode> parts = new ArrayList<>();
+    for (int start = 0; start == 0 || start < put.value().length; start += MAX_VALUE_PART_BYTES) {
+      int end = Math.min(put.value().length, start + MAX_VALUE_PART_BYTES);
+      parts.add(
+          createOperation(write.key(), start == 0 ? "put" : "append")
+              .put("value_base64", Arrays.copyOfRange(put.value(), start, end))
+              .put("ttl_ms", put.ttlMs()));
+    }
+    return parts;
+  }
+
+  private static ObjectNode createOperation(Key key, String name) {
+    ObjectNode operation = TopicReader.JSON.createObjectNode();
+    String text = new String(key.getBytes(), StandardCharsets.UTF_8);
+    if (Arrays.equals(text.getBytes(StandardCharsets.UTF_8), key.getBytes())) {
+      operation.put("key", text);
+    } else {
+      operation.put("key_base64", key.getBytes());
+    }
+    return operation.put("op", name);
   }
 
   private void commitCursor(long timestamp, String cursor) {

@@ -8,6 +8,7 @@ import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.TxnReply;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -26,30 +27,38 @@ public final class LedgerReconciler {
   private record Snapshot(long timestamp, Map<Key, byte[]> values) {}
 
   public static void main(String[] arguments) throws IOException {
-    Snapshot store = readSnapshot(arguments[0], Key.of(arguments[3]));
+    Snapshot store = null;
     Map<Key, byte[]> ledger = new HashMap<>();
     long recordCount = 0;
     try (TopicReader reader = new TopicReader(arguments[1], arguments[2])) {
       // Records are in timestamp order.
-      for (long timestamp = 0; timestamp <= store.timestamp(); ) {
+      long endTimestamp = Long.MAX_VALUE;
+      for (long timestamp = 0; store == null || timestamp <= endTimestamp; ) {
         for (JsonNode record : reader.pollRecords()) {
           timestamp = record.get("timestamp").asLong();
-          if (record.has("writes") && timestamp <= store.timestamp()) {
+          if (record.get("type").asText().equals("reset")) {
+            ledger.clear();
+          } else if (record.has("writes") && timestamp <= endTimestamp) {
             applyWrites(record.get("writes"), ledger);
             recordCount++;
+          } else if (record.has("cursor") && store == null) {
+            // The first cursor ends the topic's snapshot, which this one must follow.
+            store = readSnapshot(arguments[0], Key.of(arguments[3]));
+            endTimestamp = store.timestamp();
           }
         }
       }
     }
+    Map<Key, byte[]> storedValues = store.values();
     List<Key> differingKeys =
-        Stream.concat(ledger.keySet().stream(), store.values().keySet().stream())
-            .filter(key -> !Arrays.equals(ledger.get(key), store.values().get(key)))
+        Stream.concat(ledger.keySet().stream(), storedValues.keySet().stream())
+            .filter(key -> !Arrays.equals(ledger.get(key), storedValues.get(key)))
             .distinct()
             .toList();
     differingKeys.stream().limit(10).forEach(key -> System.out.println(key + " differs"));
     System.out.printf(
         "%d commits; %d of %d keys differ%n",
-        recordCount, differingKeys.size(), store.values().size());
+        recordCount, differingKeys.size(), storedValues.size());
     System.exit(differingKeys.isEmpty() ? 0 : 1);
   }
 
@@ -75,12 +84,18 @@ public final class LedgerReconciler {
 
   private static void applyWrites(JsonNode writes, Map<Key, byte[]> ledger) throws IOException {
     for (JsonNode write : writes) {
-      Key key = Key.of(write.get("key").asText());
+      Key key =
+          write.has("key")
+              ? Key.of(write.get("key").asText())
+              : Key.wrap(write.get("key_base64").binaryValue());
       if (write.has("delta")) {
         long balance = Decimals.parseLong(ledger.get(key)).orElseThrow();
         ledger.put(key, Decimals.formatLong(balance + write.get("delta").asLong()));
       } else if (write.has("value_base64") && write.get("ttl_ms").asLong() == 0) {
-        ledger.put(key, write.get("value_base64").binaryValue());
+        byte[] start = write.get("op").asText().equals("append") ? ledger.get(key) : new byte[0];
+        byte[] part = write.get("value_base64").binaryValue();
+        ledger.put(
+            key, ByteBuffer.allocate(start.length + part.length).put(start).put(part).array());
       } else {
         ledger.remove(key);
       }
