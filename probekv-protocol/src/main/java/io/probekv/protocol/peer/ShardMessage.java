@@ -6,7 +6,9 @@ import io.probekv.protocol.LockMode;
 import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -291,6 +293,32 @@ public sealed interface ShardMessage extends PeerMessage {
   @Tag(54)
   record UnresolvedReport(
       int shardId, int senderShardId, @Fixed long timestamp, long[] startTimestamps)
+      implements ShardMessage {}
+
+  /**
+   * Asks which prepares of transactions with the sender still wait for locks. There is no answer if
+   * none does. {@code term} and {@code timestamp} are the sender's.
+   */
+  @Tag(112)
+  @Since(ClusterVersions.SECOND)
+  record QueryQueuedPrepares(int shardId, int senderShardId, long term, @Fixed long timestamp)
+      implements Query {}
+
+  /** An attempt to commit that waits for locks on the reporting shard. */
+  record QueuedPrepare(TxnId txnId, @Fixed long startTimestamp) {}
+
+  /**
+   * Answers the {@link QueryQueuedPrepares} with {@code term} and {@code timestamp}. The attempts
+   * in {@code prepares} had not committed when it arrived, and can commit only after its timestamp.
+   */
+  @Tag(113)
+  @Since(ClusterVersions.SECOND)
+  record QueuedPreparesReport(
+      int shardId,
+      int senderShardId,
+      long term,
+      @Fixed long timestamp,
+      List<QueuedPrepare> prepares)
       implements ShardMessage {}
 
   /**
