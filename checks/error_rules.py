@@ -49,7 +49,7 @@ def check_errors(history: list[Attempt], report: Report) -> None:
             report.add_case(Rule.NO_FALSE_DEADLOCK, attempt.code != "DEADLOCK", attempt.label)
         for rollback in attempt.steps:
             if rollback.name == "TXN.ROLLBACK" and rollback.code != DISCONNECTED:
-                is_ok = rollback.reply == "OK" and not rollback.error
+                is_ok = is_unconfirmed(rollback) or (rollback.reply == "OK" and not rollback.error)
                 report.add_case(Rule.ERROR_CODE, is_ok, f"{attempt.label}: {rollback}")
         if "hot_key" in attempt.parameters or attempt.steps[0].name == "TXN.EXEC":
             # These commands fail independently, and their cycles name no attempt.
@@ -72,6 +72,11 @@ def check_errors(history: list[Attempt], report: Report) -> None:
             report.add_case(Rule.TRUE_CYCLE, is_true, describe_error(attempt, step))
 
 
+def is_unconfirmed(step: Step) -> bool:
+    """Returns whether the server of `step` could not reach the owner of its token."""
+    return step.code in ("OUTCOME_UNKNOWN", "UNAVAILABLE") and "which owns the token" in step.error
+
+
 def describe_error(attempt: Attempt, step: Step) -> str:
     return f"{attempt.label} at {step.sent_s} s: {step.name}: {step.error[:600]}"
 
@@ -84,6 +89,8 @@ def check_error(
     documented_codes = GENERAL_CODES + COMMAND_CODES.get(step.name, ())
     if "MIN" in step.command:
         documented_codes += ("CONDITION_FAILED",)
+    if is_unconfirmed(step):
+        documented_codes += ("OUTCOME_UNKNOWN",)
     # The token's owner repeats the code. A server that cannot reach the owner does not know it.
     unreachable_codes = ("UNAVAILABLE", *UNKNOWN_CODES)
     later_codes = GENERAL_CODES if step.code in unreachable_codes else (step.code,)

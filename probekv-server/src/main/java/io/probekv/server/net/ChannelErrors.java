@@ -1,6 +1,7 @@
 package io.probekv.server.net;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.probekv.protocol.Printable;
 import java.io.IOException;
 import java.util.Objects;
@@ -25,8 +26,16 @@ public final class ChannelErrors {
     if (cause instanceof IOException) {
       closeChannel(channel);
     } else {
-      closeWithWarning(channel, Objects.requireNonNullElse(cause.getCause(), cause).toString());
+      closeWithWarning(channel, describeError(cause));
     }
+  }
+
+  static String describeError(Throwable cause) {
+    Throwable error = Objects.requireNonNullElse(cause.getCause(), cause);
+    // That exception's message has a hex dump of the input, which may contain a password.
+    return error instanceof NotSslRecordException
+        ? "its input is not TLS, which this port requires"
+        : error.toString();
   }
 
   static void closeWithWarning(Channel channel, String reason) {

@@ -18,11 +18,12 @@ import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
 import io.probekv.server.loop.FatalErrors;
+import io.probekv.server.security.Grant;
 import io.probekv.server.security.Role;
 import io.probekv.transport.Addresses;
 import io.probekv.transport.FrameWriter;
 import java.util.ArrayDeque;
-import java.util.Objects;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,12 +62,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean isPaused;
   private long incompleteFrameBytes;
 
-  ClientConnection(LoopContext context, Channel channel, Role role, long expectedClusterId) {
+  ClientConnection(LoopContext context, Channel channel, Grant grant, long expectedClusterId) {
     this.context = context;
     this.channel = channel;
-    this.role = role;
-    user = Objects.requireNonNullElse(context.getAuthenticator().findUser(channel), "");
-    context.getAuthenticator().trackUser(channel, user, role);
+    role = grant.role();
+    user = grant.user();
+    context.getAuthenticator().trackGrants(channel, List.of(grant));
     this.expectedClusterId = expectedClusterId;
     writer = new FrameWriter(channel);
     flusher = new FlushScheduler(context.getLoop(), this::flushReplies);
@@ -215,9 +216,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             .coordinator()
             .openSession(
                 this::sendReply,
-                new ClientOrigin(
-                    Objects.requireNonNullElse(context.getAuthenticator().findUser(channel), ""),
-                    Addresses.formatAddress(channel.remoteAddress())));
+                new ClientOrigin(user, Addresses.formatAddress(channel.remoteAddress())));
   }
 
   private void refuseInput(MalformedMessageException error) {

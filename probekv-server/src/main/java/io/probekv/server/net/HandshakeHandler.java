@@ -11,6 +11,7 @@ import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.PeerVersionException;
 import io.probekv.protocol.wire.WireReader;
+import io.probekv.server.security.Grant;
 import io.probekv.server.security.Role;
 import io.probekv.transport.FrameDecoder;
 import io.probekv.transport.FrameWriter;
@@ -118,8 +119,8 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   private void acceptClient(Handshake.Client client) {
     LoopContext target = loops.get(Math.floorMod(client.routingKey(), loops.size()));
     LoopContext.Member member = target.findMember();
-    Role role = target.getAuthenticator().findRole(channel);
-    if (role == null) {
+    Grant grant = target.getAuthenticator().findGrant(channel);
+    if (grant == null) {
       target.getAuthenticator().logRefusedCertificate(channel);
       refuseClient(
           "authentication failed: the client needs the certificate of a user in users.txt");
@@ -137,7 +138,7 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
           () ->
               channel
                   .pipeline()
-                  .addLast(new ClientConnection(target, channel, role, client.clusterId())));
+                  .addLast(new ClientConnection(target, channel, grant, client.clusterId())));
     }
   }
 

@@ -13,13 +13,12 @@ import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.net.ChannelErrors;
 import io.probekv.server.net.LoopContext;
-import io.probekv.server.resp.attempt.ClientIdentity;
+import io.probekv.server.resp.codec.RespCommand;
 import io.probekv.server.resp.codec.RespParser;
 import io.probekv.server.resp.codec.RespValue;
 import io.probekv.server.resp.command.ConnectionCommands;
 import io.probekv.server.resp.scheduling.JobScheduler;
 import io.probekv.server.resp.scheduling.RespService;
-import io.probekv.server.security.Role;
 import io.probekv.transport.Addresses;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeoutException;
@@ -49,7 +48,8 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private final LoopContext context;
   private final Channel channel;
-  private final RespParser parser = new RespParser();
+  private final RespParser parser;
+  private final ConnectionAuthentication authentication;
   private final ConnectionCommands connectionCommands;
   private final JobScheduler scheduler;
   private final CommandInterpreter interpreter;
@@ -68,7 +68,6 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   private boolean flushScheduled;
   private boolean writeTimerScheduled;
   private boolean inputEnded;
-  private @Nullable ClientIdentity trackedClient;
 
   RespConnection(LoopContext context, RespService service, Channel channel) {
     this.context = context;
@@ -79,6 +78,9 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
             context.getAuthenticator(),
             connectionId,
             Addresses.formatAddress(channel.remoteAddress()));
+    this.authentication =
+        new ConnectionAuthentication(context.getAuthenticator(), channel, connectionCommands);
+    this.parser = new RespParser(authentication::isAuthenticated);
     this.scheduler = new JobScheduler(service, connectionId, this);
     this.interpreter = new CommandInterpreter(connectionCommands, service.getAgeClock(), scheduler);
     channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
@@ -97,9 +99,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
       return;
     }
     context.beginTurn();
-    if (connectionCommands.getClient() == null) {
-      authenticateByCertificate();
-    }
+    authentication.checkCertificate();
     unparsedInput.add(input.retain());
     unparsedBytes += input.capacity();
     parseInput();
@@ -166,19 +166,14 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (output.readableBytes() >= OUTPUT_CHUNK_BYTES) {
       writeOutput();
     }
-    ClientIdentity client = connectionCommands.getClient();
-    if (client != null && !client.equals(trackedClient)) {
-      trackedClient = client;
-      context.getAuthenticator().trackUser(channel, client.user(), client.role());
-    }
+    authentication.recordReply();
     scheduleFlush();
   }
 
   private void parseInput() {
     try {
       while (!unparsedInput.isEmpty()) {
-        parser.parseInput(
-            unparsedInput.element(), scheduler::acceptsCommands, interpreter::submitCommand);
+        parser.parseInput(unparsedInput.element(), scheduler::acceptsCommands, this::submitCommand);
         if (unparsedInput.element().isReadable()) {
           break;
         }
@@ -232,12 +227,9 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     interpreter.dropCommands();
   }
 
-  private void authenticateByCertificate() {
-    String user = context.getAuthenticator().findUser(channel);
-    Role role = context.getAuthenticator().findRole(channel);
-    if (user != null && role != null) {
-      connectionCommands.setUser(user, role);
-    }
+  private void submitCommand(RespCommand command) {
+    interpreter.submitCommand(command);
+    authentication.recordCommand();
   }
 
   private void scheduleFlush() {

@@ -10,6 +10,8 @@ import io.probekv.server.loop.FatalErrors;
 import io.probekv.transport.ConnectionOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,14 +34,11 @@ public final class Authenticator {
   public static final Authenticator INSECURE = new Authenticator(null);
 
   private static final Logger LOG = LoggerFactory.getLogger(Authenticator.class);
-  private static final long POLL_INTERVAL_MS = 1000;
+  private static final long POLL_INTERVAL_MS = 500;
   private static final int MAX_LOGGED_NAME_LENGTH = 64;
 
-  /** What a connection was granted. */
-  private record Grant(String user, Role role, String passwordDigest) {}
-
   private final @Nullable CredentialWatcher watcher;
-  private final Map<Channel, Grant> grantsByChannel = new ConcurrentHashMap<>();
+  private final Map<Channel, List<Grant>> grantsByChannel = new ConcurrentHashMap<>();
   private final AtomicLong lastFailureSecond = new AtomicLong(Long.MIN_VALUE);
 
   private Authenticator(@Nullable CredentialWatcher watcher) {
@@ -75,8 +74,10 @@ public final class Authenticator {
   }
 
   void pollFiles() {
-    Objects.requireNonNull(watcher).pollFiles();
-    grantsByChannel.forEach(this::closeIfRevoked);
+    Objects.requireNonNull(watcher).pollUsers();
+    grantsByChannel.forEach(
+        (channel, grants) -> grants.forEach(grant -> closeIfRevoked(channel, grant)));
+    watcher.pollFiles();
   }
 
   /** Returns why other servers cannot connect to this one with its credentials, or null. */
@@ -91,7 +92,7 @@ public final class Authenticator {
     }
   }
 
-  /** Makes later reloads refuse another authority, and a {@code users.txt} without users. */
+  /** Makes later reloads refuse another authority. */
   public void markMember() {
     if (watcher != null) {
       watcher.markMember();
@@ -99,9 +100,7 @@ public final class Authenticator {
   }
 
   private void closeIfRevoked(Channel channel, Grant grant) {
-    UserFile users = getCredentials().users();
-    if (users.findRole(grant.user()) != grant.role()
-        || !users.formatDigest(grant.user()).equals(grant.passwordDigest())) {
+    if (grant.role() != Role.SERVER && !grant.equals(getUsers().findGrant(grant.user()))) {
       LOG.info(
           "Disconnecting {}, because user {} was removed or changed",
           channel.remoteAddress(),
@@ -110,13 +109,12 @@ public final class Authenticator {
     }
   }
 
-  /** Closes {@code channel} when {@code user} is removed, or gets another role or password. */
-  public void trackUser(Channel channel, String user, Role role) {
-    if (role == Role.SERVER) {
-      return;
-    }
-    Grant grant = new Grant(user, role, getCredentials().users().formatDigest(user));
-    if (grantsByChannel.put(channel, grant) == null) {
+  /**
+   * Closes {@code channel} when a user of {@code grants} is removed, or gets another role or
+   * password. It replaces the channel's earlier grants.
+   */
+  public void trackGrants(Channel channel, Collection<Grant> grants) {
+    if (watcher != null && grantsByChannel.put(channel, List.copyOf(grants)) == null) {
       channel.closeFuture().addListener(closed -> grantsByChannel.remove(channel));
     }
   }
@@ -140,39 +138,44 @@ public final class Authenticator {
     }
   }
 
-  /**
-   * Returns the role that the connection's certificate grants, or null. A certificate with {@code
-   * OU=server} is a server's. Any other has the role of the user named by its CN, so removing the
-   * user revokes the certificate.
-   */
+  /** Returns the role of {@link #findGrant}, or null. */
   public @Nullable Role findRole(Channel channel) {
-    if (watcher == null) {
-      return Role.SERVER;
-    }
-    return getSubjectAttribute(channel, "OU").equals(Role.SERVER.getLabel())
-        ? Role.SERVER
-        : getCredentials().users().findRole(getSubjectAttribute(channel, "CN"));
+    Grant grant = findGrant(channel);
+    return grant == null ? null : grant.role();
   }
 
   /**
-   * Returns the user named by the connection's certificate, or null if {@link #findRole} is null.
-   * Without TLS it is {@code default}.
+   * Returns what the connection's certificate grants, or null. A certificate with {@code OU=server}
+   * is a server's. Any other has the role of the user named by its CN, so removing the user revokes
+   * the certificate. Without TLS the user is {@code default}.
    */
-  public @Nullable String findUser(Channel channel) {
+  public @Nullable Grant findGrant(Channel channel) {
     if (watcher == null) {
-      return "default";
+      return new Grant("default", Role.SERVER, "");
     }
-    return findRole(channel) == null ? null : getSubjectAttribute(channel, "CN");
+    String user = getSubjectAttribute(channel, "CN");
+    if (getSubjectAttribute(channel, "OU").equals(Role.SERVER.getLabel())) {
+      return new Grant(user, Role.SERVER, "");
+    }
+    return user.isEmpty() ? null : getUsers().findGrant(user);
   }
 
-  /** Returns the role of {@code user}, or null if {@code password} is wrong. */
-  public @Nullable Role authenticate(String user, byte[] password) {
-    Role role =
-        watcher == null ? Role.SERVER : getCredentials().users().authenticate(user, password);
-    if (role == null) {
-      logFailure(user);
+  /** Returns the grant of {@code user}, or null if {@code password} is wrong. */
+  public @Nullable Grant authenticate(String user, byte[] password) {
+    if (watcher == null) {
+      return new Grant(user, Role.SERVER, "");
     }
-    return role;
+    UserFile users = getUsers();
+    if (users.authenticate(user, password) == null) {
+      logFailure(user);
+      return null;
+    }
+    return users.findGrant(user);
+  }
+
+  /** Returns whether {@code channel} has presented a certificate that names a user. */
+  public boolean hasUserCertificate(Channel channel) {
+    return watcher != null && !getSubjectAttribute(channel, "CN").isEmpty();
   }
 
   /** Logs that the certificate of {@code channel} grants no role. */
@@ -184,9 +187,17 @@ public final class Authenticator {
   private void logFailure(String user) {
     long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
     if (lastFailureSecond.getAndSet(second) != second) {
-      String name = user.substring(0, Math.min(user.length(), MAX_LOGGED_NAME_LENGTH));
+      // A client may have swapped the arguments of AUTH.
+      String name =
+          getUsers().isPassword(user.strip())
+              ? "(a password)"
+              : user.substring(0, Math.min(user.length(), MAX_LOGGED_NAME_LENGTH));
       LOG.warn("Authentication failed for user '{}'", Printable.escapeText(name));
     }
+  }
+
+  private UserFile getUsers() {
+    return Objects.requireNonNull(watcher).getUsers();
   }
 
   private ServerCredentials getCredentials() {

@@ -17,10 +17,11 @@ final class CredentialWatcher {
   private static final Logger LOG = LoggerFactory.getLogger(CredentialWatcher.class);
 
   /** Time alone makes a certificate valid or invalid, so unchanged files are checked again. */
-  private static final int POLLS_PER_CHECK = 10;
+  private static final int POLLS_PER_CHECK = 20;
 
   private final Path directory;
   private final String host;
+  private final UserFileWatcher userWatcher;
   private volatile ServerCredentials credentials;
   private volatile @Nullable String problem;
   private volatile @Nullable String refusal;
@@ -37,7 +38,18 @@ final class CredentialWatcher {
     checkedContents = loadedContents;
     polledContents = loadedContents;
     credentials = ServerCredentials.loadFrom(directory);
+    userWatcher =
+        new UserFileWatcher(
+            directory.resolve(UserFile.NAME),
+            () ->
+                isMember
+                    && problem == null
+                    && credentials.isForeignCertificate(directory.resolve("tls.crt")));
     checkCurrentCredentials();
+  }
+
+  UserFile getUsers() {
+    return userWatcher.getUsers();
   }
 
   ServerCredentials getCredentials() {
@@ -50,15 +62,19 @@ final class CredentialWatcher {
   }
 
   boolean hasRefusedFiles() {
-    return refusal != null;
+    return refusal != null || userWatcher.hasRefusedFile();
   }
 
-  /** From now on, new credentials must not lock out the cluster's other servers and users. */
+  /** From now on, new credentials must not lock out the cluster's other servers. */
   void markMember() {
     isMember = true;
   }
 
-  /** Loads changed files once two polls agree, so that no copy is in progress. */
+  void pollUsers() {
+    userWatcher.pollFile();
+  }
+
+  /** Loads changed certificates and keys once two polls agree, so that no copy is in progress. */
   void pollFiles() {
     boolean isCheckDue = ++pollCount % POLLS_PER_CHECK == 0;
     if (isCheckDue && (problem != null || credentials.hasExpired())) {
@@ -87,7 +103,7 @@ final class CredentialWatcher {
 
   private void adoptCredentials(ServerCredentials candidate) throws IOException {
     String newProblem = candidate.findProblem(host);
-    // A problem that the server has already must not keep a user from being revoked.
+    // A problem that the server has already is no reason to prefer the previous files.
     String cause = Objects.equals(newProblem, problem) ? null : newProblem;
     if (cause == null && isMember) {
       cause = candidate.findConflict(credentials, problem == null);

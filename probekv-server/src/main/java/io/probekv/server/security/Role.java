@@ -43,7 +43,11 @@ public enum Role {
 
   /** Returns null if this role may send {@code request}, and otherwise the error message. */
   public @Nullable String checkRequest(Request request) {
-    Role required = getRequiredRole(request);
+    return checkIncludes(getRequiredRole(request));
+  }
+
+  /** Returns null if this role includes {@code required}, and otherwise the error message. */
+  public @Nullable String checkIncludes(Role required) {
     return compareTo(required) >= 0
         ? null
         : "permission denied: the request needs role "

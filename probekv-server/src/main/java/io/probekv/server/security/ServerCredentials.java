@@ -26,7 +26,7 @@ import javax.naming.ldap.LdapName;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The contents of a server's {@code --tls-dir} at one time.
+ * The certificates and the key in a server's {@code --tls-dir} at one time.
  *
  * @param expirySeconds the Unix time at which the server's or the authority's certificate expires
  */
@@ -35,10 +35,8 @@ record ServerCredentials(
     JdkSslContext dialContext,
     List<X509Certificate> chain,
     List<X509Certificate> authorities,
-    UserFile users,
     long expirySeconds) {
-  private static final List<String> FILE_NAMES =
-      List.of("ca.crt", "tls.crt", "tls.key", UserFile.NAME);
+  private static final List<String> FILE_NAMES = List.of("ca.crt", "tls.crt", "tls.key");
 
   static ServerCredentials loadFrom(Path directory) throws IOException {
     Path certificateFile = directory.resolve("tls.crt");
@@ -64,7 +62,6 @@ record ServerCredentials(
         ClientTls.loadContext(directory),
         chain,
         authorities,
-        UserFile.readFrom(directory.resolve(UserFile.NAME)),
         expiryMs / 1000);
   }
 
@@ -89,12 +86,18 @@ record ServerCredentials(
 
   /** Returns why these credentials would lock out those who use {@code previous}, or null. */
   @Nullable String findConflict(ServerCredentials previous, boolean keepsAuthority) {
-    if (users.isEmpty() && !previous.users.isEmpty()) {
-      return UserFile.NAME + " is missing or lists no user";
-    }
     return !keepsAuthority || findIssuer(chain, previous.authorities) != null
         ? null
         : "tls.crt is from an authority that the previous ca.crt does not list; changing the authority needs a restart";
+  }
+
+  /** Returns whether {@code file} holds a certificate that none of the authorities issued. */
+  boolean isForeignCertificate(Path file) {
+    try {
+      return findIssuer(readCertificates(file), authorities) == null;
+    } catch (IOException notACertificate) {
+      return false;
+    }
   }
 
   /** Returns an attribute of {@code subject}, or the empty string. */

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +27,22 @@ final class UserFile {
 
   /** Reads {@code file}. A missing file has no users. */
   static UserFile readFrom(Path file) throws IOException {
+    return parseContent(file, Objects.requireNonNullElse(readContent(file), ""));
+  }
+
+  /** Returns the text of {@code file}, or null if it is missing. */
+  static @Nullable String readContent(Path file) throws IOException {
+    return Files.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8) : null;
+  }
+
+  /** Parses {@code content}. An error names {@code file}. */
+  static UserFile parseContent(Path file, String content) throws IOException {
     UserFile users = new UserFile();
-    List<String> lines =
-        Files.exists(file)
-            ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8).lines().toList()
-            : List.of();
+    List<String> lines = content.lines().toList();
     for (int index = 0; index < lines.size(); index++) {
       try {
-        users.parseLine(lines.get(index).replaceAll("^\\uFEFF|#.*", "").strip());
+        users.parseLine(
+            lines.get(index).replaceAll("^\\uFEFF|#.*", "").replaceAll("\\h+", " ").strip());
       } catch (IllegalArgumentException e) {
         throw new IOException(file + " line " + (index + 1) + ": " + e.getMessage(), e);
       }
@@ -59,10 +68,21 @@ final class UserFile {
     return user == null ? null : user.role();
   }
 
-  /** Returns the digest of the user's password, or the empty string if there is no such user. */
-  String formatDigest(String name) {
+  /** Returns the entry of user {@code name}, or null. */
+  @Nullable Grant findGrant(String name) {
     User user = usersByName.get(name);
-    return user == null ? "" : HexFormat.of().formatHex(user.passwordDigest());
+    return user == null
+        ? null
+        : new Grant(name, user.role(), HexFormat.of().formatHex(user.passwordDigest()));
+  }
+
+  /** Returns whether {@code text} is the password of any user. */
+  boolean isPassword(String text) {
+    return hasDigest(computeDigest(text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  boolean sharesPasswordWith(UserFile other) {
+    return usersByName.values().stream().map(User::passwordDigest).anyMatch(other::hasDigest);
   }
 
   @Nullable Role authenticate(String name, byte[] password) {
@@ -73,11 +93,16 @@ final class UserFile {
         : null;
   }
 
+  private boolean hasDigest(byte[] digest) {
+    return usersByName.values().stream()
+        .anyMatch(user -> MessageDigest.isEqual(digest, user.passwordDigest()));
+  }
+
   private void parseLine(String line) {
     if (line.isEmpty()) {
       return;
     }
-    String[] fields = line.split("\\h+", -1);
+    String[] fields = line.split(" ", -1);
     if (fields.length != 3 || !fields[2].matches("\\p{XDigit}{64}")) {
       throw new IllegalArgumentException(
           "expected UTF-8 text with a name, a role and 64 hexadecimal digits, separated by spaces");

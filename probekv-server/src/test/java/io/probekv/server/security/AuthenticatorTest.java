@@ -44,8 +44,7 @@ final class AuthenticatorTest {
     CERTIFICATE_OF_A_USER,
     CERTIFICATE_OF_ANOTHER_HOST,
     EMPTY_CERTIFICATE,
-    MISSING_USER_FILE,
-    EMPTY_USER_FILE
+    MISSING_USER_FILE
   }
 
   private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
@@ -73,7 +72,7 @@ final class AuthenticatorTest {
 
     copyFiles(foreignDirectory, "users.txt");
     authenticator.pollFiles();
-    assertThat(authenticator.authenticate("ann", password)).isEqualTo(Role.ADMIN);
+    assertThat(authenticator.authenticate("ann", password)).returns(Role.ADMIN, Grant::role);
 
     authenticator.pollFiles();
     assertThat(authenticator.authenticate("ann", password)).isNull();
@@ -90,7 +89,7 @@ final class AuthenticatorTest {
     reloadFiles(authenticator);
 
     assertThat(authenticator.getDialContext()).isSameAs(original);
-    assertThat(authenticator.authenticate("ann", password)).isEqualTo(Role.ADMIN);
+    assertThat(authenticator.authenticate("ann", password)).returns(Role.ADMIN, Grant::role);
     assertThat(authenticator.findProblem()).isNull();
     assertThat(meters.get("probekv.credentials.refused").gauge().value()).isEqualTo(1);
 
@@ -100,6 +99,31 @@ final class AuthenticatorTest {
 
     assertThat(authenticator.getDialContext()).isNotSameAs(original);
     assertThat(meters.get("probekv.credentials.refused").gauge().value()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "MISSING_USER_FILE")
+  void revocationAppliesWhileTheCertificatesAreRefused(Mistake mistake) throws Exception {
+    Path userFile = directory.resolve("users.txt");
+    String otherUser = UserFile.formatLine("eve", Role.READ_ONLY, "secret");
+    Files.writeString(userFile, otherUser, StandardOpenOption.APPEND);
+    Authenticator authenticator = loadAsMember();
+    applyMistake(mistake);
+    reloadFiles(authenticator);
+    Files.writeString(userFile, otherUser);
+    reloadFiles(authenticator);
+
+    assertThat(authenticator.authenticate("ann", password)).isNull();
+    assertThat(meters.get("probekv.credentials.refused").gauge().value()).isEqualTo(1);
+  }
+
+  @Test
+  void emptyUserFileRevokesTheLastUser() throws IOException {
+    Authenticator authenticator = loadAsMember();
+    Files.writeString(directory.resolve("users.txt"), "");
+    reloadFiles(authenticator);
+
+    assertThat(authenticator.authenticate("ann", password)).isNull();
   }
 
   @Test
@@ -188,7 +212,6 @@ final class AuthenticatorTest {
       case CERTIFICATE_OF_ANOTHER_HOST -> credentials.issueServerCredential(List.of("db2"));
       case EMPTY_CERTIFICATE -> Files.writeString(directory.resolve("tls.crt"), "");
       case MISSING_USER_FILE -> Files.delete(directory.resolve("users.txt"));
-      case EMPTY_USER_FILE -> Files.writeString(directory.resolve("users.txt"), "");
     }
   }
 

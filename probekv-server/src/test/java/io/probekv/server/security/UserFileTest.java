@@ -38,4 +38,12 @@ final class UserFileTest {
     assertThatThrownBy(() -> parseText(LINE.replace("read-write", "server")))
         .hasMessageContaining("role 'server'");
   }
+
+  @Test
+  void noBreakSpaceIsASpace() throws IOException {
+    assertThatThrownBy(() -> parseText(LINE.replace("ann ", "\u00A0")))
+        .hasMessageContaining("line 1");
+    assertThat(parseText("\u00A0" + LINE.replace("\n", "\u00A0\n\u00A0\n")).findRole("ann"))
+        .isEqualTo(Role.READ_WRITE);
+  }
 }

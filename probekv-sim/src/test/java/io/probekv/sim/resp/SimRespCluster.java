@@ -22,9 +22,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** A simulated cluster of three servers with two loops each, which serve RESP without sockets. */
@@ -34,6 +37,10 @@ final class SimRespCluster {
 
   final SimCluster cluster;
   final Simulator simulator;
+
+  /** The servers whose RESP services have no node yet, as during a start. */
+  final Set<Integer> startingServerIds = new HashSet<>();
+
   private final Map<Integer, List<RespService>> servicesByServerId = new HashMap<>();
   private final List<Client> clients = new ArrayList<>();
 
@@ -46,7 +53,11 @@ final class SimRespCluster {
   }
 
   Client connect(int serverId, int loopIndex) {
-    Client client = new Client(cluster.getServer(serverId).getProcess(), loopIndex);
+    return connect(serverId, loopIndex, Role.READ_WRITE);
+  }
+
+  Client connect(int serverId, int loopIndex, Role role) {
+    Client client = new Client(cluster.getServer(serverId).getProcess(), loopIndex, role);
     clients.add(client);
     return client;
   }
@@ -89,13 +100,17 @@ final class SimRespCluster {
 
   private void attachServices(SimServer server) {
     List<RespService> services = new ArrayList<>();
+    BooleanSupplier isStarted = () -> !startingServerIds.contains(server.getId());
     for (SimLoop loop : server.getProcess().getLoops()) {
       Node node = server.getNode(loop.getLoopIndex());
       RespService service =
           new RespService(
               loop,
-              new SessionAccess.SessionFactory(loop, node::getCoordinator),
-              serverId -> node.getRouter().getClusterMap().findServer(serverId) != null,
+              new SessionAccess.SessionFactory(
+                  loop, () -> isStarted.getAsBoolean() ? node.getCoordinator() : null),
+              serverId ->
+                  isStarted.getAsBoolean()
+                      && node.getRouter().getClusterMap().findServer(serverId) != null,
               simulator.getRandom().split());
       loop.setMessageHandler(
           (senderId, message) -> {
@@ -148,14 +163,14 @@ final class SimRespCluster {
     private final ArrayDeque<String> unreadCommands = new ArrayDeque<>();
     private boolean closed;
 
-    private Client(SimProcess process, int loopIndex) {
+    private Client(SimProcess process, int loopIndex, Role role) {
       this.process = process;
       loop = process.getLoop(loopIndex);
       RespService service = servicesByServerId.get(process.getServerId()).get(loopIndex);
       long connectionId = simulator.getRandom().nextLong();
       ConnectionCommands commands =
           new ConnectionCommands(Authenticator.INSECURE, connectionId, "");
-      commands.setUser("default", Role.READ_WRITE);
+      commands.setUser("default", role);
       scheduler = new JobScheduler(service, connectionId, this);
       interpreter = new CommandInterpreter(commands, service.getAgeClock(), scheduler);
       closed = !process.isRunning();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.TokenMessage;
+import io.probekv.server.security.Role;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,6 +153,15 @@ class TokenFaultTest {
     otherServer.close();
     resp.simulator.runForMs(50);
     assertThat(owner.runCommand("TXN.COMMIT " + token + " SET a 1")).isEqualTo("+OK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TXN.GET %s a", "TXN.GETFORUPDATE %s a", "TXN.COMMIT %s SET a 9"})
+  void lockingTokenOfADemotedUserIsRolledBack(String command) {
+    String token = owner.beginTransaction("GETFORUPDATE a");
+    assertThat(resp.connect(2, 0, Role.READ_ONLY).runCommand(command.formatted(token)))
+        .startsWith("-ERR permission denied");
+    assertThat(observer.runCommand("INCR a")).isEqualTo(":1");
   }
 
   @Test

@@ -16,6 +16,11 @@ public interface CoordinatorAccess {
 
     /** See {@link io.probekv.core.txn.Coordinator#tryRefuseStart}. */
     Reply.@Nullable Failure tryRefuseStart(int timeoutMs);
+
+    /** Returns false while the server has no coordinator. */
+    default boolean isStarted() {
+      return true;
+    }
   }
 
   /**

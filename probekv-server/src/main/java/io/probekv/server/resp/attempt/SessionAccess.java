@@ -28,6 +28,11 @@ public final class SessionAccess implements CoordinatorAccess {
       Coordinator coordinator = coordinatorSupplier.get();
       return coordinator == null ? null : coordinator.tryRefuseStart(timeoutMs);
     }
+
+    @Override
+    public boolean isStarted() {
+      return coordinatorSupplier.get() != null;
+    }
   }
 
   private static final long ROLLBACK_REQUEST_ID = 0;

@@ -35,6 +35,15 @@ public final class RespParser {
   private static final int MAX_SKIPPED_ARGUMENT_COUNT = 1 << 20;
   private static final int ARGUMENT_OVERHEAD_BYTES = 48;
 
+  /**
+   * The heap of one command before authentication. {@code HELLO} with all options needs under 1
+   * KiB.
+   */
+  private static final int MAX_UNAUTHENTICATED_BYTES = 4 << 10;
+
+  /** A larger line buffer is freed at the end of its line. */
+  private static final int MAX_RETAINED_LINE_BYTES = 256;
+
   private enum State {
     COMMAND_HEADER,
     BULK_HEADER,
@@ -42,7 +51,8 @@ public final class RespParser {
     BULK_TERMINATOR
   }
 
-  private final WireWriter line = new WireWriter(32);
+  private final BooleanSupplier isAuthenticated;
+  private WireWriter line = new WireWriter(32);
   private State state = State.COMMAND_HEADER;
   private List<byte[]> words = new ArrayList<>();
   private @Nullable String violation;
@@ -50,6 +60,16 @@ public final class RespParser {
   private int remainingWordCount;
   private int remainingBodyBytes;
   private int payloadBytes;
+
+  /** Creates a parser for an authenticated client. */
+  public RespParser() {
+    this(() -> true);
+  }
+
+  /** While {@code isAuthenticated} is false, a command of over 4 KiB is malformed. */
+  public RespParser(BooleanSupplier isAuthenticated) {
+    this.isAuthenticated = isAuthenticated;
+  }
 
   /** Consumes {@code input} while {@code hasRoom}, and passes each command to {@code output}. */
   public void parseInput(ByteBuf input, BooleanSupplier hasRoom, Consumer<RespCommand> output) {
@@ -62,6 +82,9 @@ public final class RespParser {
           case BULK_HEADER -> parseBulkHeader();
           default -> parseBulkTerminator(output);
         }
+        if (line.size() > MAX_RETAINED_LINE_BYTES) {
+          line = new WireWriter(32);
+        }
         line.truncate(0);
       }
     }
@@ -69,12 +92,23 @@ public final class RespParser {
 
   /** Returns the heap that the incomplete command retains. */
   public int getBufferedBytes() {
-    return payloadBytes + ARGUMENT_OVERHEAD_BYTES * words.size();
+    return line.size() + payloadBytes + ARGUMENT_OVERHEAD_BYTES * words.size();
   }
 
   /** Frees the incomplete command. No input may follow. */
   public void dropCommand() {
     words = new ArrayList<>();
+  }
+
+  private void requireAuthenticatedFor(int addedBytes) {
+    if (getBufferedBytes() + addedBytes > MAX_UNAUTHENTICATED_BYTES
+        && !isAuthenticated.getAsBoolean()) {
+      throw new MalformedMessageException(
+          Limits.describeExcess(
+              "command size before authentication",
+              (long) getBufferedBytes() + addedBytes,
+              MAX_UNAUTHENTICATED_BYTES));
+    }
   }
 
   private boolean readLine(ByteBuf input) {
@@ -89,6 +123,7 @@ public final class RespParser {
       if (line.size() == MAX_LINE_BYTES) {
         throw new MalformedMessageException("line length exceeds the limit of " + MAX_LINE_BYTES);
       }
+      requireAuthenticatedFor(1);
       line.writeByte(next);
     }
     return false;
@@ -123,6 +158,7 @@ public final class RespParser {
     }
     remainingBodyBytes =
         parseLength("value length", Limits.MAX_VALUE_BYTES, Limits.MAX_FRAME_BYTES);
+    requireAuthenticatedFor(remainingBodyBytes);
     if (violation == null) {
       // The coordinator checks the exact size, without the name, keywords and numbers.
       violation =

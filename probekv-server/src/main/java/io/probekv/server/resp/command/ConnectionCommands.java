@@ -10,6 +10,7 @@ import io.probekv.server.resp.codec.ArgumentReader;
 import io.probekv.server.resp.codec.RespCommand;
 import io.probekv.server.resp.codec.RespValue;
 import io.probekv.server.security.Authenticator;
+import io.probekv.server.security.Grant;
 import io.probekv.server.security.Role;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class ConnectionCommands {
   private final String address;
   private final ClientQuota quota = new ClientQuota();
   private @Nullable ClientIdentity client;
+  private @Nullable Grant grant;
   private String clientName = "";
   private boolean resp3;
 
@@ -47,6 +49,16 @@ public final class ConnectionCommands {
   /** Returns null until the connection is authenticated. */
   public @Nullable ClientIdentity getClient() {
     return client;
+  }
+
+  /** Returns the result of the latest successful authentication, or null. */
+  public @Nullable Grant getGrant() {
+    return grant;
+  }
+
+  public void setGrant(Grant granted) {
+    grant = granted;
+    setUser(granted.user(), granted.role());
   }
 
   public void setUser(String user, Role role) {
@@ -91,9 +103,9 @@ public final class ConnectionCommands {
   }
 
   private boolean authenticateUser(String user, ArgumentReader arguments) {
-    Role granted = authenticator.authenticate(user, arguments.readBytes("password"));
+    Grant granted = authenticator.authenticate(user, arguments.readBytes("password"));
     if (granted != null) {
-      setUser(user, granted);
+      setGrant(granted);
     }
     return granted != null;
   }

@@ -14,6 +14,7 @@ import io.probekv.protocol.peer.TxnToken;
 import io.probekv.server.resp.attempt.ClientIdentity;
 import io.probekv.server.resp.codec.ArgumentReader;
 import io.probekv.server.resp.codec.RespCommand;
+import io.probekv.server.security.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +95,13 @@ public final class TransactionCommandParser {
               .formatted(command.name(), usage));
     }
     try {
-      return new Job.Step(client, token, parseStep(command), null);
+      TokenMessage.Step step = parseStep(command);
+      // The owner knows only the role that the user had at TXN.BEGIN.
+      String denial = client.role().checkIncludes(Role.READ_WRITE);
+      if (denial != null && !token.isReadOnly() && !step.equals(ROLLBACK)) {
+        throw new RequestException(ErrorCode.ERR, denial);
+      }
+      return new Job.Step(client, token, step, null);
     } catch (RequestException e) {
       // The transaction ends, so that a pipelined commit cannot succeed without this command.
       Reply.Failure failure = Reply.Failure.of(e.getCode(), e.getMessage());

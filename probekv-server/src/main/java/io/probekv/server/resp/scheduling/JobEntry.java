@@ -163,6 +163,9 @@ final class JobEntry {
 
   /** Returns whether a transaction holds locks while its client waits for this reply. */
   boolean isAwaitedByLockHolder() {
-    return reply instanceof RespValue.Aggregate && successor == null && isLockingRead();
+    return reply instanceof RespValue.Aggregate
+        && successor == null
+        && refusal == null
+        && isLockingRead();
   }
 }

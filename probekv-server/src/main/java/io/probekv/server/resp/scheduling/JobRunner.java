@@ -1,5 +1,6 @@
 package io.probekv.server.resp.scheduling;
 
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.peer.TokenMessage;
@@ -112,7 +113,7 @@ final class JobRunner {
               step.client().user(),
               step.token(),
               step.step(),
-              reply -> callback.accept(step.syntaxError() == null ? reply : step.syntaxError()));
+              reply -> callback.accept(selectReply(step, reply)));
     }
   }
 
@@ -122,6 +123,11 @@ final class JobRunner {
       entry.retries.abort(cause);
       return;
     }
+    rollBackToken(entry, cause, reply -> {});
+  }
+
+  /** Rolls back the token of {@code entry}. {@code callback} gets the reply of its owner. */
+  void rollBackToken(JobEntry entry, Reply.Failure cause, Consumer<Reply> callback) {
     ClientIdentity client =
         entry.job instanceof Job.Begin begin ? begin.client() : ((Job.Step) entry.job).client();
     service
@@ -131,7 +137,7 @@ final class JobRunner {
             client.user(),
             Objects.requireNonNull(entry.token),
             new TokenMessage.Rollback(cause),
-            reply -> {});
+            callback);
   }
 
   /** Returns whether an open transaction may have sent its latest command on this connection. */
@@ -158,6 +164,13 @@ final class JobRunner {
     entry.attachExecutor(executor);
     entry.cancelTask = executor::cancel;
     return executor;
+  }
+
+  /** A syntax error implies the transaction's end, so it needs the owner's confirmation. */
+  private static Reply selectReply(Job.Step step, Reply ownerReply) {
+    boolean isUnknown =
+        ownerReply instanceof Reply.Failure failure && failure.code() == ErrorCode.OUTCOME_UNKNOWN;
+    return step.syntaxError() == null || isUnknown ? ownerReply : step.syntaxError();
   }
 
   private static RespValue encodeBeginReply(TxnToken token, Reply reply) {

@@ -79,10 +79,7 @@ final class PlainWriteMonitor {
       abortWrite(write, keys, isQueueFull);
     } else if (!holders.isEmpty() && runningMs >= MAX_DELAY_MS) {
       holderAbortKeys.addKeys(keys, nowMs);
-      for (JobEntry entry : holders) {
-        entry.reply = RespValue.encodeReply(HOLDER_CAUSE);
-        runner.abortJob(entry, HOLDER_CAUSE);
-      }
+      holders.forEach(this::abortHolder);
     } else if (isBlocked(write, runningMs)
         && findDelayedEntry(write, isSuspect ? Long.MIN_VALUE : write.changedAtMs + MAX_PIPELINE_MS)
             != null) {
@@ -152,6 +149,19 @@ final class PlainWriteMonitor {
         refuseQueuedWrites(keys);
       }
     }
+  }
+
+  /** Replaces the reply of {@code holder}, if that is unwritten when its transaction has ended. */
+  private void abortHolder(JobEntry holder) {
+    holder.refusal = HOLDER_CAUSE;
+    runner.rollBackToken(
+        holder,
+        HOLDER_CAUSE,
+        reply -> {
+          if (reply instanceof Reply.Ok) {
+            holder.reply = RespValue.encodeReply(HOLDER_CAUSE);
+          }
+        });
   }
 
   private void refuseQueuedWrites(Set<Key> keys) {

@@ -37,7 +37,7 @@ public final class RespService {
     replyBudget = new ReplyBudget(loop);
     commandPool = new CommandQuota.Pool(loop);
     tokenTable = new TokenTable(attempts);
-    tokenRouter = new TokenRouter(loop, tokenTable, isMember, secureRandom);
+    tokenRouter = new TokenRouter(loop, tokenTable, isMember, attempts::isStarted, secureRandom);
     ageClock = new HybridClock(loop::getWallClockMicros);
   }
 

@@ -19,7 +19,10 @@ record TokenOutcome(String user, Reply.@Nullable Failure failure, long commitChe
 
   private static final int OVERHEAD_BYTES = 160;
 
-  /** Returns the reply to {@code step} when the outcome cannot be learned, for {@code reason}. */
+  /**
+   * Returns the reply to {@code step} if its transaction is not open, and its outcome cannot be
+   * learned for {@code reason}.
+   */
   static Reply answerUnknown(TokenMessage.Step step, String reason) {
     if (step instanceof TokenMessage.Rollback) {
       return OK;

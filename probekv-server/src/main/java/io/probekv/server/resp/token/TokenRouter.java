@@ -15,7 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -26,6 +28,9 @@ import java.util.random.RandomGenerator;
  * <p>Any message may be lost. So the origin repeats a request until it is answered, and the owner
  * polls the connections of its open transactions. Both count ticks instead of reading the clock, so
  * that their own pause is not taken for the other's failure.
+ *
+ * <p>Only the owner can end a transaction. An origin that gets no answer reports no end, and
+ * repeats a rollback ahead of the token's later commands.
  */
 public final class TokenRouter {
   private static final long TICK_MS = 250;
@@ -33,6 +38,12 @@ public final class TokenRouter {
 
   /** Under 2 s, the shortest default timeout of stock clients. */
   private static final int TIMEOUT_TICKS = 7;
+
+  /** A command waits for up to 10 s for this server's start. */
+  private static final int START_TIMEOUT_TICKS = 40;
+
+  /** One minute, twice the default idle timeout of a transaction. */
+  private static final int ROLLBACK_LIFETIME_TICKS = 240;
 
   private static final TokenOutcome REFUSED =
       new TokenOutcome(
@@ -47,6 +58,7 @@ public final class TokenRouter {
     final TokenMessage.Request request;
     final Consumer<Reply> callback;
     int ticksSinceMessage;
+    int ticksBeforeStart;
 
     Call(TokenMessage.Request request, Consumer<Reply> callback) {
       this.request = request;
@@ -67,23 +79,37 @@ public final class TokenRouter {
   private final Loop loop;
   private final TokenTable table;
   private final IntPredicate isMember;
+  private final BooleanSupplier isStarted;
   private final RandomGenerator secureRandom;
   private final ByteBuffer secrets = ByteBuffer.allocate(4096).limit(0);
   private final Map<Long, Call> callsById = new LinkedHashMap<>();
+
+  /** The calls that started behind an unconfirmed rollback, and have not been sent. */
+  private final Set<Call> deferredCalls = new LinkedHashSet<>();
 
   /** The open connections of this loop that have forwarded a command, and where to. */
   private final Map<Long, Set<LoopAddress>> ownersByConnectionId = new HashMap<>();
 
   private final Map<Long, RemoteConnection> remoteConnectionsById = new LinkedHashMap<>();
   private final LongSet runningCallIds = new LongOpenHashSet();
+  private final UnconfirmedRollbacks rollbacks = new UnconfirmedRollbacks();
   private long nextCallId;
+  private long tickCount;
 
-  /** {@code isMember} tells whether a server id is in the cluster map. */
+  /**
+   * {@code isMember} tells whether a server id is in the cluster map, and {@code isStarted} whether
+   * this server has a map and can send messages.
+   */
   public TokenRouter(
-      Loop loop, TokenTable table, IntPredicate isMember, RandomGenerator secureRandom) {
+      Loop loop,
+      TokenTable table,
+      IntPredicate isMember,
+      BooleanSupplier isStarted,
+      RandomGenerator secureRandom) {
     this.loop = loop;
     this.table = table;
     this.isMember = isMember;
+    this.isStarted = isStarted;
     this.secureRandom = secureRandom;
     nextCallId = secureRandom.nextLong();
     loop.schedule(TICK_MS, this::tick);
@@ -121,15 +147,10 @@ public final class TokenRouter {
       callback.accept(REFUSED.answerStep(step));
     } else if (token.serverId() == loop.getServerId() && loopIndex == loop.getLoopIndex()) {
       table.executeStep(connectionId, user, token, step, callback);
-    } else if (!isMember.test(token.serverId())) {
+    } else if (token.serverId() <= 0) {
       callback.accept(TokenOutcome.answerUnknown(step, describeOwner(token, "is not a member")));
     } else {
-      TokenMessage.Request request = createRequest(connectionId, user, token, step);
-      ownersByConnectionId
-          .computeIfAbsent(connectionId, unused -> new LinkedHashSet<>())
-          .add(new LoopAddress(token.serverId(), loopIndex));
-      callsById.put(request.callId(), new Call(request, callback));
-      loop.send(token.serverId(), request);
+      startCall(new Call(createRequest(connectionId, user, token, step), callback));
     }
   }
 
@@ -179,6 +200,35 @@ public final class TokenRouter {
         loop.getLoopIndex(), connectionId, nextCallId++, user, token, step);
   }
 
+  private void startCall(Call call) {
+    TokenMessage.Request request = call.request;
+    TxnToken token = request.token();
+    if (request.step() instanceof TokenMessage.Rollback) {
+      rollbacks.addRollback(request, tickCount);
+    }
+    if (isStarted.getAsBoolean() && !isMember.test(token.serverId())) {
+      failCall(call, describeOwner(token, "is not in this server's cluster map"));
+      return;
+    }
+    ownersByConnectionId
+        .computeIfAbsent(request.connectionId(), unused -> new LinkedHashSet<>())
+        .add(new LoopAddress(token.serverId(), token.loopIndex()));
+    callsById.put(request.callId(), call);
+    TokenMessage.Request rollback = rollbacks.findRollback(request);
+    if (rollback != null && rollback.callId() != request.callId()) {
+      deferredCalls.add(call);
+    }
+    sendRequest(request);
+  }
+
+  /** Sends {@code request}, or instead the unconfirmed rollback that it must not overtake. */
+  private void sendRequest(TokenMessage.Request request) {
+    int ownerId = request.token().serverId();
+    if (isMember.test(ownerId)) {
+      loop.send(ownerId, Objects.requireNonNullElse(rollbacks.findRollback(request), request));
+    }
+  }
+
   private void handleRequest(int senderId, TokenMessage.Request request) {
     int originLoopIndex = request.originLoopIndex();
     long callId = request.callId();
@@ -200,6 +250,10 @@ public final class TokenRouter {
   }
 
   private void handleResponse(int senderId, TokenMessage.Response response) {
+    TokenMessage.Request rollback = rollbacks.removeRollback(response.callId());
+    if (rollback != null) {
+      sendDeferredCalls(rollback.token());
+    }
     Call call = callsById.get(response.callId());
     if (call == null || call.request.token().serverId() != senderId) {
       return;
@@ -211,6 +265,16 @@ public final class TokenRouter {
     }
   }
 
+  private void sendDeferredCalls(TxnToken token) {
+    for (Call call : List.copyOf(deferredCalls)) {
+      if (call.request.token().equals(token)) {
+        deferredCalls.remove(call);
+        call.ticksSinceMessage = 0;
+        sendRequest(call.request);
+      }
+    }
+  }
+
   private void tick() {
     loop.schedule(TICK_MS, this::tick);
     table.checkTransactions();
@@ -218,27 +282,46 @@ public final class TokenRouter {
         .values()
         .removeIf(call -> !ownersByConnectionId.containsKey(call.request.connectionId()));
     List.copyOf(callsById.values()).forEach(this::checkCall);
+    deferredCalls.removeIf(call -> !callsById.containsKey(call.request.callId()));
+    if (++tickCount % RESEND_TICKS == 0) {
+      rollbacks.removeAddedBefore(tickCount - ROLLBACK_LIFETIME_TICKS);
+      rollbacks.forEach(this::sendRequest);
+    }
     remoteConnectionsById.keySet().removeIf(connectionId -> !table.hasTransactions(connectionId));
     remoteConnectionsById.forEach(this::checkRemoteConnection);
   }
 
   private void checkCall(Call call) {
-    TokenMessage.Request request = call.request;
-    TxnToken token = request.token();
-    if (++call.ticksSinceMessage < TIMEOUT_TICKS) {
-      if (call.ticksSinceMessage % RESEND_TICKS == 0) {
-        loop.send(token.serverId(), request);
+    if (!isStarted.getAsBoolean()) {
+      if (++call.ticksBeforeStart >= START_TIMEOUT_TICKS) {
+        failCall(
+            call,
+            describeOwner(
+                call.request.token(), "is unreachable from a server that has not started"));
       }
-      return;
+    } else if (++call.ticksSinceMessage >= TIMEOUT_TICKS) {
+      failCall(call, describeOwner(call.request.token(), "does not answer"));
+    } else if (call.ticksSinceMessage % RESEND_TICKS == 0) {
+      sendRequest(call.request);
     }
+  }
+
+  /** Answers {@code call} without its owner, and rolls back once that is reachable. */
+  private void failCall(Call call, String reason) {
+    TokenMessage.Request request = call.request;
     callsById.remove(request.callId());
-    String reason = describeOwner(token, "does not answer");
-    // An abort ends the transaction, also if the owner turns out to be only slow.
-    TokenMessage.Step rollback =
-        new TokenMessage.Rollback(Reply.Failure.of(ErrorCode.UNAVAILABLE, reason));
-    loop.send(
-        token.serverId(), createRequest(request.connectionId(), request.user(), token, rollback));
-    call.callback.accept(TokenOutcome.answerUnknown(request.step(), reason));
+    TokenMessage.Request rollback =
+        createRequest(
+            request.connectionId(),
+            request.user(),
+            request.token(),
+            new TokenMessage.Rollback(Reply.Failure.of(ErrorCode.UNAVAILABLE, reason)));
+    rollbacks.addRollback(rollback, tickCount);
+    sendRequest(rollback);
+    boolean mayCommit =
+        !request.token().isReadOnly() || request.step() instanceof TokenMessage.Commit;
+    call.callback.accept(
+        Reply.Failure.of(mayCommit ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE, reason));
   }
 
   private void checkRemoteConnection(long connectionId, RemoteConnection connection) {
