@@ -15,6 +15,7 @@ import io.probekv.protocol.cluster.Release;
 import io.probekv.server.bootstrap.Assignment;
 import io.probekv.server.bootstrap.Bootstrapper;
 import io.probekv.server.bootstrap.JoinSettings;
+import io.probekv.server.bootstrap.SeedMapFetcher;
 import io.probekv.server.http.HttpEndpoints;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.loop.ServerLoop;
@@ -62,6 +63,7 @@ public final class Server {
   private final ServerSettings settings;
   private final NetworkSettings network;
   private final DataDirectory directory;
+  private final JoinSettings joinSettings;
   private final Bootstrapper bootstrapper;
   private final HealthMonitor monitor;
   private final List<LoopContext> loops;
@@ -96,15 +98,14 @@ public final class Server {
             authenticator);
     ServerStorage.loadNativeLibrary();
     directory = DataDirectory.open(settings.dataDirectory());
-    bootstrapper =
-        new Bootstrapper(
-            directory,
-            new JoinSettings(
-                settings.zone(),
-                settings.advertisedAddress(),
-                settings.seeds(),
-                settings.allowsNewZone(),
-                authenticator::createConnectionOptions));
+    joinSettings =
+        new JoinSettings(
+            settings.zone(),
+            settings.advertisedAddress(),
+            settings.seeds(),
+            settings.allowsNewZone(),
+            authenticator::createConnectionOptions);
+    bootstrapper = new Bootstrapper(directory, joinSettings);
     loops =
         ServerLoop.startLoops(settings.loopCount(), monitor.getMeters()).stream()
             .map(loop -> new LoopContext(loop, authenticator, this::handleAdminRequest))
@@ -208,6 +209,7 @@ public final class Server {
             });
     // All nodes exist before any starts, and all have started before any loop ends its turn.
     Phaser barrier = new Phaser(loops.size() + 1);
+    SeedMapFetcher seedMapFetcher = new SeedMapFetcher(joinSettings, assignment);
     WarmUp warmUp = new WarmUp();
     for (LoopContext context : loops) {
       ServerLoop loop = context.getLoop();
@@ -228,6 +230,7 @@ public final class Server {
             barrier.arriveAndAwaitAdvance();
             loop.attachReceiver(respPipelines.get(loop.getLoopIndex()).attachNode(node));
             loop.attachPrefetcher(node.getShardHost()::prefetchKeys);
+            node.requireSeeds(seedMapFetcher.getSeeds());
             node.start();
             if (!assignment.isBootstrapping()) {
               warmUp.watchNode(loop, node);
@@ -244,6 +247,8 @@ public final class Server {
     }
     barrier.arriveAndAwaitAdvance();
     barrier.arriveAndAwaitAdvance();
+    seedMapFetcher.fetchMaps(
+        (seed, map) -> loops.get(0).getLoop().execute(() -> nodes[0].confirmSeed(seed, map)));
   }
 
   private void handOverWork() {

@@ -89,6 +89,7 @@ public final class Node {
     replicaHost.restrictDeferredFollowers(
         () -> getRouter().getClusterMap().servers().size() > ClusterMap.REPLICATION_FACTOR);
     replicaHost.setLossDelay(() -> StripeHints.computeLeaseMs(getRouter().getClusterMap()));
+    replicaHost.setClusterVersion(this::getClusterVersion);
     context.registerNode(loop.getLoopIndex(), this);
   }
 
@@ -137,6 +138,16 @@ public final class Node {
             group.id(), group.replicas(), group.leaderHint(), state, () -> {});
       }
     }
+  }
+
+  /** See {@link Placement#requireSeeds}. Call it before {@link #start}. */
+  public void requireSeeds(List<String> seeds) {
+    placement.requireSeeds(seeds);
+  }
+
+  /** See {@link Placement#confirmSeed}. */
+  public void confirmSeed(String seed, ClusterMap seedMap) {
+    placement.confirmSeed(seed, seedMap);
   }
 
   /** Returns whether this server is a member of {@code group}, and this loop hosts it. */

@@ -1,6 +1,7 @@
 package io.probekv.core.replication;
 
 import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.cluster.ShardInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,21 @@ public interface ReplicaListener {
    * once.
    */
   default List<Integer> listKnownMembers(int groupId) {
+    return List.of();
+  }
+
+  /** Returns the map's entry of {@code groupId}, or null. This call comes at once. */
+  default @Nullable ShardInfo findKnownGroup(int groupId) {
+    return null;
+  }
+
+  /** Returns the ids of the map's servers. This call comes at once. */
+  default List<Integer> listKnownServers() {
+    return List.of();
+  }
+
+  /** Returns the seeds whose maps may list further servers. This call comes at once. */
+  default List<String> listUnconfirmedSeeds() {
     return List.of();
   }
 

@@ -42,6 +42,12 @@ public interface LogStore {
    */
   boolean hasLostWrites();
 
+  /**
+   * States that this loop's changes so far record the result of {@link #hasLostWrites}. Until those
+   * of all loops are durable, the next start reports the lost writes again. Call it once.
+   */
+  void acknowledgeLostWrites();
+
   /** Makes the next start draw a new continuity id. It takes effect at once. */
   void revokeContinuity();
 

@@ -2,7 +2,9 @@ package io.probekv.protocol.peer;
 
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +83,7 @@ public sealed interface RaftMessage extends PeerMessage {
    * Carries the entries after {@code previous}. Without entries it is a heartbeat, answered without
    * an fsync.
    *
-   * @param incarnations for a learner, all that the sender knows; otherwise empty
+   * @param incarnations those that the sender knows and the receiver may lack
    */
   @Tag(1)
   record Append(
@@ -123,10 +125,15 @@ public sealed interface RaftMessage extends PeerMessage {
       long membershipIndex)
       implements RaftMessage, FromIncarnation, ToMember {}
 
-  /** Answers a {@link VoteRequest}; {@code term} is the voter's own. */
+  /** Answers a {@link VoteRequest}; {@code term} and {@code incarnations} are the voter's own. */
   @Tag(5)
   record VoteReply(
-      int groupId, Incarnation sender, long term, @Fixed long electionId, boolean isGranted)
+      int groupId,
+      Incarnation sender,
+      long term,
+      @Fixed long electionId,
+      boolean isGranted,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) List<Incarnation> incarnations)
       implements RaftMessage, FromIncarnation {}
 
   /**

@@ -32,7 +32,8 @@ final class MappedSyncCounter implements SyncCounter {
    */
   private static final int INVERTED_SEQUENCE_OFFSET = 16;
 
-  private static final int SIZE_BYTES = 24;
+  private static final int LOG_ID_OFFSET = 24;
+  private static final int SIZE_BYTES = 32;
   private final ByteBuffer memory;
 
   private MappedSyncCounter(ByteBuffer memory) {
@@ -113,6 +114,16 @@ final class MappedSyncCounter implements SyncCounter {
   @Override
   public void setEpoch(long epoch) {
     LONG.setVolatile(memory, EPOCH_OFFSET, epoch);
+  }
+
+  @Override
+  public long getLogId() {
+    return (long) LONG.getVolatile(memory, LOG_ID_OFFSET);
+  }
+
+  @Override
+  public void setLogId(long logId) {
+    LONG.setVolatile(memory, LOG_ID_OFFSET, logId);
   }
 
   @Override

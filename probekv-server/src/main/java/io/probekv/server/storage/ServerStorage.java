@@ -191,7 +191,7 @@ public final class ServerStorage implements Closeable {
 
   private void reportFailure(Throwable error) {
     // After a failed fsync, the page cache may show data that the disk does not hold.
-    counter.setEpoch(0);
+    counter.revokeEpoch();
     if (error instanceof DamagedStorageException) {
       try {
         state.markDamaged();

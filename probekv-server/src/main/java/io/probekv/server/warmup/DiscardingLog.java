@@ -31,6 +31,9 @@ final class DiscardingLog implements LogStore {
   }
 
   @Override
+  public void acknowledgeLostWrites() {}
+
+  @Override
   public void revokeContinuity() {}
 
   @Override

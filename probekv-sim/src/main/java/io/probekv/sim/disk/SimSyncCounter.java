@@ -5,6 +5,7 @@ import io.probekv.core.storage.log.SyncCounter;
 /** A sync counter in the memory of a simulated machine. */
 final class SimSyncCounter implements SyncCounter {
   private long epoch;
+  private long logId;
   private long sequence;
 
   @Override
@@ -15,6 +16,16 @@ final class SimSyncCounter implements SyncCounter {
   @Override
   public void setEpoch(long epoch) {
     this.epoch = epoch;
+  }
+
+  @Override
+  public long getLogId() {
+    return logId;
+  }
+
+  @Override
+  public void setLogId(long logId) {
+    this.logId = logId;
   }
 
   @Override

@@ -27,6 +27,8 @@ import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ public final class Placement implements ReplicaListener {
   private @Nullable ServerPlacement server;
   private @Nullable ReplicaHost replicas;
   private @Nullable ReplicaAgent agent;
+  private final Set<String> unconfirmedSeeds = new TreeSet<>();
   private boolean isScanScheduled;
 
   /**
@@ -128,6 +131,22 @@ public final class Placement implements ReplicaListener {
     }
   }
 
+  /** Makes a recovering sole voter wait for {@link #confirmSeed} of each of {@code seeds}. */
+  public void requireSeeds(List<String> seeds) {
+    unconfirmedSeeds.addAll(seeds);
+  }
+
+  /**
+   * Merges the map of {@code seed}, on loop 0. Each loop gets the result before it stops waiting.
+   */
+  public void confirmSeed(String seed, ClusterMap seedMap) {
+    getServer().handleMessage(loop.getServerId(), new PlacementMessage.FullMap(seedMap));
+    for (int i = 0; i < loop.getLoopCount(); i++) {
+      Placement sibling = placementsByLoop.apply(i);
+      loop.runOnLoop(i, () -> sibling.unconfirmedSeeds.remove(seed));
+    }
+  }
+
   /** Has the placement leader execute {@code request}. {@code onReply} runs on this loop. */
   public void forwardRequest(ClusterRequest request, Consumer<Reply> onReply) {
     int loopIndex = loop.getLoopIndex();
@@ -165,6 +184,21 @@ public final class Placement implements ReplicaListener {
   public List<Integer> listKnownMembers(int groupId) {
     ShardInfo group = router.findGroup(groupId);
     return group == null ? List.of() : group.listMembers();
+  }
+
+  @Override
+  public @Nullable ShardInfo findKnownGroup(int groupId) {
+    return router.findGroup(groupId);
+  }
+
+  @Override
+  public List<Integer> listKnownServers() {
+    return router.getClusterMap().servers().stream().map(ServerInfo::id).toList();
+  }
+
+  @Override
+  public List<String> listUnconfirmedSeeds() {
+    return List.copyOf(unconfirmedSeeds);
   }
 
   @Override

@@ -1,32 +1,41 @@
 package io.probekv.core.replication.context;
 
+import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage.ForkPoint;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
- * What the loops of one server know of its earlier disks: their incarnation numbers, and how much
- * of each log a lost disk may have applied.
+ * What the loops of one server know of its disks: which incarnations the current one has claimed,
+ * and how much of each log a lost one may have applied.
  */
 public final class DiskHistory {
   private final Map<Integer, Long> lostIndexesByGroup = new TreeMap<>();
-  private long highestStoredIncarnationNumber;
+  private final Map<Long, Long> highestNumbersByContinuityId = new HashMap<>();
   private boolean isLoaded;
 
-  /** Notes that all hosts have added their stored incarnation numbers. */
+  /** Notes that all hosts have added their stored incarnations. */
   public synchronized void markLoaded() {
     isLoaded = true;
   }
 
-  /** Notes the number of one of this server's incarnations that a host found at its start. */
-  public synchronized void addStoredIncarnationNumber(long number) {
-    highestStoredIncarnationNumber = Math.max(highestStoredIncarnationNumber, number);
+  public synchronized boolean isLoaded() {
+    return isLoaded;
   }
 
-  /** Returns the highest of those numbers, once all hosts have started. */
-  public synchronized OptionalLong findHighestStoredIncarnationNumber() {
-    return isLoaded ? OptionalLong.of(highestStoredIncarnationNumber) : OptionalLong.empty();
+  /** Notes one of this server's incarnations that a host found at its start. */
+  public synchronized void addStoredIncarnation(Incarnation incarnation) {
+    highestNumbersByContinuityId.merge(incarnation.continuityId(), incarnation.number(), Math::max);
+  }
+
+  /**
+   * Returns whether this disk claimed {@code incarnation} before this start. The claim may be in
+   * any group, because a member's replica inherits the records of its parent.
+   */
+  public synchronized boolean hasClaimed(Incarnation incarnation) {
+    return incarnation.number()
+        <= highestNumbersByContinuityId.getOrDefault(incarnation.continuityId(), 0L);
   }
 
   /**

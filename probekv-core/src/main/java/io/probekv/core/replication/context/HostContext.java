@@ -6,8 +6,10 @@ import io.probekv.core.replication.StateMachineFactory;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ public final class HostContext {
 
   private BooleanSupplier allowsDeferredFollowers = () -> true;
   private LongSupplier lossDelaySupplier = () -> 0;
+  private IntSupplier clusterVersionSupplier = ClusterVersions::getNewestSupported;
   private long nowMs;
   private long campaignBackoffUntilMs;
   private int lastTransferTargetId;
@@ -93,6 +96,14 @@ public final class HostContext {
 
   public void setLossDelay(LongSupplier getLossDelayMs) {
     lossDelaySupplier = getLossDelayMs;
+  }
+
+  public void setClusterVersion(IntSupplier getClusterVersion) {
+    clusterVersionSupplier = getClusterVersion;
+  }
+
+  public int getClusterVersion() {
+    return clusterVersionSupplier.getAsInt();
   }
 
   public long getLossDelayMs() {

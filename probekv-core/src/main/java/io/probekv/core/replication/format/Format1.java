@@ -67,7 +67,8 @@ final class Format1 {
         tombstone == null
             ? null
             : new RaftMessage.Removed(
-                tombstone.groupId(), tombstone.commitIndex(), tombstone.membership().convert()));
+                tombstone.groupId(), tombstone.commitIndex(), tombstone.membership().convert()),
+        null);
   }
 
   static ReplicaRecord decodeRecord(byte[] bytes) {

@@ -2,8 +2,10 @@ package io.probekv.core.replication.format;
 
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostIndex the same for the last recovery from a disk that was not intact
  * @param incarnations the newest known one of each server that has ever recovered in this group
  * @param tombstone set once the replica is removed
+ * @param history null if it is empty; see {@link #getHistory}
  */
 public record HardState(
     int version,
@@ -33,14 +36,15 @@ public record HardState(
     long recoveredIndex,
     long lostIndex,
     List<Incarnation> incarnations,
-    RaftMessage.@Nullable Removed tombstone) {
+    RaftMessage.@Nullable Removed tombstone,
+    @Since(value = ClusterVersions.SECOND, ignorable = true) @Nullable ReplicaHistory history) {
   /** The replica may have voted in this term before it lost its disk. No server has this id. */
   static final int NO_VOTE_LEFT = Integer.MAX_VALUE;
 
   static final int VERSION = 2;
   private static final Codec<HardState> CODEC = Codec.of(HardState.class);
   public static final HardState INITIAL =
-      new HardState(VERSION, 0, 0, 0, false, 0, 0, List.of(), null);
+      new HardState(VERSION, 0, 0, 0, false, 0, 0, List.of(), null, null);
 
   public static HardState decode(byte[] bytes) {
     return StoredFormats.readVersion(CODEC, bytes) == 1
@@ -61,6 +65,32 @@ public record HardState(
     return null;
   }
 
+  public ReplicaHistory getHistory() {
+    return history == null ? ReplicaHistory.EMPTY : history;
+  }
+
+  public HardState withHistory(ReplicaHistory newHistory) {
+    return new HardState(
+        version,
+        term,
+        votedFor,
+        continuityId,
+        hasLostData,
+        recoveredIndex,
+        lostIndex,
+        incarnations,
+        tombstone,
+        newHistory);
+  }
+
+  /** Makes {@code claim} its server's incarnation, and adds the previous one to the history. */
+  public HardState withClaim(Incarnation claim) {
+    Incarnation previous = findIncarnation(claim.serverId());
+    return previous == null || previous.continuityId() == claim.continuityId()
+        ? withIncarnation(claim)
+        : withIncarnation(claim).withHistory(getHistory().withOwnIncarnation(previous));
+  }
+
   public HardState withVote(long newTerm, int candidateId) {
     return new HardState(
         version,
@@ -71,7 +101,8 @@ public record HardState(
         recoveredIndex,
         lostIndex,
         incarnations,
-        null);
+        null,
+        history);
   }
 
   /** Adds those of {@code others} that have a higher number than the server's known one. */
@@ -103,12 +134,22 @@ public record HardState(
         recoveredIndex,
         lostIndex,
         List.copyOf(newest.values()),
-        tombstone);
+        tombstone,
+        history);
   }
 
   public HardState withLostData() {
     return new HardState(
-        version, term, votedFor, continuityId, true, recoveredIndex, lostIndex, incarnations, null);
+        version,
+        term,
+        votedFor,
+        continuityId,
+        true,
+        recoveredIndex,
+        lostIndex,
+        incarnations,
+        null,
+        history);
   }
 
   public HardState withRecoveryFinished(
@@ -122,15 +163,42 @@ public record HardState(
         lastIndex,
         wasIntact ? lostIndex : lastIndex,
         incarnations,
-        null);
+        null,
+        getHistory().withRecoveryFinished());
   }
 
+  /** Returns a tombstone with the newer of {@code removal} and the history's removal. */
   public HardState withTombstone(RaftMessage.Removed removal) {
-    return new HardState(version, term, NO_VOTE_LEFT, 0, true, 0, 0, incarnations, removal);
+    RaftMessage.Removed previous = getHistory().removal();
+    RaftMessage.Removed newest =
+        previous != null && previous.membership().index() > removal.membership().index()
+            ? previous
+            : removal;
+    return new HardState(
+        version,
+        term,
+        NO_VOTE_LEFT,
+        0,
+        true,
+        0,
+        0,
+        incarnations,
+        newest,
+        getHistory().withRemoval(null));
   }
 
   /** Returns what a new replica of the group on this server must keep. */
   public HardState toInitialState() {
-    return new HardState(version, 0, 0, 0, hasLostData, 0, 0, incarnations, null);
+    return new HardState(
+        version,
+        0,
+        0,
+        0,
+        hasLostData,
+        0,
+        0,
+        incarnations,
+        null,
+        tombstone == null ? history : getHistory().withRemoval(tombstone));
   }
 }

@@ -23,6 +23,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,11 @@ public final class ReplicaHost {
   /** Sets how long a group waits after it has accepted a loss, so that its leases expire. */
   public void setLossDelay(LongSupplier getLossDelayMs) {
     context.setLossDelay(getLossDelayMs);
+  }
+
+  /** Sets the source of the cluster version, which is otherwise the newest supported one. */
+  public void setClusterVersion(IntSupplier getClusterVersion) {
+    context.setClusterVersion(getClusterVersion);
   }
 
   /** Opens the replicas found on disk. */

@@ -66,18 +66,21 @@ final class ReplicaTable {
   void openStoredReplicas() {
     Map<Integer, LogStore.RecoveredLog> storedLogs =
         new TreeMap<>(context.logStore.takeRecoveredLogs());
+    List<ReplicaRecord> records = ReplicaRecord.readAll(context.store);
     storedLogs.forEach(
         (groupId, storedLog) -> {
           HardState hardState = decodeHardState(storedLog);
-          Incarnation own = hardState.findIncarnation(context.serverId);
-          context.diskHistory.addStoredIncarnationNumber(own == null ? 0 : own.number());
+          addStoredIncarnations(hardState);
+          RaftMessage.Removed previousRemoval = hardState.getHistory().removal();
           if (hardState.tombstone() != null) {
             tombstones.put((int) groupId, hardState);
+          } else if (previousRemoval != null && !hasState(records, groupId)) {
+            tombstones.put((int) groupId, hardState.withTombstone(previousRemoval));
           } else {
             storedHardStates.put((int) groupId, hardState);
           }
         });
-    for (ReplicaRecord record : ReplicaRecord.readAll(context.store)) {
+    for (ReplicaRecord record : records) {
       if (record.groupId() % context.loop.getLoopCount() == context.loop.getLoopIndex()) {
         LogStore.RecoveredLog storedLog = storedLogs.remove(record.groupId());
         Replica replica = openReplica(record, decodeHardState(storedLog), storedLog);
@@ -94,7 +97,20 @@ final class ReplicaTable {
             context.logStore.resetEntries(groupId, 1);
           }
         });
+    context.logStore.acknowledgeLostWrites();
     isStarted = true;
+  }
+
+  private void addStoredIncarnations(HardState hardState) {
+    hardState.getHistory().ownIncarnations().forEach(context.diskHistory::addStoredIncarnation);
+    Incarnation own = hardState.findIncarnation(context.serverId);
+    if (own != null) {
+      context.diskHistory.addStoredIncarnation(own);
+    }
+  }
+
+  private static boolean hasState(List<ReplicaRecord> records, int groupId) {
+    return records.stream().anyMatch(record -> record.groupId() == groupId && !record.isEmpty());
   }
 
   void startRecoveries() {

@@ -235,6 +235,7 @@ public final class Elector {
   }
 
   public void handleVoteReply(int from, RaftMessage.VoteReply reply) {
+    fencing.mergeIncarnations(from, reply.incarnations());
     transitions.observeTerm(reply.term());
     if (phase != Phase.IDLE
         && reply.electionId() == electionId
@@ -284,7 +285,8 @@ public final class Elector {
             fencing.getOwnIncarnation(),
             hardStateStore.getTerm(),
             request.electionId(),
-            isGranted);
+            isGranted,
+            fencing.getIncarnations());
     if (isGranted && !request.isPreVote()) {
       context.logStore.sync(() -> context.loop.send(from, reply));
     } else {

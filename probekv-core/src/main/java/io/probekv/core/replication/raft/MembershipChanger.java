@@ -87,7 +87,10 @@ public final class MembershipChanger {
     return true;
   }
 
-  /** Refuses to remove a voter if the remaining ones that keep up would be no quorum. */
+  /**
+   * Refuses to remove a voter if the remaining ones that keep up would be no quorum, or if only one
+   * would remain: after the loss of that one's disk, the other could not rule out its commits.
+   */
   public boolean removeMember(int serverId) {
     Membership membership = log.getMembership();
     LogSender sender = replicator.findSender(serverId);
@@ -95,7 +98,7 @@ public final class MembershipChanger {
 
     if (!canChangeMembership()
         || sender == null
-        || (membership.isVoter(serverId) && !hasHealthyMajority(voters))) {
+        || (membership.isVoter(serverId) && (voters.size() == 1 || !hasHealthyMajority(voters)))) {
       return false;
     }
     if (membership.stayingVoters().contains(serverId)) {

@@ -95,35 +95,28 @@ public final class Recovery {
   }
 
   /**
-   * Claims a number above the server's earlier ones in every group, because a member may have
-   * inherited one of them from a parent group. It does nothing until all hosts have started, or a
+   * Claims the stored number again, so that a member with another disk's later record refuses the
+   * claim however often this disk has started. It does nothing until all hosts have started, or a
    * second time.
    */
   public void start() {
-    if (nonce != 0) {
-      return;
+    if (nonce == 0 && context.diskHistory.isLoaded()) {
+      claimIncarnation(Math.max(1, fencing.getOwnIncarnation().number()));
     }
-    context
-        .diskHistory
-        .findHighestStoredIncarnationNumber()
-        .ifPresent(
-            highest ->
-                claimIncarnationAfter(Math.max(highest, fencing.getOwnIncarnation().number())));
   }
 
-  /** Starts again, because another disk has claimed {@code predecessor} for this replica. */
+  /** Starts again, because a member has recorded {@code predecessor} for this replica. */
   public void restartAfter(Incarnation predecessor) {
-    hardStateStore.saveHardState(hardStateStore.getHardState().withLostData());
-    claimIncarnationAfter(predecessor.number());
+    claimIncarnation(predecessor.number() + 1);
   }
 
-  private void claimIncarnationAfter(long previousNumber) {
+  private void claimIncarnation(long number) {
     long claimNonce = context.generateNonce();
     nonce = claimNonce;
     isClaimDurable = false;
     poll.clearReplies();
     target = null;
-    fencing.claimIncarnationAfter(previousNumber);
+    fencing.claimIncarnation(number);
     fencing.runWhenDurable(
         () -> {
           if (nonce == claimNonce) {
@@ -141,7 +134,7 @@ public final class Recovery {
     return isClaimDurable;
   }
 
-  /** Names a server to ask while no membership is known. */
+  /** Names a server to ask while no known membership lists this server. */
   public void addHint(int serverId) {
     if (serverId != context.serverId && hintedServers.add(serverId)) {
       sendRequests(false);
@@ -212,8 +205,8 @@ public final class Recovery {
       return;
     }
     Map<Integer, Long> recipients = poll.getRequiredMembers();
-    if (recipients.isEmpty()) {
-      hintedServers.forEach(serverId -> recipients.put(serverId, 0L));
+    if (!recipients.containsKey(context.serverId)) {
+      hintedServers.forEach(serverId -> recipients.putIfAbsent(serverId, 0L));
     }
     recipients.forEach(
         (serverId, membershipIndex) -> {
@@ -253,13 +246,13 @@ public final class Recovery {
   }
 
   private void updateTarget() {
-    poll.discardReplacedReplies();
+    poll.discardObsoleteReplies();
     boolean ignoresUnresponsiveMembers =
         isDiskTrusted
             && recoveryStatus.getDiskState() == DiskState.INTACT
             && context.getNowMs() - startedAtMs >= Timeouts.RECOVERY_POLL_MS;
     if (poll.getRequiredMembers().containsKey(context.serverId)
-        && (ignoresUnresponsiveMembers || poll.listUnresponsiveMembers().isEmpty())
+        && (ignoresUnresponsiveMembers || poll.isComplete())
         && (context.getNowMs() >= lossResumeMs || poll.listLostQuorum().isEmpty())) {
       lowerTarget(poll.getBestPosition());
     }
@@ -271,7 +264,7 @@ public final class Recovery {
    * null.
    */
   public @Nullable String describePossibleLoss() {
-    if (!poll.listUnconfirmedMembers().isEmpty()) {
+    if (!poll.listUnconfirmedMembers().isEmpty() || !poll.listUnresponsiveSeeds().isEmpty()) {
       return null;
     }
     if (totalLoss.isDetected()) {
@@ -338,12 +331,14 @@ public final class Recovery {
       return "recovering: no server that holds the group has answered";
     }
     if (target == null) {
+      List<Integer> serverIds =
+          poll.listLostQuorum().isEmpty()
+              ? poll.listUnresponsiveMembers()
+              : poll.listUnconfirmedMembers();
+      List<String> seeds = poll.listUnresponsiveSeeds();
       return "recovering: the disk "
           + (recoveryStatus.getDiskState() == DiskState.INTACT ? "may be old" : "is empty or old")
-          + ", and servers "
-          + (poll.listLostQuorum().isEmpty()
-              ? poll.listUnresponsiveMembers()
-              : poll.listUnconfirmedMembers())
+          + (seeds.isEmpty() ? ", and servers " + serverIds : ", and seeds " + seeds)
           + " have not answered";
     }
     return appliedState.isComplete()

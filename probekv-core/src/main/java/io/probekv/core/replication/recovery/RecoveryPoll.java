@@ -1,5 +1,6 @@
 package io.probekv.core.replication.recovery;
 
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
 import io.probekv.core.replication.state.Fencing;
@@ -7,6 +8,7 @@ import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage.DiskState;
 import io.probekv.protocol.peer.RaftMessage.RecoveryReply;
@@ -28,6 +30,7 @@ final class RecoveryPoll {
   /** A member that has not replied for this long may have stopped, and have another disk. */
   private static final int MAX_REPLY_AGE_MS = 3 * Timeouts.RECOVERY_POLL_MS;
 
+  private final ReplicaState state;
   private final HostContext context;
   private final int groupId;
   private final RaftLog log;
@@ -37,6 +40,7 @@ final class RecoveryPoll {
   private final Map<Integer, Long> replyTimesMs = new TreeMap<>();
 
   RecoveryPoll(ReplicaState state) {
+    this.state = state;
     context = state.context();
     groupId = state.groupId();
     log = state.log();
@@ -62,26 +66,56 @@ final class RecoveryPoll {
     replies.clear();
   }
 
-  void discardReplacedReplies() {
+  /**
+   * Discards the replies of replaced incarnations, and those of tombstones whose server has been
+   * added again. The next request makes such a server create a replica.
+   */
+  void discardObsoleteReplies() {
+    Membership committed = getCommittedMembership();
     replies
-        .values()
-        .removeIf(reply -> reply.sender() != null && fencing.isReplaced(reply.sender()));
+        .entrySet()
+        .removeIf(
+            entry -> {
+              RecoveryReply reply = entry.getValue();
+              return reply.sender() != null
+                  ? fencing.isReplaced(reply.sender())
+                  : committed.isMember(entry.getKey())
+                      && committed.index() > reply.membership().index();
+            });
+  }
+
+  private Membership getCommittedMembership() {
+    return replies.values().stream()
+        .map(RecoveryReply::committedMembership)
+        .reduce(
+            state.getNewestCommittedMembership(),
+            BinaryOperator.maxBy(Comparator.comparingLong(Membership::index)));
   }
 
   /** Returns the newest committed membership and every later one. */
   private List<Membership> listRequiredMemberships() {
-    Membership committed = log.getCommittedMembership();
+    Membership committed = getCommittedMembership();
     List<Membership> memberships = new ArrayList<>(List.of(log.getMembership()));
-    for (RecoveryReply reply : replies.values()) {
-      memberships.add(reply.membership());
-      if (reply.committedMembership().index() > committed.index()) {
-        committed = reply.committedMembership();
-      }
-    }
-    long committedIndex = committed.index();
-    memberships.removeIf(membership -> membership.index() <= committedIndex);
+    replies.values().forEach(reply -> memberships.add(reply.membership()));
+    memberships.removeIf(membership -> membership.index() <= committed.index());
     memberships.add(committed);
     return memberships;
+  }
+
+  /**
+   * Returns the map's membership if it has replaced those of the known logs, and otherwise {@link
+   * Membership#UNKNOWN}.
+   */
+  private Membership findNewerMapMembership() {
+    ShardInfo group = context.listener.findKnownGroup(groupId);
+    long index = listRequiredMemberships().stream().mapToLong(Membership::index).max().orElse(0);
+    return group != null
+            && index > 0
+            && group.configVersion()
+                > LossEpochs.encodeVersion(state.hardStateStore().getTerm(), index)
+        ? new Membership(
+            LossEpochs.decodeIndex(group.configVersion()), group.replicas(), group.learners())
+        : Membership.UNKNOWN;
   }
 
   /** Returns the members to ask, each with the index of the newest membership that lists it. */
@@ -91,12 +125,34 @@ final class RecoveryPoll {
     if (!listLostQuorum().isEmpty()) {
       context.listener.listKnownMembers(groupId).forEach(id -> members.put(id, 0L));
     }
+    if (isSoleVoter()) {
+      context.listener.listKnownServers().forEach(id -> members.put(id, 0L));
+    }
+    findNewerMapMembership().getMembers().forEach(id -> members.put(id, 0L));
     for (Membership membership : listRequiredMemberships()) {
       membership
           .getMembers()
           .forEach(serverId -> members.merge(serverId, membership.index(), Math::max));
     }
     return members;
+  }
+
+  /**
+   * Returns whether this server could have changed the membership alone. Any server that has joined
+   * may then be a member.
+   */
+  private boolean isSoleVoter() {
+    return getCommittedMembership().voters().equals(List.of(context.serverId));
+  }
+
+  /** Returns whether every server that may know of a later commit has answered. */
+  boolean isComplete() {
+    return listUnresponsiveMembers().isEmpty() && listUnresponsiveSeeds().isEmpty();
+  }
+
+  /** Returns the seeds that may know of servers that a sole voter's old map lacks. */
+  List<String> listUnresponsiveSeeds() {
+    return isSoleVoter() ? context.listener.listUnconfirmedSeeds() : List.of();
   }
 
   List<Integer> listUnresponsiveMembers() {
@@ -126,7 +182,10 @@ final class RecoveryPoll {
             BinaryOperator.maxBy(Comparator.naturalOrder()));
   }
 
-  /** Returns the servers that have lost their disks, if they include this one and a quorum. */
+  /**
+   * Returns the servers that have lost their disks, if they include this one and could have
+   * committed without any other.
+   */
   List<Integer> listLostQuorum() {
     if (recoveryStatus.getDiskState() == DiskState.INTACT) {
       return List.of();
@@ -138,8 +197,9 @@ final class RecoveryPoll {
             lostIds.add(serverId);
           }
         });
-    return listRequiredMemberships().stream()
-            .anyMatch(membership -> membership.containsQuorum(lostIds))
+    return findNewerMapMembership().containsQuorum(lostIds)
+            || listRequiredMemberships().stream()
+                .anyMatch(membership -> MembershipSuccessors.containsAnyQuorum(membership, lostIds))
         ? List.copyOf(lostIds)
         : List.of();
   }

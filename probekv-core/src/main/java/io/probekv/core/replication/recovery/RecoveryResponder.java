@@ -18,6 +18,7 @@ public final class RecoveryResponder {
     void commitIncarnation(Incarnation incarnation, Runnable onCommitted);
   }
 
+  private final ReplicaState state;
   private final HostContext context;
   private final int groupId;
   private final RaftLog log;
@@ -29,6 +30,7 @@ public final class RecoveryResponder {
 
   public RecoveryResponder(
       ReplicaState state, AppliedState appliedState, IncarnationCommitter committer) {
+    this.state = state;
     context = state.context();
     groupId = state.groupId();
     log = state.log();
@@ -69,7 +71,7 @@ public final class RecoveryResponder {
             recoveryStatus.getDiskState(),
             fencing.getIncarnations(),
             recoveryStatus.getForkPoint(),
-            log.getCommittedMembership(),
+            state.getNewestCommittedMembership(),
             log.getMembership(),
             isConfirmedLearner));
   }

@@ -3,6 +3,7 @@ package io.probekv.core.replication.state;
 import io.probekv.core.replication.ProcessReplacedException;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.format.EntryTypes;
+import io.probekv.core.replication.format.HardState;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.peer.RaftMessage;
@@ -15,7 +16,7 @@ import java.util.List;
  * <p>A recovering replica claims a new incarnation, and counts only after every other member has
  * recorded it, or, for a learner, after it is committed in the log. A replaced process therefore
  * finds no member to form a quorum with. The records reach later replicas through recovery replies,
- * appends to learners, snapshots and forks. See journal/incarnation-fencing.md.
+ * appends, vote replies, snapshots and forks. See journal/incarnation-fencing.md.
  */
 public final class Fencing {
   /** Learns at once that a disk has been replaced. */
@@ -23,7 +24,7 @@ public final class Fencing {
     /** The earlier votes and acknowledgements of the server of {@code successor} must not count. */
     void onPeerReplaced(Incarnation successor);
 
-    /** Another disk has claimed {@code successor} for this replica while it recovers. */
+    /** A member has recorded {@code successor}, and so refuses the recovering replica's claim. */
     void onClaimSuperseded(Incarnation successor);
   }
 
@@ -63,10 +64,10 @@ public final class Fencing {
     return hardStateStore.getHardState().incarnations();
   }
 
-  /** Replaces the own incarnation by one whose number exceeds {@code previousNumber}. */
-  public void claimIncarnationAfter(long previousNumber) {
-    own = createOwnIncarnation(previousNumber + 1);
-    saveIncarnation(own);
+  /** Replaces the own incarnation by that of {@code number}, which is at least the current one. */
+  public void claimIncarnation(long number) {
+    own = createOwnIncarnation(number);
+    saveAndSync(hardStateStore.getHardState().withClaim(own));
   }
 
   /**
@@ -129,13 +130,29 @@ public final class Fencing {
   }
 
   private void handleReplacement(int from, Incarnation successor) {
+    boolean isOwnClaim = isClaimOfThisDisk(successor);
     if (recoveryStatus.isRecovering()) {
+      if (!isOwnClaim) {
+        hardStateStore.saveHardState(hardStateStore.getHardState().withLostData());
+      }
       listener.onClaimSuperseded(successor);
+      return;
+    }
+    if (isOwnClaim) {
+      // The member took no part in the last recovery.
+      claimIncarnation(successor.number() + 1);
       return;
     }
     // The next start must recover every replica, because the successor may have voted in any group.
     context.logStore.revokeContinuity();
     throw new ProcessReplacedException(context.serverId, groupId, from);
+  }
+
+  /** Ignores this group's numbers, because a message may carry one that is not durable yet. */
+  private boolean isClaimOfThisDisk(Incarnation incarnation) {
+    return context.diskHistory.hasClaimed(incarnation)
+        || hardStateStore.getHardState().getHistory().ownIncarnations().stream()
+            .anyMatch(earlier -> earlier.continuityId() == incarnation.continuityId());
   }
 
   private void recordIfNewer(Incarnation incarnation) {
@@ -153,7 +170,11 @@ public final class Fencing {
   }
 
   private void saveIncarnation(Incarnation incarnation) {
-    hardStateStore.saveHardState(hardStateStore.getHardState().withIncarnation(incarnation));
+    saveAndSync(hardStateStore.getHardState().withIncarnation(incarnation));
+  }
+
+  private void saveAndSync(HardState hardState) {
+    hardStateStore.saveHardState(hardState);
     pendingSyncCount++;
     context.logStore.sync(() -> pendingSyncCount--);
   }

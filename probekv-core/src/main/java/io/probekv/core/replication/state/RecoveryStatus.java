@@ -40,8 +40,9 @@ public final class RecoveryStatus {
     long continuityId = context.logStore.getContinuityId();
     boolean isProven =
         hardState.continuityId() == continuityId || record.creationContinuityId() == continuityId;
+    boolean existedBeforeStart = storedLog != null || record.creationContinuityId() != 0;
     boolean hasLostData =
-        isStoreBehindLog || (!isProven && storedLog != null && context.logStore.hasLostWrites());
+        isStoreBehindLog || (!isProven && existedBeforeStart && context.logStore.hasLostWrites());
     if (hasLostData) {
       hardState = hardState.withLostData();
     }
@@ -77,8 +78,10 @@ public final class RecoveryStatus {
     if (hardState.continuityId() != 0 || storedState.getRecord().creationContinuityId() != 0) {
       return hardState.hasLostData() ? DiskState.OUTDATED : DiskState.INTACT;
     }
-    // A server that missed a fork has lost nothing.
-    return forkPoint == null || context.diskHistory.mayHaveForkedOnLostDisk(forkPoint)
+    // A server that missed a fork has lost nothing, unless it has had a replica since.
+    return hardState.hasLostData()
+            || forkPoint == null
+            || context.diskHistory.mayHaveForkedOnLostDisk(forkPoint)
         ? DiskState.RECREATED
         : DiskState.INTACT;
   }

@@ -40,14 +40,27 @@ public record ReplicaState(
         new LeaderTracker(context, groupId, hardStateStore));
   }
 
+  /** Returns the log's committed membership, or that of the replaced tombstone if it is newer. */
+  public Membership getNewestCommittedMembership() {
+    return createRemoval().membership();
+  }
+
   /** Tells {@code serverId} if a committed membership has removed it. */
   public void notifyIfRemoved(int serverId) {
-    Membership committed = log.getCommittedMembership();
+    RaftMessage.Removed removal = createRemoval();
+    Membership committed = removal.membership();
+    Membership appended = log.getMembership();
     if (committed.index() > 0
         && !committed.isMember(serverId)
-        && !log.getMembership().isMember(serverId)) {
-      context.loop.send(
-          serverId, new RaftMessage.Removed(groupId, log.getCommitIndex(), committed));
+        && !(appended.isMember(serverId) && appended.index() > committed.index())) {
+      context.loop.send(serverId, removal);
     }
+  }
+
+  private RaftMessage.Removed createRemoval() {
+    RaftMessage.Removed previous = hardStateStore.getHardState().getHistory().removal();
+    return previous != null && previous.membership().index() > log.getCommittedMembership().index()
+        ? previous
+        : new RaftMessage.Removed(groupId, log.getCommitIndex(), log.getCommittedMembership());
   }
 }

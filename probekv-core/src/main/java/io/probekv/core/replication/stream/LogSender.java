@@ -6,6 +6,7 @@ import io.probekv.core.replication.state.Fencing;
 import io.probekv.core.replication.state.HardStateStore;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
@@ -65,6 +66,10 @@ public final class LogSender {
   /** Snapshots that were sent in full since the peer last kept up with the log. */
   private int outdatedSnapshotCount;
 
+  /** The records that the appends from {@code incarnationsSequence} on have carried. */
+  private List<Incarnation> sentIncarnations = List.of();
+
+  private long incarnationsSequence;
   private long recoveryNonce;
   private Condition condition = Condition.IMPAIRED;
   private boolean isDeferred;
@@ -258,7 +263,7 @@ public final class LogSender {
             entries,
             log.getCommitIndex(),
             roundTrip.getEstimateMs(),
-            log.getMembership().isLearner(peerId) ? fencing.getIncarnations() : List.of()));
+            selectIncarnations(header.sequence())));
     if (!entries.isEmpty()) {
       long bytes = 0;
       for (LogEntry entry : entries) {
@@ -270,6 +275,27 @@ public final class LogSender {
               nextIndex - 1, bytes, context.getNowMs(), context.loop.getMonotonicMicros()));
       inFlightBytes += bytes;
     }
+  }
+
+  /**
+   * Returns the incarnations for the append {@code sequence}. A voter may have missed another's
+   * recovery, so they are repeated until it reports {@code HEALTHY}, which implies that it has
+   * synced them.
+   */
+  private List<Incarnation> selectIncarnations(long sequence) {
+    List<Incarnation> incarnations = fencing.getIncarnations();
+    if (log.getMembership().isLearner(peerId)) {
+      return incarnations;
+    }
+    if (!incarnations.equals(sentIncarnations)) {
+      sentIncarnations = incarnations;
+      incarnationsSequence = sequence;
+    }
+    boolean areSynced =
+        acknowledgedSequence >= incarnationsSequence && condition == Condition.HEALTHY;
+    return areSynced
+        ? List.of()
+        : incarnations.stream().filter(other -> other.serverId() != peerId).toList();
   }
 
   private RaftMessage.Header createHeader() {

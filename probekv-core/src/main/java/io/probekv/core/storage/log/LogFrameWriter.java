@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class LogFrameWriter {
   private static final int INITIAL_BUFFER_BYTES = 4 << 10;
   private static final int MAX_RETAINED_BUFFER_BYTES = 8 << 20;
+
+  /** A counter sequence that no log reaches, so that each start reports lost writes. */
+  private static final long LOSS_MARKER = Long.MAX_VALUE;
+
   private final LogFiles files;
   private final SyncCounter counter;
   private final LogIndex index;
@@ -22,6 +26,7 @@ final class LogFrameWriter {
   private final boolean hasLostWrites;
   private WireWriter buffer = new WireWriter(INITIAL_BUFFER_BYTES);
   private long syncedSequence;
+  private boolean holdsLossMarker;
   private boolean started;
   private @Nullable List<LogRecord> unsyncedRecords;
   private int[] unsyncedOffsets = new int[0];
@@ -43,16 +48,42 @@ final class LogFrameWriter {
         lastFrame != null
             && lastFrame.epoch() == counter.getEpoch()
             && lastFrame.sequence() >= counter.getSequence();
-    hasLostWrites =
-        lastFrame == null
-            || (counter.getEpoch() != 0 && lastFrame.sequence() < counter.getSequence());
+    holdsLossMarker = lastFrame != null && !provenCurrent && isSuperseded(lastFrame, counter);
+    hasLostWrites = lastFrame == null || holdsLossMarker;
     epoch = provenCurrent ? counter.getEpoch() : (random.nextLong() | 1);
-    counter.setEpoch(epoch);
     if (lastFrame != null) {
       // After a process crash, the last frame may be only in the page cache.
       files.syncSegment(index.getLastSegment());
     }
-    counter.setSequence(syncedSequence);
+    // In this order, a crash after any step leaves the next start with the same verdict.
+    if (!provenCurrent) {
+      counter.revokeEpoch();
+    }
+    if (holdsLossMarker) {
+      counter.setSequence(LOSS_MARKER);
+    }
+    counter.setLogId(logId);
+    publishSequence();
+    counter.setEpoch(epoch);
+  }
+
+  /** Returns whether the server has synced a later frame than {@code lastFrame}, in any log. */
+  private static boolean isSuperseded(LogFrame lastFrame, SyncCounter counter) {
+    return counter.getEpoch() != 0
+        && (lastFrame.sequence() < counter.getSequence()
+            || (counter.getLogId() != 0 && counter.getLogId() != lastFrame.logId()));
+  }
+
+  /** Lets the counter follow the log again, once every replica has durably recorded the loss. */
+  void clearLossMarker() {
+    holdsLossMarker = false;
+    publishSequence();
+  }
+
+  private void publishSequence() {
+    if (!holdsLossMarker) {
+      counter.setSequence(syncedSequence);
+    }
   }
 
   long getEpoch() {
@@ -65,7 +96,7 @@ final class LogFrameWriter {
 
   /** Any thread may call it. */
   void revokeEpoch() {
-    counter.setEpoch(0);
+    counter.revokeEpoch();
   }
 
   /**
@@ -116,7 +147,8 @@ final class LogFrameWriter {
       return;
     }
     files.syncSegment(index.getLastSegment());
-    counter.setSequence(++syncedSequence);
+    syncedSequence++;
+    publishSequence();
     long framePosition = LogPositions.encodePosition(index.getLastSegment(), index.getEndOffset());
     for (int i = 0; i < records.size(); i++) {
       index.applyRecord(records.get(i), framePosition + unsyncedOffsets[i]);

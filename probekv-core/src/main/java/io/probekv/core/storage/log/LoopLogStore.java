@@ -72,6 +72,13 @@ final class LoopLogStore implements LogStore {
   }
 
   @Override
+  public void acknowledgeLostWrites() {
+    if (writer.hasLostWrites()) {
+      sync(() -> driver.submitTask(SharedLog::countLossAcknowledgement));
+    }
+  }
+
+  @Override
   public void revokeContinuity() {
     writer.revokeEpoch();
   }

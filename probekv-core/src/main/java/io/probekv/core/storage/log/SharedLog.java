@@ -28,6 +28,7 @@ public final class SharedLog {
   private final LogFrameWriter writer;
   private final LogRetention retention;
   private int writtenBatchCount;
+  private int lossAcknowledgementCount;
   private boolean releaseRequested;
 
   /**
@@ -130,6 +131,12 @@ public final class SharedLog {
               blocked && group.isPinning(index.getFirstSegment())));
     }
     handles.forEach(handle -> handle.publishRetention(groups));
+  }
+
+  void countLossAcknowledgement() {
+    if (++lossAcknowledgementCount == recoveredLogsByLoop.size()) {
+      writer.clearLossMarker();
+    }
   }
 
   void addBatch(LogBatch batch) {
