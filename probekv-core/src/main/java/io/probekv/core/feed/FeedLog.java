@@ -128,9 +128,17 @@ public final class FeedLog {
   }
 
   public void describePrepare(TxnId txnId, LogicalWrites writes) {
-    if (isRecording()) {
+    earlierPrepares.remove(txnId);
+    if (isRecording() && !writes.isUnchanged()) {
       logicalWritesByPrepare.put(txnId, writes);
+    } else {
+      logicalWritesByPrepare.remove(txnId);
     }
+  }
+
+  /** Returns whether {@code txnId} was prepared before the recording, and is not described. */
+  public boolean isEarlierPrepare(TxnId txnId) {
+    return earlierPrepares.contains(txnId);
   }
 
   public void recordCommit(TxnId txnId, long commitTimestamp, List<Write> physicalWrites) {

@@ -78,6 +78,7 @@ public final class Node {
             createHybridClock(),
             store,
             logStore::isDiskFull,
+            context.activeVersion::getClusterVersion,
             context.settings.cacheBytes(),
             context.settings.stripes(),
             context.settings.flow());

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The shard replicas of one loop: opens them, delivers their messages and drives their timers. */
@@ -53,13 +54,15 @@ public final class ShardHost {
       HybridClock clock,
       Store store,
       BooleanSupplier isDiskFull,
+      IntSupplier clusterVersion,
       long cacheBytes,
       StripeSettings stripeSettings,
       FlowSettings flow) {
     cache = new VersionCache(cacheBytes);
     KeyLoader keyLoader = new KeyLoader(store, cache, loop.getMeters(), loop::getMonotonicMicros);
     this.environment =
-        new ShardEnvironment(loop, router, clock, keyLoader, isDiskFull, stripeSettings, flow);
+        new ShardEnvironment(
+            loop, router, clock, keyLoader, isDiskFull, clusterVersion, stripeSettings, flow);
     pins = new SnapshotPins(loop, store, environment.readBudget);
     prefetcher = keyLoader.getPrefetcher();
     contention = new ContentionSampler(loop);

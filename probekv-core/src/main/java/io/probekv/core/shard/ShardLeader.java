@@ -8,6 +8,8 @@ import io.probekv.core.shard.leader.FeedService;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.DirectLocker;
 import io.probekv.core.shard.locking.LockService;
+import io.probekv.core.shard.read.QueuedPrepareReporter;
+import io.probekv.core.shard.read.QueuedPrepareTracker;
 import io.probekv.core.shard.read.ReadBarrier;
 import io.probekv.core.shard.read.ScanService;
 import io.probekv.core.shard.read.SnapshotPins;
@@ -27,6 +29,8 @@ final class ShardLeader {
   private final ReadBarrier barrier;
   private final SnapshotReader snapshots;
   private final ScanService scans;
+  private final QueuedPrepareTracker queuedPrepareTracker;
+  private final QueuedPrepareReporter queuedPrepareReporter;
   private final Participant participant;
   private final InDoubtResolver resolver;
   private final OwnerMonitor owners;
@@ -43,6 +47,8 @@ final class ShardLeader {
     barrier = new ReadBarrier(context, locks);
     snapshots = new SnapshotReader(context, locks, participant.getVoter(), barrier);
     scans = new ScanService(context, barrier, pins);
+    queuedPrepareTracker = new QueuedPrepareTracker(context, locks.getRegistry(), barrier);
+    queuedPrepareReporter = new QueuedPrepareReporter(context, locks.getRegistry());
     resolver = new InDoubtResolver(context, participant);
     owners = new OwnerMonitor(context, locks, resolver);
     collector = new OutcomeCollector(context);
@@ -134,6 +140,10 @@ final class ShardLeader {
       resolver.answerQuery(senderId, query);
     } else if (message instanceof ShardMessage.VoteReport report) {
       resolver.handleReport(senderId, report);
+    } else if (message instanceof ShardMessage.QueryQueuedPrepares query) {
+      queuedPrepareReporter.addQuery(senderId, query);
+    } else if (message instanceof ShardMessage.QueuedPreparesReport report) {
+      queuedPrepareTracker.handleReport(report);
     } else if (message instanceof ShardMessage.QueryUnresolved query) {
       reporter.answerQuery(senderId, query);
     } else {
@@ -149,6 +159,9 @@ final class ShardLeader {
     collector.tick();
     splitter.tick();
     barrier.expireReads();
+    queuedPrepareTracker.tick();
+    queuedPrepareReporter.tick();
+    snapshots.resumeDeferredReads();
     scans.tick();
     context.expiry.tick();
     context.feed.tick();

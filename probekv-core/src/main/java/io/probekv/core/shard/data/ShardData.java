@@ -59,6 +59,7 @@ public final class ShardData {
   private long firstDirtyPosition = NO_LIMIT;
   private long firstCheckpointPosition = NO_LIMIT;
   private long dirtyBytes;
+  private long visitedVersionCount;
   private boolean isClosed;
 
   public ShardData(
@@ -174,6 +175,12 @@ public final class ShardData {
    * Returns the result of exactly the applied commits and cutoffs at or before {@code timestamp}.
    */
   public byte @Nullable [] readAt(Key key, long timestamp) throws SnapshotTooOldException {
+    return readAt(key, timestamp, Integer.MAX_VALUE);
+  }
+
+  /** Like {@link #readAt(Key, long)}, but may omit the user's bytes after {@code prefixBytes}. */
+  public byte @Nullable [] readAt(Key key, long timestamp, int prefixBytes)
+      throws SnapshotTooOldException {
     Version version = cache.getVersion(loadNewest(key));
     requireHistory(timestamp);
     boolean hasVisibleAdds = false;
@@ -193,12 +200,36 @@ public final class ShardData {
         }
       }
       version = previous;
+      visitedVersionCount++;
     }
 
     return hasVisibleAdds
         ? StoredValues.addStripes(
             StoredValues.addDelta(version.copyValue(), visibleDelta), stripeCount)
-        : expiryHistory.filterExpired(key, version.copyValue(), timestamp);
+        : expiryHistory.filterExpired(key, version.copyValue(prefixBytes), timestamp);
+  }
+
+  /** Returns how many versions all reads at a timestamp have skipped for being later. */
+  public long getVisitedVersionCount() {
+    return visitedVersionCount;
+  }
+
+  /**
+   * Returns whether over {@code maxCount} cached versions of {@code keys} follow {@code timestamp}.
+   */
+  public boolean exceedsVersionCount(List<Key> keys, long timestamp, long maxCount) {
+    long count = 0;
+    for (Key key : keys) {
+      long position = cache.findNewest(key);
+      while (cache.isRetained(position)
+          && cache.getVersion(position).getMaxTimestamp() > timestamp) {
+        if (++count > maxCount) {
+          return true;
+        }
+        position = cache.getVersion(position).getPrevious();
+      }
+    }
+    return false;
   }
 
   /**

@@ -7,6 +7,7 @@ import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.Reply;
@@ -41,6 +42,7 @@ public final class FeedService {
   private static final long WAIT_TIMEOUT_MS = 1000;
 
   private static final long LEASE_RENEWAL_MICROS = 60_000_000;
+  private static final long READER_TIMEOUT_MS = 1000;
   private static final int MAX_LEASE_COUNT = 64;
   private static final int MAX_WAITING_REQUESTS = 4096;
   private static final Reply OVERLOADED =
@@ -58,6 +60,8 @@ public final class FeedService {
   private final FeedLog feed;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final Interval closeInterval = new Interval(MIN_CLOSE_INTERVAL_MS);
+  private final Set<TxnId> describedEarlierPrepares = new HashSet<>();
+  private long readerDeadlineMs = Long.MIN_VALUE;
   private long proposedCommandCount;
   private long appliedCommandCount;
   private int unappliedSettingCount;
@@ -78,18 +82,34 @@ public final class FeedService {
     if (!feed.isRecording() && unappliedSettingCount == 0) {
       return;
     }
-    LogicalWrites writes = request.logicalWrites();
-    if (!prepare.replacements().isEmpty()) {
-      writes = addReplacements(request, prepare);
-    }
+    LogicalWrites writes = addReplacements(request, prepare);
     if (!writes.isUnchanged()) {
       log.appendLazily(new ShardCommand.DescribePrepare(prepare.txnId(), writes));
     }
   }
 
+  /**
+   * Describes {@code prepare} if it precedes the recording, whose start would otherwise await it.
+   */
+  public void describeEarlierPrepare(ShardMessage.Prepare request, ShardCommand.Prepare prepare) {
+    if (feed.isEarlierPrepare(prepare.txnId()) && describedEarlierPrepares.add(prepare.txnId())) {
+      log.appendCommand(
+          new ShardCommand.DescribePrepare(prepare.txnId(), addReplacements(request, prepare)),
+          () -> describedEarlierPrepares.remove(prepare.txnId()));
+    }
+  }
+
+  /** Returns whether a client has recently asked for the resolved timestamp. */
+  public boolean hasReaders() {
+    return feed.isRecording() && environment.loop.getMonotonicMs() < readerDeadlineMs;
+  }
+
   /** An add that keeps an expiry time appears as a put, so that every add ends a TTL. */
   private LogicalWrites addReplacements(
       ShardMessage.Prepare request, ShardCommand.Prepare prepare) {
+    if (prepare.replacements().isEmpty()) {
+      return request.logicalWrites();
+    }
     Map<Key, ShardCommand.Replacement> replacementsByKey = new HashMap<>();
     prepare.replacements().forEach(entry -> replacementsByKey.put(entry.key(), entry));
     LogicalWrites logical = request.logicalWrites();
@@ -112,6 +132,7 @@ public final class FeedService {
   }
 
   public void handleRequest(FeedRequest request, Consumer<Reply> onReply) {
+    readerDeadlineMs = environment.loop.getMonotonicMs() + READER_TIMEOUT_MS;
     if (waiters.size() == MAX_WAITING_REQUESTS) {
       onReply.accept(OVERLOADED);
       return;

@@ -14,10 +14,24 @@ public final class ReadBudget {
   /** A response up to this size is free, so readers of large values cannot harm other clients. */
   private static final long FREE_RESPONSE_BYTES = 4 << 10;
 
+  /** Reads of old snapshots visit every later version of their keys, at about 10 ns each. */
+  private static final long VERSIONS_PER_TICK = 1_000_000;
+
   private long remainingBytes = BYTES_PER_TICK;
+  private long remainingVersionCount = VERSIONS_PER_TICK;
 
   public void refill() {
     remainingBytes = BYTES_PER_TICK;
+    remainingVersionCount = Math.min(0, remainingVersionCount) + VERSIONS_PER_TICK;
+  }
+
+  public boolean canVisitVersions() {
+    return remainingVersionCount > 0;
+  }
+
+  /** Charges {@code versionCount} visited versions. Later ticks pay for any excess. */
+  public void chargeVersions(long versionCount) {
+    remainingVersionCount -= versionCount;
   }
 
   /**

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all shards of one loop share. */
@@ -27,6 +28,7 @@ public final class ShardEnvironment {
   public final Loop loop;
   public final ShardRouter router;
   public final BooleanSupplier isDiskFull;
+  public final IntSupplier clusterVersion;
   public final HybridClock clock;
   public final StripeSettings stripeSettings;
   public final FlowSettings flow;
@@ -42,6 +44,7 @@ public final class ShardEnvironment {
       HybridClock clock,
       KeyLoader keyLoader,
       BooleanSupplier isDiskFull,
+      IntSupplier clusterVersion,
       StripeSettings stripeSettings,
       FlowSettings flow) {
     this.flow = flow;
@@ -49,6 +52,7 @@ public final class ShardEnvironment {
     this.loop = loop;
     this.router = router;
     this.isDiskFull = isDiskFull;
+    this.clusterVersion = clusterVersion;
     this.clock = clock;
     this.clockHistory = new ClockHistory(loop, clock);
     this.keyLoader = keyLoader;
@@ -90,9 +94,9 @@ public final class ShardEnvironment {
     sendResponse(new CoordinatorMessage.Redirect(call.txnId(), call.waitId(), 0));
   }
 
-  /** Reads one key in its stored form. */
+  /** Reads one key in its stored form, and may omit the user's bytes after {@code prefixBytes}. */
   public interface KeyReader<E extends Exception> {
-    byte @Nullable [] readKey(Key key) throws E;
+    byte @Nullable [] readKey(Key key, int prefixBytes) throws E;
   }
 
   /** Returns the values of {@code keys}, or null after rejecting {@code call} for their size. */
@@ -100,10 +104,11 @@ public final class ShardEnvironment {
       ShardMessage.Call call, List<Key> keys, KeyReader<E> reader) throws E {
     List<byte @Nullable []> values = new ArrayList<>(keys.size());
     long totalBytes = 0;
+    int prefixBytes = call.truncatesValues() ? Limits.TRUNCATED_VALUE_BYTES : Integer.MAX_VALUE;
     for (Key key : keys) {
-      byte[] value = StoredValues.decodeValue(reader.readKey(key));
-      if (call.truncatesValues() && value != null && value.length > Limits.TRUNCATED_VALUE_BYTES) {
-        value = Arrays.copyOf(value, Limits.TRUNCATED_VALUE_BYTES);
+      byte[] value = StoredValues.decodeValue(reader.readKey(key, prefixBytes));
+      if (value != null && value.length > prefixBytes) {
+        value = Arrays.copyOf(value, prefixBytes);
       }
       int valueBytes = value == null ? 0 : value.length;
       totalBytes += valueBytes;

@@ -220,7 +220,8 @@ public final class DirectLocker {
       isAheadOfAge |= isAheadOfAge(key, request.attempt());
       values.add(
           StoredValues.decodeValue(
-              attributes.recordValue(locks.getEarlyRelease().readLatest(transaction, key))));
+              attributes.recordValue(
+                  locks.getEarlyRelease().readLatest(transaction, key, Integer.MAX_VALUE))));
     }
     transaction.readSerial = locks.getTable().getLastSerial();
     return new TxnReply.Locked(

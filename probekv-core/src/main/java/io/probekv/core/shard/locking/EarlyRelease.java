@@ -126,10 +126,10 @@ public final class EarlyRelease {
    * Returns the newest stored value of {@code key}. {@code reader} depends on it if it is
    * uncommitted.
    */
-  byte @Nullable [] readLatest(ShardTransaction reader, Key key) {
+  byte @Nullable [] readLatest(ShardTransaction reader, Key key, int prefixBytes) {
     UncommittedWrite write = findLatestWrite(key);
     if (write == null) {
-      return context.expiry.readLocked(reader.getTxnId(), key);
+      return context.expiry.readLocked(reader.getTxnId(), key, prefixBytes);
     }
     reader.addDependency(write.writer());
     return StoredValues.encodeValue(

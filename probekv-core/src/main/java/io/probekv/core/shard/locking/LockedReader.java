@@ -32,7 +32,9 @@ public final class LockedReader {
         environment.readValues(
             acquire,
             keys,
-            key -> attributes.recordValue(locks.getEarlyRelease().readLatest(transaction, key)));
+            (key, prefixBytes) ->
+                attributes.recordValue(
+                    locks.getEarlyRelease().readLatest(transaction, key, prefixBytes)));
     if (values != null) {
       for (int i = 0; i < attributes.getKinds().length; i++) {
         if (ValueKind.decodeKind(attributes.getKinds(), i) == ValueKind.STRIPED) {

@@ -24,7 +24,8 @@ import java.util.function.Consumer;
  *
  * <p>The reader has moved the clock past the timestamp, so later prepares commit after it. It waits
  * here for the replicated ceiling to reach it, so later leaders' prepares do too, and for the
- * outcome of the writers that were prepared at or before it.
+ * outcome of the writers that were prepared at or before it, unless {@link QueuedPrepareTracker}
+ * finds that they commit later.
  */
 public final class ReadBarrier {
   /**
@@ -45,22 +46,24 @@ public final class ReadBarrier {
   private final class BlockedRead implements ShardTransaction.ReleaseListener {
     private final ShardMessage.Call call;
     private final ArrayDeque<ShardTransaction> writers;
+    private final long timestamp;
     private final Runnable continuation;
     private final long deadlineMs = context.loop.getMonotonicMs() + READ_TIMEOUT_MS;
 
     private BlockedRead(
-        ShardMessage.Call call, ArrayDeque<ShardTransaction> writers, Runnable continuation) {
+        ShardMessage.Call call,
+        ArrayDeque<ShardTransaction> writers,
+        long timestamp,
+        Runnable continuation) {
       this.call = call;
+      this.timestamp = timestamp;
       this.writers = writers;
       this.continuation = continuation;
     }
 
     @Override
     public void onLocksReleased() {
-      while (!writers.isEmpty()
-          && (writers.getLast().isReleased() || writers.getLast().getPrepare() == null)) {
-        writers.removeLast();
-      }
+      removeResolvedWriters(writers, timestamp);
       if (writers.isEmpty()) {
         blockedReads.remove(this);
         continuation.run();
@@ -120,10 +123,27 @@ public final class ReadBarrier {
   }
 
   /**
-   * Waits for the writers of {@code keys} (of any key, if empty) that were prepared at or before
+   * Waits for the writers of {@code keys} (of any key, if empty) that may commit at or before
    * {@code timestamp}.
    */
   void awaitWriters(ShardMessage.Call call, List<Key> keys, long timestamp, Runnable continuation) {
+    awaitResolution(call, listWriters(keys, timestamp), timestamp, continuation);
+  }
+
+  /** Likewise for the writers that may have been acknowledged by now. */
+  void awaitAcknowledgedWriters(ShardMessage.Call call, List<Key> keys, Runnable continuation) {
+    awaitResolution(
+        call,
+        listWriters(keys, Long.MAX_VALUE),
+        context.clock.getLatestTimestamp() + 1,
+        continuation);
+  }
+
+  /**
+   * Lists the writers of {@code keys} (of any key, if empty) that were prepared at or before {@code
+   * timestamp}.
+   */
+  ArrayDeque<ShardTransaction> listWriters(List<Key> keys, long timestamp) {
     ArrayDeque<ShardTransaction> writers = new ArrayDeque<>(0);
     Consumer<ShardTransaction> addIfPrepared =
         transaction -> {
@@ -135,7 +155,7 @@ public final class ReadBarrier {
     if (keys.isEmpty()) {
       registry.getTransactions().forEach(addIfPrepared);
     }
-    for (Key key : keys) {
+    for (Key key : keys.size() > 1 ? new LinkedHashSet<>(keys) : keys) {
       locks.getEarlyRelease().forEachWriter(key, addIfPrepared);
       locks
           .getTable()
@@ -147,18 +167,55 @@ public final class ReadBarrier {
                 }
               });
     }
-    awaitOutcomes(call, writers, continuation);
+    return writers;
   }
 
   void awaitOutcomes(
       ShardMessage.Call call, ArrayDeque<ShardTransaction> writers, Runnable continuation) {
+    awaitResolution(call, writers, Long.MAX_VALUE, continuation);
+  }
+
+  /** Waits until each of {@code writers} is decided, or known to commit after {@code timestamp}. */
+  private void awaitResolution(
+      ShardMessage.Call call,
+      ArrayDeque<ShardTransaction> writers,
+      long timestamp,
+      Runnable continuation) {
+    removeResolvedWriters(writers, timestamp);
     if (writers.isEmpty()) {
       continuation.run();
       return;
     }
-    BlockedRead read = new BlockedRead(call, writers, continuation);
+    BlockedRead read = new BlockedRead(call, writers, timestamp, continuation);
     blockedReads.add(read);
     read.awaitLastWriter();
+  }
+
+  private void removeResolvedWriters(ArrayDeque<ShardTransaction> writers, long timestamp) {
+    while (!writers.isEmpty()
+        && (writers.getLast().isReleased()
+            || writers.getLast().getPrepare() == null
+            || isQueuedAt(writers.getLast(), timestamp))) {
+      writers.removeLast();
+    }
+  }
+
+  private boolean isQueuedAt(ShardTransaction writer, long timestamp) {
+    return context.state.getTransactions().isQueuedAt(writer.getTxnId(), timestamp);
+  }
+
+  boolean hasBlockedReads() {
+    return !blockedReads.isEmpty();
+  }
+
+  /** Continues the reads whose current writer has been found to commit later. */
+  void resumeReads() {
+    for (BlockedRead read : List.copyOf(blockedReads)) {
+      if (isQueuedAt(read.writers.getLast(), read.timestamp)) {
+        read.writers.getLast().removeReleaseListener(read);
+        read.onLocksReleased();
+      }
+    }
   }
 
   public void expireReads() {

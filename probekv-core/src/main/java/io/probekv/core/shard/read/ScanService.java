@@ -124,8 +124,13 @@ public final class ScanService {
 
   /** Beyond a limit it completes {@code call} too, because the scan still has its pins. */
   public void retainSnapshot(ShardMessage.RetainSnapshot call) {
-    // An earlier leader may have applied the outcomes of its prepares ahead of the log.
-    awaitCommits(call, Math.max(call.timestamp(), leadershipTimestamp), () -> startSnapshot(call));
+    // An earlier leader may apply the outcomes of its prepares ahead of the log.
+    barrier.awaitOutcomes(
+        call,
+        barrier.listWriters(List.of(), leadershipTimestamp),
+        () ->
+            awaitCommits(
+                call, Math.max(call.timestamp(), leadershipTimestamp), () -> startSnapshot(call)));
   }
 
   private void startSnapshot(ShardMessage.RetainSnapshot call) {

@@ -1,6 +1,8 @@
 package io.probekv.core.shard.read;
 
+import io.micrometer.core.instrument.Counter;
 import io.probekv.core.shard.commit.Voter;
+import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.SnapshotTooOldException;
 import io.probekv.core.shard.leader.CallLoader;
 import io.probekv.core.shard.leader.LeaderContext;
@@ -14,13 +16,21 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the calls of transactions that log nothing. */
 public final class SnapshotReader {
+  /** Visiting this many versions of a key costs about as much as the rest of its read. */
+  private static final int FREE_VERSIONS_PER_KEY = 32;
+
+  private static final int MAX_DEFERRED_READS = 1024;
 
   private final LeaderContext context;
   private final ShardEnvironment environment;
@@ -33,6 +43,11 @@ public final class SnapshotReader {
   /** A coordinator resends a slow read, which must not be loaded twice. */
   private final Set<CallId> loadingReads = new HashSet<>();
 
+  /** Reads that wait for the loop's budget of versions. */
+  private final Map<CallId, Runnable> deferredReads = new LinkedHashMap<>();
+
+  private final Counter visitedVersionCounter;
+
   public SnapshotReader(
       LeaderContext context, LockService locks, Voter voter, ReadBarrier barrier) {
     this.context = context;
@@ -42,6 +57,7 @@ public final class SnapshotReader {
     this.voter = voter;
     this.barrier = barrier;
     this.loader = new CallLoader(context);
+    visitedVersionCounter = context.loop.getMeters().counter("probekv.cache.versions.visited");
   }
 
   public void readSnapshot(ShardMessage.ReadSnapshot read) {
@@ -54,11 +70,8 @@ public final class SnapshotReader {
     // it.
     context.replica.confirmLeadership(
         () ->
-            barrier.awaitWriters(
-                read,
-                read.keys(),
-                Long.MAX_VALUE,
-                () -> loadKeys(read, () -> chooseTimestamp(read))));
+            barrier.awaitAcknowledgedWriters(
+                read, read.keys(), () -> loadKeys(read, () -> chooseTimestamp(read))));
   }
 
   private void chooseTimestamp(ShardMessage.ReadSnapshot read) {
@@ -120,20 +133,66 @@ public final class SnapshotReader {
         timestamp,
         () ->
             barrier.awaitWriters(
-                read,
-                read.keys(),
-                timestamp,
-                () -> loadKeys(read, () -> sendValues(read, timestamp))));
+                read, read.keys(), timestamp, () -> loadAndSendValues(read, timestamp)));
+  }
+
+  private void loadAndSendValues(ShardMessage.ReadSnapshot read, long timestamp) {
+    loadKeys(read, () -> sendOrDeferValues(read, timestamp));
+  }
+
+  private void sendOrDeferValues(ShardMessage.ReadSnapshot read, long timestamp) {
+    ShardData data = context.state.getData();
+    if (environment.readBudget.canVisitVersions()
+        || !data.exceedsVersionCount(
+            read.keys(), timestamp, (long) FREE_VERSIONS_PER_KEY * read.keys().size())) {
+      long startCount = data.getVisitedVersionCount();
+      sendValues(read, timestamp);
+      long versionCount = data.getVisitedVersionCount() - startCount;
+      environment.readBudget.chargeVersions(versionCount);
+      visitedVersionCounter.increment((double) versionCount);
+    } else if (deferredReads.size() < MAX_DEFERRED_READS) {
+      deferredReads.putIfAbsent(
+          new CallId(read.txnId(), read.waitId()), () -> loadAndSendValues(read, timestamp));
+    } else {
+      environment.rejectCall(
+          read,
+          ErrorCode.OVERLOADED,
+          "has the limit of " + MAX_DEFERRED_READS + " waiting reads of old snapshots");
+    }
+  }
+
+  public void resumeDeferredReads() {
+    while (!deferredReads.isEmpty() && environment.readBudget.canVisitVersions()) {
+      Objects.requireNonNull(deferredReads.remove(deferredReads.keySet().iterator().next())).run();
+    }
+  }
+
+  /** Uses and extends {@code valuesByKey}, so that a call visits a long history only once. */
+  private byte @Nullable [] readKey(
+      Key key, long timestamp, int prefixBytes, Map<Key, byte @Nullable []> valuesByKey)
+      throws SnapshotTooOldException {
+    if (valuesByKey.containsKey(key)) {
+      return valuesByKey.get(key);
+    }
+    ShardData data = context.state.getData();
+    long startCount = data.getVisitedVersionCount();
+    byte[] stored = data.readAt(key, timestamp, prefixBytes);
+    if (data.getVisitedVersionCount() - startCount > FREE_VERSIONS_PER_KEY) {
+      valuesByKey.put(key, stored);
+    }
+    return stored;
   }
 
   private void sendValues(ShardMessage.ReadSnapshot read, long timestamp) {
     try {
       ValueAttributes attributes = new ValueAttributes(context.state, read.keys().size());
+      Map<Key, byte @Nullable []> valuesByKey = new HashMap<>();
       List<byte @Nullable []> values =
           environment.readValues(
               read,
               read.keys(),
-              key -> attributes.recordValue(context.state.getData().readAt(key, timestamp)));
+              (key, prefixBytes) ->
+                  attributes.recordValue(readKey(key, timestamp, prefixBytes, valuesByKey)));
       if (values != null) {
         read.keys().forEach(locks.getStripes().getPlanner()::recordSnapshotRead);
         environment.sendResponse(

@@ -72,6 +72,24 @@ public final class LoggedTransactions {
     return transaction != null && !transaction.isDecided();
   }
 
+  /**
+   * Records that another participant votes on the attempt {@code queued} after {@code timestamp}.
+   */
+  public void recordQueuedPrepare(ShardMessage.QueuedPrepare queued, long timestamp) {
+    PreparedTransaction transaction = prepared.get(queued.txnId());
+    if (transaction != null && transaction.prepare.startTimestamp() == queued.startTimestamp()) {
+      transaction.queuedTimestamp = Math.max(transaction.queuedTimestamp, timestamp);
+    }
+  }
+
+  /**
+   * Returns whether another participant is known to vote on {@code txnId} after {@code timestamp}.
+   */
+  public boolean isQueuedAt(TxnId txnId, long timestamp) {
+    PreparedTransaction transaction = prepared.get(txnId);
+    return transaction != null && transaction.queuedTimestamp >= timestamp;
+  }
+
   /** Returns the prepares whose outcome record has not been applied. */
   public List<ShardCommand.Prepare> listPrepares() {
     return prepared.values().stream().map(transaction -> transaction.prepare).toList();
@@ -161,12 +179,15 @@ public final class LoggedTransactions {
     return List.copyOf(fences.values());
   }
 
-  /** Lowers {@code closedTimestamp} below the timestamp of every undecided prepare. */
+  /** Lowers {@code closedTimestamp} below the possible commits of undecided prepares. */
   long computeResolvedTimestamp(long closedTimestamp) {
     long resolvedTimestamp = closedTimestamp;
     for (PreparedTransaction transaction : prepared.values()) {
       if (!transaction.isDecided()) {
-        resolvedTimestamp = Math.min(resolvedTimestamp, transaction.prepare.timestamp() - 1);
+        resolvedTimestamp =
+            Math.min(
+                resolvedTimestamp,
+                Math.max(transaction.prepare.timestamp() - 1, transaction.queuedTimestamp));
       }
     }
     return resolvedTimestamp;

@@ -13,6 +13,9 @@ final class PreparedTransaction {
   long commitTimestamp = UNDECIDED;
   @Nullable List<PreparedTransaction> dependents;
 
+  /** Another participant has reported that it votes after this timestamp. It is not stored. */
+  long queuedTimestamp;
+
   PreparedTransaction(ShardCommand.Prepare prepare) {
     this.prepare = prepare;
   }

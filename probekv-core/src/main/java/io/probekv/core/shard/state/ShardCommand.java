@@ -141,7 +141,10 @@ public sealed interface ShardCommand {
   @Tag(17)
   record CloseTimestamp(@Fixed long timestamp) implements ShardCommand {}
 
-  /** Tells the change feed what the client wrote. The prepare follows in the same entry. */
+  /**
+   * Tells the change feed what the client wrote. The prepare follows, unless it was logged before
+   * the recording began.
+   */
   @Tag(18)
   record DescribePrepare(TxnId txnId, LogicalWrites writes) implements ShardCommand {}
 

@@ -192,7 +192,10 @@ public final class ShardState {
       observeLeaderClock(close.timestamp());
       closedTimestamp = close.timestamp();
     } else if (command instanceof ShardCommand.DescribePrepare description) {
-      feed.describePrepare(description.txnId(), description.writes());
+      PreparedTransaction transaction = transactions.findPrepared(description.txnId());
+      if (transaction == null || !transaction.isDecided()) {
+        feed.describePrepare(description.txnId(), description.writes());
+      }
     } else if (command instanceof ShardCommand.SetFeedRetention setting) {
       observeLeaderClock(setting.timestamp());
       feed.setRetention(

@@ -1,0 +1,110 @@
+package io.probekv.core.shard.read;
+
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.locking.ShardTransaction;
+import io.probekv.core.shard.locking.TransactionRegistry;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.wire.ClusterVersions;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Lets readers pass a prepared transaction that waits for a lock on another shard.
+ *
+ * <p>While a reader may be delayed, it sends a timestamp to the other participants of its old
+ * prepares. Each {@link QueuedPrepareReporter} lists the attempts on which it can only vote later.
+ * The commit timestamp is the largest vote, so those commit after that timestamp.
+ */
+public final class QueuedPrepareTracker {
+  private static final long ROUND_INTERVAL_MS = 50;
+
+  /** For a shard that has not answered, which means that it has no queued prepare. */
+  private static final long RETRY_INTERVAL_MS = 200;
+
+  private static final int MAX_QUERIES_PER_ROUND = 32;
+
+  private final LeaderContext context;
+  private final TransactionRegistry registry;
+  private final ReadBarrier barrier;
+  private final Map<Integer, Long> nextQueryMsByShard = new TreeMap<>();
+  private long nextRoundMs;
+  private long previousRoundTimestamp;
+
+  public QueuedPrepareTracker(
+      LeaderContext context, TransactionRegistry registry, ReadBarrier barrier) {
+    this.context = context;
+    this.registry = registry;
+    this.barrier = barrier;
+  }
+
+  public void tick() {
+    long nowMs = context.loop.getMonotonicMs();
+    if (nowMs < nextRoundMs) {
+      return;
+    }
+    nextRoundMs = nowMs + ROUND_INTERVAL_MS + context.loop.getCongestionAllowanceMs() / 2;
+    if ((barrier.hasBlockedReads() || context.feed.hasReaders())
+        && context.environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND) {
+      updateParticipants(nowMs);
+      sendQueries(nowMs);
+    }
+    previousRoundTimestamp = context.clock.getLatestTimestamp();
+  }
+
+  private void updateParticipants(long nowMs) {
+    IntOpenHashSet shardIds = new IntOpenHashSet();
+    for (ShardTransaction transaction : registry.getTransactions()) {
+      ShardCommand.Prepare prepare = transaction.getPrepare();
+      if (prepare != null
+          && !transaction.isVotePending()
+          && prepare.timestamp() <= previousRoundTimestamp) {
+        shardIds.addAll(IntArrayList.wrap(prepare.participants()));
+        if (transaction.getRequest() != null) {
+          context.feed.describeEarlierPrepare(transaction.getRequest(), prepare);
+        }
+      }
+    }
+    shardIds.remove(context.shardId);
+    nextQueryMsByShard.keySet().retainAll(shardIds);
+    shardIds.forEach((int shardId) -> nextQueryMsByShard.putIfAbsent(shardId, nowMs));
+  }
+
+  private void sendQueries(long nowMs) {
+    List<Integer> dueShardIds =
+        nextQueryMsByShard.entrySet().stream()
+            .filter(entry -> entry.getValue() <= nowMs)
+            .sorted(Map.Entry.comparingByValue())
+            .limit(MAX_QUERIES_PER_ROUND)
+            .map(Map.Entry::getKey)
+            .toList();
+    for (int shardId : dueShardIds) {
+      nextQueryMsByShard.put(
+          shardId, nowMs + RETRY_INTERVAL_MS + context.loop.getRepairBackoffMs());
+      int leaderId = context.getLeaderId(shardId);
+      if (leaderId != 0) {
+        context.loop.send(
+            leaderId,
+            new ShardMessage.QueryQueuedPrepares(
+                shardId,
+                context.shardId,
+                context.replica.getTerm(),
+                context.clock.nextTimestamp()));
+      }
+    }
+  }
+
+  public void handleReport(ShardMessage.QueuedPreparesReport report) {
+    // Only a timestamp of this leader's clock tells which reads arrived before the query was sent.
+    if (report.term() == context.replica.getTerm()) {
+      for (ShardMessage.QueuedPrepare queued : report.prepares()) {
+        context.state.getTransactions().recordQueuedPrepare(queued, report.timestamp());
+      }
+      nextQueryMsByShard.replace(report.senderShardId(), context.loop.getMonotonicMs());
+      barrier.resumeReads();
+    }
+  }
+}
