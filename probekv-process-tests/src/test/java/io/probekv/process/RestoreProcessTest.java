@@ -249,6 +249,20 @@ final class RestoreProcessTest {
   }
 
   @Test
+  void continuousBackupKeepsADirectoryThatItCannotContinue(@TempDir Path copy) throws Exception {
+    Path source = Path.of("../probekv-cli/src/test/resources/format-3");
+    List<String> fileNames = List.of("manifest", "0000000001.backup");
+    for (String name : fileNames) {
+      Files.copy(source.resolve(name), copy.resolve(name));
+    }
+    assertThat(runCommand("backup", "--continuous", copy.toString()).assertExitCode(1).errors())
+        .contains("back up to a new directory");
+    for (String name : fileNames) {
+      assertThat(copy.resolve(name)).hasSameBinaryContentAs(source.resolve(name));
+    }
+  }
+
+  @Test
   void argumentThatTheLocaleCouldNotDecodeIsRefused() {
     assertThat(runRestore("--prefix", "m\uFFFD").assertExitCode(2).errors()).contains("locale");
   }

@@ -82,7 +82,7 @@ public final class BackupCommand implements Callable<Integer> {
             lease,
             cluster.getThreadCount(client, ClusterAccess.BACKUP_THREADS_PER_SERVER),
             spec.commandLine().getErr());
-    run.openBackup(!isContinuous);
+    run.openBackup(isContinuous);
     return run;
   }
 

@@ -207,6 +207,8 @@ public final class SimCluster {
   public SimServer addServer(ClusterReply.Joined joined) {
     SimServer server =
         createServer(requireNonNull(joined.map().findServer(joined.serverId())), joined.map());
+    // It learns the cluster's version from its peers.
+    server.setSavedClusterVersion(ClusterVersions.FIRST);
     server.start();
     return server;
   }
