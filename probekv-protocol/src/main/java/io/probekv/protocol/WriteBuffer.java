@@ -113,7 +113,8 @@ public final class WriteBuffer {
     }
   }
 
-  private static byte @Nullable [] applyWrite(Write write, byte @Nullable [] value) {
+  /** Returns {@code value} as changed by {@code write}, in a new array, or null after a delete. */
+  public static byte @Nullable [] applyWrite(Write write, byte @Nullable [] value) {
     if (write instanceof Write.Add add) {
       return Decimals.formatLong(computeSum(add, value));
     }

@@ -90,6 +90,11 @@ public final class Coordinator {
     return context.detector();
   }
 
+  /** Returns the age of a transaction that begins now. */
+  public long allocateAge() {
+    return context.clock().nextTimestamp();
+  }
+
   public int getOpenTransactionCount() {
     return table.getOpenCount();
   }

@@ -4,7 +4,9 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,10 +67,23 @@ public sealed interface TokenMessage extends PeerMessage {
     }
   }
 
-  /** The {@code reply} to a {@link Request}, or null if the request is still running. */
+  /**
+   * The {@code reply} to a {@link Request}, or null if the request is still running.
+   *
+   * @param isOutsideLockQueue the running request waits for no lock. Without it, the origin assumes
+   *     that it does.
+   */
   @Tag(221)
-  record Response(int loopIndex, @Fixed long callId, @Nullable Reply reply)
-      implements TokenMessage {}
+  record Response(
+      int loopIndex,
+      @Fixed long callId,
+      @Nullable Reply reply,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isOutsideLockQueue)
+      implements TokenMessage {
+    public Response(int loopIndex, long callId, @Nullable Reply reply) {
+      this(loopIndex, callId, reply, false);
+    }
+  }
 
   /** Asks the origin for a {@link ConnectionState}. */
   @Tag(222)

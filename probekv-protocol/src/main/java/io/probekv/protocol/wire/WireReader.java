@@ -11,6 +11,13 @@ public final class WireReader {
   private final int limit;
   private int position;
 
+  /**
+   * The reader whose {@link #remainingElementCount} this one uses: itself, unless it is a slice.
+   */
+  private WireReader root = this;
+
+  private long remainingElementCount = Long.MAX_VALUE;
+
   /** The envelope whose body or section this reader reads, or null outside one. */
   @Nullable EnvelopeReader envelope;
 
@@ -84,7 +91,25 @@ public final class WireReader {
   public int readCount() {
     int count = readVarInt();
     requireBytes(count);
+    root.remainingElementCount -= count;
+    if (hasExceededElementLimit()) {
+      throw new MalformedMessageException(
+          "a list of "
+              + count
+              + " elements exceeds the "
+              + (root.remainingElementCount + count)
+              + " that the message may still have");
+    }
     return count;
+  }
+
+  /** Makes {@link #readCount} throw once later counts add up to over {@code maxCount}. */
+  public void limitElements(int maxCount) {
+    root.remainingElementCount = maxCount;
+  }
+
+  public boolean hasExceededElementLimit() {
+    return root.remainingElementCount < 0;
   }
 
   public byte[] readBytes() {
@@ -111,7 +136,9 @@ public final class WireReader {
   /** Like {@link #readBytes}, without a copy. */
   WireReader readSlice() {
     int length = readVarInt();
-    return new WireReader(buffer, skipBytes(length), length);
+    WireReader slice = new WireReader(buffer, skipBytes(length), length);
+    slice.root = root;
+    return slice;
   }
 
   /** Consumes {@code prefix} if the remaining input starts with it. */

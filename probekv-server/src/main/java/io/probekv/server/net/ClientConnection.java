@@ -7,6 +7,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.core.txn.lifecycle.ClientOrigin;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.InspectRequest;
@@ -38,6 +39,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
   private static final int MAX_LOGGED_LENGTH = 200;
   private static final int MAX_REQUESTS_PER_TURN = 2048;
+
+  /**
+   * One byte of a list can become 50 bytes of heap. A commit has operations, grants and their keys.
+   */
+  private static final int MAX_REQUEST_ELEMENTS = 4 * Limits.MAX_TRANSACTION_KEYS;
 
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(1 << 20, 4 << 20);
@@ -141,13 +147,27 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private void processRequest(WireReader input) {
     int startPosition = input.getPosition();
-    long requestId;
+    long requestId = Handshake.REFUSAL_REQUEST_ID;
     Request request;
+    input.limitElements(MAX_REQUEST_ELEMENTS);
     try {
       requestId = input.readVarLong();
       request = Request.CODEC.read(input, context.getRequestVersion());
     } catch (MalformedMessageException e) {
-      refuseInput(e);
+      if (input.hasExceededElementLimit()) {
+        // FrameWriter ends a frame after a request of this size.
+        input.skipBytes(input.getRemainingBytes());
+        sendReply(
+            requestId,
+            Reply.Failure.of(
+                ErrorCode.ERR,
+                "the request exceeds the limit of "
+                    + Limits.MAX_TRANSACTION_KEYS
+                    + " keys: "
+                    + e.getMessage()));
+      } else {
+        refuseInput(e);
+      }
       return;
     }
     turnRequestCount++;
@@ -267,16 +287,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
    * A client that reads nothing would otherwise keep its share of the buffer budget indefinitely.
    */
   private void scheduleStallCheck() {
-    if (!isStallCheckScheduled && !channel.isWritable()) {
+    if (!isStallCheckScheduled && countUnsentBytes(channel) > 0) {
       isStallCheckScheduled = true;
       checkStall(0, 0);
     }
   }
 
   private void checkStall(long earlierUnsentBytes, long earlierStalledMs) {
-    long unsentBytes = channel.bytesBeforeWritable();
-    long stalledMs = unsentBytes == earlierUnsentBytes ? earlierStalledMs + STALL_CHECK_MS : 0;
-    if (channel.isWritable() || !channel.isActive()) {
+    recordBufferUsage();
+    long unsentBytes = countUnsentBytes(channel);
+    long stalledMs =
+        unsentBytes == earlierUnsentBytes && !channel.isWritable()
+            ? earlierStalledMs + STALL_CHECK_MS
+            : 0;
+    if (unsentBytes == 0 || !channel.isActive()) {
       isStallCheckScheduled = false;
     } else if (stalledMs >= WRITE_STALL_TIMEOUT_MS) {
       ChannelErrors.closeWithWarning(channel, "it read no reply for " + stalledMs + " ms");
@@ -285,8 +309,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Returns the bytes that {@code channel} has yet to send, also below its water marks. */
+  static long countUnsentBytes(Channel channel) {
+    WriteBufferWaterMark marks = channel.config().getWriteBufferWaterMark();
+    return channel.isWritable()
+        ? marks.high() + 1 - channel.bytesBeforeUnwritable()
+        : marks.low() - 1 + channel.bytesBeforeWritable();
+  }
+
   private void recordBufferUsage() {
-    long byteCount = incompleteFrameBytes + channel.bytesBeforeWritable();
+    long byteCount = incompleteFrameBytes + countUnsentBytes(channel);
     for (WireReader frame : frames) {
       byteCount += frame.getRemainingBytes();
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** What the connections of one loop use of the server. */
 public final class LoopContext {
   /** The reply to any request that needs the state machines before they run. */
-  public static final Reply NOT_STARTED =
+  public static final Reply.Failure NOT_STARTED =
       Reply.Failure.of(
           ErrorCode.UNAVAILABLE,
           "the server is starting, or is not yet a member of a cluster (see 'probekv init')");

@@ -1,6 +1,5 @@
 package io.probekv.server.resp;
 
-import io.probekv.core.runtime.HybridClock;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.RequestException;
 import io.probekv.server.resp.attempt.ClientIdentity;
@@ -15,6 +14,7 @@ import io.probekv.server.resp.command.TransactionCommandParser;
 import io.probekv.server.resp.scan.KeyScan;
 import io.probekv.server.resp.scheduling.JobScheduler;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +29,13 @@ public final class CommandInterpreter {
           new RespValue.SimpleError("EXECABORT Transaction discarded because of previous errors."));
 
   private final ConnectionCommands connectionCommands;
-  private final HybridClock ageClock;
+  private final LongSupplier ageClock;
   private final JobScheduler scheduler;
   private @Nullable MultiBlock multiBlock;
   private boolean quitReceived;
 
   public CommandInterpreter(
-      ConnectionCommands connectionCommands, HybridClock ageClock, JobScheduler scheduler) {
+      ConnectionCommands connectionCommands, LongSupplier ageClock, JobScheduler scheduler) {
     this.connectionCommands = connectionCommands;
     this.ageClock = ageClock;
     this.scheduler = scheduler;
@@ -52,8 +52,12 @@ public final class CommandInterpreter {
       job = new Job.Immediate(new RespValue.SimpleError(e));
     }
     if (job != null) {
-      long blockBytes = job instanceof Job.Block block ? block.sizeBytes() : 0;
-      scheduler.enqueueJob(job, command.sizeBytes() + blockBytes, connectionCommands.isResp3());
+      long retainedBytes = job instanceof Job.Block block ? block.sizeBytes() : 0;
+      if (job instanceof Job.Immediate immediate
+          && immediate.reply() instanceof RespValue.Aggregate reply) {
+        retainedBytes = RespValue.estimateHeapBytes(reply);
+      }
+      scheduler.enqueueJob(job, command.sizeBytes() + retainedBytes, connectionCommands.isResp3());
     }
   }
 
@@ -98,7 +102,7 @@ public final class CommandInterpreter {
       return new Job.Plain(client, DataCommandParser.parseCommand(command));
     }
     if (name.startsWith("TXN.")) {
-      return TransactionCommandParser.parseCommand(command, client, ageClock.nextTimestamp());
+      return TransactionCommandParser.parseCommand(command, client, ageClock);
     }
     if (name.equals("SCAN")) {
       return new Job.Scan(client, new KeyScan(new ArgumentReader(command)));

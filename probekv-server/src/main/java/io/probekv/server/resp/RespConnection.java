@@ -22,7 +22,6 @@ import io.probekv.server.resp.scheduling.RespService;
 import io.probekv.transport.Addresses;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The socket side of one RESP connection: one write per turn, and back pressure. Unsent replies
@@ -33,9 +32,6 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     implements JobScheduler.Output {
   /** Bounds the input that a connection holds once it has stopped parsing. */
   private static final int MAX_READ_BYTES = 16 << 10;
-
-  private static final int INITIAL_OUTPUT_BYTES = 1024;
-  private static final int OUTPUT_CHUNK_BYTES = 16 << 10;
 
   /** Large, because stock clients write a whole pipeline before they read any reply. */
   private static final WriteBufferWaterMark UNSENT_BYTES =
@@ -51,6 +47,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final RespParser parser;
   private final ConnectionAuthentication authentication;
   private final ConnectionCommands connectionCommands;
+  private final ReplyWriter writer;
   private final JobScheduler scheduler;
   private final CommandInterpreter interpreter;
 
@@ -59,12 +56,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private long unparsedBytes;
   private boolean parseScheduled;
-  private @Nullable ByteBuf output;
-  private long unsentBytes;
-
-  /** Counts the replies written and the chunks sent. */
-  private long progressCount;
-
+  private long replyCount;
   private boolean flushScheduled;
   private boolean writeTimerScheduled;
   private boolean inputEnded;
@@ -81,6 +73,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     this.authentication =
         new ConnectionAuthentication(context.getAuthenticator(), channel, connectionCommands);
     this.parser = new RespParser(authentication::isAuthenticated);
+    this.writer = new ReplyWriter(channel, this::handleChunkSent);
     this.scheduler = new JobScheduler(service, connectionId, this);
     this.interpreter = new CommandInterpreter(connectionCommands, service.getAgeClock(), scheduler);
     channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
@@ -136,14 +129,14 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public long getUnsentBytes() {
-    return unsentBytes;
+    return writer.getUnsentBytes();
   }
 
   @Override
   public void onAdvanced() {
     if (inputEnded && scheduler.isIdle()) {
       scheduler.close();
-      writeOutput();
+      writer.writeOutput();
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
       startWriteTimer();
     } else {
@@ -157,15 +150,8 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void writeReply(RespValue reply, boolean resp3) {
-    if (output == null) {
-      output =
-          channel.alloc().ioBuffer(INITIAL_OUTPUT_BYTES + (int) RespValue.countPayloadBytes(reply));
-    }
-    reply.writeTo(output, resp3);
-    progressCount++;
-    if (output.readableBytes() >= OUTPUT_CHUNK_BYTES) {
-      writeOutput();
-    }
+    writer.writeReply(reply, resp3);
+    replyCount++;
     authentication.recordReply();
     scheduleFlush();
   }
@@ -241,34 +227,22 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private void flushTurn() {
     flushScheduled = false;
-    writeOutput();
-    channel.flush();
-    if (unsentBytes > 0) {
+    writer.flushReplies();
+    if (writer.getBufferedBytes() > 0) {
       startWriteTimer();
     }
   }
 
-  private void writeOutput() {
-    ByteBuf chunk = output;
-    if (chunk == null) {
-      return;
+  private void handleChunkSent() {
+    if (writer.getUnsentBytes() == 0 && !scheduler.isIdle()) {
+      context.getLoop().runAtTurnEnd(scheduler::advance);
     }
-    output = null;
-    int size = chunk.readableBytes();
-    unsentBytes += size;
-    channel
-        .write(chunk)
-        .addListener(
-            result -> {
-              unsentBytes -= size;
-              progressCount++;
-              if (!result.isSuccess()) {
-                ChannelErrors.closeAfterError(channel, result.cause());
-              } else if (unsentBytes == 0 && !scheduler.isIdle()) {
-                context.getLoop().runAtTurnEnd(scheduler::advance);
-              }
-              recordBufferUsage();
-            });
+    recordBufferUsage();
+  }
+
+  /** Counts the replies written and the slices sent. */
+  private long getProgressCount() {
+    return replyCount + writer.getSentSliceCount();
   }
 
   /** Closes the connection of a client that has stopped reading, which releases its locks. */
@@ -277,7 +251,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
       return;
     }
     writeTimerScheduled = true;
-    long progressCountAtStart = progressCount;
+    long progressCountAtStart = getProgressCount();
     context
         .getLoop()
         .schedule(
@@ -285,12 +259,14 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
             () -> {
               writeTimerScheduled = false;
               boolean isWaiting = inputEnded || !channel.isWritable() || !scheduler.isIdle();
-              if (unsentBytes > 0 && isWaiting && progressCount == progressCountAtStart) {
+              if (writer.getUnsentBytes() > 0
+                  && isWaiting
+                  && getProgressCount() == progressCountAtStart) {
                 ChannelErrors.closeAfterError(
                     channel,
                     new TimeoutException(
                         "the client read no reply for " + WRITE_TIMEOUT_MS + " ms"));
-              } else if (unsentBytes > 0) {
+              } else if (writer.getBufferedBytes() > 0) {
                 startWriteTimer();
               }
             });
@@ -305,7 +281,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
                 ? unparsedBytes
                     + parser.getBufferedBytes()
                     + interpreter.getBufferedBytes()
-                    + unsentBytes
+                    + writer.getBufferedBytes()
                 : 0);
   }
 }

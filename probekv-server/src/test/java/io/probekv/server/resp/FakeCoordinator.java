@@ -33,6 +33,11 @@ final class FakeCoordinator implements CoordinatorAccess.Factory {
   }
 
   @Override
+  public long allocateAge() {
+    return 1;
+  }
+
+  @Override
   public Reply.Failure tryRefuseStart(int timeoutMs) {
     return startRefusal;
   }

@@ -194,6 +194,11 @@ public class RespFuzzTest {
     }
 
     @Override
+    public long allocateAge() {
+      return 1;
+    }
+
+    @Override
     public CoordinatorAccess createAttempt(ClientIdentity client) {
       return new Attempt();
     }

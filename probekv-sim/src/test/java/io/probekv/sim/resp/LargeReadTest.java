@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.Limits;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,38 @@ class LargeReadTest {
     long startMs = resp.simulator.getNowMs();
     resp.awaitReply(pipelineReads(payer, "small", 2_000).get(1_999));
     assertThat(resp.simulator.getNowMs() - startMs).isLessThan(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MGET a b c d e", "SCAN 0"})
+  void firstReadOfAConnectionIsNotStarvedBySmallerEstimates(String command) {
+    String[] reads = Collections.nCopies(300, "MGET" + " small".repeat(100)).toArray(String[]::new);
+    for (int i = 0; i < 24; i++) {
+      Client reader = resp.connect(1, 0);
+      resp.awaitReply(reader.sendPipeline(reads[0], reads[0], reads[0]).get(2));
+      resp.simulator.scheduleMicros(
+          1_000_000, () -> Arrays.stream(reads).forEach(read -> reader.sendPipeline(read, "PING")));
+    }
+    resp.simulator.runForMs(1_100);
+    CompletableFuture<String> reply = resp.connect(1, 0).sendCommand(command);
+    resp.simulator.runForMs(300);
+
+    assertThat(reply.getNow("")).startsWith("[");
+  }
+
+  @Test
+  void largeReadsBetweenSmallOnesArePaced() {
+    List<Client> readers = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      readers.add(resp.connect(1, 0));
+      for (int round = 0; round < 10; round++) {
+        readers.get(i).sendPipeline("GET large", "PING", "GET small", "PING");
+      }
+    }
+    resp.simulator.runForMs(200);
+
+    // One unpaid read per connection, the capacity, and 100 MB/s.
+    assertThat(countWrittenValues(readers)).isBetween(10L, 10L + 2 + 20);
   }
 
   private static List<CompletableFuture<String>> pipelineReads(

@@ -205,6 +205,14 @@ class TokenFaultTest {
   }
 
   @Test
+  void plainCommandDoesNotWaitAgainAfterItsLockTimeout() {
+    observer.beginTransaction("GETFORUPDATE a");
+    CompletableFuture<String> reply = owner.sendCommand("SET a 1");
+    resp.simulator.runForMs(1_450);
+    assertThat(reply.getNow("")).startsWith("-LOCK_TIMEOUT");
+  }
+
+  @Test
   void plainCommandsOnALockedKeyEndWithinTwoSeconds() {
     String holder = observer.beginTransaction("GETFORUPDATE a");
     List<CompletableFuture<String>> replies =
@@ -215,6 +223,10 @@ class TokenFaultTest {
     replies.add(otherServer.sendCommand("ADD a 100"));
     replies.add(resp.connect(2, 0).sendCommand("SET a " + "v".repeat(1 << 20)));
     resp.simulator.runForMs(1_950);
+    List<CompletableFuture<String>> followers = replies.subList(1, 3);
+    assertThat(followers)
+        .allMatch(reply -> reply.getNow("").startsWith("-ABORTED the command did not run"));
+    followers.clear();
     assertThat(replies).allMatch(reply -> reply.getNow("").startsWith("-LOCK_TIMEOUT"));
     observer.runCommand("TXN.ROLLBACK " + holder);
     assertThat(observer.runCommand("INCR a")).isEqualTo(":1");

@@ -17,6 +17,12 @@ public interface CoordinatorAccess {
     /** See {@link io.probekv.core.txn.Coordinator#tryRefuseStart}. */
     Reply.@Nullable Failure tryRefuseStart(int timeoutMs);
 
+    /**
+     * Returns the age of a new transaction, or 0 if {@link #tryRefuseStart} refuses all because the
+     * server has not started.
+     */
+    long allocateAge();
+
     /** Returns false while the server has no coordinator. */
     default boolean isStarted() {
       return true;

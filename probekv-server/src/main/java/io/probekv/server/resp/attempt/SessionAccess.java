@@ -26,7 +26,13 @@ public final class SessionAccess implements CoordinatorAccess {
     @Override
     public Reply.@Nullable Failure tryRefuseStart(int timeoutMs) {
       Coordinator coordinator = coordinatorSupplier.get();
-      return coordinator == null ? null : coordinator.tryRefuseStart(timeoutMs);
+      return coordinator == null ? LoopContext.NOT_STARTED : coordinator.tryRefuseStart(timeoutMs);
+    }
+
+    @Override
+    public long allocateAge() {
+      Coordinator coordinator = coordinatorSupplier.get();
+      return coordinator == null ? 0 : coordinator.allocateAge();
     }
 
     @Override

@@ -101,7 +101,8 @@ public final class AutocommitExecutor {
         replies -> onReply.accept(replies.get(0)),
         failure -> {
           if (failure.code().isRetryable()) {
-            command.streamKeys().forEach(key -> timeoutsByKey.put(key, failure));
+            Reply.Failure refusal = createFollowerRefusal(failure);
+            command.streamKeys().forEach(key -> timeoutsByKey.put(key, refusal));
           }
           onReply.accept(RespValue.encodeReply(failure));
         });
@@ -218,7 +219,19 @@ public final class AutocommitExecutor {
         call -> {
           AutocommitAttempt attempt =
               new AutocommitAttempt(
-                  client, commands, policy, LOCK_TIMEOUT_MS, onSuccess, call::handleFailure);
+                  client,
+                  commands,
+                  policy,
+                  LOCK_TIMEOUT_MS,
+                  onSuccess,
+                  failure -> {
+                    // A retry would extend the lock wait beyond its limit.
+                    if (failure.code() == ErrorCode.LOCK_TIMEOUT) {
+                      onFailure.accept(failure);
+                    } else {
+                      call.handleFailure(failure);
+                    }
+                  });
           currentAttempt = attempt;
           context.getGroupCommitter().submitCommand(attempt);
           return attempt::abort;
@@ -236,6 +249,18 @@ public final class AutocommitExecutor {
             (failure, lastAbort) -> onFailure.accept(explainTimeout(failure, lastAbort)));
     currentRetries = retries;
     retries.startAttempt();
+  }
+
+  /**
+   * Returns the reply to a command that does not run because of an earlier one's {@code failure}.
+   * It has waited for no lock.
+   */
+  private static Reply.Failure createFollowerRefusal(Reply.Failure failure) {
+    ErrorCode code = failure.code();
+    return Reply.Failure.of(
+        code == ErrorCode.LOCK_TIMEOUT || code == ErrorCode.DEADLOCK ? ErrorCode.ABORTED : code,
+        "the command did not run, because an earlier one with a common key failed: "
+            + failure.message());
   }
 
   /** The client set no deadline, so it gets the retryable cause instead of {@code TXN_TIMEOUT}. */

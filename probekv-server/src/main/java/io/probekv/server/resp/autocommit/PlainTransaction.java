@@ -161,15 +161,15 @@ final class PlainTransaction {
   private static List<KeyState> listStates(
       WriteBuffer.View view, TxnReply.Values stored, int offset) {
     int keyCount = view.keys().size();
-    List<byte @Nullable []> values =
-        view.applyWrites(stored.values().subList(offset, offset + keyCount));
     List<KeyState> states = new ArrayList<>(keyCount);
     for (int i = 0; i < keyCount; i++) {
       Write write = view.writes().isEmpty() ? null : view.writes().get(i);
-      byte[] value = values.get(i);
       if (write instanceof Write.Put put) {
-        states.add(new KeyState(value, put.ttlMs(), put.kind()));
+        // No command modifies the array, and a block can read it 100,000 times.
+        states.add(new KeyState(put.value(), put.ttlMs(), put.kind()));
       } else {
+        byte[] storedValue = stored.values().get(offset + i);
+        byte[] value = write == null ? storedValue : WriteBuffer.applyWrite(write, storedValue);
         states.add(
             new KeyState(
                 value,

@@ -26,6 +26,8 @@ public sealed interface RespValue {
    */
   String NO_CURSOR = "0";
 
+  int ELEMENT_OVERHEAD_BYTES = 48;
+
   /** Returns the length of the bulk strings in {@code value}. */
   static long countPayloadBytes(RespValue value) {
     long sizeBytes =
@@ -34,6 +36,18 @@ public sealed interface RespValue {
       for (RespValue element : aggregate.elements()) {
         sizeBytes += countPayloadBytes(element);
       }
+    }
+    return sizeBytes;
+  }
+
+  /** Returns the payload of {@code value}, and the heap of its elements' objects. */
+  static long estimateHeapBytes(RespValue value) {
+    if (!(value instanceof Aggregate aggregate)) {
+      return countPayloadBytes(value);
+    }
+    long sizeBytes = 0;
+    for (RespValue element : aggregate.elements()) {
+      sizeBytes += ELEMENT_OVERHEAD_BYTES + estimateHeapBytes(element);
     }
     return sizeBytes;
   }

@@ -26,6 +26,19 @@ public record BeginOptions(
     return idempotencyKey != null || !(attemptOptions.readOnly() || firstRead.keys().isEmpty());
   }
 
+  /**
+   * Returns the options that an open transaction retains. No budget is charged for the omitted
+   * keys.
+   */
+  public BeginOptions withoutFirstRead() {
+    return new BeginOptions(
+        attemptOptions,
+        idempotencyKey,
+        recordTtlMs,
+        digest,
+        new TokenMessage.Read(false, List.of()));
+  }
+
   /** The attempt has {@code newAge}, unless it is read-only or inherits an age. */
   static BeginOptions parseOptions(ArgumentReader arguments, long newAge, String defaultLabel) {
     boolean readOnly = false;

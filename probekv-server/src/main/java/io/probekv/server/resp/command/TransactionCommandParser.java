@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 
 /** The syntax of the {@code TXN.} commands. */
@@ -45,13 +46,18 @@ public final class TransactionCommandParser {
 
   private TransactionCommandParser() {}
 
-  /** Parses {@code command}, or throws {@code ERR}. A new transaction gets {@code newAge}. */
-  public static Job parseCommand(RespCommand command, ClientIdentity client, long newAge) {
+  /**
+   * Parses {@code command}, or throws {@code ERR}. A new transaction gets its age from {@code
+   * ageClock}.
+   */
+  public static Job parseCommand(
+      RespCommand command, ClientIdentity client, LongSupplier ageClock) {
     return switch (command.name()) {
       case "TXN.BEGIN" ->
           new Job.Begin(
               client,
-              BeginOptions.parseOptions(new ArgumentReader(command), newAge, client.name()));
+              BeginOptions.parseOptions(
+                  new ArgumentReader(command), ageClock.getAsLong(), client.name()));
       case "TXN.EXEC" -> parseExecute(new ArgumentReader(command), client);
       default -> parseStepCommand(command, client);
     };

@@ -38,7 +38,10 @@ public final class KeyScan {
   private static final ScanPositions POSITIONS = new ScanPositions(24 << 20);
 
   private final long cursor;
-  private final GlobPattern pattern;
+
+  /** A {@link GlobPattern} takes 4 KiB, which a queued command must not retain. */
+  private final byte[] patternText;
+
   private final Key prefix;
   private final int count;
   private final boolean includesStrings;
@@ -58,8 +61,8 @@ public final class KeyScan {
         default -> throw arguments.createUnexpectedArgumentError();
       }
     }
-    pattern = new GlobPattern(patternBytes);
-    prefix = Key.wrap(pattern.getLiteralPrefix());
+    patternText = patternBytes;
+    prefix = Key.wrap(new GlobPattern(patternText).getLiteralPrefix());
     count = (int) Math.min(requestedCount, Limits.MAX_SCAN_PAGE_KEYS);
     includesStrings = type.equals("STRING");
     position = POSITIONS.findPosition(cursor);
@@ -83,6 +86,7 @@ public final class KeyScan {
     byte[] next = page.nextCursor();
     int nextSlot = next == null ? Key.SLOT_COUNT : SlotCursor.getSlot(next);
     boolean endsInFirstSlot = nextSlot == getFirstSlot();
+    GlobPattern pattern = new GlobPattern(patternText);
     List<RespValue> keys = new ArrayList<>();
     for (ScanEntry entry : page.entries()) {
       byte[] key = entry.key().getBytes();

@@ -25,6 +25,9 @@ final class JobEntry {
   /** The heap that the command retains. */
   final long sizeBytes;
 
+  /** Its position among all commands of its connection. */
+  long sequence;
+
   @Nullable RespValue reply;
   long replyBytes;
   boolean isRunning;
@@ -107,6 +110,10 @@ final class JobEntry {
 
   boolean isCommit() {
     return job instanceof Job.Step step && step.step() instanceof TokenMessage.Commit;
+  }
+
+  boolean isTokenScan() {
+    return job instanceof Job.Step step && step.step() instanceof TokenMessage.Scan;
   }
 
   /** Returns whether the job is a well-formed {@code TXN.ROLLBACK}. */

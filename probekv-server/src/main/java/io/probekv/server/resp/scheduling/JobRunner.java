@@ -44,7 +44,7 @@ final class JobRunner {
   }
 
   /** Returns the job that answers {@code begin} with {@code failure}, and stores no outcome. */
-  static Job createRefusal(Job.Begin begin, Reply.Failure failure) {
+  static Job.Immediate createRefusal(Job.Begin begin, Reply.Failure failure) {
     TxnToken token = TxnToken.ofRefusal(begin.options().attemptOptions().age());
     return new Job.Immediate(encodeBeginReply(token, failure));
   }
@@ -72,8 +72,10 @@ final class JobRunner {
   void startJob(JobEntry entry) {
     Consumer<Reply> callback = reply -> onReply.accept(entry, RespValue.encodeReply(reply));
     entry.lockWaitCheck =
-        () -> entry.token != null && service.getTokenTable().mayWaitForLock(entry.token);
-    if (entry.refusal != null) {
+        () -> entry.token != null && service.getTokenRouter().isQueuedForLock(entry.token);
+    if (entry.refusal != null && entry.job instanceof Job.Begin begin) {
+      onReply.accept(entry, createRefusal(begin, entry.refusal).reply());
+    } else if (entry.refusal != null) {
       callback.accept(entry.refusal);
     } else if (entry.failedBatch != null) {
       entry.attachExecutor(entry.failedBatch);

@@ -6,6 +6,7 @@ import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.protocol.peer.TxnToken;
 import io.probekv.server.resp.codec.RespValue;
 import io.probekv.server.resp.command.Job;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +22,8 @@ import java.util.Map;
  * <ul>
  *   <li>A command with a token waits only for earlier commands with that token.
  *   <li>{@code TXN.BEGIN} and {@code TXN.EXEC}, which hold no locks yet, wait for earlier plain
- *       commands, and for earlier {@code TXN.} commands with a conflicting key.
+ *       commands and {@code TXN.SCAN} commands, whose keys are unknown, and for earlier {@code
+ *       TXN.} commands with a conflicting key.
  *   <li>A plain command starts after all earlier commands have finished.
  *   <li>A {@link StallMonitor} bounds the time for which a lock wait delays other commands.
  * </ul>
@@ -98,6 +100,11 @@ public final class JobScheduler {
   private final Map<TxnToken, JobEntry> lastStepByToken = new HashMap<>();
   private final KeyQueues keyQueues = new KeyQueues(this::handleUnblocked);
   private final List<Runnable> cancelTasks = new ArrayList<>();
+
+  /** The sequence numbers of the {@code TXN.SCAN} commands without a reply, in ascending order. */
+  private final LongLinkedOpenHashSet unfinishedScans = new LongLinkedOpenHashSet(0);
+
+  private long entryCount;
   private int runningPlainCount;
   private long heldReplyBytes;
   private boolean advancing;
@@ -110,10 +117,17 @@ public final class JobScheduler {
     this.runner = new JobRunner(service, connectionId, this::completeJob, this::splitBatch);
     this.readWindow = new ReadWindow(service.replyBudget, this::advance);
     this.quota = new CommandQuota(service.commandPool);
-    this.plainWrites = new PlainWriteMonitor(loop, runner, entries);
+    this.plainWrites = new PlainWriteMonitor(loop, runner, entries, service.commitLatency);
     this.stallMonitor =
         new StallMonitor(
-            loop, runner, entries, quota, plainWrites, output::hasUnreadInput, this::advance);
+            loop,
+            runner,
+            entries,
+            service.commitLatency,
+            quota,
+            plainWrites,
+            output::hasUnreadInput,
+            this::advance);
   }
 
   /** Adds a job, which starts in a later {@link #advance}. */
@@ -130,6 +144,10 @@ public final class JobScheduler {
       }
     }
     JobEntry entry = new JobEntry(job, sizeBytes, resp3, loop.getMonotonicMicros());
+    entry.sequence = entryCount++;
+    if (entry.isTokenScan()) {
+      unfinishedScans.add(entry.sequence);
+    }
     entries.add(entry);
     quota.addBufferedBytes(sizeBytes);
     keyQueues.addEntry(entry);
@@ -291,7 +309,9 @@ public final class JobScheduler {
 
   /** Lets a {@code TXN.BEGIN} or {@code TXN.EXEC} start once its keys are free. */
   private boolean tryActivate(JobEntry entry) {
-    if (runningPlainCount > 0 || !quota.mayActivateJob()) {
+    boolean followsScan =
+        !unfinishedScans.isEmpty() && unfinishedScans.firstLong() < entry.sequence;
+    if (runningPlainCount > 0 || followsScan || !quota.mayActivateJob()) {
       return false;
     }
     waitingEntries.remove();
@@ -312,7 +332,10 @@ public final class JobScheduler {
     }
   }
 
-  /** Starts the first job, with as many of the next as can share its transaction. */
+  /**
+   * Starts the first job, with as many of the next as can share its transaction. A refused write
+   * between them has no effect, so it does not end the batch.
+   */
   private boolean tryStartBatch(Job.Plain first) {
     List<JobEntry> batch = new ArrayList<>();
     long sizeBytes = 0;
@@ -320,6 +343,9 @@ public final class JobScheduler {
     boolean isFull = false;
     boolean isFirstSuspect = plainWrites.isSuspect(entries.element());
     for (JobEntry entry : entries) {
+      if (!batch.isEmpty() && entry.isPlainWrite() && plainWrites.findRefusal(entry) != null) {
+        continue;
+      }
       if (!(entry.job instanceof Job.Plain plain)
           || entry.refusal != null
           || plain.command().access() != first.command().access()
@@ -339,7 +365,15 @@ public final class JobScheduler {
     if (!tryAdmit(batch, isFull)) {
       return false;
     }
-    batch.forEach(entry -> markStarted(waitingEntries.remove()));
+    for (JobEntry member : batch) {
+      for (JobEntry skipped = waitingEntries.remove();
+          !skipped.equals(member);
+          skipped = waitingEntries.remove()) {
+        skipped.refusal = StallMonitor.WAITER_CAUSE;
+        runner.startJob(markStarted(skipped));
+      }
+      markStarted(member);
+    }
     runner.startBatch(batch);
     return true;
   }
@@ -369,6 +403,7 @@ public final class JobScheduler {
   }
 
   private void completeJob(JobEntry entry, RespValue reply) {
+    long durationMs = loop.getMonotonicMs() - entry.changedAtMs;
     changeRunningCounts(entry, -1);
     readWindow.recordEnd(entry, reply);
     if (closed) {
@@ -377,13 +412,14 @@ public final class JobScheduler {
     quota.addActiveJobs(
         entry.job instanceof Job.Begin || entry.job instanceof Job.Execute ? -1 : 0);
     keyQueues.removeEntry(entry);
+    unfinishedScans.remove(entry.sequence);
     entry.reply = reply;
-    entry.replyBytes = RespValue.countPayloadBytes(reply);
+    entry.replyBytes = RespValue.estimateHeapBytes(reply);
     heldReplyBytes += entry.replyBytes;
     if (entry.successor != null) {
       markReady(entry.successor);
     }
-    stallMonitor.recordReply(entry);
+    stallMonitor.recordReply(entry, durationMs);
     advance();
   }
 

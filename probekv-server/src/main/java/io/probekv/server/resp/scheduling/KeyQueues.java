@@ -129,6 +129,12 @@ final class KeyQueues {
     List<Operation> operations = List.of();
     if (job instanceof Job.Begin begin) {
       begin.options().firstRead().keys().forEach(key -> visitor.visitKey(key, false));
+      Key idempotencyKey = begin.options().idempotencyKey();
+      if (idempotencyKey != null) {
+        visitor.visitKey(idempotencyKey, false);
+      }
+    } else if (job instanceof Job.Step step && step.step() instanceof TokenMessage.Read read) {
+      read.keys().forEach(key -> visitor.visitKey(key, false));
     } else if (job instanceof Job.Execute execute) {
       visitor.visitKey(execute.idempotencyKey(), false);
       operations = execute.operations();

@@ -33,7 +33,7 @@ final class PlainWriteMonitor {
   /** A pipeline's commands arrive within this time after the first has started. */
   private static final long MAX_PIPELINE_MS = 25;
 
-  private static final Reply.Failure HOLDER_CAUSE =
+  static final Reply.Failure HOLDER_CAUSE =
       Reply.Failure.of(
           ErrorCode.ABORTED,
           "a plain write on this connection delayed a lock holder for " + MAX_DELAY_MS + " ms");
@@ -41,6 +41,7 @@ final class PlainWriteMonitor {
   private final Loop loop;
   private final JobRunner runner;
   private final Queue<JobEntry> entries;
+  private final CommitLatency commitLatency;
 
   /** The only key of a write that was just given up. */
   private final SuspectKeys lockedKeys = new SuspectKeys(200);
@@ -53,7 +54,9 @@ final class PlainWriteMonitor {
   /** Saves a search of the queue for each refusal. */
   private @Nullable JobEntry delayedEntry;
 
-  PlainWriteMonitor(Loop loop, JobRunner runner, Queue<JobEntry> entries) {
+  PlainWriteMonitor(
+      Loop loop, JobRunner runner, Queue<JobEntry> entries, CommitLatency commitLatency) {
+    this.commitLatency = commitLatency;
     this.loop = loop;
     this.runner = runner;
     this.entries = entries;
@@ -61,7 +64,7 @@ final class PlainWriteMonitor {
 
   /** Checks {@code write}, which is the first of the entries and has run for {@code runningMs}. */
   void checkWrite(JobEntry write, long runningMs, boolean isQueueFull) {
-    if (runningMs < MAX_SUSPECT_DELAY_MS || write.refusal != null) {
+    if (!isBlocked(write, runningMs) || write.refusal != null) {
       return;
     }
     long nowMs = loop.getMonotonicMs();
@@ -80,14 +83,13 @@ final class PlainWriteMonitor {
     } else if (!holders.isEmpty() && runningMs >= MAX_DELAY_MS) {
       holderAbortKeys.addKeys(keys, nowMs);
       holders.forEach(this::abortHolder);
-    } else if (isBlocked(write, runningMs)
-        && findDelayedEntry(write, isSuspect ? Long.MIN_VALUE : write.changedAtMs + MAX_PIPELINE_MS)
-            != null) {
+    } else if (findDelayedEntry(
+            write, isSuspect ? Long.MIN_VALUE : write.changedAtMs + MAX_PIPELINE_MS)
+        != null) {
       abortWrite(write, keys, isQueueFull);
     } else if (isQueueFull
         && runningMs >= maxDelayMs
-        && (yieldsToHolders || !runner.tryAbortLockHolders(HOLDER_CAUSE))
-        && isBlocked(write, runningMs)) {
+        && (yieldsToHolders || !runner.tryAbortLockHolders(HOLDER_CAUSE))) {
       abortWrite(write, keys, true);
     }
   }
@@ -96,7 +98,8 @@ final class PlainWriteMonitor {
   boolean isBlocked(JobEntry entry, long runningMs) {
     return runningMs >= MAX_SUSPECT_DELAY_MS
         && entry.isPlainWrite()
-        && (isSuspect(entry) || (runningMs >= MAX_DELAY_MS && entry.lockWaitCheck.getAsBoolean()));
+        && ((runningMs >= commitLatency.getSuspectThresholdMs() && isSuspect(entry))
+            || (runningMs >= MAX_DELAY_MS && entry.lockWaitCheck.getAsBoolean()));
   }
 
   /** Returns whether {@code entry} is a plain write that must not share a transaction. */

@@ -41,6 +41,9 @@ final class ReadWindow {
   private boolean awaitingGrant;
   private long grantedBytes;
 
+  /** The large replies of reads that were admitted as small. The next bulk read pays for them. */
+  private long unpaidBytes;
+
   /** {@code onGrant} should try the refused read again. */
   ReadWindow(ReplyBudget budget, Runnable onGrant) {
     this.budget = budget;
@@ -67,7 +70,9 @@ final class ReadWindow {
     boolean hasManyKeys =
         (isPipelined || keyCount > SMALL_READ_KEYS) && !entries.get(0).isLockingRead();
     if (keyCount == 0
-        || (!hasManyKeys && (runningKeyCount + keyCount) * recentValueBytes <= SMALL_READ_BYTES)) {
+        || (!hasManyKeys
+            && unpaidBytes == 0
+            && (runningKeyCount + keyCount) * recentValueBytes <= SMALL_READ_BYTES)) {
       runningKeyCount += keyCount;
       return true;
     }
@@ -76,7 +81,7 @@ final class ReadWindow {
     }
     long valueBytes = hasManyKeys ? getBulkValueBytes() : recentValueBytes;
     if (grantedBytes == 0) {
-      requestBytes(Math.min(ReplyBudget.CAPACITY_BYTES, keyCount * valueBytes));
+      requestBytes(Math.min(ReplyBudget.CAPACITY_BYTES, keyCount * valueBytes + unpaidBytes));
       return false;
     }
     entries.forEach(entry -> entry.isBulkRead = true);
@@ -102,10 +107,13 @@ final class ReadWindow {
   private void recordValues(JobEntry entry, long replyBytes, int keyCount) {
     recentValueBytes = replyBytes / keyCount;
     if (entry.isBulkRead) {
-      budget.refundBytes(entry.reservedBytes - replyBytes);
+      budget.refundBytes(entry.reservedBytes - replyBytes - unpaidBytes);
+      unpaidBytes = 0;
       if (recentValueBytes > BATCH_GROWTH * bulkValueBytes) {
         budget.recordUnderestimate();
       }
+    } else if (replyBytes > SMALL_READ_BYTES) {
+      unpaidBytes += replyBytes;
     }
     long floorBytes = entry.reservedBytes > 0 ? bulkValueBytes / BATCH_GROWTH : bulkValueBytes;
     bulkValueBytes = Math.max(MIN_BULK_VALUE_BYTES, Math.max(floorBytes, recentValueBytes));
@@ -124,8 +132,11 @@ final class ReadWindow {
       return;
     }
     awaitingGrant = true;
+    // A worst-case estimate is no evidence of a large read, so it ranks as one value.
+    boolean isGuess = bulkValueBytes == UNKNOWN_VALUE_BYTES && recentValueBytes <= SMALL_READ_BYTES;
     budget.requestBytes(
         sizeBytes,
+        isGuess ? Math.min(sizeBytes, UNKNOWN_VALUE_BYTES) : sizeBytes,
         () -> {
           awaitingGrant = false;
           grantedBytes = sizeBytes;

@@ -1,12 +1,12 @@
 package io.probekv.server.resp.scheduling;
 
-import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.server.resp.attempt.CoordinatorAccess;
 import io.probekv.server.resp.autocommit.AutocommitContext;
 import io.probekv.server.resp.token.TokenRouter;
 import io.probekv.server.resp.token.TokenTable;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** What the RESP connections of one loop share. It does no I/O, so it runs in the simulator too. */
@@ -19,9 +19,7 @@ public final class RespService {
   private final TokenTable tokenTable;
   private final TokenRouter tokenRouter;
 
-  /** Gives the ages of new transactions, which a token must contain from the start. */
-  private final HybridClock ageClock;
-
+  final CommitLatency commitLatency = new CommitLatency();
   final CoordinatorAccess.Factory attempts;
 
   /** {@code isMember} tells whether a server id is in the cluster map. */
@@ -36,9 +34,8 @@ public final class RespService {
     metrics = new CommandMetrics(loop);
     replyBudget = new ReplyBudget(loop);
     commandPool = new CommandQuota.Pool(loop);
-    tokenTable = new TokenTable(attempts);
+    tokenTable = new TokenTable(attempts, loop.getMemory());
     tokenRouter = new TokenRouter(loop, tokenTable, isMember, attempts::isStarted, secureRandom);
-    ageClock = new HybridClock(loop::getWallClockMicros);
   }
 
   public AutocommitContext getAutocommitContext() {
@@ -57,7 +54,8 @@ public final class RespService {
     return tokenRouter;
   }
 
-  public HybridClock getAgeClock() {
-    return ageClock;
+  /** Gives the ages of new transactions, which a token must contain from the start. */
+  public LongSupplier getAgeClock() {
+    return attempts::allocateAge;
   }
 }

@@ -26,6 +26,10 @@ final class StallBudget {
 
   private long stalledMs;
   private long lastStallAtMs;
+
+  /** The start of the first of consecutive stalls, whatever succeeded between them. */
+  private long firstStallAtMs;
+
   private long refusalEndMs = Long.MIN_VALUE;
   private long arrivedBytes;
 
@@ -37,6 +41,9 @@ final class StallBudget {
    * it. Returns whether the budget is spent, which starts a refusal.
    */
   boolean chargeStall(long waitMs, long nowMs) {
+    if (nowMs - lastStallAtMs > RENEWAL_MS) {
+      firstStallAtMs = nowMs;
+    }
     if (netSuccessCount > 0 || nowMs - Math.max(lastStallAtMs, refusalEndMs) > RENEWAL_MS) {
       stalledMs = 0;
     }
@@ -52,6 +59,11 @@ final class StallBudget {
     arrivedBytes = 0;
     refusalEndMs = nowMs + BACKLOG_PERIOD_MS;
     return true;
+  }
+
+  /** Returns whether stalls have kept input unread for longer than the budget, up to the latest. */
+  boolean isBacklogOverdue() {
+    return lastStallAtMs - firstStallAtMs >= MAX_STALLED_MS;
   }
 
   void recordReply(RespValue reply) {

@@ -52,6 +52,7 @@ final class StallMonitor {
   private final Loop loop;
   private final JobRunner runner;
   private final Queue<JobEntry> entries;
+  private final CommitLatency commitLatency;
   private final CommandQuota quota;
   private final BooleanSupplier hasUnreadInput;
   private final Runnable onChecked;
@@ -65,6 +66,7 @@ final class StallMonitor {
       Loop loop,
       JobRunner runner,
       Queue<JobEntry> entries,
+      CommitLatency commitLatency,
       CommandQuota quota,
       PlainWriteMonitor plainWrites,
       BooleanSupplier hasUnreadInput,
@@ -74,6 +76,7 @@ final class StallMonitor {
     this.loop = loop;
     this.runner = runner;
     this.entries = entries;
+    this.commitLatency = commitLatency;
     this.quota = quota;
     this.onChecked = onChecked;
   }
@@ -105,7 +108,8 @@ final class StallMonitor {
     }
   }
 
-  void recordReply(JobEntry entry) {
+  void recordReply(JobEntry entry, long durationMs) {
+    commitLatency.recordReply(entry, durationMs, loop.getMonotonicMs());
     budget.recordReply(Objects.requireNonNull(entry.reply));
     if (!suspectKeys.isEmpty() && entry.hasCommitted()) {
       KeyQueues.visitKeys(entry.job, (key, commutes) -> suspectKeys.removeKey(key));
@@ -134,6 +138,10 @@ final class StallMonitor {
     } else if (isBlocked) {
       abortWaiters(isSuspect(first) ? MAX_SUSPECT_DELAY_MS : MAX_DELAY_MS, !quota.hasRoom());
     } else if (first.isPlainWrite()) {
+      if (waitsForLock && hasUnreadInput.getAsBoolean() && budget.isBacklogOverdue()) {
+        // Other writes succeed, so the budget is renewed, but the commit behind them stays unread.
+        runner.tryAbortLockHolders(PlainWriteMonitor.HOLDER_CAUSE);
+      }
       plainWrites.checkWrite(first, runningMs, !quota.hasRoom());
     }
     onChecked.run();
@@ -200,7 +208,7 @@ final class StallMonitor {
     long runningMs = getRunningMs(entry);
     long minWaitMs = entry.job instanceof Job.Begin ? MIN_HOLDER_DELAY_MS : MAX_DELAY_MS;
     return entry.mayTakeLocks()
-        && ((runningMs >= MAX_SUSPECT_DELAY_MS && isSuspect(entry))
+        && ((runningMs >= commitLatency.getSuspectThresholdMs() && isSuspect(entry))
             || (runningMs >= minWaitMs && entry.lockWaitCheck.getAsBoolean()));
   }
 

@@ -7,8 +7,6 @@ import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.protocol.peer.TxnToken;
 import io.probekv.server.resp.attempt.ClientIdentity;
 import io.probekv.server.resp.command.BeginOptions;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,6 +33,9 @@ import java.util.random.RandomGenerator;
 public final class TokenRouter {
   private static final long TICK_MS = 250;
   private static final int RESEND_TICKS = 2;
+
+  /** How often an owner checks whether a forwarded request has entered or left a lock queue. */
+  private static final long LOCK_WAIT_CHECK_MS = 50;
 
   /** Under 2 s, the shortest default timeout of stock clients. */
   private static final int TIMEOUT_TICKS = 7;
@@ -66,6 +67,18 @@ public final class TokenRouter {
     }
   }
 
+  /** Another loop's request that runs here. */
+  private static final class RunningRequest {
+    final LoopAddress origin;
+    final TxnToken token;
+    boolean isReportedQueued;
+
+    RunningRequest(LoopAddress origin, TxnToken token) {
+      this.origin = origin;
+      this.token = token;
+    }
+  }
+
   /** Another loop's connection that has sent commands here. */
   private static final class RemoteConnection {
     final LoopAddress origin;
@@ -91,7 +104,12 @@ public final class TokenRouter {
   private final Map<Long, Set<LoopAddress>> ownersByConnectionId = new HashMap<>();
 
   private final Map<Long, RemoteConnection> remoteConnectionsById = new LinkedHashMap<>();
-  private final LongSet runningCallIds = new LongOpenHashSet();
+  private final Map<Long, RunningRequest> runningRequestsByCallId = new LinkedHashMap<>();
+
+  /** The forwarded calls that their owners have reported in a lock queue. */
+  private final Map<TxnToken, Call> lockWaitersByToken = new HashMap<>();
+
+  private boolean isLockWaitCheckScheduled;
   private final UnconfirmedRollbacks rollbacks = new UnconfirmedRollbacks();
   private long nextCallId;
   private long tickCount;
@@ -152,6 +170,11 @@ public final class TokenRouter {
     } else {
       startCall(new Call(createRequest(connectionId, user, token, step), callback));
     }
+  }
+
+  /** Returns whether the transaction of {@code token} is known to be in a lock queue. */
+  public boolean isQueuedForLock(TxnToken token) {
+    return table.isQueuedForLock(token) || lockWaitersByToken.containsKey(token);
   }
 
   /** Returns whether the connection has an open transaction here, or has forwarded a command. */
@@ -232,21 +255,50 @@ public final class TokenRouter {
   private void handleRequest(int senderId, TokenMessage.Request request) {
     int originLoopIndex = request.originLoopIndex();
     long callId = request.callId();
-    if (!runningCallIds.add(callId)) {
-      loop.send(senderId, new TokenMessage.Response(originLoopIndex, callId, null));
+    LoopAddress origin = new LoopAddress(senderId, originLoopIndex);
+    RunningRequest earlier =
+        runningRequestsByCallId.putIfAbsent(callId, new RunningRequest(origin, request.token()));
+    if (earlier != null) {
+      reportProgress(callId, earlier);
       return;
     }
-    remoteConnectionsById.put(
-        request.connectionId(), new RemoteConnection(new LoopAddress(senderId, originLoopIndex)));
+    scheduleLockWaitCheck();
+    remoteConnectionsById.put(request.connectionId(), new RemoteConnection(origin));
     table.executeStep(
         request.connectionId(),
         request.user(),
         request.token(),
         request.step(),
         reply -> {
-          runningCallIds.remove(callId);
+          runningRequestsByCallId.remove(callId);
           loop.send(senderId, new TokenMessage.Response(originLoopIndex, callId, reply));
         });
+  }
+
+  private void reportProgress(long callId, RunningRequest request) {
+    request.isReportedQueued = table.isQueuedForLock(request.token);
+    loop.send(
+        request.origin.serverId(),
+        new TokenMessage.Response(
+            request.origin.loopIndex(), callId, null, !request.isReportedQueued));
+  }
+
+  private void scheduleLockWaitCheck() {
+    if (!isLockWaitCheckScheduled && !runningRequestsByCallId.isEmpty()) {
+      isLockWaitCheckScheduled = true;
+      loop.schedule(LOCK_WAIT_CHECK_MS, this::reportLockWaits);
+    }
+  }
+
+  private void reportLockWaits() {
+    isLockWaitCheckScheduled = false;
+    runningRequestsByCallId.forEach(
+        (callId, request) -> {
+          if (request.isReportedQueued != table.isQueuedForLock(request.token)) {
+            reportProgress(callId, request);
+          }
+        });
+    scheduleLockWaitCheck();
   }
 
   private void handleResponse(int senderId, TokenMessage.Response response) {
@@ -259,6 +311,11 @@ public final class TokenRouter {
       return;
     }
     call.ticksSinceMessage = 0;
+    if (response.reply() == null && !response.isOutsideLockQueue()) {
+      lockWaitersByToken.put(call.request.token(), call);
+    } else {
+      lockWaitersByToken.remove(call.request.token(), call);
+    }
     if (response.reply() != null) {
       callsById.remove(response.callId());
       call.callback.accept(response.reply());
@@ -283,6 +340,7 @@ public final class TokenRouter {
         .removeIf(call -> !ownersByConnectionId.containsKey(call.request.connectionId()));
     List.copyOf(callsById.values()).forEach(this::checkCall);
     deferredCalls.removeIf(call -> !callsById.containsKey(call.request.callId()));
+    lockWaitersByToken.values().removeIf(call -> !callsById.containsKey(call.request.callId()));
     if (++tickCount % RESEND_TICKS == 0) {
       rollbacks.removeAddedBefore(tickCount - ROLLBACK_LIFETIME_TICKS);
       rollbacks.forEach(this::sendRequest);

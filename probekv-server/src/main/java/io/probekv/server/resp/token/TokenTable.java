@@ -1,5 +1,6 @@
 package io.probekv.server.resp.token;
 
+import io.probekv.core.flow.MemoryBudget;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.TokenMessage;
@@ -33,6 +34,7 @@ public final class TokenTable {
                   + " was lost"));
 
   private final CoordinatorAccess.Factory attempts;
+  private final MemoryBudget memory;
   private final Map<TxnToken, TokenTransaction> transactions = new LinkedHashMap<>();
   private final Long2ObjectOpenHashMap<Set<TokenTransaction>> transactionsByConnectionId =
       new Long2ObjectOpenHashMap<>();
@@ -40,7 +42,8 @@ public final class TokenTable {
       new Object2ObjectLinkedOpenHashMap<>();
   private long outcomeBytes;
 
-  public TokenTable(CoordinatorAccess.Factory attempts) {
+  public TokenTable(CoordinatorAccess.Factory attempts, MemoryBudget memory) {
+    this.memory = memory;
     this.attempts = attempts;
   }
 
@@ -53,12 +56,13 @@ public final class TokenTable {
     TokenTransaction transaction =
         new TokenTransaction(
             attempts.createAttempt(client),
+            memory,
             client.user(),
             options,
             outcome -> recordOutcome(token, outcome));
     transactions.put(token, transaction);
     attachTransaction(transaction, connectionId);
-    transaction.begin(callback);
+    transaction.begin(options.firstRead(), callback);
   }
 
   /** Runs {@code step}. {@code callback} runs once, possibly inside this call. */
@@ -121,10 +125,10 @@ public final class TokenTable {
     transactions.values().forEach(TokenTransaction::checkOpen);
   }
 
-  /** Returns false if this loop owns {@code token}, and its transaction is in no lock queue. */
-  public boolean mayWaitForLock(TxnToken token) {
+  /** Returns whether this loop owns {@code token}, and its transaction is in a lock queue. */
+  boolean isQueuedForLock(TxnToken token) {
     TokenTransaction transaction = transactions.get(token);
-    return transaction == null || transaction.isQueuedForLock();
+    return transaction != null && transaction.isQueuedForLock();
   }
 
   public int getOpenCount() {

@@ -2,6 +2,8 @@ package io.probekv.server.resp.token;
 
 import static io.probekv.server.resp.attempt.CoordinatorAccess.HANDLE;
 
+import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.MemoryBudget;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * commit that is resent while the first is in flight gets the first one's result.
  */
 final class TokenTransaction {
-  private record Call(TokenMessage.Step step, Consumer<Reply> callback) {}
+  private record Call(TokenMessage.Step step, Consumer<Reply> callback, long chargedBytes) {}
 
   final String user;
 
@@ -37,6 +39,7 @@ final class TokenTransaction {
   long connectionId;
 
   private final CoordinatorAccess coordinator;
+  private final MemoryBudget memory;
   private final BeginOptions options;
   private final Consumer<TokenOutcome> onEnd;
 
@@ -47,19 +50,20 @@ final class TokenTransaction {
 
   TokenTransaction(
       CoordinatorAccess coordinator,
+      MemoryBudget memory,
       String user,
       BeginOptions options,
       Consumer<TokenOutcome> onEnd) {
     this.coordinator = coordinator;
     this.user = user;
-    this.options = options;
+    this.memory = memory;
+    this.options = options.withoutFirstRead();
     this.onEnd = onEnd;
   }
 
   /** Checks the idempotency key, and answers with the values of the first read. */
-  void begin(Consumer<Reply> callback) {
-    TokenMessage.Read read = options.firstRead();
-    calls.add(new Call(read, callback));
+  void begin(TokenMessage.Read read, Consumer<Reply> callback) {
+    calls.add(new Call(read, callback, 0));
     Key idempotencyKey = options.idempotencyKey();
     if (idempotencyKey == null) {
       sendRead(options.attemptOptions(), read);
@@ -89,7 +93,15 @@ final class TokenTransaction {
 
   void submitStep(TokenMessage.Step step, Consumer<Reply> callback) {
     boolean isIdle = calls.isEmpty();
-    calls.add(new Call(step, callback));
+    // A queued step outlives its connection, and that connection's charge.
+    long chargedBytes = isIdle ? 0 : estimateHeapBytes(step);
+    String refusal = chargedBytes == 0 ? null : memory.findRefusal(0, chargedBytes);
+    if (refusal != null) {
+      refuseStep("the token's server " + refusal, callback);
+      return;
+    }
+    memory.chargeBytes(chargedBytes);
+    calls.add(new Call(step, callback, chargedBytes));
     if (step instanceof TokenMessage.Rollback rollback) {
       rollbackCause = rollbackCause == null ? rollback.cause() : rollbackCause;
       if (isIdle) {
@@ -115,6 +127,32 @@ final class TokenTransaction {
 
   boolean isQueuedForLock() {
     return coordinator.isQueuedForLock();
+  }
+
+  /** Answers a step that cannot be queued, and ends the transaction unless it may be committing. */
+  private void refuseStep(String reason, Consumer<Reply> callback) {
+    if (calls.stream().anyMatch(call -> call.step() instanceof TokenMessage.Commit)) {
+      callback.accept(Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, reason));
+      return;
+    }
+    rollbackCause =
+        rollbackCause == null ? Reply.Failure.of(ErrorCode.OVERLOADED, reason) : rollbackCause;
+    coordinator.sendRollback();
+    callback.accept(rollbackCause);
+  }
+
+  /** Returns 0 for a rollback, which is never refused. */
+  private static long estimateHeapBytes(TokenMessage.Step step) {
+    if (step instanceof TokenMessage.Read read) {
+      return Costs.BASE_BYTES + Costs.estimateKeys(read.keys());
+    }
+    if (step instanceof TokenMessage.Commit commit) {
+      return Costs.BASE_BYTES + Costs.estimateOperations(commit.operations());
+    }
+    if (step instanceof TokenMessage.Scan scan) {
+      return Costs.BASE_BYTES + scan.cursor().length;
+    }
+    return step instanceof TokenMessage.Rollback ? 0 : Costs.BASE_BYTES;
   }
 
   private void runStep(TokenMessage.Step step) {
@@ -181,6 +219,7 @@ final class TokenTransaction {
 
   private void completeCall(Reply reply) {
     Call completed = calls.remove();
+    memory.releaseBytes(completed.chargedBytes());
     if (!calls.isEmpty()) {
       runStep(calls.element().step());
     }
@@ -195,6 +234,7 @@ final class TokenTransaction {
 
   private void end(TokenOutcome outcome) {
     onEnd.accept(outcome);
+    calls.forEach(call -> memory.releaseBytes(call.chargedBytes()));
     calls.forEach(call -> call.callback().accept(outcome.answerStep(call.step())));
   }
 

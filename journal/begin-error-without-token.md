@@ -1,0 +1,9 @@
+# A retryable error of TXN.BEGIN had no token
+
+**Found by** a model tester. A queued `TXN.BEGIN` got `ABORTED` without `RETRY` and a token, so its retry lost its age.
+
+**Cause.** A refusal after arrival was encoded like any other command's.
+
+**Fix.** It is encoded like a refusal on arrival. There is no cost.
+
+**Tests.** `AbortReasonTest.everyAbortedBeginEndsWithItsToken`; checks/bugs/resp/begin-error-without-token.py.

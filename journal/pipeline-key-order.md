@@ -1,0 +1,13 @@
+# Pipelined transactions overtook earlier reads
+
+**Found by** a model tester. A `TXN.GET` returned the value that a later `TXN.EXEC` of its pipeline wrote. A `TXN.BEGIN
+IDEMPOTENCY` passed the `TXN.EXEC` with that key, and made it abort.
+
+**Cause.** `KeyQueues` omitted the keys of reads with a token, and the idempotency key of `TXN.BEGIN`.
+
+**Fix.** It lists both. `TXN.SCAN` had the same mistake. Its keys are unknown, so a new transaction waits for every earlier
+scan.
+
+**Cost.** Such commands no longer overlap.
+
+**Tests.** `PipelineOrderTest`; checks/bugs/resp/pipeline-common-key-order.py.

@@ -1,0 +1,97 @@
+package io.probekv.sim.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.sim.NetworkConditions;
+import io.probekv.sim.resp.SimRespCluster.Client;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Each abort of a RESP command has its documented cause, and its retry keeps its age. */
+class AbortReasonTest {
+  private final SimRespCluster resp = new SimRespCluster(1);
+  private final Client shared = resp.connect(1, 0);
+  private final Client other = resp.connect(2, 0);
+
+  @Test
+  void slowPlainWriteAbortsNoLockHolder() {
+    delayLinks();
+    for (int i = 0; i < 12; i++) {
+      String token = shared.beginTransaction("");
+      assertThat(
+              shared.sendPipeline(
+                  "INCR visits" + i % 3, "TXN.GETFORUPDATE " + token + " balance" + i))
+          .map(resp::awaitReply)
+          .containsExactly(":" + (i / 3 + 1), "[nil]");
+      assertThat(shared.runCommand("TXN.COMMIT " + token)).isEqualTo("+OK");
+    }
+  }
+
+  @Test
+  void slowForwardedCommitIsNotTakenForALockWaiter() {
+    delayLinks();
+    for (int i = 0; i < 12; i++) {
+      String token = other.beginTransaction("");
+      assertThat(
+              shared.sendPipeline(
+                  "TXN.GETFORUPDATE %s a%d b%2$d c%2$d".formatted(token, i),
+                  "TXN.COMMIT %s SET a%d 1".formatted(token, i),
+                  "PING"))
+          .map(resp::awaitReply)
+          .containsExactly("[nil, nil, nil]", "+OK", "+PONG");
+    }
+  }
+
+  @Test
+  void forwardedLockWaitThatDelaysAnotherCommandEndsWithin600Ms() {
+    other.beginTransaction("GETFORUPDATE a");
+    List<CompletableFuture<String>> replies =
+        shared.sendPipeline("TXN.COMMIT " + other.beginTransaction("") + " SET a 1", "PING");
+    resp.simulator.runForMs(600);
+
+    assertThat(replies.get(0).getNow("")).startsWith("-ABORTED");
+  }
+
+  @Test
+  void retryOnSlowLinksSucceedsOnceTheLockIsFree() {
+    delayLinks();
+    assertThat(shared.runCommand("SET b 1")).isEqualTo("+OK");
+    String holder = other.beginTransaction("GETFORUPDATE a");
+    assertThat(resp.awaitReply(shared.sendPipeline("TXN.EXEC id SET a 1", "PING").get(0)))
+        .startsWith("-ABORTED");
+    other.runCommand("TXN.ROLLBACK " + holder);
+    resp.simulator.runForMs(300);
+
+    assertThat(resp.awaitReply(shared.sendPipeline("TXN.EXEC id SET a 1", "PING").get(0)))
+        .isEqualTo("+OK");
+  }
+
+  @Test
+  void everyAbortedBeginEndsWithItsToken() {
+    other.beginTransaction("GETFORUPDATE a");
+    assertThat(
+            shared
+                .sendPipeline("TXN.BEGIN GETFORUPDATE a", "TXN.BEGIN GETFORUPDATE a", "PING")
+                .subList(0, 2))
+        .map(resp::awaitReply)
+        .allMatch(reply -> reply.matches("-ABORTED .* RETRY \\p{XDigit}{60}"));
+  }
+
+  @Test
+  void olderTransactionWinsADeadlockDespiteAFastWallClock() {
+    resp.cluster.getServer(1).getProcess().setClockSkewMs(600_000);
+    String older = shared.beginTransaction("GETFORUPDATE a");
+    resp.simulator.runForMs(500);
+    String younger = other.beginTransaction("GETFORUPDATE b");
+    CompletableFuture<String> olderRead = shared.sendCommand("TXN.GETFORUPDATE " + older + " b");
+
+    assertThat(other.runCommand("TXN.GETFORUPDATE " + younger + " a")).startsWith("-DEADLOCK");
+    assertThat(resp.awaitReply(olderRead)).isEqualTo("[nil]");
+  }
+
+  private void delayLinks() {
+    resp.cluster.getNetwork().setConditions(NetworkConditions.createReliable(50_000));
+    resp.simulator.runForMs(2_000);
+  }
+}
