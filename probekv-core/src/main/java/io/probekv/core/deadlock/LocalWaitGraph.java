@@ -149,6 +149,13 @@ final class LocalWaitGraph {
         .orElse(null);
   }
 
+  /** Returns the queued waiters of the wait of {@code edge} whose locks its blocker holds. */
+  List<Waiter> listParallelWaiters(WaitEdge edge) {
+    List<Waiter> waiters = listWaiters(edge.waiter(), edge.waitId());
+    waiters.removeIf(waiter -> findHold(waiter.getLock(), edge.blocker()) == null);
+    return waiters;
+  }
+
   /**
    * Describes the conflict of {@code waiter} with the hold that {@code edge} names, or returns null
    * if there is none.

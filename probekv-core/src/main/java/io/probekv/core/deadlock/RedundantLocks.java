@@ -4,56 +4,112 @@ import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.Waiter;
-import io.probekv.protocol.LockMode;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
- * The stalled locks of one table that add no edge to the wait-for graph, because an earlier lock
- * has the same holders and waiters. Two transactions that conflict on 100,000 keys then cost the
- * detector one lock for each shard.
+ * The locks and waiters of one table that add no edge to the wait-for graph, because earlier locks
+ * connect the same transactions. The detector's messages are then bounded by the pairs of
+ * transactions on each shard, however many keys those share.
+ *
+ * <p>Each pair is represented by its earliest lock, which does not change while the pair lasts.
  */
 final class RedundantLocks {
-  /** A hold, whose {@code waitId} is 0, or a waiter. */
-  private record Member(LockOwner owner, int waitId, LockMode mode) {}
+  private record Wait(LockOwner owner, int waitId, boolean isHard) {}
 
-  private final Set<Lock> locks = new HashSet<>();
+  /** The holders that each wait is known to wait for, as sparse bitmaps of their indexes. */
+  private static final class KnownPairs {
+    final Map<LockOwner, Integer> indexesByHolder = new HashMap<>();
+    final Map<Wait, Int2LongOpenHashMap> holdersByWait = new HashMap<>();
+    final long stalledSerial;
 
-  /** Replaces the set. Holds up to {@code stalledSerial} are stalled. */
-  void findLocks(Collection<Lock> contendedLocks, long stalledSerial) {
-    locks.clear();
-    Set<List<Member>> memberLists = new HashSet<>();
-    for (Lock lock : contendedLocks) {
-      List<Member> members = listMembers(lock, stalledSerial);
-      if (!members.isEmpty() && !memberLists.add(members)) {
+    KnownPairs(long stalledSerial) {
+      this.stalledSerial = stalledSerial;
+    }
+
+    /** A hold that is not stalled is not reported, so it must not stand for one that is. */
+    int getIndex(Hold hold) {
+      int index =
+          indexesByHolder.computeIfAbsent(hold.getOwner(), unused -> indexesByHolder.size());
+      return 2 * index + (hold.getSerial() <= stalledSerial ? 0 : 1);
+    }
+
+    /** Returns whether one of {@code holders} is new to the wait of {@code waiter}. */
+    boolean addPairs(Waiter waiter, Int2LongMap holders) {
+      Int2LongOpenHashMap known =
+          holdersByWait.computeIfAbsent(
+              new Wait(waiter.getOwner(), waiter.getWaitId(), waiter.conflictsWithHolders()),
+              unused -> new Int2LongOpenHashMap(1));
+      boolean isNew = false;
+      for (Int2LongMap.Entry word : holders.int2LongEntrySet()) {
+        long knownBits = known.get(word.getIntKey());
+        if ((word.getLongValue() & ~knownBits) != 0) {
+          known.put(word.getIntKey(), knownBits | word.getLongValue());
+          isNew = true;
+        }
+      }
+      return isNew;
+    }
+  }
+
+  private final Set<Waiter> requiredWaiters = new LinkedHashSet<>();
+  private long lastSerial;
+
+  /**
+   * Returns those of {@code awaitedLocks} that are not redundant. Holds up to {@code stalledSerial}
+   * are stalled, and {@code lastSerial} is the table's.
+   */
+  List<Lock> selectLocks(List<Lock> awaitedLocks, long stalledSerial, long lastSerial) {
+    this.lastSerial = lastSerial;
+    requiredWaiters.clear();
+    KnownPairs pairs = new KnownPairs(stalledSerial);
+    List<Lock> locks = new ArrayList<>();
+    for (Lock lock : awaitedLocks) {
+      if (selectWaiters(lock, pairs)) {
         locks.add(lock);
       }
     }
+    return locks;
   }
 
-  boolean containsLock(Lock lock) {
-    return locks.contains(lock);
+  /** Returns whether {@code waiter} arrived after the last selection. */
+  boolean isUnclassified(Waiter waiter) {
+    return waiter.getSerial() > lastSerial;
   }
 
-  /** Returns an empty list if {@code lock} cannot be redundant. */
-  private static List<Member> listMembers(Lock lock, long stalledSerial) {
-    List<Member> members = new ArrayList<>(2);
+  boolean isRequired(Waiter waiter) {
+    return waiter.isOnlyWaiterOfOwner() || requiredWaiters.contains(waiter);
+  }
+
+  private boolean selectWaiters(Lock lock, KnownPairs pairs) {
+    Int2LongMap holders = null;
+    boolean isRequired = false;
     for (Waiter waiter : lock.getWaitersAndIntents()) {
-      // A wait that only the queue's order causes is ended by a reorder of that one queue.
-      if (!waiter.getOwner().hasSeveralWaiters() || !waiter.conflictsWithHolders()) {
-        return List.of();
+      if (waiter.isOnlyWaiterOfOwner()) {
+        isRequired = true;
+        continue;
       }
-      members.add(new Member(waiter.getOwner(), waiter.getWaitId(), waiter.getMode()));
+      holders = holders == null ? createHolderBitmap(lock, pairs) : holders;
+      if (pairs.addPairs(waiter, holders)) {
+        requiredWaiters.add(waiter);
+        isRequired = true;
+      }
     }
+    return isRequired;
+  }
+
+  private static Int2LongMap createHolderBitmap(Lock lock, KnownPairs pairs) {
+    Int2LongMap holders = new Int2LongOpenHashMap(1);
     for (Hold hold : lock.listHolds()) {
-      if (hold.getSerial() > stalledSerial) {
-        return List.of();
-      }
-      members.add(new Member(hold.getOwner(), 0, hold.getMode()));
+      int index = pairs.getIndex(hold);
+      holders.put(index / Long.SIZE, holders.get(index / Long.SIZE) | (1L << (index % Long.SIZE)));
     }
-    return members;
+    return holders;
   }
 }

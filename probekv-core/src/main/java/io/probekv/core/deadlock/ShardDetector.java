@@ -46,6 +46,8 @@ public final class ShardDetector {
     default void admitDeferredCall(TxnId txnId) {}
   }
 
+  private static final int MAX_UNCHARGED_WAITER_COUNT = 64;
+
   private final Loop loop;
   private final Host host;
   private final LockTable<?> table;
@@ -107,7 +109,7 @@ public final class ShardDetector {
   public void handleMessage(int from, DetectorMessage.ToShard message) {
     if (message instanceof DetectorMessage.WaiterProbe probe) {
       host.admitDeferredCall(probe.waiter());
-      extendProbe(graph.listWaiters(probe.waiter(), probe.waitId()), probe.header(), probe.path());
+      handleProbe(probe);
     } else if (message instanceof DetectorMessage.CheckEdges check) {
       answerCheck(from, check);
     } else if (message instanceof DetectorMessage.BlockingWaits blocking) {
@@ -137,6 +139,18 @@ public final class ShardDetector {
   /** Drops unsent notices at the end of the leadership. */
   public void close() {
     newHolders.clear();
+  }
+
+  /**
+   * A probe visits each of its transaction's waiters, so a wide transaction's is charged for them.
+   */
+  private void handleProbe(DetectorMessage.WaiterProbe probe) {
+    LockOwner owner = table.findWaitingOwner(probe.waiter());
+    if (owner != null
+        && (owner.getWaiterCount() <= MAX_UNCHARGED_WAITER_COUNT
+            || probeBudget.tryAcquire(1, owner.getWaiterCount()))) {
+      extendProbe(graph.listWaiters(probe.waiter(), probe.waitId()), probe.header(), probe.path());
+    }
   }
 
   /** Many holders are notified only if {@code waiter} may be on a cycle, and within the budget. */
@@ -276,9 +290,13 @@ public final class ShardDetector {
    * retryable {@code ABORTED}.
    */
   private void reorderQueue(WaitEdge edge) {
-    Waiter waiter = graph.findWaiter(edge);
-    if (waiter != null && table.reorderForCycle(waiter)) {
-      reorderCounter.increment();
+    if (graph.findWaiter(edge) == null) {
+      return;
+    }
+    for (Waiter waiter : graph.listParallelWaiters(edge)) {
+      if (table.reorderForCycle(waiter)) {
+        reorderCounter.increment();
+      }
     }
   }
 }

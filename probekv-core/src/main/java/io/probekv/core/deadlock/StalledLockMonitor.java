@@ -31,6 +31,9 @@ final class StalledLockMonitor {
 
   private static final long MAX_STALL_INTERVAL_MS = 250;
 
+  /** The further new waiters of a call are left to the next period, which omits redundant ones. */
+  private static final int MAX_UNCLASSIFIED_WAITER_COUNT = 16;
+
   private final Loop loop;
   private final LockTable<?> table;
   private final LocalWaitGraph graph;
@@ -70,20 +73,16 @@ final class StalledLockMonitor {
           Math.max(
               round + 1, loop.getWallClockMicros() / 1000 / DetectorLimits.REFRESH_INTERVAL_MS);
       table.expireInheritedAges(DetectorLimits.SHORTCUT_TTL_MS);
-      List<Lock> locks = graph.listAwaitedLocks();
-      redundantLocks.findLocks(locks, stalledSerial);
-      sendStalledHolds(locks);
+      sendStalledHolds(
+          redundantLocks.selectLocks(
+              graph.listAwaitedLocks(), stalledSerial, table.getLastSerial()));
     }
-  }
-
-  private boolean isReported(Lock lock) {
-    return lock.isHeldSince(stalledSerial) && !redundantLocks.containsLock(lock);
   }
 
   private void sendStalledHolds(List<Lock> locks) {
     Map<Long, List<BlockingHold>> holdsByCoordinator = new LinkedHashMap<>();
     for (Lock lock : locks) {
-      if (!isReported(lock)) {
+      if (!lock.isHeldSince(stalledSerial)) {
         continue;
       }
       graph
@@ -118,9 +117,13 @@ final class StalledLockMonitor {
     graph
         .listWaiters(wait.txnId(), wait.waitId())
         .forEach(waiter -> table.inheritAge(waiter, wait.inheritedAge()));
+    int unclassifiedCount = 0;
     for (Waiter waiter : graph.listWaitersAndIntents(wait.txnId(), wait.waitId())) {
       waiter.getOwner().setFlag(Flag.BLOCKS_OTHERS);
-      if (isReported(waiter.getLock())) {
+      if (waiter.getLock().isHeldSince(stalledSerial)
+          && (redundantLocks.isUnclassified(waiter)
+              ? unclassifiedCount++ < MAX_UNCLASSIFIED_WAITER_COUNT
+              : redundantLocks.isRequired(waiter))) {
         wait.holds().forEach(hold -> addStep(holdRound, hold, waiter));
       }
     }

@@ -74,6 +74,7 @@ final class GrantScheduler {
     if (!waiter.isQueued() || waiter.isUpgrade() || waiter.conflictsWithHolders()) {
       return false;
     }
+    waiter.awaitsFreeLock = false;
     boolean hasEnded = policy.tryEndWaitByBypass(waiter);
     grantWaiters(waiter.lock);
     return hasEnded;
@@ -113,19 +114,27 @@ final class GrantScheduler {
     lock.removeHold(hold);
     if (lock.queue != null && lock.firstHold == null) {
       lock.queue.recordHandover(loop.getMonotonicMicros());
+      lock.queue.lastFreeSerial = lastSerial;
     }
     grantWaiters(lock);
   }
 
   AcquireResult requestLock(
-      LockOwner owner, int waitId, Key key, LockMode requestedMode, long delta, long floor) {
+      LockOwner owner,
+      int waitId,
+      Key key,
+      LockMode requestedMode,
+      long delta,
+      long floor,
+      boolean requiresFreeLock) {
     Lock lock = locks.computeIfAbsent(key, Lock::new);
     Hold hold = lock.findHold(owner);
     if (hold != null && hold.coversMode(requestedMode)) {
       return AcquireResult.GRANTED;
     }
     LockMode mode = hold == null ? requestedMode : LockMode.EXCLUSIVE;
-    if (hold != null || lock.queue == null || policy.allowsJoin(lock, owner)) {
+    boolean awaitsFreeLock = requiresFreeLock && hold == null && lock.firstHold != null;
+    if (!awaitsFreeLock && (hold != null || lock.queue == null || policy.allowsJoin(lock, owner))) {
       mode = applyEscrow(lock, mode, delta, floor);
       if (mode == null) {
         removeIfUnused(lock);
@@ -146,6 +155,7 @@ final class GrantScheduler {
     waiter.mode = mode;
     waiter.delta = delta;
     waiter.floor = floor;
+    waiter.awaitsFreeLock = awaitsFreeLock;
     waiter.tier = hold == null ? QueueTier.NORMAL : QueueTier.UPGRADE;
     enqueueWaiter(waiter);
     return AcquireResult.QUEUED;
@@ -215,6 +225,9 @@ final class GrantScheduler {
   /** Grants or declines {@code waiter} if the holds allow that, and returns whether it did. */
   boolean tryEndWait(Waiter waiter) {
     Lock lock = waiter.lock;
+    if (waiter.awaitsFreeLock && lock.requireQueue().lastFreeSerial < waiter.serial) {
+      return false;
+    }
     LockMode mode =
         applyEscrow(lock, waiter.isAdd() ? LockMode.ADD : waiter.mode, waiter.delta, waiter.floor);
     if (mode == null) {

@@ -35,8 +35,11 @@ public final class IntentTable {
     this.scheduler = scheduler;
   }
 
-  /** {@code holder} owns the holds of the announced transaction, or is null if it has none. */
-  public void putIntents(LockIntent.Announcement announcement, @Nullable LockOwner holder) {
+  /**
+   * Returns whether an intent conflicts with a hold. {@code holder} owns the holds of the announced
+   * transaction, or is null if it has none.
+   */
+  public boolean putIntents(LockIntent.Announcement announcement, @Nullable LockOwner holder) {
     WaitKey waitKey = new WaitKey(announcement.txnId(), announcement.waitId());
     Entry entry = new Entry(new LinkedHashMap<>(), loop.getMonotonicMs() + announcement.ttlMs());
     Entry previous = entries.put(waitKey, entry);
@@ -65,6 +68,7 @@ public final class IntentTable {
           .removeIf(waiter -> entry.waitersByLock().get(waiter.lock) == waiter);
       removeWaiters(previous);
     }
+    return !entry.waitersByLock().isEmpty();
   }
 
   public void removeIntents(TxnId txnId, int waitId) {

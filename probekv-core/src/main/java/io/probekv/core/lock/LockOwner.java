@@ -30,6 +30,7 @@ public class LockOwner {
   private final long age;
   private final String label;
   private int flags;
+  private int waiterCount;
   boolean isFirstRequest;
   @Nullable Hold firstHold;
   @Nullable Waiter firstWaiter;
@@ -106,6 +107,10 @@ public class LockOwner {
     return hold != null;
   }
 
+  public final int getWaiterCount() {
+    return waiterCount;
+  }
+
   public final boolean hasWaiters() {
     return firstWaiter != null;
   }
@@ -136,6 +141,7 @@ public class LockOwner {
   }
 
   final void linkWaiter(Waiter waiter) {
+    waiterCount++;
     waiter.nextOfOwner = firstWaiter;
     if (firstWaiter != null) {
       firstWaiter.previousOfOwner = waiter;
@@ -144,6 +150,7 @@ public class LockOwner {
   }
 
   final void unlinkWaiter(Waiter waiter) {
+    waiterCount--;
     if (waiter.previousOfOwner == null) {
       firstWaiter = waiter.nextOfOwner;
     } else {

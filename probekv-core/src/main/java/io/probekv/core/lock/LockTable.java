@@ -51,7 +51,15 @@ public final class LockTable<O extends LockOwner> {
    * exclusive.
    */
   public AcquireResult acquire(O owner, int waitId, Key key, LockMode mode) {
-    return scheduler.requestLock(owner, waitId, key, mode, 0, Write.NO_FLOOR);
+    return scheduler.requestLock(owner, waitId, key, mode, 0, Write.NO_FLOOR, false);
+  }
+
+  /**
+   * Like {@link #acquire}, but also waits for compatible holders. Such edges are soft, so the
+   * request joins those holders if it is on a cycle.
+   */
+  public AcquireResult acquireWhenFree(O owner, int waitId, Key key, LockMode mode) {
+    return scheduler.requestLock(owner, waitId, key, mode, 0, Write.NO_FLOOR, true);
   }
 
   /**
@@ -60,7 +68,7 @@ public final class LockTable<O extends LockOwner> {
    * overflow.
    */
   public AcquireResult acquireAdd(O owner, int waitId, Key key, long delta, long floor) {
-    return scheduler.requestLock(owner, waitId, key, LockMode.ADD, delta, floor);
+    return scheduler.requestLock(owner, waitId, key, LockMode.ADD, delta, floor, false);
   }
 
   /** Grants a prepared transaction's lock without any check. */

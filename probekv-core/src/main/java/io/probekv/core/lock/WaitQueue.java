@@ -27,6 +27,10 @@ final class WaitQueue {
   private final Set<Waiter> arrivalOrder = new LinkedHashSet<>();
   final ReaderWindow window = new ReaderWindow();
   long lastHandoverMicros;
+
+  /** The table's last serial when the lock was last free. */
+  long lastFreeSerial;
+
   private long meanHandoverIntervalMicros;
   private int exclusiveCount;
   private int addCount;

@@ -20,6 +20,10 @@ public final class Waiter {
   // The requested add; meaningful only in ADD mode.
   long delta;
   long floor;
+
+  /** Whether it joins no holder until the lock has been free, except to leave a cycle. */
+  boolean awaitsFreeLock;
+
   QueueTier tier = QueueTier.NORMAL;
   int grantPriority;
 
@@ -86,6 +90,11 @@ public final class Waiter {
   /** Returns whether it conflicts with the holders, rather than only waiting behind the head. */
   public boolean conflictsWithHolders() {
     return !lock.isCompatible(mode, null);
+  }
+
+  /** Returns whether its owner has no other waiter in the table. It is false for an intent. */
+  public boolean isOnlyWaiterOfOwner() {
+    return owner.firstWaiter == this && nextOfOwner == null;
   }
 
   /** Returns false for an intent, and after the wait has ended. */

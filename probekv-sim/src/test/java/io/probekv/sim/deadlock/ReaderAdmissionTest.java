@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.client.Reply;
 import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +24,21 @@ class ReaderAdmissionTest {
   void readersOfAnUpgradeStormNeedPermits() {
     runUpgraders(12);
     assertThat(countConcurrentReaders()).isEqualTo(PERMIT_COUNT);
+  }
+
+  @Test
+  void readersThatHoldAnotherLockNeedPermitsToo() {
+    runUpgraders(12);
+    List<CompletableFuture<Reply>> reads =
+        IntStream.range(0, READER_COUNT)
+            .mapToObj(
+                index ->
+                    fixture
+                        .beginHolder(fixture.cluster.findKey(2 + index % 2, "record" + index))
+                        .lockShared(key))
+            .toList();
+    fixture.simulator.runForMs(1000);
+    assertThat(reads).filteredOn(CompletableFuture::isDone).hasSize(PERMIT_COUNT);
   }
 
   @Test

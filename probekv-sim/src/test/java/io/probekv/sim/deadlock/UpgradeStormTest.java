@@ -38,6 +38,15 @@ class UpgradeStormTest {
     assertThat(measureCommitRate(500)).isGreaterThan(measureCommitRate(4) / 2);
   }
 
+  @Test
+  void stormOnShardsOfSeveralPermitPoolsHasFewVictimsPerCommit() {
+    LockingLoad load =
+        LockingLoad.createParallelLocking(DeadlockFixture.createWithFixedLeaders(1, 1, 3, 256), 8);
+    load.sharedAttemptCount = Integer.MAX_VALUE;
+    load.measureCommitRate(150);
+    assertThat(load.abortCounts.get(ErrorCode.DEADLOCK)).isLessThan(15 * load.commitTimesMs.size());
+  }
+
   private static long measureCommitRate(int clientCount) {
     return LockingLoad.createUpgradeStorm(DeadlockFixture.createWithFixedLeaders(1))
         .measureCommitRate(clientCount);

@@ -32,6 +32,9 @@ public final class ContentionAdmission {
     /** Returns the monotonic time at which {@code owner} reached this leader. */
     long getCreatedMs(LockOwner owner);
 
+    /** Reports that no hold conflicts with the deferred {@code call}. */
+    void onOnlyPermitAwaited(ShardMessage.Acquire call);
+
     /** Aborts the lock holders whose reads have waited for {@code key} for {@code minWaitMs}. */
     void abortWaitingHolders(Key key, long minWaitMs);
   }
@@ -101,18 +104,24 @@ public final class ContentionAdmission {
 
   /** Returns whether {@code call} must wait for the {@link Host} before it requests its locks. */
   public boolean deferCall(LockOwner transaction, ShardMessage.Acquire call) {
-    if (!isFirstLock(call) || call.options().timeoutMs() < MIN_LOCK_TIMEOUT_MS) {
+    boolean isExclusive = call.mode() == LockMode.EXCLUSIVE;
+    // The readers of an upgrade storm often hold a private lock, such as an idempotency record's.
+    // Only a call of a transaction that blocks another has a probe.
+    boolean isDeferrable =
+        isExclusive
+            ? isFirstLock(call) && !transaction.hasHolds()
+            : call.options().probes() == null;
+    if (!isDeferrable || call.options().timeoutMs() < MIN_LOCK_TIMEOUT_MS) {
       return false;
     }
     for (Key key : call.keys()) {
-      boolean isExclusive = call.mode() == LockMode.EXCLUSIVE;
       boolean isStalled = isExclusive && isStalled(key);
       boolean isCongested =
           isExclusive
               ? congestedKeys.containsKey(key)
               : !call.readsUncommitted() && upgradeDeadlockKeys.containsKey(key);
       // A repeated call may have its locks already.
-      if ((isStalled || isCongested) && !transaction.hasHolds()) {
+      if ((isStalled || isCongested) && table.getHeldMode(transaction, key) == null) {
         return permits.requestPermit(call, host.getCreatedMs(transaction), key, !isStalled);
       }
     }
@@ -199,17 +208,17 @@ public final class ContentionAdmission {
 
   /** The transaction of a deferred call may hold locks, even in its first request. */
   private void announceIntents(ShardMessage.Acquire call) {
-    table
-        .getIntents()
-        .putIntents(
-            new LockIntent.Announcement(
-                call.txnId(),
-                call.options().age(),
-                call.options().label(),
-                call.waitId(),
-                3 * INTENT_INTERVAL_MS,
-                LockIntent.createForKeys(call.keys(), call.mode())),
-            host.findOwner(call.txnId()));
+    var announcement =
+        new LockIntent.Announcement(
+            call.txnId(),
+            call.options().age(),
+            call.options().label(),
+            call.waitId(),
+            3 * INTENT_INTERVAL_MS,
+            LockIntent.createForKeys(call.keys(), call.mode()));
+    if (!table.getIntents().putIntents(announcement, host.findOwner(call.txnId()))) {
+      host.onOnlyPermitAwaited(call);
+    }
   }
 
   /**

@@ -125,8 +125,13 @@ public final class PermitClient {
    */
   boolean requestPermit(
       ShardMessage.Acquire call, long createdMs, Key key, boolean mayPresumePermit) {
+    if (admitted.containsKey(call.txnId()) || deferred.containsKey(call.txnId())) {
+      return false;
+    }
     int keyCount = congestedKeys.recordFirstLocks(call.keys());
-    Requester requester = new Requester(call, createdMs, key, keyCount, findPoolShardId());
+    // All calls of a reader may need a permit. They use one pool, so that none waits for a second.
+    int poolShardId = findPoolShardId(call.mode() == LockMode.SHARED ? 1 : getPoolCount());
+    Requester requester = new Requester(call, createdMs, key, keyCount, poolShardId);
     if (mayPresumePermit && presumesFreePermit()) {
       takePermit(requester);
       return false;
@@ -340,9 +345,9 @@ public final class PermitClient {
    * Divides the slots into equal ranges, and returns the first shard of the range in which this
    * shard ends.
    */
-  private int findPoolShardId() {
+  private int findPoolShardId(int poolCount) {
     ClusterMap map = context.environment.router.getClusterMap();
-    int rangeSlotCount = Key.SLOT_COUNT / getPoolCount();
+    int rangeSlotCount = Key.SLOT_COUNT / poolCount;
     return map.findShard((context.getEndSlot() - 1) / rangeSlotCount * rangeSlotCount).id();
   }
 }

@@ -6,7 +6,6 @@ import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import java.util.ArrayDeque;
@@ -141,16 +140,14 @@ public final class ExpiryService {
   }
 
   /**
-   * Returns {@code requested}, or {@code EXCLUSIVE} if {@code readerId} must wait for the current
-   * readers of an overdue key. Overlapping readers would otherwise keep it from ever expiring.
+   * Returns whether {@code readerId} must wait for the current readers of an overdue key.
+   * Overlapping readers would otherwise keep it from ever expiring.
    */
-  public LockMode chooseLockMode(TxnId readerId, Key key, LockMode requested) {
+  public boolean mustAwaitReaders(TxnId readerId, Key key) {
     LockedKey locked = lockedKeys.isEmpty() ? null : lockedKeys.get(key);
-    boolean mustWait =
-        locked != null
-            && locked.expiry + MAX_OVERDUE_MICROS <= state.readShardTime()
-            && !lockedKeysByReader.getOrDefault(readerId, Set.of()).contains(locked);
-    return mustWait ? LockMode.EXCLUSIVE : requested;
+    return locked != null
+        && locked.expiry + MAX_OVERDUE_MICROS <= state.readShardTime()
+        && !lockedKeysByReader.getOrDefault(readerId, Set.of()).contains(locked);
   }
 
   /** Lets those keys that {@code readerId} has read and that are {@code isUnlocked} expire. */

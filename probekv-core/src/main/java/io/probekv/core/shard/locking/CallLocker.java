@@ -18,6 +18,7 @@ import io.probekv.protocol.peer.Vote;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a coordinator's call for the locks of several keys into one result, within its timeout. */
@@ -112,9 +113,25 @@ public final class CallLocker {
   }
 
   void onCallAdmitted(ShardMessage.Acquire call) {
-    ShardTransaction transaction = Objects.requireNonNull(registry.findTransaction(call.txnId()));
     table.getIntents().removeIntents(call.txnId(), call.waitId());
-    loadAndRequestLocks(transaction, call, transaction.findWait(call.waitId()));
+    runOnDeferral(call, wait -> loadAndRequestLocks(wait.transaction, call, wait));
+  }
+
+  void onCallRefused(ShardMessage.Acquire call, String reason) {
+    runOnDeferral(call, wait -> failCall(wait.transaction, call, ErrorCode.OVERLOADED, reason));
+  }
+
+  void onOnlyPermitAwaited(ShardMessage.Acquire call) {
+    runOnDeferral(call, wait -> wait.hasAwaitedOnlyPermit = true);
+  }
+
+  /** A prepare ends the waits of its transaction's resent reads, also deferred ones. */
+  private void runOnDeferral(ShardMessage.Acquire call, Consumer<ShardTransaction.Wait> action) {
+    ShardTransaction.Wait wait =
+        Objects.requireNonNull(registry.findTransaction(call.txnId())).findWait(call.waitId());
+    if (wait != null) {
+      action.accept(wait);
+    }
   }
 
   /**
@@ -249,13 +266,21 @@ public final class CallLocker {
 
   /** The call has no edges meanwhile, and needs no other transaction's progress. */
   private void loadKeys(ShardTransaction.Wait wait, List<Key> keys, Runnable onLoaded) {
+    Runnable resumeTimeout = waits.suspendForLoad(wait, getMaxLoadMs(wait.call));
     loader.loadCallKeys(
         wait.call,
         keys,
         wait.transaction.maxSlot,
         () -> wait.transaction.waits.contains(wait),
-        onLoaded,
+        () -> {
+          resumeTimeout.run();
+          onLoaded.run();
+        },
         (code, reason) -> failCall(wait.transaction, wait.call, code, reason));
+  }
+
+  private long getMaxLoadMs(ShardMessage.LockingCall call) {
+    return Math.max(call.options().timeoutMs(), context.environment.flow.burstWaitMs());
   }
 
   /**
@@ -321,11 +346,7 @@ public final class CallLocker {
 
   private void expireWait(ShardTransaction.Wait wait) {
     if (!wait.isWithdrawable) {
-      failCall(
-          wait.transaction,
-          wait.call,
-          ErrorCode.LOCK_TIMEOUT,
-          "did not grant a lock within " + wait.call.options().timeoutMs() + " ms");
+      failExpiredWait(wait);
       return;
     }
     Key blockedKey = waits.tryWithdrawWait(wait);
@@ -335,6 +356,25 @@ public final class CallLocker {
           (ShardMessage.Prepare) wait.call,
           new Vote.Withdrawn(blockedKey, List.of()));
     }
+  }
+
+  /**
+   * Only a call that others' locks have blocked for its whole timeout gets {@code LOCK_TIMEOUT}.
+   */
+  private void failExpiredWait(ShardTransaction.Wait wait) {
+    int timeoutMs = wait.call.options().timeoutMs();
+    ErrorCode code = ErrorCode.OVERLOADED;
+    String reason;
+    if (wait.isLoading) {
+      reason = "did not load the keys from its disk within " + getMaxLoadMs(wait.call) + " ms";
+    } else if (wait.hasAwaitedOnlyPermit) {
+      reason =
+          "did not grant a permit for a congested key, and its lock, within " + timeoutMs + " ms";
+    } else {
+      code = ErrorCode.LOCK_TIMEOUT;
+      reason = "did not grant a lock within " + timeoutMs + " ms";
+    }
+    failCall(wait.transaction, wait.call, code, reason);
   }
 
   /**

@@ -45,6 +45,21 @@ final class CallWaits {
     }
   }
 
+  /**
+   * Suspends the timeout of {@code wait} for a load of up to {@code maxLoadMs}, and returns the
+   * action that resumes it.
+   */
+  Runnable suspendForLoad(ShardTransaction.Wait wait, long maxLoadMs) {
+    long remainingMs = wait.deadlineMs - loop.getMonotonicMs();
+    boolean isWithdrawable = wait.isWithdrawable;
+    wait.isLoading = true;
+    setDeadline(wait, loop.getMonotonicMs() + maxLoadMs, false);
+    return () -> {
+      wait.isLoading = false;
+      setDeadline(wait, loop.getMonotonicMs() + remainingMs, isWithdrawable);
+    };
+  }
+
   /** Lets {@code wait} withdraw its attempt after {@code timeoutMs}, instead of timing out. */
   void scheduleWithdrawal(ShardTransaction.Wait wait, long timeoutMs) {
     setDeadline(wait, loop.getMonotonicMs() + timeoutMs, true);

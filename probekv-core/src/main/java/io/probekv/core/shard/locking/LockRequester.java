@@ -79,10 +79,10 @@ final class LockRequester {
       if (acquire.readsUncommitted()) {
         earlyRelease.releaseRequestedLock(key);
       }
-      LockMode mode = context.expiry.chooseLockMode(acquire.txnId(), key, acquire.mode());
+      LockMode mode = acquire.mode();
       admission.recordAccess(transaction, key, mode, transaction.readsUncommitted);
       boolean isQueued =
-          table.acquire(transaction, acquire.waitId(), key, mode) == AcquireResult.QUEUED;
+          requestReadLock(transaction, acquire.waitId(), key, mode) == AcquireResult.QUEUED;
       queuedKeyCount += isQueued ? 1 : 0;
       admission.recordRequest(acquire, key, isQueued);
       if (isQueued && !acquire.options().first()) {
@@ -119,11 +119,17 @@ final class LockRequester {
       queuedKeyCount += result == AcquireResult.QUEUED ? 1 : 0;
     }
     for (Key key : conditionKeys) {
-      LockMode mode = context.expiry.chooseLockMode(prepare.txnId(), key, LockMode.SHARED);
-      AcquireResult result = table.acquire(transaction, prepare.waitId(), key, mode);
+      AcquireResult result = requestReadLock(transaction, prepare.waitId(), key, LockMode.SHARED);
       queuedKeyCount += result == AcquireResult.QUEUED ? 1 : 0;
     }
     return queuedKeyCount;
+  }
+
+  private AcquireResult requestReadLock(
+      ShardTransaction transaction, int waitId, Key key, LockMode mode) {
+    return context.expiry.mustAwaitReaders(transaction.getTxnId(), key)
+        ? table.acquireWhenFree(transaction, waitId, key, mode)
+        : table.acquire(transaction, waitId, key, mode);
   }
 
   private AcquireResult requestAdd(

@@ -7,13 +7,11 @@ import io.probekv.core.lock.LockTable;
 import io.probekv.core.shard.admission.ContentionAdmission;
 import io.probekv.core.shard.admission.PermitClient;
 import io.probekv.core.shard.leader.LeaderContext;
-import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -119,10 +117,12 @@ public final class LockService
 
   @Override
   public void onCallRefused(ShardMessage.Acquire call, Key congestedKey) {
-    callLocker.failTransaction(
-        Objects.requireNonNull(registry.findTransaction(call.txnId())),
-        ErrorCode.OVERLOADED,
-        ContentionAdmission.describeOverloadedKey(congestedKey));
+    callLocker.onCallRefused(call, ContentionAdmission.describeOverloadedKey(congestedKey));
+  }
+
+  @Override
+  public void onOnlyPermitAwaited(ShardMessage.Acquire call) {
+    callLocker.onOnlyPermitAwaited(call);
   }
 
   @Override

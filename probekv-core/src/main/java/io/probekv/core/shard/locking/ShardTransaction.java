@@ -60,6 +60,12 @@ public final class ShardTransaction extends LockOwner {
     int queuedKeyCount;
     boolean hasReloaded;
 
+    /** Whether it waits for the store. {@code deadlineMs} is then that of the load. */
+    boolean isLoading;
+
+    /** Whether it has waited for a permit while no other transaction held one of its locks. */
+    boolean hasAwaitedOnlyPermit;
+
     /** Whether its deadline withdraws the attempt, instead of failing the transaction. */
     boolean isWithdrawable;
 
