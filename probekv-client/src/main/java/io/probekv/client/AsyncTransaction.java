@@ -52,7 +52,11 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
 
   /** Begins a transaction that its user ends. */
   static AsyncTransaction beginExplicit(ClientLoop loop, TransactionOptions options) {
-    RetryPolicy retries = options.withMaxAttempts(1).createRetryPolicy(loop.getNowMicros(), null);
+    RetryPolicy retries =
+        options
+            .withMaxAttempts(1)
+            .withIdempotent(false)
+            .createRetryPolicy(loop.getNowMicros(), null);
     Attempt attempt = new Attempt(loop, options, retries);
     if (options.hasTimeout()) {
       attempt.startDeadlineTimer();
@@ -182,7 +186,8 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
 
   /**
    * Commits after the pending reads complete. Reads are valid only if this succeeds, even without
-   * writes, or fails with {@code CONDITION_FAILED}.
+   * writes, or fails with {@code CONDITION_FAILED}. Cancelling or completing the returned future
+   * rolls back, but a commit that was already sent may still succeed.
    *
    * @throws IllegalStateException in the function of a call that commits by itself
    */
@@ -193,7 +198,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     }
     requireOpen();
     startCommit();
-    return attempt.getOutcome().copy();
+    return attempt.createCancellableOutcome();
   }
 
   /**
@@ -205,7 +210,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     requireOpen();
     ended = true;
     attempt.validate();
-    return attempt.getOutcome().copy();
+    return attempt.createCancellableOutcome();
   }
 
   /**
@@ -275,7 +280,9 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
                 Objects.requireNonNull(begin),
                 key,
                 options.recordTtl().toMillis(),
-                operations);
+                operations,
+                attempt.createCommitWindow(),
+                options.getRequestDigest());
   }
 
   /**

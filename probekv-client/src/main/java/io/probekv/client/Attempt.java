@@ -1,8 +1,10 @@
 package io.probekv.client;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.RequestException;
+import io.probekv.protocol.client.CommitWindow;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
@@ -98,6 +100,17 @@ final class Attempt implements ScanRecovery.Owner {
   /** Returns the future that completes, on the loop, when the attempt ends. */
   CompletableFuture<@Nullable Void> getOutcome() {
     return outcome;
+  }
+
+  /** Returns a copy of {@link #getOutcome} whose completion by the caller stops the attempt. */
+  CompletableFuture<@Nullable Void> createCancellableOutcome() {
+    CompletableFuture<@Nullable Void> copy = outcome.copy();
+    ClientThreads.runOnCompletion(copy, (committed, error) -> stop(ROLLED_BACK));
+    return copy;
+  }
+
+  @Nullable CommitWindow createCommitWindow() {
+    return retries.createCommitWindow(loop.getNowMicros());
   }
 
   @Nullable ProbeKvException getFailure() {
@@ -360,6 +373,10 @@ final class Attempt implements ScanRecovery.Owner {
         if (cause != null) {
           handleFailure(cause);
         }
+        return;
+      }
+      if (!hasObservedValues && retries.isPastRecordDeadline(loop.getNowMicros())) {
+        fail(Reply.Failure.of(ErrorCode.TXN_TIMEOUT, IdempotencyRecord.MAY_HAVE_EXPIRED));
         return;
       }
       if (scanRecovery != null) {

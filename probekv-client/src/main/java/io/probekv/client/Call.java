@@ -72,7 +72,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
     boolean isQueued = !options.boundedConcurrency() && !loop.getRuntime().isOnLoop();
     if (isQueued && loop.getCallQueue().refusesArrival()) {
       onEnded.run();
-      return CompletableFuture.failedFuture(new ProbeKvException(CallQueue.REFUSAL));
+      return createRefusal(options, CallQueue.REFUSAL);
     }
     RetryBudget budget = options.boundedConcurrency() ? null : loop.getRetryBudget();
     Call<T> call = new Call<>(loop, options, function, loop, budget, onEnded);
@@ -84,6 +84,13 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
       call.start();
     }
     return call.result;
+  }
+
+  /** Returns the result of a call that is refused with {@code cause} before it starts. */
+  static <T extends @Nullable Object> CompletableFuture<T> createRefusal(
+      TransactionOptions options, Reply.Failure cause) {
+    return CompletableFuture.failedFuture(
+        new ProbeKvException(options.idempotent() ? cause.toUnknownOutcome() : cause));
   }
 
   /**
@@ -258,6 +265,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
         task,
         error -> {
           Reply.Failure failure = transaction.getAttempt().createInternalFailure(error);
+          stopCause = failure;
           failCall(failure, error);
           transaction.getAttempt().stop(failure);
         });
@@ -300,6 +308,10 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
       loop.getCallQueue().recordOverload();
     }
     Reply.Failure reported = retries.getFinalFailure(failure, loop.getNowMicros());
+    if (options.idempotent() && (stopCause != null || loop.isClosed())) {
+      // Unlike the ERR of an invalid request, that of a stopped call is not true of other copies.
+      reported = reported.toUnknownOutcome();
+    }
     boolean isCause =
         cause instanceof ProbeKvException last && reported.equals(Conversions.toFailure(last));
     ProbeKvException error = new ProbeKvException(reported, isCause ? null : cause, false);

@@ -147,8 +147,9 @@ public final class ProbeKvClient implements AutoCloseable {
       TransactionOptions options, Function<AsyncTransaction, CompletableFuture<T>> function) {
     if (pendingTransactionCount.incrementAndGet() > maxPendingTransactions) {
       pendingTransactionCount.decrementAndGet();
-      return CompletableFuture.failedFuture(
-          new ProbeKvException(
+      return Call.createRefusal(
+          options,
+          Reply.Failure.of(
               ErrorCode.OVERLOADED,
               "the client has reached maxPendingTransactions " + maxPendingTransactions));
     }
@@ -211,7 +212,8 @@ public final class ProbeKvClient implements AutoCloseable {
    * {@code OUTCOME_UNKNOWN}. The outcome is stored under {@code key}, and a repeat gets it again.
    *
    * @throws ProbeKvException {@code CONDITION_FAILED} if a condition is false or an add cannot
-   *     apply, and {@code IDEMPOTENCY_MISMATCH} if {@code key} was used for anything else
+   *     apply, and {@code IDEMPOTENCY_MISMATCH} if {@code key} was used for anything else. Any
+   *     other failure of a valid request is {@code OUTCOME_UNKNOWN}.
    */
   public void execute(String key, TransactionOptions options, Operations operations) {
     Call.runBlocking(selectLoop(), options.withIdempotent(true), createExecution(key, operations));

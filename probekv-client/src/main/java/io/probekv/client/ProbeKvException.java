@@ -43,6 +43,14 @@ public final class ProbeKvException extends RuntimeException {
     return code;
   }
 
+  /**
+   * Returns why this call failed, regardless of other calls with its idempotency key. If there was
+   * no other, any code but {@code OUTCOME_UNKNOWN} means that the request has not committed.
+   */
+  public ErrorCode getOwnCode() {
+    return Reply.Failure.of(code, detail).getOwnFailure().code();
+  }
+
   /** Returns the message without its leading code. */
   public String getDetail() {
     return detail;

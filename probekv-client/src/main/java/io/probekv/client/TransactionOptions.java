@@ -109,15 +109,19 @@ public final class TransactionOptions {
     return copyWith(v -> v.boundedConcurrency = value);
   }
 
-  /** Sets how long {@code runIdempotent} and {@code execute} keep a record; zero means forever. */
+  /**
+   * Sets how long {@code runIdempotent} and {@code execute} keep a record; zero means forever. The
+   * call must commit within half of it, so repeats are safe during the first half. With {@link
+   * #withIdempotent}, it declares the TTL of the function's own record.
+   */
   public TransactionOptions withRecordTtl(Duration value) {
     Arguments.requireZeroOrMillis("recordTtl", value, Limits.MAX_TTL_MS);
     return copyWith(v -> v.recordTtl = value);
   }
 
   /**
-   * Identifies the request of {@code runIdempotent}, in up to 256 bytes. A call whose key holds a
-   * record with another digest fails with {@code IDEMPOTENCY_MISMATCH}.
+   * Identifies the request of {@code runIdempotent} or {@code execute}, in up to 256 bytes. A call
+   * whose key holds a record with another digest fails with {@code IDEMPOTENCY_MISMATCH}.
    */
   public TransactionOptions withRequestDigest(byte[] value) {
     Arguments.requireRange(
@@ -197,7 +201,8 @@ public final class TransactionOptions {
             (int) timeout().toMillis(),
             (int) retryTimeout().toMillis(),
             maxAttempts(),
-            idempotent()),
+            idempotent(),
+            recordTtl().toMillis()),
         age(),
         nowMicros,
         budget);

@@ -19,7 +19,7 @@ public enum ErrorCode {
   CONDITION_FAILED(false),
   /** The idempotency key has already committed. */
   DUPLICATE(false),
-  /** The commit was sent and its result could not be learned in time. */
+  /** The result of the commit, or of another copy of an idempotent request, is not known. */
   OUTCOME_UNKNOWN(false),
   /** A malformed, oversized or unauthorized request. Not committed. */
   ERR(false),

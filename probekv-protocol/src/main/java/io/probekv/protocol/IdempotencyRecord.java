@@ -5,6 +5,7 @@ import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireReader;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,10 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
 
   /** The longest digest that a caller may give. */
   public static final int MAX_DIGEST_BYTES = 256;
+
+  /** Why a request may not commit any more. */
+  public static final String MAY_HAVE_EXPIRED =
+      "the request is too old for the TTL of its idempotency record";
 
   private static final Codec<IdempotencyRecord> CODEC = Codec.of(IdempotencyRecord.class);
   private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
@@ -67,8 +72,14 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
    */
   public static IdempotencyRecord decodeRecord(
       Key key, byte[] value, ValueKind kind, byte[] digest) {
+    return decodeRecord(key, value, kind, stored -> Arrays.equals(stored, digest));
+  }
+
+  /** Likewise, for a request that accepts every stored digest that {@code isSameRequest}. */
+  public static IdempotencyRecord decodeRecord(
+      Key key, byte[] value, ValueKind kind, Predicate<byte[]> isSameRequest) {
     IdempotencyRecord record = decodeAnyRecord(key, value, kind);
-    if (!Arrays.equals(record.digest, digest)) {
+    if (!isSameRequest.test(record.digest)) {
       throw createMismatch(
           key, kind == ValueKind.UNTYPED ? FORMAT_1_VALUE : "the record of another request");
     }

@@ -2,6 +2,7 @@ package io.probekv.transport;
 
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.RequestException;
+import io.probekv.protocol.client.CommitWindow;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnReply;
@@ -33,13 +34,15 @@ public final class Connection implements Transport.Listener {
    */
   private static final double PING_TIMEOUT_SHARE = 0.5;
 
-  private static final Request PING = new TxnRequest.Ping();
+  private static final Request PING = new TxnRequest.Ping(true);
 
   private record PendingRequest(
       long id, Request request, boolean abandonable, Consumer<Reply> callback) {}
 
   private final StartThrottle startThrottle = new StartThrottle();
 
+  private final ClusterTimeEstimate clusterTime = new ClusterTimeEstimate();
+  private final ClientRuntime runtime;
   private final String address;
   private final ConnectionOptions options;
   private final Transport transport;
@@ -71,6 +74,7 @@ public final class Connection implements Transport.Listener {
       Handshake.Client handshake,
       boolean presumedResponsive) {
 
+    this.runtime = runtime;
     this.address = address;
     this.options = options;
     this.responsive = presumedResponsive;
@@ -116,6 +120,11 @@ public final class Connection implements Transport.Listener {
     if (closeCause != null) {
       callback.accept(closeCause);
     } else {
+
+      if (request instanceof TxnRequest.Execute execute && execute.window() != null) {
+
+        refreshClusterTime();
+      }
       pendingRequests.put(requestId, new PendingRequest(requestId, request, abandonable, callback));
       if (isWritable()) {
         writeRequest(requestId, request);
@@ -149,11 +158,32 @@ public final class Connection implements Transport.Listener {
     }
   }
 
+  /** Without a usable estimate, requests wait for the ping's reply as on a new connection. */
+  private void refreshClusterTime() {
+    long nowMicros = runtime.getMonotonicMicros();
+    if (established && clusterTime.needsRefresh(nowMicros)) {
+      established = clusterTime.isUsable(nowMicros);
+      if (!pingPending) {
+        sendPing();
+      }
+    }
+  }
+
+  /** Converts the start of a {@link CommitWindow} from the client's clock to the cluster's. */
+  private Request convertWindow(Request request) {
+    if (request instanceof TxnRequest.Execute execute && execute.window() != null) {
+      CommitWindow window = execute.window();
+      return execute.withWindow(
+          window.withSendTimestamp(clusterTime.getTimestamp(window.sendTimestamp())));
+    }
+    return request;
+  }
+
   /** A request that cannot be encoded fails alone. */
   private void writeRequest(long requestId, Request request) {
     lastWrittenRequestId = requestId;
     try {
-      transport.writeRequest(requestId, request);
+      transport.writeRequest(requestId, convertWindow(request));
     } catch (RequestException e) {
       onReply(requestId, Reply.Failure.of(e.getCode(), e.getMessage()));
     }
@@ -221,19 +251,23 @@ public final class Connection implements Transport.Listener {
   }
 
   private void sendPing() {
+    long pingMicros = runtime.getMonotonicMicros();
     pingPending = true;
     lastRequestId++;
     pendingRequests.put(
-        lastRequestId, new PendingRequest(lastRequestId, PING, false, this::handlePingReply));
+        lastRequestId,
+        new PendingRequest(
+            lastRequestId, PING, false, reply -> handlePingReply(reply, pingMicros)));
     transport.writeRequest(lastRequestId, PING);
   }
 
-  private void handlePingReply(Reply reply) {
+  private void handlePingReply(Reply reply, long pingMicros) {
     if (closeCause != null) {
       return;
     }
     if (reply instanceof TxnReply.Pong pong) {
       serverLoopCount = Math.max(1, pong.loopCount());
+      clusterTime.recordReading(pong.timestamp(), pingMicros, runtime.getMonotonicMicros());
     } else if (requiresMember && reply instanceof Reply.Failure failure) {
       // A server that is starting has accepted the handshake without knowing its own cluster.
       close(createUnavailable(failure.message()));

@@ -1,5 +1,6 @@
 package io.probekv.core.txn;
 
+import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.txn.commit.CommitSequence;
 import io.probekv.core.txn.lifecycle.ClientOrigin;
 import io.probekv.core.txn.lifecycle.CoordinatorOperation;
@@ -57,11 +58,7 @@ public final class ClientSession extends Session {
         startRead(transaction, requestId, read);
       }
     } else if (request instanceof TxnRequest.Commit commit) {
-      Transaction transaction =
-          resolveTransaction(requestId, commit.handle(), commit.begin(), sink);
-      if (transaction != null && adoptGrants(transaction, requestId, commit)) {
-        startCommit(transaction, requestId, commit);
-      }
+      startCommit(requestId, commit, 0, sink);
     } else if (request instanceof TxnRequest.Execute execute) {
       startExecution(requestId, execute);
     } else if (request instanceof TxnRequest.Get get) {
@@ -85,8 +82,11 @@ public final class ClientSession extends Session {
         transaction.recordActivity();
       }
       sendReply(requestId, CoordinatorOperation.OK);
-    } else if (request instanceof TxnRequest.Ping) {
-      sendReply(requestId, new TxnReply.Pong(context.loop().getLoopCount()));
+    } else if (request instanceof TxnRequest.Ping ping) {
+      sendReply(
+          requestId,
+          new TxnReply.Pong(
+              context.loop().getLoopCount(), ping.requestsTimestamp() ? readClusterTime() : 0));
     } else {
       rollBack((TxnRequest.Rollback) request);
       sendReply(requestId, CoordinatorOperation.OK);
@@ -173,8 +173,22 @@ public final class ClientSession extends Session {
     }
   }
 
-  private void startCommit(Transaction transaction, long requestId, TxnRequest.Commit commit) {
-    new CommitSequence(transaction, requestId, commit)
-        .start(accessesStripes() ? null : RequestChecks.checkCommit(transaction, commit));
+  /** Shards refuse the commit after {@code deadlineTimestamp}, unless that is 0. */
+  void startCommit(
+      long requestId, TxnRequest.Commit commit, long deadlineTimestamp, ReplySink sink) {
+    Transaction transaction = resolveTransaction(requestId, commit.handle(), commit.begin(), sink);
+    if (transaction != null && adoptGrants(transaction, requestId, commit)) {
+      new CommitSequence(transaction, requestId, commit, deadlineTimestamp)
+          .start(accessesStripes() ? null : RequestChecks.checkCommit(transaction, commit));
+    }
+  }
+
+  /** Returns a lower bound of the cluster's time. */
+  long readClusterTime() {
+    HybridClock clock = context.clock();
+    return Math.max(
+        TxnReply.Pong.UNSET_TIMESTAMP,
+        Math.max(
+            clock.getPhysicalMicros(), clock.getLatestTimestamp() - HybridClock.MAX_LEAD_MICROS));
   }
 }

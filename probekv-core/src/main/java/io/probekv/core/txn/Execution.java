@@ -1,15 +1,17 @@
 package io.probekv.core.txn;
 
 import io.probekv.core.runtime.Loop;
-import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteBuffer;
+import io.probekv.protocol.client.CommitWindow;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.StoredOutcomes;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
@@ -29,34 +31,63 @@ final class Execution {
   private final Loop loop;
   private final long requestId;
   private final TxnRequest.Execute request;
+  private final byte[] operationDigest;
   private final byte[] digest;
   private final Condition recordAbsent;
   private final long startMs;
+  private final long deadlineTimestamp;
+  private final long minRecordTtlMs;
+
+  /** Whether the latest commit of the operations included {@link #recordAbsent}. */
+  private boolean hasRecordCondition;
 
   Execution(
-      ClientSession session, Loop loop, long requestId, TxnRequest.Execute request, byte[] digest) {
+      ClientSession session,
+      Loop loop,
+      long requestId,
+      TxnRequest.Execute request,
+      byte[] operationDigest) {
     this.session = session;
     this.loop = loop;
     this.requestId = requestId;
     this.request = request;
-    this.digest = digest;
+    this.operationDigest = operationDigest;
+    digest = StoredOutcomes.combineDigests(operationDigest, request.requestDigest());
     recordAbsent = new Condition.Absent(request.idempotencyKey());
     startMs = loop.getMonotonicMs();
+    CommitWindow window = request.window();
+    deadlineTimestamp = window == null ? 0 : computeDeadline(window, session.readClusterTime());
+    minRecordTtlMs = window == null ? 0 : window.minRecordTtlMs();
+  }
+
+  private static long computeDeadline(CommitWindow window, long nowTimestamp) {
+    long sendTimestamp = window.sendTimestamp() == 0 ? nowTimestamp : window.sendTimestamp();
+    return Math.max(1, sendTimestamp + window.maxDelayMs() * 1000);
   }
 
   void start() {
+    commitOperations(/* isRecordLocked= */ false);
+  }
+
+  private void commitOperations(boolean isRecordLocked) {
+    hasRecordCondition = !isRecordLocked;
     WriteBuffer buffer = new WriteBuffer();
     try {
-      buffer.append(recordAbsent);
+      if (hasRecordCondition) {
+        buffer.append(recordAbsent);
+      }
       buffer.append(createWrite(IdempotencyRecord.ofCommit(digest)));
       request.operations().forEach(buffer::append);
     } catch (RequestException e) {
       onCommitReply(new Reply.Failure(e.getCode(), e.getMessage(), request.begin().age(), null));
       return;
     }
-    submitStep(
+    submitCommit(
         new TxnRequest.Commit(
-            request.handle(), request.begin(), buffer.getWrites(), buffer.getConditions()),
+            request.handle(),
+            isRecordLocked ? null : request.begin(),
+            buffer.getWrites(),
+            buffer.getConditions()),
         this::onCommitReply);
   }
 
@@ -81,15 +112,11 @@ final class Execution {
   private void onRecordRead(TxnReply.Values values, Reply.Failure decline) {
     byte[] value = values.values().get(0);
     if (value != null) {
-      commitAndReply(List.of(), decodeOutcome(value, values.getKind(0)));
-    } else if (decline.message().equals(recordAbsent.findViolation(new byte[0]))) {
-      commitAndReply(
-          List.of(),
-          new Reply.Failure(
-              ErrorCode.ABORTED,
-              "the record of " + request.idempotencyKey() + " was removed during the request",
-              decline.age(),
-              null));
+      reportStoredValue(value, values.getKind(0), values.getTtlMs(0));
+    } else if (hasRecordCondition
+        && decline.message().equals(recordAbsent.findViolation(new byte[0]))) {
+      // Either the record has just been removed, or the key of a false condition prints like it.
+      commitOperations(/* isRecordLocked= */ true);
     } else {
       byte[] message = decline.message().getBytes(StandardCharsets.UTF_8);
       commitAndReply(
@@ -101,27 +128,37 @@ final class Execution {
     }
   }
 
-  private Reply decodeOutcome(byte[] value, ValueKind kind) {
-    try {
-      IdempotencyRecord record =
-          IdempotencyRecord.decodeRecord(request.idempotencyKey(), value, kind, digest);
-      return record.type() == IdempotencyRecord.ResultType.CONDITION_FAILED
-          ? Reply.Failure.of(ErrorCode.CONDITION_FAILED, record.getPayloadText())
-          : CoordinatorOperation.OK;
-    } catch (RequestException e) {
-      return Reply.Failure.of(e.getCode(), e.getMessage());
+  /** The reply stays true only if the value outlives every attempt that can still commit. */
+  private void reportStoredValue(byte[] value, ValueKind kind, long ttlMs) {
+    Key key = request.idempotencyKey();
+    Reply outcome =
+        StoredOutcomes.decodeOutcome(key, value, kind, operationDigest, request.requestDigest());
+    if (ttlMs == 0 || ttlMs >= minRecordTtlMs - (loop.getMonotonicMs() - startMs)) {
+      commitAndReply(List.of(), outcome);
+    } else if (outcome instanceof Reply.Failure failure
+        && failure.code() != ErrorCode.CONDITION_FAILED) {
+      commitAndReply(List.of(), Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, failure.message()));
+    } else {
+      commitAndReply(List.of(new Write.Put(key, value, minRecordTtlMs, kind)), outcome);
     }
   }
 
   /** Replies with {@code outcome} once the commit has validated the read of the record. */
   private void commitAndReply(List<Write> writes, Reply outcome) {
-    submitStep(
+    submitCommit(
         new TxnRequest.Commit(request.handle(), null, writes),
         reply -> sendReply(reply instanceof Reply.Ok ? outcome : reply));
   }
 
   private Write createWrite(IdempotencyRecord record) {
-    return record.toWrite(request.idempotencyKey(), request.recordTtlMs());
+    long ttlMs = request.recordTtlMs();
+    return record.toWrite(
+        request.idempotencyKey(), ttlMs <= 0 ? ttlMs : Math.max(ttlMs, minRecordTtlMs));
+  }
+
+  private void submitCommit(TxnRequest.Commit commit, Consumer<Reply> onReply) {
+    session.startCommit(
+        requestId, commit, deadlineTimestamp, (unused, reply) -> onReply.accept(reply));
   }
 
   private void submitStep(TxnRequest step, Consumer<Reply> onReply) {

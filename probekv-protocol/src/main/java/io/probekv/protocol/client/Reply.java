@@ -29,6 +29,9 @@ public sealed interface Reply
     /** The reason of an {@code OVERLOADED} that any transaction at that coordinator would get. */
     public static final String TOO_BUSY = "the servers are too busy to start the transaction";
 
+    private static final String OTHER_COPY_MAY_COMMIT =
+        "another copy of the request may have committed or may yet commit; this one failed with ";
+
     public Failure(ErrorCode code, String message, long age, @Nullable DeadlockCycle cycle) {
       this(code, message, age, cycle, 0);
     }
@@ -41,6 +44,30 @@ public sealed interface Reply
 
     public static Failure of(ErrorCode code, String message) {
       return new Failure(code, message, 0, null);
+    }
+
+    /**
+     * Returns the {@code OUTCOME_UNKNOWN} of an idempotent request of which one copy has failed
+     * with this. {@link #getOwnFailure} reverses it.
+     */
+    public Failure toUnknownOutcome() {
+      return code == ErrorCode.OUTCOME_UNKNOWN
+          ? this
+          : new Failure(
+              ErrorCode.OUTCOME_UNKNOWN,
+              OTHER_COPY_MAY_COMMIT + code + " " + message,
+              age,
+              null,
+              retryAfterMs);
+    }
+
+    /** Returns the failure of this copy of the request alone. */
+    public Failure getOwnFailure() {
+      if (code != ErrorCode.OUTCOME_UNKNOWN || !message.startsWith(OTHER_COPY_MAY_COMMIT)) {
+        return this;
+      }
+      String[] parts = message.substring(OTHER_COPY_MAY_COMMIT.length()).split(" ", 2);
+      return new Failure(ErrorCode.valueOf(parts[0]), parts[1], age, null, retryAfterMs);
     }
 
     public boolean isStartRefusal() {

@@ -2,6 +2,8 @@ package io.probekv.protocol.client;
 
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +72,18 @@ public sealed interface TxnReply extends Reply {
 
   /**
    * The server's number of event loops. A shard is on the loop of its id modulo {@code loopCount}.
+   *
+   * @param timestamp the cluster's time, {@link #UNSET_TIMESTAMP}, or 0 if it was not requested
    */
   @Tag(4)
-  record Pong(int loopCount) implements TxnReply {}
+  record Pong(
+      int loopCount, @Since(value = ClusterVersions.SECOND, ignorable = true) long timestamp)
+      implements TxnReply {
+    /** The timestamp of a server that has not learned the cluster's time yet. */
+    public static final long UNSET_TIMESTAMP = 1;
+
+    public Pong(int loopCount) {
+      this(loopCount, 0);
+    }
+  }
 }

@@ -1,11 +1,14 @@
 package io.probekv.protocol.client;
 
 import io.probekv.protocol.Condition;
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +105,8 @@ public sealed interface TxnRequest extends Request {
    * CONDITION_FAILED}, or else {@code IDEMPOTENCY_MISMATCH} or the failure of this attempt.
    *
    * @param recordTtlMs the record's least lifetime, or 0 to keep it forever
+   * @param window null if the attempt may commit at any time
+   * @param requestDigest the caller's own identification of the request; may be empty
    */
   @Tag(6)
   record Execute(
@@ -109,8 +114,31 @@ public sealed interface TxnRequest extends Request {
       TxnOptions begin,
       Key idempotencyKey,
       long recordTtlMs,
-      List<Operation> operations)
-      implements TxnRequest {}
+      List<Operation> operations,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) @Nullable CommitWindow window,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) byte[] requestDigest)
+      implements TxnRequest {
+    public Execute(
+        long handle,
+        TxnOptions begin,
+        Key idempotencyKey,
+        long recordTtlMs,
+        List<Operation> operations) {
+      this(
+          handle,
+          begin,
+          idempotencyKey,
+          recordTtlMs,
+          operations,
+          null,
+          IdempotencyRecord.NO_DIGEST);
+    }
+
+    public Execute withWindow(CommitWindow newWindow) {
+      return new Execute(
+          handle, begin, idempotencyKey, recordTtlMs, operations, newWindow, requestDigest);
+    }
+  }
 
   /**
    * Ends an attempt; its pending reads fail. A pending commit is cancelled unless all its prepares
@@ -188,7 +216,16 @@ public sealed interface TxnRequest extends Request {
   @Tag(8)
   record KeepAlive(long handle) implements TxnRequest {}
 
-  /** Checks that the coordinator responds. The reply is {@link TxnReply.Pong}. */
+  /**
+   * Checks that the coordinator responds. The reply is {@link TxnReply.Pong}.
+   *
+   * @param requestsTimestamp clients of builds before 1.0.0 cannot read a reply with a timestamp
+   */
   @Tag(5)
-  record Ping() implements TxnRequest {}
+  record Ping(@Since(value = ClusterVersions.SECOND, ignorable = true) boolean requestsTimestamp)
+      implements TxnRequest {
+    public Ping() {
+      this(false);
+    }
+  }
 }

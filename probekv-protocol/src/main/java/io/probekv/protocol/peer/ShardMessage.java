@@ -88,6 +88,7 @@ public sealed interface ShardMessage extends PeerMessage {
    *     condition, so that its locks may be released before its outcome is known
    * @param maxAddWaitMs if positive, the shard withdraws the attempt after so long a wait for
    *     locks. The deadlock detector does not see such a wait
+   * @param deadlineTimestamp if positive, a shard whose clock has passed it refuses the attempt
    */
   @Tag(42)
   record Prepare(
@@ -102,7 +103,8 @@ public sealed interface ShardMessage extends PeerMessage {
       int[] participants,
       List<Write> writes,
       List<Condition> conditions,
-      LogicalWrites logicalWrites)
+      LogicalWrites logicalWrites,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long deadlineTimestamp)
       implements LockingCall {}
 
   /** Replaces a {@link Prepare}: refuses the transaction durably unless it is already prepared. */

@@ -1,6 +1,7 @@
 package io.probekv.protocol.retry;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.CommitWindow;
 import io.probekv.protocol.client.Reply;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,14 +40,27 @@ public final class RetryPolicy {
    * @param timeoutMs the time from the start to the deadline, or 0 for no deadline
    * @param retryTimeoutMs no retry starts later than this after the start
    * @param maxAttempts 1 disables retries
-   * @param idempotent {@code OUTCOME_UNKNOWN} is retried too
+   * @param idempotent {@code OUTCOME_UNKNOWN} is retried too, and other calls may be copies of this
+   *     one
+   * @param recordTtlMs the TTL of an idempotent call's record, or 0 if it never expires
    */
   public record Settings(
-      String label, int timeoutMs, int retryTimeoutMs, int maxAttempts, boolean idempotent) {}
+      String label,
+      int timeoutMs,
+      int retryTimeoutMs,
+      int maxAttempts,
+      boolean idempotent,
+      long recordTtlMs) {
+    public Settings(
+        String label, int timeoutMs, int retryTimeoutMs, int maxAttempts, boolean idempotent) {
+      this(label, timeoutMs, retryTimeoutMs, maxAttempts, idempotent, 0);
+    }
+  }
 
   private final Settings settings;
   private final long startMicros;
   private final @Nullable RetryBudget budget;
+  private final @Nullable RecordDeadline recordDeadline;
   private long age;
   private int contentionCount;
   private int refusalCount;
@@ -64,6 +78,21 @@ public final class RetryPolicy {
     this.age = age;
     this.startMicros = nowMicros;
     this.budget = budget;
+    recordDeadline =
+        settings.idempotent && settings.recordTtlMs > 0
+            ? new RecordDeadline(nowMicros, settings.recordTtlMs)
+            : null;
+  }
+
+  /** Returns the window of an attempt that begins now, or null if the record never expires. */
+  public @Nullable CommitWindow createCommitWindow(long nowMicros) {
+    return recordDeadline == null ? null : recordDeadline.createWindow(outcomeUnknown, nowMicros);
+  }
+
+  /** Returns whether an absent record no longer proves that the request has not committed. */
+  public boolean isPastRecordDeadline(long nowMicros) {
+    return recordDeadline != null
+        && recordDeadline.getRemainingMicros(outcomeUnknown, nowMicros) <= 0;
   }
 
   /** Returns the age of the next attempt, so that a retry keeps its priority. */
@@ -134,16 +163,25 @@ public final class RetryPolicy {
                   contentionCount++,
                   random);
         };
-    return delayMicros == NO_RETRY
+    long totalMicros = Math.min(retryAfterMicros + delayMicros, remainingMicros);
+    return delayMicros == NO_RETRY || isPastRecordDeadline(nowMicros + totalMicros)
         ? NO_RETRY
-        : Math.min(retryAfterMicros + delayMicros, remainingMicros);
+        : totalMicros;
   }
 
   /**
    * Returns what the call reports after {@code lastFailure}. Any code but {@code OUTCOME_UNKNOWN}
-   * must be true of every attempt, so a decline that proves this is reported as it is instead.
+   * must be true of every attempt, and of every copy of an idempotent call. An {@code ERR} is,
+   * since the request is invalid. A decline that proves it is reported as it is instead.
    */
   public Reply.Failure getFinalFailure(Reply.Failure lastFailure, long nowMicros) {
+    Reply.Failure failure = summarizeAttempts(lastFailure, nowMicros);
+    return settings.idempotent && failure.code() != ErrorCode.ERR
+        ? failure.toUnknownOutcome()
+        : failure;
+  }
+
+  private Reply.Failure summarizeAttempts(Reply.Failure lastFailure, long nowMicros) {
     ErrorCode code = lastFailure.code();
     if (!outcomeUnknown && !isPastDeadline(nowMicros)) {
       return lastFailure;

@@ -12,6 +12,7 @@ import io.probekv.core.shard.locking.TransactionRegistry;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
@@ -31,6 +32,10 @@ public final class Participant implements CallLocker.Listener {
 
   /** Bulk writes are refused while this much of the log is unapplied: others wait behind it. */
   private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
+
+  private static final Vote.Refused PAST_DEADLINE =
+      new Vote.Refused(
+          ErrorCode.UNAVAILABLE, "refused the commit: " + IdempotencyRecord.MAY_HAVE_EXPIRED);
 
   private final LeaderContext context;
   private final ShardEnvironment environment;
@@ -140,6 +145,11 @@ public final class Participant implements CallLocker.Listener {
       return;
     }
     ShardMessage.Prepare request = (ShardMessage.Prepare) call;
+    if (request.deadlineTimestamp() > 0
+        && context.clock.nextTimestamp() > request.deadlineTimestamp()) {
+      failCall(transaction, request, PAST_DEADLINE);
+      return;
+    }
     List<Key> refusedKeys = locks.getStripes().listRefusedKeys(transaction, request);
     if (refusedKeys.isEmpty()) {
       voter.logPrepare(transaction, request);

@@ -33,16 +33,21 @@ public final class CommitSequence {
   final long requestId;
   final TxnRequest.Commit request;
 
+  /** The timestamp after which shards refuse its prepares, or 0. */
+  final long deadlineTimestamp;
+
   /** The counters whose stripes have refused an add of this commit. */
   private Set<Key> homeKeys = Set.of();
 
   private int blockedCount;
   private boolean isRepeated;
 
-  public CommitSequence(Transaction transaction, long requestId, TxnRequest.Commit request) {
+  public CommitSequence(
+      Transaction transaction, long requestId, TxnRequest.Commit request, long deadlineTimestamp) {
     this.transaction = transaction;
     this.requestId = requestId;
     this.request = request;
+    this.deadlineTimestamp = deadlineTimestamp;
   }
 
   /** Starts the commit, or aborts its transaction if the request has a {@code problem}. */

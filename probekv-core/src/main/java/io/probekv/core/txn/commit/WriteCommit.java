@@ -338,7 +338,8 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
               participants,
               writesByShard.get(shardId),
               conditionsByShard.getOrDefault(shardId, List.of()),
-              shardId == participants[0] ? logicalWrites : logicalWrites.withoutAddedWrites());
+              shardId == participants[0] ? logicalWrites : logicalWrites.withoutAddedWrites(),
+              sequence.deadlineTimestamp);
       if (maxAddWaitMs > 0) {
         sendCall(prepare);
       } else {

@@ -33,11 +33,14 @@ public final class AutocommitContext {
   /** Returns the policy of a call that starts now; see {@link RetryPolicy.Settings}. */
   RetryPolicy createRetryPolicy(
       ClientIdentity client, int timeoutMs, int retryTimeoutMs, boolean idempotent) {
-    return new RetryPolicy(
+    return createRetryPolicy(
         new RetryPolicy.Settings(
             client.name(), timeoutMs, retryTimeoutMs, Integer.MAX_VALUE, idempotent),
-        0,
-        loop.getMonotonicMicros(),
-        retryBudget);
+        0);
+  }
+
+  /** Returns the policy of a call that started {@code elapsedMs} ago. */
+  RetryPolicy createRetryPolicy(RetryPolicy.Settings settings, long elapsedMs) {
+    return new RetryPolicy(settings, 0, loop.getMonotonicMicros() - elapsedMs * 1000, retryBudget);
   }
 }

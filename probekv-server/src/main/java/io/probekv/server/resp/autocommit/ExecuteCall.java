@@ -3,8 +3,9 @@ package io.probekv.server.resp.autocommit;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.OperationDigest;
-import io.probekv.protocol.RequestException;
+import io.probekv.protocol.client.CommitWindow;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.StoredOutcomes;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
@@ -26,7 +27,8 @@ public final class ExecuteCall {
   private final Job.Execute execute;
   private final Consumer<Reply> onOutcome;
   private final RetryLoop retries;
-  private final int remainingMs;
+  private final int timeoutMs;
+  private final long deadlineMs;
   private @Nullable CoordinatorAccess attempt;
 
   /** {@code queuedMs} is the time since the command's arrival. */
@@ -35,26 +37,32 @@ public final class ExecuteCall {
     this.context = context;
     this.execute = execute;
     this.onOutcome = onOutcome;
-    remainingMs =
-        execute.timeoutMs() == 0
-            ? DEFAULT_TIMEOUT_MS
-            : (int) Math.max(0, execute.timeoutMs() - queuedMs);
+    timeoutMs = execute.timeoutMs() == 0 ? DEFAULT_TIMEOUT_MS : execute.timeoutMs();
+    deadlineMs = context.loop.getMonotonicMs() - queuedMs + timeoutMs;
+    RetryPolicy.Settings settings =
+        new RetryPolicy.Settings(
+            execute.client().name(),
+            timeoutMs,
+            timeoutMs,
+            Integer.MAX_VALUE,
+            true,
+            execute.recordTtlMs());
     retries =
         new RetryLoop(
             context.loop,
-            context.createRetryPolicy(execute.client(), remainingMs, remainingMs, true),
+            context.createRetryPolicy(settings, queuedMs),
             this::startAttempt,
             (failure, lastAbort) -> reportFailure(failure));
   }
 
   /** Starts the first attempt, and returns what retries it. */
   public RetryLoop start() {
-    if (remainingMs > 0) {
+    if (context.loop.getMonotonicMs() < deadlineMs) {
       retries.startAttempt();
     } else {
       reportFailure(
-          Reply.Failure.of(
-              ErrorCode.TXN_TIMEOUT, RetryPolicy.describeTimeout(execute.timeoutMs())));
+          Reply.Failure.of(ErrorCode.TXN_TIMEOUT, RetryPolicy.describeTimeout(timeoutMs))
+              .toUnknownOutcome());
     }
     return retries;
   }
@@ -65,17 +73,20 @@ public final class ExecuteCall {
 
   private Runnable startAttempt(RetryLoop call) {
     RetryPolicy policy = call.getPolicy();
-    int timeoutMs = policy.getRemainingMs(context.loop.getMonotonicMicros());
+    int remainingMs = policy.getRemainingMs(context.loop.getMonotonicMicros());
+    CommitWindow window = policy.createCommitWindow(context.loop.getMonotonicMicros());
     CoordinatorAccess started = context.createCommandAttempt(execute.client());
     attempt = started;
     started.sendRequest(
         new TxnRequest.Execute(
             CoordinatorAccess.HANDLE,
             new TxnOptions(
-                false, policy.getAge(), 0, execute.client().name(), true, false, timeoutMs),
+                false, policy.getAge(), 0, execute.client().name(), true, false, remainingMs),
             execute.idempotencyKey(),
             execute.recordTtlMs(),
-            execute.operations()),
+            execute.operations(),
+            window == null ? null : window.withSendTimestamp(0),
+            IdempotencyRecord.NO_DIGEST),
         reply -> {
           if (reply instanceof Reply.Failure failure
               && failure.code() != ErrorCode.CONDITION_FAILED
@@ -89,49 +100,34 @@ public final class ExecuteCall {
     return started::sendRollback;
   }
 
-  /**
-   * Clients resend automatically, so an earlier copy of the command may have committed. {@code
-   * TXN_TIMEOUT} is final and would deny that, so it needs a read that finds no record.
-   */
+  /** Reports {@code failure}, or the stored outcome if the deadline has just passed. */
   private void reportFailure(Reply.Failure failure) {
-    if (failure.code() != ErrorCode.TXN_TIMEOUT) {
+    long readTimeoutMs =
+        RECORD_READ_TIMEOUT_MS - Math.max(0, context.loop.getMonotonicMs() - deadlineMs);
+    if (failure.getOwnFailure().code() != ErrorCode.TXN_TIMEOUT || readTimeoutMs <= 0) {
       onOutcome.accept(failure);
-      return;
-    }
-    Reply unknown =
-        Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "send the command again; " + failure.message());
-    if (execute.timeoutMs() == 0) {
-      onOutcome.accept(unknown);
       return;
     }
     context
         .createCommandAttempt(execute.client())
         .sendRequest(
-            new TxnRequest.Get(List.of(execute.idempotencyKey()), RECORD_READ_TIMEOUT_MS),
+            new TxnRequest.Get(List.of(execute.idempotencyKey()), (int) readTimeoutMs),
             reply ->
                 onOutcome.accept(
                     reply instanceof TxnReply.Values values
                         ? decodeOutcome(values, failure)
-                        : unknown));
+                        : failure));
   }
 
-  private Reply decodeOutcome(TxnReply.Values stored, Reply.Failure timeout) {
+  private Reply decodeOutcome(TxnReply.Values stored, Reply.Failure unknown) {
     byte[] value = stored.values().get(0);
-    if (value == null) {
-      return timeout;
-    }
-    try {
-      IdempotencyRecord record =
-          IdempotencyRecord.decodeRecord(
-              execute.idempotencyKey(),
-              value,
-              stored.getKind(0),
-              new OperationDigest().computeDigest(execute.operations()));
-      return record.type() == IdempotencyRecord.ResultType.CONDITION_FAILED
-          ? Reply.Failure.of(ErrorCode.CONDITION_FAILED, record.getPayloadText())
-          : new Reply.Ok();
-    } catch (RequestException e) {
-      return Reply.Failure.of(e.getCode(), e.getMessage());
-    }
+    return value == null
+        ? unknown
+        : StoredOutcomes.decodeOutcome(
+            execute.idempotencyKey(),
+            value,
+            stored.getKind(0),
+            new OperationDigest().computeDigest(execute.operations()),
+            IdempotencyRecord.NO_DIGEST);
   }
 }

@@ -1,0 +1,192 @@
+package io.probekv.sim.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.client.AsyncTransaction;
+import io.probekv.client.Operations;
+import io.probekv.client.ProbeKvException;
+import io.probekv.client.TransactionOptions;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.Envelope;
+import io.probekv.sim.SimProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An idempotent call applies at most once, and its result is true of every copy of its request. */
+class ClientOutcomeTest extends SimClientFixture {
+  private static final String BALANCE = "{customer}:balance";
+  private static final String PAYMENT_ID = "{customer}:payment";
+  private static final String UNKNOWN = "OUTCOME_UNKNOWN";
+
+  enum Method {
+    EXECUTE,
+    EXECUTE_AT_FLOOR,
+    RUN_IDEMPOTENT
+  }
+
+  ClientOutcomeTest() {
+    super(3, 1);
+    readDebitCount();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "EXECUTE,1",
+    "EXECUTE,5000",
+    "EXECUTE_AT_FLOOR,2000",
+    "RUN_IDEMPOTENT,1",
+    "RUN_IDEMPOTENT,900"
+  })
+  void retryAfterALostVoteDoesNotOutliveTheRecord(Method method, long ttlMs) {
+    List<Envelope> lost = new ArrayList<>();
+    Runnable endLoss =
+        cluster
+            .getNetwork()
+            .withholdMessages(
+                lost,
+                envelope ->
+                    envelope.message() instanceof CoordinatorMessage.Voted
+                        || (!lost.isEmpty() && envelope.message() instanceof CoordinatorMessage));
+    CompletableFuture<?> call = startDebit(method, withTtl(ttlMs));
+    simulator.runForMs(7_000);
+    endLoss.run();
+
+    assertThat(awaitOutcome(call)).isIn("OK", UNKNOWN);
+    assertThat(readDebitCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1800", "1,9000", "2000,4000", "5000,2400", "5000,9000", "86400000,9000"})
+  void requestInTheSocketOfAPausedServerDoesNotApplyAgain(long ttlMs, long pauseMs) {
+    SimProcess leader = cluster.getLeader(1).getProcess();
+    leader.pause();
+    CompletableFuture<?> call = startDebit(Method.EXECUTE, withTtl(ttlMs));
+    simulator.runForMs(pauseMs);
+    leader.resume();
+    simulator.runForMs(5_000);
+
+    assertThat(awaitOutcome(call)).isIn(ttlMs < 5_000 ? List.of("OK", UNKNOWN) : List.of("OK"));
+    assertThat(readDebitCount()).isBetween(call.isCompletedExceptionally() ? 0L : 1L, 1L);
+  }
+
+  @Test
+  void prepareThatArrivesAfterTheExpiryOfARepeatsRecordIsRefused() {
+    List<Envelope> prepares = new ArrayList<>();
+    Runnable endDelay =
+        cluster
+            .getNetwork()
+            .withholdMessages(
+                prepares,
+                envelope ->
+                    envelope.message() instanceof ShardMessage.Prepare
+                        || envelope.message() instanceof ShardMessage.Cancel);
+    TransactionOptions options = withTtl(5_000).withTimeout(Duration.ofMillis(500));
+    assertThat(awaitOutcome(startDebit(Method.EXECUTE, options))).isEqualTo(UNKNOWN);
+    simulator.runForMs(200);
+    endDelay.run();
+    assertThat(awaitOutcome(startDebit(Method.EXECUTE, options))).isEqualTo("OK");
+
+    simulator.runForMs(6_000);
+    cluster.getNetwork().deliverMessage(prepares.get(0));
+    simulator.runForMs(1_000);
+
+    assertThat(readDebitCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 300, 5_000})
+  void recordExpiresOnTimeWithoutAFaultAlsoAfterALongIdlePeriod(long ttlMs) {
+    simulator.runForMs(120_000);
+    assertThat(awaitOutcome(startDebit(Method.EXECUTE, withTtl(ttlMs).withMaxAttempts(1))))
+        .isEqualTo("OK");
+    simulator.runForMs(ttlMs + 125);
+
+    assertThat(awaitResult(client.getOutcomeAsync(PAYMENT_ID))).isNull();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void blockedRepeatOfACommittedPaymentIsNotReportedAsNotCommitted(Method method) {
+    TransactionOptions defaults = TransactionOptions.DEFAULT;
+    awaitResult(startDebit(method, defaults));
+    AsyncTransaction holder = client.beginAsyncTransaction();
+    awaitResult(holder.getAllForUpdate(List.of(Key.of(BALANCE), Key.of(PAYMENT_ID))));
+
+    assertThat(
+            List.of(
+                defaults.withTimeout(Duration.ofSeconds(1)),
+                defaults.withRetryTimeout(Duration.ofSeconds(1))))
+        .map(options -> awaitOutcome(startDebit(method, options)))
+        .containsOnly(UNKNOWN);
+  }
+
+  @Test
+  void executeComparesRequestDigestsIfBothCopiesHaveOne() {
+    TransactionOptions first = TransactionOptions.DEFAULT.withRequestDigest(new byte[] {1});
+
+    assertThat(
+            List.of(
+                first, first, TransactionOptions.DEFAULT, first.withRequestDigest(new byte[] {2})))
+        .map(options -> awaitOutcome(startDebit(Method.EXECUTE, options)))
+        .containsExactly("OK", "OK", "OK", "IDEMPOTENCY_MISMATCH");
+    assertThat(readDebitCount()).isEqualTo(1);
+  }
+
+  @Test
+  void commitWhoseFutureIsCancelledBehindAPendingReadIsNotSent() {
+    AsyncTransaction holder = client.beginAsyncTransaction();
+    awaitResult(holder.getForUpdate(PAYMENT_ID));
+    AsyncTransaction waiter = client.beginAsyncTransaction();
+    CompletableFuture<?> read = waiter.getForUpdate(PAYMENT_ID);
+    waiter.add(BALANCE, -1);
+
+    waiter.commit().cancel(false);
+    holder.close();
+    simulator.runForMs(1_000);
+
+    assertThat(readDebitCount()).isZero();
+    assertThat(awaitOutcome(read)).isEqualTo("ERR");
+  }
+
+  private static TransactionOptions withTtl(long ttlMs) {
+    return TransactionOptions.DEFAULT.withRecordTtl(Duration.ofMillis(ttlMs));
+  }
+
+  private CompletableFuture<?> startDebit(Method method, TransactionOptions options) {
+    if (method == Method.RUN_IDEMPOTENT) {
+      return client.runIdempotentAsync(
+          PAYMENT_ID,
+          options,
+          transaction -> {
+            transaction.add(BALANCE, -1);
+            return CompletableFuture.completedFuture(true);
+          });
+    }
+    long floor = method == Method.EXECUTE_AT_FLOOR ? -1 : -100;
+    return client.executeAsync(PAYMENT_ID, options, new Operations().add(BALANCE, -1, floor));
+  }
+
+  private String awaitOutcome(CompletableFuture<?> call) {
+    try {
+      awaitResult(call);
+      return "OK";
+    } catch (ProbeKvException e) {
+      return e.getCode().name();
+    }
+  }
+
+  private long readDebitCount() {
+    return -Decimals.parseLong(awaitResult(client.getAllAsync(List.of(Key.of(BALANCE)))).get(0))
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,99 @@
+package io.probekv.sim.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.sim.Envelope;
+import io.probekv.sim.resp.SimRespCluster.Client;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A {@code TXN.EXEC} applies at most once, and its reply is true of every copy of the command. */
+class ExecOutcomeTest {
+  private static final String UNKNOWN = "-OUTCOME_UNKNOWN";
+
+  private final SimRespCluster resp = new SimRespCluster(1);
+  private final Client client = resp.connect(1, 0);
+  private final Client other = resp.connect(2, 0);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2_000, 5_000})
+  void retryAfterALostVoteDoesNotOutliveTheRecord(int ttlMs) {
+    List<Envelope> lost = new ArrayList<>();
+    Runnable endLoss =
+        resp.cluster
+            .getNetwork()
+            .withholdMessages(
+                lost,
+                envelope ->
+                    envelope.message() instanceof CoordinatorMessage.Voted
+                        || (!lost.isEmpty() && envelope.message() instanceof CoordinatorMessage));
+    CompletableFuture<String> reply = client.sendCommand("TXN.EXEC {a}id PX " + ttlMs + " ADD a 1");
+    resp.simulator.runForMs(7_000);
+    endLoss.run();
+
+    assertThat(resp.awaitReply(reply)).containsAnyOf("+OK", UNKNOWN);
+    assertThat(other.runCommand("GET a")).isEqualTo("1");
+  }
+
+  @Test
+  void retriesOfACutOffServerDoNotOutliveTheRecordOfAResend() {
+    String command = "TXN.EXEC id EX 5 ADD a 1";
+    resp.cluster.getNetwork().isolateServer(1);
+    resp.simulator.runForMs(3_000);
+    CompletableFuture<String> first = client.sendCommand(command);
+    resp.simulator.runForMs(500);
+    assertThat(other.runCommand(command)).isEqualTo("+OK");
+    resp.simulator.runForMs(6_000);
+    resp.cluster.getNetwork().healPartitions();
+
+    assertThat(resp.awaitReply(first)).containsAnyOf("+OK", UNKNOWN);
+    assertThat(other.runCommand("GET a")).isEqualTo("1");
+  }
+
+  @Test
+  void copyThatTimesOutBeforeAnotherCommitsGetsOutcomeUnknown() {
+    Client holder = resp.connect(3, 0);
+    String token = holder.beginTransaction("GETFORUPDATE a");
+    CompletableFuture<String> first = client.sendCommand("TXN.EXEC {a}id ADD a 1");
+
+    assertThat(other.runCommand("TXN.EXEC {a}id TIMEOUT 500 ADD a 1"))
+        .startsWith(UNKNOWN)
+        .contains("TXN_TIMEOUT");
+
+    holder.runCommand("TXN.ROLLBACK " + token);
+    assertThat(resp.awaitReply(first)).isEqualTo("+OK");
+  }
+
+  @Test
+  void falseConditionOnAKeyThatPrintsLikeTheIdempotencyKeyIsDeclined() {
+    client.runCommand("SET \\x01 1");
+
+    assertThat(client.runCommand("TXN.EXEC \001 IFABSENT \\x01 ADD a 1"))
+        .startsWith("-CONDITION_FAILED");
+    assertThat(client.runCommand("MGET \001 a")).isEqualTo("[DECLINED, nil]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EX 86400,10000", "TIMEOUT 500,500"})
+  void deadlinesOfPipelinedCommandsWithACommonKeyDoNotAddUp(String option, long timeoutMs) {
+    resp.killServer(2);
+    resp.killServer(3);
+    long startMs = resp.simulator.getNowMs();
+
+    assertThat(
+            client.sendPipeline(
+                IntStream.range(0, 5)
+                    .mapToObj(index -> "TXN.EXEC id" + index + " " + option + " ADDMIN a -1 0")
+                    .toArray(String[]::new)))
+        .map(resp::awaitReply)
+        .allMatch(reply -> reply.startsWith(UNKNOWN));
+    assertThat(resp.simulator.getNowMs() - startMs).isLessThanOrEqualTo(timeoutMs + 300);
+  }
+}
