@@ -10,6 +10,10 @@ from typing import Any
 # The recorder's own error code for a command that got no reply.
 DISCONNECTED = "DISCONNECTED"
 UNKNOWN_CODES = (DISCONNECTED, "OUTCOME_UNKNOWN")
+OTHER_COPY_PREFIX = (
+    "OUTCOME_UNKNOWN another copy of the request may have committed or may yet commit; "
+    "this one failed with "
+)
 
 
 @dataclass(slots=True)
@@ -28,7 +32,8 @@ class Step:
 
     @property
     def code(self) -> str:
-        return self.error.partition(" ")[0]
+        """The error code of this copy of the command, whatever its other copies did."""
+        return self.error.removeprefix(OTHER_COPY_PREFIX).partition(" ")[0]
 
     def list_reads(self) -> list[tuple[str, str | None]]:
         """Returns the keys and values that the command read, if it succeeded."""

@@ -88,9 +88,10 @@ class DeadlineTest extends FakeClusterFixture {
     Operations payment = new Operations().add("k", 1);
     scriptReplies(SILENT, failWith(ErrorCode.TXN_TIMEOUT));
     assertThatThrownBy(() -> client.execute("id", SHORT, payment))
-        .hasMessageStartingWith("OUTCOME_UNKNOWN");
+        .hasMessageStartingWith("OUTCOME_UNKNOWN the commit was sent");
     assertThatThrownBy(() -> client.execute("id", SHORT, payment))
-        .hasMessageStartingWith("TXN_TIMEOUT");
+        .hasMessageStartingWith("OUTCOME_UNKNOWN")
+        .hasMessageContaining("this one failed with TXN_TIMEOUT");
   }
 
   @Test
@@ -99,7 +100,8 @@ class DeadlineTest extends FakeClusterFixture {
         ProbeKvClient.connect(follower.getAddress(), ClientOptions.DEFAULT.withThreadCount(1))) {
       leader.paused = true;
       assertThatThrownBy(() -> fresh.execute("id", SHORT, new Operations().add("k", 1)))
-          .hasMessageStartingWith("TXN_TIMEOUT");
+          .hasMessageStartingWith("OUTCOME_UNKNOWN")
+          .hasMessageContaining("this one failed with TXN_TIMEOUT");
       leader.paused = false;
       fresh.write(WRITES);
     }

@@ -70,7 +70,8 @@ abstract class StockClientScenarios {
                 runCommand(
                     client,
                     "TXN.EXEC deadline:id EX 60 TIMEOUT 300 LABEL checkout ADD deadline:merchant 1"))
-        .hasMessageStartingWith("TXN_TIMEOUT");
+        .hasMessageStartingWith("OUTCOME_UNKNOWN")
+        .hasMessageContaining("this one failed with TXN_TIMEOUT");
     assertThat(runCommand(client, "TXN.OUTCOME deadline:id")).isNull();
 
     runCommand(other, "TXN.ROLLBACK " + token);

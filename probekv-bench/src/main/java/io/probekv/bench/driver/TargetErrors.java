@@ -55,14 +55,18 @@ public final class TargetErrors {
       return Reply.Failure.of(ErrorCode.ERR, reply);
     }
     Matcher delay = RETRY_DELAY.matcher(reply);
+    Reply.Failure own = Reply.Failure.of(code, reply.substring(codeLength + 1)).getOwnFailure();
     int retryAfterMs =
-        code == ErrorCode.OVERLOADED && delay.find() ? Integer.parseInt(delay.group(1)) : 0;
-    return new Reply.Failure(code, reply.substring(codeLength + 1), 0, null, retryAfterMs);
+        own.code() == ErrorCode.OVERLOADED && delay.find() ? Integer.parseInt(delay.group(1)) : 0;
+    return new Reply.Failure(own.code(), own.message(), 0, null, retryAfterMs);
   }
 
-  /** Returns the error code of {@code error}, or null if the target did not cause it. */
+  /**
+   * Returns the error code of the one call that failed with {@code error}, or null if the target
+   * did not cause it.
+   */
   public static @Nullable ErrorCode findCode(Throwable error) {
-    return unwrapError(error) instanceof ProbeKvException failure ? failure.getCode() : null;
+    return unwrapError(error) instanceof ProbeKvException failure ? failure.getOwnCode() : null;
   }
 
   /**

@@ -33,7 +33,7 @@ final class JavaExecutor implements RequestExecutor {
     try {
       return callClient(request);
     } catch (ProbeKvException e) {
-      return Conversions.toFailure(e);
+      return Conversions.toFailure(e).getOwnFailure();
     } catch (CompletionException e) {
       if (e.getCause() instanceof ProbeKvException cause) {
         return Conversions.toFailure(cause);

@@ -119,7 +119,7 @@ class RetryPolicyTest {
   }
 
   private ErrorCode getFinalCode(RetryPolicy call, ErrorCode lastCode) {
-    return call.getFinalFailure(Reply.Failure.of(lastCode, ""), nowMicros).code();
+    return call.getFinalFailure(Reply.Failure.of(lastCode, ""), nowMicros).getOwnFailure().code();
   }
 
   private long countOverloadRetries(String label, int callCount) {

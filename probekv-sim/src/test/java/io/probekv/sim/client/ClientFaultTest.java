@@ -103,9 +103,10 @@ class ClientFaultTest extends SimClientFixture {
             client.runTransactionAsync(SHORT, transaction -> transaction.getForUpdate(BALANCE)),
             client.executeAsync("first", SHORT, deposit));
     CompletableFuture<Void> cancelled = client.executeAsync("second", deposit);
-    for (CompletableFuture<?> call : calls) {
-      assertThatThrownBy(() -> awaitResult(call)).hasMessageStartingWith("TXN_TIMEOUT");
-    }
+    assertThatThrownBy(() -> awaitResult(calls.get(0))).hasMessageStartingWith("TXN_TIMEOUT");
+    assertThatThrownBy(() -> awaitResult(calls.get(1)))
+        .hasMessageStartingWith("OUTCOME_UNKNOWN")
+        .hasMessageContaining("this one failed with TXN_TIMEOUT");
     assertThat(simulator.getNowMs() - startMs).isBetween(500L, 520L);
     cancelled.cancel(false);
     simulator.runForMs(50);

@@ -2,6 +2,7 @@ package io.probekv.sim.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.bench.driver.TargetErrors;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.resp.SimRespCluster.Client;
@@ -39,7 +40,9 @@ class SharedConnectionTest {
           reply.thenApply(
               text -> {
                 latencyMs = resp.simulator.getNowMs() - sentAtMs;
-                return text.split(" ", -1)[0];
+                return text.startsWith("-OUTCOME_UNKNOWN")
+                    ? "-" + TargetErrors.parseRespError(text.substring(1)).code()
+                    : text.split(" ", -1)[0];
               });
     }
   }
