@@ -76,7 +76,8 @@ final class JobRunner {
     if (entry.refusal != null && entry.job instanceof Job.Begin begin) {
       onReply.accept(entry, createRefusal(begin, entry.refusal).reply());
     } else if (entry.refusal != null) {
-      callback.accept(entry.refusal);
+      callback.accept(
+          entry.job instanceof Job.Execute ? entry.refusal.toUnknownOutcome() : entry.refusal);
     } else if (entry.failedBatch != null) {
       entry.attachExecutor(entry.failedBatch);
       entry.failedBatch.executeAlone(
