@@ -16,6 +16,7 @@ public enum SeedRange {
   SLOW_COORDINATORS(100_000_000_000L, "10^11 up to 2*10^11", "Slow coordinators, with stripes"),
   ACCEPTED_LOSS(500_000_000_000L, "5*10^11 up to 10^12", "An accepted loss of data"),
   EARLY_RELEASE(1_000_000_000_000L, "from 10^12, of either sign", "Chains of early lock release"),
+  RAFT_MOVES(-1, "raft: negative", "Long absences during growth, splits and moves"),
   RAFT_POWER_LOSS(10_000, "raft: from 10000", "All servers lose power at once"),
   RAFT_IDENTITY_FAULTS(20_000, "raft: from 20000", "Duplicate processes"),
   RAFT_QUORUM_LOSS(20_001, "raft: from 20000, 1 modulo 4", "A quorum loses its disks");
@@ -38,7 +39,7 @@ public enum SeedRange {
   public boolean containsSeed(long seed) {
     long quarterStart = Math.floorMod(seed, 1_000_000L) / 250_000 * 250_000;
     return switch (this) {
-      case SHARD_SEQUENCES -> seed < 0;
+      case SHARD_SEQUENCES, RAFT_MOVES -> seed < 0;
       case OVERLOAD -> Math.floorMod(seed, 3) == firstSeed;
       case REFUSED_CONNECTIONS -> seed % 4 == firstSeed;
       case UNSYNCHRONIZED_CLOCKS -> Math.floorMod(seed, 8) >= firstSeed;

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Simulated servers under {@link RaftMessageInvariants}. Group 1 starts on servers 1 to 3, led by
+ * Simulated servers under {@link RaftMessageInvariants}. Group 1 starts on servers 1 to 3 by default, led by
  * server 1, with every slot.
  */
 final class RaftCluster {
@@ -34,11 +34,14 @@ final class RaftCluster {
   private long lastValue;
 
   RaftCluster(Simulator simulator, int serverCount, long retainedLogBytes) {
+    this(simulator, serverCount, retainedLogBytes, List.of(1, 2, 3));
+  }
+
+  RaftCluster(Simulator simulator, int serverCount, long retainedLogBytes, List<Integer> voters) {
     this.retainedLogBytes = retainedLogBytes;
     this.simulator = simulator;
     network = new SimNetwork(simulator);
     stopMessageInvariants = network.addFilter(new RaftMessageInvariants());
-    List<Integer> voters = List.of(1, 2, 3);
     for (int serverId = 1; serverId <= serverCount; serverId++) {
       RaftServer server = new RaftServer(this, serverId);
       servers.add(server);

@@ -1,5 +1,6 @@
 package io.probekv.sim.raft;
 
+import io.probekv.sim.SeedRange;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.batch.Coverage;
 import io.probekv.sim.batch.TraceableSeedBatch;
@@ -16,7 +17,11 @@ public final class RaftCommand extends TraceableSeedBatch {
 
   @Override
   protected Verdict runSimulation(Simulator simulator) {
-    new RaftSimulation(simulator).runSeed(coverage);
+    if (SeedRange.RAFT_MOVES.containsSeed(simulator.getSeed())) {
+      new MoveSimulation(simulator, coverage).runSeed();
+    } else {
+      new RaftSimulation(simulator).runSeed(coverage);
+    }
     return Verdict.PASSED;
   }
 

@@ -26,7 +26,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated server that runs only replica hosts and {@link ListStateMachine}s. */
-final class RaftServer {
+final class RaftServer implements ReplicaListener {
   final int id;
   final SimDisk disk;
   private final RaftCluster cluster;
@@ -56,11 +56,16 @@ final class RaftServer {
               store,
               localReplicas,
               (groupId, log) -> openMachine(groupId, log, store),
-              new ReplicaListener() {});
+              this);
       loop.setMessageHandler((from, message) -> handleMessage(host, from, (RaftMessage) message));
       hosts.add(host);
       host.start();
     }
+  }
+
+  @Override
+  public List<Integer> listKnownServers() {
+    return cluster.servers.stream().map(server -> server.id).toList();
   }
 
   private void handleMessage(ReplicaHost host, int from, RaftMessage message) {
