@@ -12,6 +12,8 @@ import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
+import io.probekv.transport.ClusterDiscovery;
+import io.probekv.transport.ConnectionOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -84,6 +86,34 @@ final class ServerIdentityTest {
       await().atMost(Duration.ofSeconds(60)).until(() -> !cluster.isRunning(3));
       assertCounters(1);
     }
+  }
+
+  @Test
+  void duplicateOfAServerWithoutReplicasExitsOnceTheOriginalAnswers() throws Exception {
+    cluster.close();
+    cluster = LocalCluster.startTemporary(new ClusterSettings(4, 1, 0, 0, "", 1, 256, List.of()));
+    spareAddress = "127.0.0.1:" + LoopbackPorts.findFreeRange(3);
+    LocalServer drained = cluster.getServer(4);
+    runCommand("drain", "--server=4").assertExitCode(0);
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> IntStream.rangeClosed(1, 3).noneMatch(id -> hasReplicaInMapOf(id, 4)));
+    cluster.pauseServer(4);
+    try (ExtraServer duplicate = startDuplicate(drained, "without-replicas", otherCounters)) {
+      duplicate.awaitOutput("Running as server 4");
+      cluster.resumeServer(4);
+      assertThat(duplicate.awaitExit()).contains("another process runs as server 4");
+    }
+    incrementCounters(drained.address());
+    assertThat(cluster.isRunning(4)).isTrue();
+  }
+
+  private boolean hasReplicaInMapOf(int mapServerId, int serverId) {
+    return ClusterDiscovery.fetchMap(
+            List.of(cluster.getServer(mapServerId).address()), ConnectionOptions.DEFAULT)
+        .listGroups()
+        .stream()
+        .anyMatch(group -> group.hasMember(serverId));
   }
 
   @Test
@@ -171,11 +201,16 @@ final class ServerIdentityTest {
   }
 
   private ExtraServer startDuplicate(String name, Path counterDirectory) throws IOException {
+    return startDuplicate(third, name, counterDirectory);
+  }
+
+  private ExtraServer startDuplicate(LocalServer original, String name, Path counterDirectory)
+      throws IOException {
     return new ExtraServer(
         directory.resolve(name),
-        "--zone=" + third.zone(),
+        "--zone=" + original.zone(),
         "--listen=" + spareAddress,
-        "--advertise=" + third.address(),
+        "--advertise=" + original.address(),
         "--seeds=" + cluster.getConnectString(),
         "--sync-counter-dir=" + counterDirectory);
   }

@@ -12,6 +12,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Release;
+import io.probekv.server.bootstrap.AddressMonitor;
 import io.probekv.server.bootstrap.Assignment;
 import io.probekv.server.bootstrap.Bootstrapper;
 import io.probekv.server.bootstrap.JoinSettings;
@@ -192,6 +193,8 @@ public final class Server {
 
   private void startNodes(Assignment assignment, ServerStorage openedStorage) {
     openedStorage.getShardSizes().selectShards(assignment.map(), assignment.serverId());
+    AddressMonitor addressMonitor = new AddressMonitor(bootstrapper, assignment);
+    addressMonitor.start();
     ServerContext shared =
         new ServerContext(
             settings.node(),
@@ -204,6 +207,7 @@ public final class Server {
             assignment.isBootstrapping(),
             map -> {
               bootstrapper.saveMap(map);
+              addressMonitor.setMap(map);
               monitor.checkMembership(map, assignment.serverId());
               openedStorage.getShardSizes().selectShards(map, assignment.serverId());
             });

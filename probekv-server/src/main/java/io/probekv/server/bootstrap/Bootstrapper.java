@@ -46,6 +46,13 @@ public final class Bootstrapper implements AutoCloseable {
   private static final long SAVE_INTERVAL_MS = 1000;
   private static final long CLOSE_TIMEOUT_MS = 5000;
 
+  /** The process that answers at the advertised address. */
+  enum AddressOwner {
+    THIS_PROCESS,
+    OTHER_PROCESS,
+    UNKNOWN
+  }
+
   private final DataDirectory directory;
 
   /** The identity that the directory had at the start, if any. */
@@ -167,21 +174,34 @@ public final class Bootstrapper implements AutoCloseable {
     if (hasSavedMembership && membership.join().map().servers().size() == 1) {
       return;
     }
-    Reply reply;
+    if (findAddressOwner() == AddressOwner.OTHER_PROCESS) {
+      throw new IOException("another server process answers at --advertise " + settings.address());
+    }
+  }
+
+  AddressOwner findAddressOwner() {
+    Reply reply = callAdvertisedAddress(new ClusterRequest.GetIdentity());
+    long ownerNonce;
+    if (reply instanceof ClusterReply.Assigned assigned) {
+      ownerNonce = assigned.nonce();
+    } else if (reply instanceof ClusterReply.Unassigned unassigned) {
+      ownerNonce = unassigned.nonce();
+    } else {
+      return AddressOwner.UNKNOWN;
+    }
+    return ownerNonce == nonce ? AddressOwner.THIS_PROCESS : AddressOwner.OTHER_PROCESS;
+  }
+
+  Reply callAdvertisedAddress(Request request) {
     try (ServerConnection connection =
         ServerConnection.open(settings.address(), settings.options().get())) {
-      reply =
-          connection
-              .send(new ClusterRequest.GetIdentity())
-              .completeOnTimeout(
-                  Reply.Failure.of(ErrorCode.UNAVAILABLE, "no reply"),
-                  ADDRESS_CHECK_TIMEOUT_MS,
-                  TimeUnit.MILLISECONDS)
-              .join();
-    }
-    if ((reply instanceof ClusterReply.Assigned assigned && assigned.nonce() != nonce)
-        || (reply instanceof ClusterReply.Unassigned unassigned && unassigned.nonce() != nonce)) {
-      throw new IOException("another server process answers at --advertise " + settings.address());
+      return connection
+          .send(request)
+          .completeOnTimeout(
+              Reply.Failure.of(ErrorCode.UNAVAILABLE, "no reply"),
+              ADDRESS_CHECK_TIMEOUT_MS,
+              TimeUnit.MILLISECONDS)
+          .join();
     }
   }
 
