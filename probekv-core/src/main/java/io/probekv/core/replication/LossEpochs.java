@@ -17,7 +17,15 @@ public final class LossEpochs {
 
   /** Returns a version that exceeds those of all epochs before that of {@code term}. */
   public static long encodeVersion(long term, long index) {
-    return (term / TERM_COUNT) << INDEX_BITS | index;
+    return getEpoch(term) << INDEX_BITS | index;
+  }
+
+  public static long getEpoch(long term) {
+    return term / TERM_COUNT;
+  }
+
+  public static long decodeEpoch(long version) {
+    return version >>> INDEX_BITS;
   }
 
   public static long decodeIndex(long version) {

@@ -70,7 +70,10 @@ public sealed interface RaftMessage extends PeerMessage {
   }
 
   /** The entry of the parent group's log that created a group. */
-  record ForkPoint(int parentGroupId, long index) {}
+  record ForkPoint(
+      int parentGroupId,
+      long index,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long term) {}
 
   /** Store keys from {@code start} (inclusive) to {@code end} (exclusive). */
   record SnapshotRange(byte[] start, byte[] end) {}
@@ -141,7 +144,12 @@ public sealed interface RaftMessage extends PeerMessage {
    * acknowledgements and votes.
    */
   @Tag(6)
-  record RecoveryRequest(int groupId, Incarnation sender, @Fixed long nonce, long membershipIndex)
+  record RecoveryRequest(
+      int groupId,
+      Incarnation sender,
+      @Fixed long nonce,
+      long membershipIndex,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long term)
       implements RaftMessage, FromIncarnation, ToMember {}
 
   /**
@@ -233,9 +241,22 @@ public sealed interface RaftMessage extends PeerMessage {
   record CopyReply(int groupId, @Fixed long nonce, @Nullable ShardInfo missingGroup)
       implements RaftMessage {}
 
-  /** As of {@code commitIndex} the group has {@code membership}, which excludes the receiver. */
+  /**
+   * As of {@code commitIndex} the group has {@code membership}, which excludes the receiver.
+   *
+   * @param lossEpoch the number of losses accepted before that entry; indexes repeat after each
+   */
   @Tag(13)
-  record Removed(int groupId, long commitIndex, Membership membership) implements RaftMessage {}
+  record Removed(
+      int groupId,
+      long commitIndex,
+      Membership membership,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long lossEpoch)
+      implements RaftMessage {
+    public Removed(int groupId, long commitIndex, Membership membership) {
+      this(groupId, commitIndex, membership, 0);
+    }
+  }
 
   /** Refuses a message, because the receiver's server has the incarnation {@code current}. */
   @Tag(14)

@@ -5,9 +5,9 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.RaftMessage;
-import io.probekv.sim.batch.Coverage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.batch.Coverage;
 import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -258,7 +258,9 @@ final class MoveSimulation {
     ReplicaStatus status = cluster.findLeaderStatus(slot);
     for (RaftServer server : cluster.servers) {
       if (status != null && server.isActive()) {
-        server.getHost(status.groupId()).removeReplica(status.groupId(), status.committedMembership());
+        server
+            .getHost(status.groupId())
+            .removeReplica(status.groupId(), status.committedMembership(), 0);
       }
     }
   }

@@ -26,10 +26,16 @@ final class QuorumInvariant {
         (index, membership) -> {
           if (index < committedMemberships.lastKey()) {
             checkNoQuorum(
-                membership, statuses, "its successor", status -> status.membership().index() <= index);
+                membership,
+                statuses,
+                "its successor",
+                status -> status.membership().index() <= index);
           } else {
             checkNoQuorum(
-                membership, statuses, "a committed entry", status -> status.lastIndex() < commitIndex);
+                membership,
+                statuses,
+                "a committed entry",
+                status -> status.lastIndex() < commitIndex);
           }
         });
   }

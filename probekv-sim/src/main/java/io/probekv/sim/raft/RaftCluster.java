@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Simulated servers under {@link RaftMessageInvariants}. Group 1 starts on servers 1 to 3 by default, led by
- * server 1, with every slot.
+ * Simulated servers under {@link RaftMessageInvariants}. Group 1 starts on servers 1 to 3 by
+ * default, led by server 1, with every slot.
  */
 final class RaftCluster {
   static final int GROUP_ID = 1;
@@ -191,10 +191,17 @@ final class RaftCluster {
 
   /** Repeats {@code change} on group 1's leader until it is accepted, then waits for its commit. */
   void changeMembership(Predicate<ReplicaHost> change) {
+    changeMembership(0, change);
+  }
+
+  void changeMembership(int slot, Predicate<ReplicaHost> change) {
     waitUntil(
         "an accepted membership change",
-        () -> findLeader(0) != null && change.test(findLeader(0).getHost()));
-    commitValue();
+        () -> {
+          RaftServer leader = findLeader(slot);
+          return leader != null && change.test(leader.getHost(leader.getOwner(slot).groupId));
+        });
+    commitValues(slot, 1, 0);
   }
 
   void addVoter(int serverId) {

@@ -1,7 +1,7 @@
 package io.probekv.sim.raft;
 
-import io.probekv.sim.batch.Coverage;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.batch.Coverage;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Envelope;
+import io.probekv.sim.Simulator;
 import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,6 +99,48 @@ class StaleMembershipTest {
     cluster.runForMs(3000);
     cluster.network.healPartitions();
     checkGroupIsStopped(List.of(1, 3));
+  }
+
+  @Test
+  void oldDiskOfASoleVoterWaitsForTheOtherServers() {
+    RaftCluster grown = new RaftCluster(new Simulator(1), 3, 64 << 10, List.of(1));
+    RaftServer restored = grown.getServer(1);
+    grown.commitValue();
+    SimDisk.Image image = restored.disk.copyImage();
+    List.of(2, 3).forEach(grown::addVoter);
+    grown.servers.forEach(RaftServer::losePower);
+    restored.restartWithImage(image);
+    grown.runForMs(5000);
+    assertThat(restored.findStatus().waitReason()).contains("servers [2, 3] have not answered");
+    List.of(2, 3).forEach(serverId -> grown.getServer(serverId).startProcess());
+    grown.commitValue();
+    grown.awaitConvergence();
+  }
+
+  @Test
+  void tombstoneFromBeforeAnAcceptedLossRemovesNoReplicaAndRefusesNoMove() {
+    cluster.changeMembership(host -> host.addLearner(1, 5));
+    cluster.awaitConvergence();
+    cluster.getServer(5).killProcess();
+    cluster.removeMember(5);
+    cluster.awaitConvergence();
+    cluster.getServer(3).killProcess();
+    cluster.commitValues(0, 100, 0);
+    cluster.getServer(5).startProcess();
+    cluster.waitUntil("the tombstone", () -> cluster.getServer(5).findStatus() == null);
+    List.of(1, 2).forEach(serverId -> cluster.getServer(serverId).restartWithEmptyDisk());
+    cluster.runForMs(100);
+    cluster.getServer(3).startProcess();
+    checkGroupIsStopped(List.of(1, 2));
+    cluster.stopMessageInvariants.run();
+    cluster.model.truncateSlot(0, 3);
+    assertThat(cluster.getServer(1).acceptLoss().groupIds()).containsExactly(1);
+
+    cluster.addVoter(4);
+    cluster.transferLeadership(4);
+    cluster.addVoter(5);
+    assertThat(cluster.getServer(4).hasRole(Role.LEADER)).isTrue();
+    cluster.awaitConvergence();
   }
 
   /** Leaves {@code stale} stopped, with the voters [1, 2] and the learner 3. */

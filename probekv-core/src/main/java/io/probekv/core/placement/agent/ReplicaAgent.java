@@ -262,7 +262,9 @@ final class ReplicaAgent {
             - orphanedSinceMs.computeIfAbsent(group.id(), id -> loop.getMonotonicMs())
         >= ORPHAN_TIMEOUT_MS) {
       replicas.removeReplica(
-          group.id(), new Membership(configIndex, group.replicas(), group.learners()));
+          group.id(),
+          new Membership(configIndex, group.replicas(), group.learners()),
+          LossEpochs.decodeEpoch(group.configVersion()));
     }
   }
 

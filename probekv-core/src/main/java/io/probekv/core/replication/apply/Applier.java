@@ -314,10 +314,11 @@ public final class Applier implements ReplicatedLog {
             ? 0
             : context.logStore.getContinuityId();
     // A child that is forked again after a loss must supersede what remains of the first.
-    long term = LossEpochs.getFirstTerm(log.getPosition(appliedIndex).term());
+    ForkPoint point = new ForkPoint(groupId, appliedIndex, log.getPosition(appliedIndex).term());
+    long term = LossEpochs.getFirstTerm(point.term());
     checkpointer.addFork(
         ReplicaRecord.createInitial(childGroupId, term, appliedMembership, continuityId)
-            .withParent(new ForkPoint(groupId, appliedIndex), fencing.getIncarnations()),
+            .withParent(point, fencing.getIncarnations()),
         childState);
     listener.onForkApplied();
   }

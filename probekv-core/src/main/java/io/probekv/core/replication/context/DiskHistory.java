@@ -1,5 +1,6 @@
 package io.probekv.core.replication.context;
 
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import java.util.HashMap;
@@ -11,7 +12,12 @@ import java.util.TreeMap;
  * and how much of each log a lost one may have applied.
  */
 public final class DiskHistory {
-  private final Map<Integer, Long> lostIndexesByGroup = new TreeMap<>();
+  /** The arguments of {@link #setForkLimits}, as versions of {@link LossEpochs}. */
+  private record ForkLimits(long lostVersion, long unprovenVersion) {}
+
+  private static final ForkLimits UNKNOWN_LIMITS = new ForkLimits(Long.MAX_VALUE, Long.MAX_VALUE);
+
+  private final Map<Integer, ForkLimits> forkLimitsByGroup = new TreeMap<>();
   private final Map<Long, Long> highestNumbersByContinuityId = new HashMap<>();
   private boolean isLoaded;
 
@@ -39,15 +45,37 @@ public final class DiskHistory {
   }
 
   /**
-   * Notes that no lost disk of this server has applied an entry of the group after {@code index}.
+   * Notes which entries of a group, now in {@code term}, are later than this server's disk faults.
+   *
+   * @param lostIndex no lost disk has applied an entry after it
+   * @param unprovenIndex the disk is proven current since before any entry after it committed
    */
-  public synchronized void setLostIndex(int groupId, long index) {
-    lostIndexesByGroup.put(groupId, index);
+  public synchronized void setForkLimits(
+      int groupId, long term, long lostIndex, long unprovenIndex) {
+    forkLimitsByGroup.put(
+        groupId, new ForkLimits(encodeLimit(term, lostIndex), encodeLimit(term, unprovenIndex)));
+  }
+
+  /** After an accepted loss, a fault may be later than any entry of the earlier epochs. */
+  private static long encodeLimit(long term, long index) {
+    return index == 0 ? 0 : LossEpochs.encodeVersion(term, index);
   }
 
   /** Returns whether a lost disk of this server may have held the child of {@code forkPoint}. */
   public synchronized boolean mayHaveForkedOnLostDisk(ForkPoint forkPoint) {
-    return forkPoint.index()
-        <= lostIndexesByGroup.getOrDefault(forkPoint.parentGroupId(), Long.MAX_VALUE);
+    return encodeVersion(forkPoint) <= getParentLimits(forkPoint).lostVersion();
+  }
+
+  /** Returns whether this disk provably has all that the server wrote since {@code forkPoint}. */
+  public synchronized boolean isProvenSince(ForkPoint forkPoint) {
+    return encodeVersion(forkPoint) > getParentLimits(forkPoint).unprovenVersion();
+  }
+
+  private ForkLimits getParentLimits(ForkPoint forkPoint) {
+    return forkLimitsByGroup.getOrDefault(forkPoint.parentGroupId(), UNKNOWN_LIMITS);
+  }
+
+  private static long encodeVersion(ForkPoint forkPoint) {
+    return LossEpochs.encodeVersion(forkPoint.term(), forkPoint.index());
   }
 }

@@ -43,6 +43,9 @@ public record HardState(
 
   static final int VERSION = 2;
   private static final Codec<HardState> CODEC = Codec.of(HardState.class);
+  private static final Comparator<RaftMessage.Removed> REMOVAL_ORDER =
+      Comparator.comparingLong(RaftMessage.Removed::lossEpoch)
+          .thenComparingLong(removal -> removal.membership().index());
   public static final HardState INITIAL =
       new HardState(VERSION, 0, 0, 0, false, 0, 0, List.of(), null, null);
 
@@ -167,21 +170,23 @@ public record HardState(
         getHistory().withRecoveryFinished());
   }
 
-  /** Returns a tombstone with the newer of {@code removal} and the history's removal. */
-  public HardState withTombstone(RaftMessage.Removed removal) {
+  /**
+   * Returns a tombstone with the newer of {@code removal} and the history's removal.
+   *
+   * @param provenContinuityId the disk's continuity id, or 0 if the replica is recovering
+   */
+  public HardState withTombstone(RaftMessage.Removed removal, long provenContinuityId) {
     RaftMessage.Removed previous = getHistory().removal();
     RaftMessage.Removed newest =
-        previous != null && previous.membership().index() > removal.membership().index()
-            ? previous
-            : removal;
+        previous != null && REMOVAL_ORDER.compare(previous, removal) > 0 ? previous : removal;
     return new HardState(
         version,
         term,
         NO_VOTE_LEFT,
-        0,
+        provenContinuityId,
         true,
-        0,
-        0,
+        recoveredIndex,
+        lostIndex,
         incarnations,
         newest,
         getHistory().withRemoval(null));

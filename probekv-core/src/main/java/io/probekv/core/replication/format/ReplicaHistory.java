@@ -1,35 +1,44 @@
 package io.probekv.core.replication.format;
 
 import io.probekv.protocol.peer.Incarnation;
+import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import io.probekv.protocol.peer.RaftMessage.Removed;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a {@link HardState} that describes the server's earlier replicas of the group.
+ * The part of a {@link HardState} that describes what preceded the current replica.
  *
  * @param removal the tombstone that this replica has replaced, until its recovery has finished
  * @param ownIncarnations the earlier incarnations of this disk, oldest first, which members may
  *     still have as their record
+ * @param forkPoint the origin of the group, as a member has reported it
  */
-public record ReplicaHistory(@Nullable Removed removal, List<Incarnation> ownIncarnations) {
-  static final ReplicaHistory EMPTY = new ReplicaHistory(null, List.of());
+public record ReplicaHistory(
+    @Nullable Removed removal, List<Incarnation> ownIncarnations, @Nullable ForkPoint forkPoint) {
+  static final ReplicaHistory EMPTY = new ReplicaHistory(null, List.of(), null);
 
   /** After a recovery, only a member that took no part in it has an earlier incarnation. */
   private static final int RETAINED_INCARNATION_COUNT = 8;
 
+  public ReplicaHistory withForkPoint(ForkPoint point) {
+    return new ReplicaHistory(removal, ownIncarnations, point);
+  }
+
   ReplicaHistory withRemoval(@Nullable Removed newRemoval) {
-    return new ReplicaHistory(newRemoval, ownIncarnations);
+    return new ReplicaHistory(newRemoval, ownIncarnations, forkPoint);
   }
 
   ReplicaHistory withOwnIncarnation(Incarnation incarnation) {
     return new ReplicaHistory(
-        removal, Stream.concat(ownIncarnations.stream(), Stream.of(incarnation)).toList());
+        removal,
+        Stream.concat(ownIncarnations.stream(), Stream.of(incarnation)).toList(),
+        forkPoint);
   }
 
   ReplicaHistory withRecoveryFinished() {
     int excessCount = Math.max(0, ownIncarnations.size() - RETAINED_INCARNATION_COUNT);
-    return new ReplicaHistory(null, ownIncarnations.stream().skip(excessCount).toList());
+    return new ReplicaHistory(null, ownIncarnations.stream().skip(excessCount).toList(), forkPoint);
   }
 }

@@ -145,16 +145,24 @@ final class Replica
   }
 
   /**
-   * Returns whether this server is known to have been a member after {@code index}, which outdates
-   * a removal as of it.
+   * Returns whether this server may have been a member after {@code removal}, which is then
+   * outdated.
    */
-  boolean isMemberAfter(long index) {
+  boolean isMemberAfter(RaftMessage.Removed removal) {
+    if (state.precedesAcceptedLoss(removal)) {
+      return true;
+    }
+    long index = removal.commitIndex();
     Membership membership =
         log.getMembership().isMember(context.serverId)
             ? log.getMembership()
             : log.getCommittedMembership();
     return reportedMembershipIndex > index
         || (membership.isMember(context.serverId) && membership.index() > index);
+  }
+
+  HardState createTombstone(RaftMessage.Removed removal) {
+    return recoveryStatus.createTombstone(removal);
   }
 
   void tick() {

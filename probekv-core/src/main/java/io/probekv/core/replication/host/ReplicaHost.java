@@ -129,9 +129,10 @@ public final class ReplicaHost {
    * Replaces the replica by a tombstone, if {@code committedMembership} excludes this server and is
    * not outdated.
    */
-  public void removeReplica(int groupId, Membership committedMembership) {
+  public void removeReplica(int groupId, Membership committedMembership, long lossEpoch) {
     table.handleRemoval(
-        new RaftMessage.Removed(groupId, committedMembership.index(), committedMembership));
+        new RaftMessage.Removed(
+            groupId, committedMembership.index(), committedMembership, lossEpoch));
   }
 
   public void handleMessage(int from, RaftMessage message) {

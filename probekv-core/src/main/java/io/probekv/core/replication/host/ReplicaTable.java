@@ -1,6 +1,7 @@
 package io.probekv.core.replication.host;
 
 import io.probekv.core.replication.EmptyGroup;
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
 import io.probekv.core.replication.format.HardState;
@@ -74,8 +75,12 @@ final class ReplicaTable {
           RaftMessage.Removed previousRemoval = hardState.getHistory().removal();
           if (hardState.tombstone() != null) {
             tombstones.put((int) groupId, hardState);
+            if (hardState.continuityId() == context.logStore.getContinuityId()) {
+              context.diskHistory.setForkLimits(
+                  groupId, hardState.term(), hardState.lostIndex(), hardState.recoveredIndex());
+            }
           } else if (previousRemoval != null && !hasState(records, groupId)) {
-            tombstones.put((int) groupId, hardState.withTombstone(previousRemoval));
+            tombstones.put((int) groupId, hardState.withTombstone(previousRemoval, 0));
           } else {
             storedHardStates.put((int) groupId, hardState);
           }
@@ -243,8 +248,8 @@ final class ReplicaTable {
     Replica replica = replicas.get(removal.groupId());
     if (replica != null
         && !removal.membership().isMember(context.serverId)
-        && !replica.isMemberAfter(removal.commitIndex())) {
-      tombstones.put(replica.groupId, replica.hardStateStore.getHardState().withTombstone(removal));
+        && !replica.isMemberAfter(removal)) {
+      tombstones.put(replica.groupId, replica.createTombstone(removal));
       deleteReplica(replica);
       context.notifyListener(listener -> listener.onReplicaRemoved(replica.groupId));
     }
@@ -299,11 +304,28 @@ final class ReplicaTable {
     }
   }
 
+  /** Returns whether the group has accepted a loss between {@code removal} and {@code message}. */
+  private static boolean isFromLaterEpoch(
+      RaftMessage message, HardState tombstone, RaftMessage.Removed removal) {
+    long term = 0;
+    if (message instanceof RaftMessage.Append append) {
+      term = append.header().term();
+    } else if (message instanceof RaftMessage.VoteRequest request) {
+      term = request.term();
+    } else if (message instanceof RaftMessage.RecoveryRequest request) {
+      term = request.term();
+    }
+    return LossEpochs.getEpoch(term)
+        > Math.max(removal.lossEpoch(), LossEpochs.getEpoch(tombstone.term()));
+  }
+
   private void handleMessageWithoutReplica(int from, RaftMessage message) {
     HardState hardState = tombstones.getOrDefault(message.groupId(), HardState.INITIAL);
     RaftMessage.Removed removal = hardState.tombstone();
     if (message instanceof RaftMessage.ToMember request
-        && (removal == null || request.membershipIndex() > removal.commitIndex())) {
+        && (removal == null
+            || request.membershipIndex()
+                > (isFromLaterEpoch(message, hardState, removal) ? 0 : removal.commitIndex()))) {
       openEmptyReplica(message.groupId()).handleMessage(from, message);
     } else if (removal != null) {
       if (message instanceof RaftMessage.RecoveryRequest request) {

@@ -215,7 +215,11 @@ public final class Recovery {
             context.loop.send(
                 serverId,
                 new RaftMessage.RecoveryRequest(
-                    groupId, fencing.getOwnIncarnation(), nonce, membershipIndex));
+                    groupId,
+                    fencing.getOwnIncarnation(),
+                    nonce,
+                    membershipIndex,
+                    hardStateStore.getTerm()));
           }
         });
   }
@@ -254,6 +258,9 @@ public final class Recovery {
     if (poll.getRequiredMembers().containsKey(context.serverId)
         && (ignoresUnresponsiveMembers || poll.isComplete())
         && (context.getNowMs() >= lossResumeMs || poll.listLostQuorum().isEmpty())) {
+      lowerTarget(poll.getBestPosition());
+    }
+    if (recoveryStatus.hasOnlyMissedFork() && poll.isVoterOfAnyCopy()) {
       lowerTarget(poll.getBestPosition());
     }
     finishIfCaughtUp();

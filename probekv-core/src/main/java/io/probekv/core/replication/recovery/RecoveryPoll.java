@@ -12,6 +12,7 @@ import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage.DiskState;
 import io.probekv.protocol.peer.RaftMessage.RecoveryReply;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -80,7 +81,9 @@ final class RecoveryPoll {
               return reply.sender() != null
                   ? fencing.isReplaced(reply.sender())
                   : committed.isMember(entry.getKey())
-                      && committed.index() > reply.membership().index();
+                      && (committed.index() > reply.membership().index()
+                          || LossEpochs.getEpoch(reply.term())
+                              < LossEpochs.getEpoch(state.hardStateStore().getTerm()));
             });
   }
 
@@ -147,7 +150,34 @@ final class RecoveryPoll {
 
   /** Returns whether every server that may know of a later commit has answered. */
   boolean isComplete() {
-    return listUnresponsiveMembers().isEmpty() && listUnresponsiveSeeds().isEmpty();
+    List<Integer> unresponsiveIds = listUnresponsiveMembers();
+    return (unresponsiveIds.isEmpty() || areDispensableLearners(unresponsiveIds))
+        && listUnresponsiveSeeds().isEmpty();
+  }
+
+  /**
+   * Returns whether {@code serverIds} are learners whose promotion has not committed, and that lead
+   * in no current term. One that holds its promotion learns the new incarnation from a vote reply,
+   * which release 1.0.0 does not ensure. See journal/absent-learner.md.
+   */
+  private boolean areDispensableLearners(List<Integer> serverIds) {
+    Set<Integer> unknownIds = getSuspectIds();
+    unknownIds.addAll(serverIds);
+    return context.getClusterVersion() >= ClusterVersions.SECOND
+        && getBestPosition().term() == state.hardStateStore().getTerm()
+        && Collections.disjoint(findNewerMapMembership().voters(), serverIds)
+        && listRequiredMemberships().stream()
+            .allMatch(
+                membership ->
+                    Collections.disjoint(membership.voters(), serverIds)
+                        && !MembershipSuccessors.containsAnyQuorum(membership, unknownIds));
+  }
+
+  /** Returns whether a member with a complete state lists this server as a committed voter. */
+  boolean isVoterOfAnyCopy() {
+    return replies.values().stream()
+        .anyMatch(
+            reply -> reply.hasState() && reply.committedMembership().isVoter(context.serverId));
   }
 
   /** Returns the seeds that may know of servers that a sole voter's old map lacks. */
@@ -190,17 +220,23 @@ final class RecoveryPoll {
     if (recoveryStatus.getDiskState() == DiskState.INTACT) {
       return List.of();
     }
-    Set<Integer> lostIds = new TreeSet<>(List.of(context.serverId));
-    replies.forEach(
-        (serverId, reply) -> {
-          if (reply.diskState() != DiskState.INTACT) {
-            lostIds.add(serverId);
-          }
-        });
+    Set<Integer> lostIds = getSuspectIds();
     return findNewerMapMembership().containsQuorum(lostIds)
             || listRequiredMemberships().stream()
                 .anyMatch(membership -> MembershipSuccessors.containsAnyQuorum(membership, lostIds))
         ? List.copyOf(lostIds)
         : List.of();
+  }
+
+  /** Returns this server, and those that report a disk that is not intact. */
+  private Set<Integer> getSuspectIds() {
+    Set<Integer> serverIds = new TreeSet<>(List.of(context.serverId));
+    replies.forEach(
+        (serverId, reply) -> {
+          if (reply.diskState() != DiskState.INTACT) {
+            serverIds.add(serverId);
+          }
+        });
+    return serverIds;
   }
 }

@@ -4,6 +4,7 @@ import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.format.HardState;
 import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.storage.LogStore;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.RaftMessage.DiskState;
 import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,11 @@ public final class RecoveryStatus {
     this.hardStateStore = hardStateStore;
     this.storedState = storedState;
     groupId = storedState.getRecord().groupId();
-    forkPoint = storedState.getRecord().forkPoint();
+    ForkPoint localForkPoint = storedState.getRecord().forkPoint();
+    forkPoint =
+        localForkPoint != null
+            ? localForkPoint
+            : hardStateStore.getHardState().getHistory().forkPoint();
   }
 
   /**
@@ -65,7 +70,9 @@ public final class RecoveryStatus {
     HardState hardState = hardStateStore.getHardState();
     hardStateStore.saveHardState(
         hardState.withRecoveryFinished(
-            context.logStore.getContinuityId(), lastIndex, getDiskState() == DiskState.INTACT));
+            context.logStore.getContinuityId(),
+            hasOnlyMissedFork() ? 0 : lastIndex,
+            getDiskState() == DiskState.INTACT));
     publishLostIndex();
   }
 
@@ -75,7 +82,7 @@ public final class RecoveryStatus {
 
   public DiskState getDiskState() {
     HardState hardState = hardStateStore.getHardState();
-    if (hardState.continuityId() != 0 || storedState.getRecord().creationContinuityId() != 0) {
+    if (hasEverBeenProven()) {
       return hardState.hasLostData() ? DiskState.OUTDATED : DiskState.INTACT;
     }
     // A server that missed a fork has lost nothing, unless it has had a replica since.
@@ -86,17 +93,48 @@ public final class RecoveryStatus {
         : DiskState.INTACT;
   }
 
+  private boolean hasEverBeenProven() {
+    return hardStateStore.getHardState().continuityId() != 0
+        || storedState.getRecord().creationContinuityId() != 0;
+  }
+
+  /**
+   * Returns whether this is provably the server's first replica of the group. Like a replica that a
+   * proven parent forks, it then has no vote or acknowledgement that it could have forgotten.
+   */
+  public boolean hasOnlyMissedFork() {
+    return !hasEverBeenProven()
+        && !hardStateStore.getHardState().hasLostData()
+        && forkPoint != null
+        && context.diskHistory.isProvenSince(forkPoint);
+  }
+
+  /** Returns a tombstone that keeps this replica's proof, for the children of its group. */
+  public HardState createTombstone(RaftMessage.Removed removal) {
+    return hardStateStore
+        .getHardState()
+        .withTombstone(removal, isRecovering ? 0 : context.logStore.getContinuityId());
+  }
+
   public @Nullable ForkPoint getForkPoint() {
     return forkPoint;
   }
 
   public void setForkPoint(ForkPoint point) {
-    forkPoint = point;
+    if (!point.equals(forkPoint)) {
+      forkPoint = point;
+      HardState hardState = hardStateStore.getHardState();
+      hardStateStore.saveHardState(
+          hardState.withHistory(hardState.getHistory().withForkPoint(point)));
+    }
   }
 
   public void publishLostIndex() {
     HardState hardState = hardStateStore.getHardState();
-    context.diskHistory.setLostIndex(
-        groupId, getDiskState() == DiskState.INTACT ? hardState.lostIndex() : Long.MAX_VALUE);
+    context.diskHistory.setForkLimits(
+        groupId,
+        hardState.term(),
+        getDiskState() == DiskState.INTACT ? hardState.lostIndex() : Long.MAX_VALUE,
+        isRecovering ? Long.MAX_VALUE : hardState.recoveredIndex());
   }
 }

@@ -1,5 +1,6 @@
 package io.probekv.core.replication.state;
 
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.format.HardState;
 import io.probekv.core.replication.format.ReplicaRecord;
@@ -57,10 +58,21 @@ public record ReplicaState(
     }
   }
 
+  /** Returns whether the indexes of {@code removal} may refer to entries that have been lost. */
+  public boolean precedesAcceptedLoss(RaftMessage.Removed removal) {
+    return removal.lossEpoch() < LossEpochs.getEpoch(hardStateStore.getTerm());
+  }
+
   private RaftMessage.Removed createRemoval() {
     RaftMessage.Removed previous = hardStateStore.getHardState().getHistory().removal();
-    return previous != null && previous.membership().index() > log.getCommittedMembership().index()
+    return previous != null
+            && !precedesAcceptedLoss(previous)
+            && previous.membership().index() > log.getCommittedMembership().index()
         ? previous
-        : new RaftMessage.Removed(groupId, log.getCommitIndex(), log.getCommittedMembership());
+        : new RaftMessage.Removed(
+            groupId,
+            log.getCommitIndex(),
+            log.getCommittedMembership(),
+            LossEpochs.getEpoch(log.getPosition(log.getCommitIndex()).term()));
   }
 }

@@ -1,0 +1,121 @@
+package io.probekv.sim.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import io.probekv.sim.disk.SimDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Server 3 is a voter of a child whose split its disk has not applied. */
+class MissedForkTest {
+  private static final int CHILD_SLOT = 4;
+  private static final int CHILD_ID = 2;
+
+  private final RaftCluster cluster = RaftCluster.startScenario();
+  private final RaftServer first = cluster.getServer(1);
+  private final RaftServer second = cluster.getServer(2);
+  private final RaftServer lagging = cluster.getServer(3);
+
+  @Test
+  void restartedProcessRestoresTheQuorumOfAChildAndAGrandchild() {
+    lagging.killProcess();
+    splitGroup(CHILD_SLOT, CHILD_ID);
+    splitGroup(CHILD_SLOT + 1, CHILD_ID + 1);
+    cluster.overflowLog(0);
+    first.killProcess();
+    lagging.startProcess();
+    cluster.runForMs(3000);
+    cluster.commitValues(CHILD_SLOT, 1, 0);
+    cluster.commitValues(CHILD_SLOT + 1, 1, 0);
+  }
+
+  @Test
+  void tombstoneOfTheParentProvesTheMissedForkAfterARestart() {
+    lagging.killProcess();
+    splitGroup(CHILD_SLOT, CHILD_ID);
+    cluster.addVoter(4);
+    cluster.removeMember(3);
+    first.killProcess();
+    Runnable deliverToChild =
+        cluster.network.addFilter(sent -> sent.message().getRoutingKey() != CHILD_ID);
+    lagging.startProcess();
+    cluster.runForMs(3000);
+    assertThat(lagging.findStatus()).isNull();
+    lagging.killProcess();
+    lagging.startProcess();
+    deliverToChild.run();
+    cluster.commitValues(CHILD_SLOT, 1, 0);
+  }
+
+  @Test
+  void missedForkIsNoSecondLostDiskAfterTheOnlyCopyHasRestarted() {
+    lagging.killProcess();
+    splitGroup(CHILD_SLOT, CHILD_ID);
+    moveChild(1, 4);
+    cluster.overflowLog(0);
+    second.restartWithEmptyDisk();
+    cluster.getServer(4).killProcess();
+    cluster.getServer(4).startProcess();
+    lagging.startProcess();
+    cluster.awaitConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void diskThatMayHaveLostTheChildWaitsForEveryMember(boolean isDiskEmpty) {
+    SimDisk.Image image = lagging.disk.copyImage();
+    splitGroup(CHILD_SLOT, CHILD_ID);
+    cluster.overflowLog(0);
+    Runnable deliverToSecond = cluster.network.addFilter(sent -> sent.to() != 2);
+    cluster.commitValues(CHILD_SLOT, 1, 0);
+    cluster.network.addFilter(
+        sent -> sent.from() != 1 || sent.message().getRoutingKey() != CHILD_ID);
+    deliverToSecond.run();
+    lagging.losePower();
+    if (isDiskEmpty) {
+      lagging.restartWithEmptyDisk();
+    } else {
+      lagging.restartWithImage(image);
+    }
+    cluster.runForMs(10_000);
+    assertThat(lagging.hasRole(Role.FOLLOWER)).isTrue();
+    assertThat(lagging.findStatus(CHILD_ID).role()).isEqualTo(Role.RECOVERING);
+  }
+
+  @Test
+  void lossAcceptedForTheParentDoesNotResumeTheChild() {
+    lagging.killProcess();
+    cluster.commitValues(0, 20, 0);
+    splitGroup(CHILD_SLOT, CHILD_ID);
+    moveChild(3, 4);
+    first.restartWithEmptyDisk();
+    second.restartWithEmptyDisk();
+    cluster.runForMs(100);
+    lagging.startProcess();
+    cluster.runForMs(5000);
+    cluster.stopMessageInvariants.run();
+    assertThat(first.acceptLoss().groupIds()).containsExactly(1);
+    cluster.runForMs(5000);
+    assertThat(List.of(first, second))
+        .allMatch(server -> server.findStatus(CHILD_ID).possibleLoss() != null);
+  }
+
+  private void splitGroup(int slot, int childId) {
+    cluster.awaitLeader(slot).proposeSplit(slot, childId);
+    cluster.runForMs(2000);
+    cluster.commitValues(slot, 1, 0);
+  }
+
+  private void moveChild(int outgoingId, int incomingId) {
+    cluster.changeMembership(CHILD_SLOT, host -> host.addLearner(CHILD_ID, incomingId));
+    cluster.changeMembership(
+        CHILD_SLOT, host -> host.promoteLearner(CHILD_ID, incomingId, outgoingId));
+    cluster.waitUntil("a transfer", () -> first.getHost(CHILD_ID).transferLeadership(CHILD_ID, 2));
+    cluster.runForMs(1000);
+    cluster.changeMembership(CHILD_SLOT, host -> host.removeMember(CHILD_ID, outgoingId));
+    cluster.runForMs(1000);
+  }
+}
