@@ -1,6 +1,5 @@
 package io.probekv.client;
 
-import io.probekv.protocol.Condition;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
@@ -325,13 +324,11 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
       return;
     }
     List<Write> writes = buffer.getWrites();
-    List<Condition> conditions = buffer.getConditions();
+
     if (writes.isEmpty() && !hasRead) {
       attempt.validate();
     } else {
-      attempt.commit(
-          hasRead ? 0 : writes.get(0).key().getSlot(),
-          (handle, begin) -> new TxnRequest.Commit(handle, begin, writes, conditions));
+      attempt.commitBuffer(hasRead ? 0 : writes.get(0).key().getSlot(), buffer);
     }
   }
 

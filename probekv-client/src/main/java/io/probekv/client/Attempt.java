@@ -1,9 +1,12 @@
 package io.probekv.client;
 
+import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.RequestException;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteBuffer;
 import io.probekv.protocol.client.CommitWindow;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
@@ -49,6 +52,7 @@ final class Attempt implements ScanRecovery.Owner {
   private final AtomicInteger queuedReadCount = new AtomicInteger();
 
   private volatile Reply.@Nullable Failure decline;
+  private volatile @Nullable WriteBuffer sentBuffer;
   private @Nullable RequestFactory commitFactory;
   private @Nullable TxnRequest sentCommit;
   private Reply.@Nullable Failure stopCause;
@@ -162,6 +166,14 @@ final class Attempt implements ScanRecovery.Owner {
           }
           sendCommitIfReady();
         });
+  }
+
+  /** Commits the operations of {@code buffer}, which must not change any more. */
+  void commitBuffer(int slot, WriteBuffer buffer) {
+    List<Write> writes = buffer.getWrites();
+    List<Condition> conditions = buffer.getConditions();
+    sentBuffer = buffer;
+    commit(slot, (handle, begin) -> new TxnRequest.Commit(handle, begin, writes, conditions));
   }
 
   /** Ends the attempt without writes, and with success only if its reads were valid. */
@@ -455,7 +467,9 @@ final class Attempt implements ScanRecovery.Owner {
     if (factory == VALIDATION && !hasObservedValues) {
       handleCommitReply(new Reply.Ok());
     } else if (!hasPendingReads) {
-      Consumer<Reply> callback = this::handleCommitReply;
+      WriteBuffer buffer = sentBuffer;
+      Consumer<Reply> callback =
+          reply -> handleCommitReply(buffer == null ? reply : reply.restoreOperation(buffer));
       commitStarted = true;
       sentCommit = createRequest(factory, callback);
       if (sentCommit != null) {

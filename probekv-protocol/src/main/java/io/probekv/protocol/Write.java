@@ -5,7 +5,7 @@ import io.probekv.protocol.wire.Tag;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** A buffered change to one key. A commit carries at most one per key. */
+/** A buffered change to one key. A {@link WriteBuffer} merges those of one key. */
 public sealed interface Write extends Operation {
   long NO_FLOOR = Long.MIN_VALUE;
 
@@ -37,6 +37,11 @@ public sealed interface Write extends Operation {
     @Override
     public Add asAdd() {
       return this;
+    }
+
+    /** Returns whether the magnitude of {@code number} is at least 2^62. */
+    public static boolean isLarge(long number) {
+      return number <= Long.MIN_VALUE / 2 || number > Long.MAX_VALUE / 2;
     }
 
     /** Returns why this add cannot apply to {@code value}, or null if it can. */

@@ -1,13 +1,16 @@
 package io.probekv.protocol;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The uncommitted operations of one attempt: its conditions, and its writes merged to one per key.
+ * Only adds whose deltas have no int64 sum are not merged, nor are the later writes of their key.
  *
  * <p>Methods throw {@link RequestException} with {@code ERR} or {@code CONDITION_FAILED}, after
  * which the attempt must not commit.
@@ -17,6 +20,13 @@ public final class WriteBuffer {
 
   private final Map<Key, Write> writesByKey = new LinkedHashMap<>();
   private final List<Condition> conditions = new ArrayList<>();
+  private final Map<Key, MergedAdd> mergedAdds = new LinkedHashMap<>();
+  private final List<MergedAdd> replacedAdds = new ArrayList<>(0);
+  private final Map<Key, List<Write>> unmergedWrites = new LinkedHashMap<>();
+
+  /** The number of range checks in {@link #mergedAdds}, and of {@link #unmergedWrites}. */
+  private int extraOperationCount;
+
   private long sizeBytes;
 
   public void append(Operation operation) {
@@ -32,13 +42,45 @@ public final class WriteBuffer {
   private void appendWrite(Write write) {
     Write previous = writesByKey.get(write.key());
     Write merged = write;
-    if (previous != null && write instanceof Write.Add add) {
-      merged = mergeAdd(previous, add);
-    } else if (previous instanceof Write.Add add) {
-      appendCondition(new Condition.Addable(add));
+    if (previous instanceof Write.Add first) {
+      MergedAdd adds = mergedAdds.getOrDefault(write.key(), MergedAdd.of(first));
+      if (unmergedWrites.containsKey(write.key())
+          || (write instanceof Write.Add add && !adds.canAppend(add))) {
+        unmergedWrites.computeIfAbsent(write.key(), unused -> new ArrayList<>()).add(write);
+        countExtraOperations(List.of(write), 1);
+        return;
+      }
+      merged = mergeAfterAdds(adds, write);
+    } else if (previous != null && write instanceof Write.Add add) {
+      long ttlMs = previous instanceof Write.Put put ? put.ttlMs() : 0;
+      merged =
+          new Write.Put(
+              add.key(), Decimals.formatLong(computeSum(add, applyWrite(previous, null))), ttlMs);
     }
     writesByKey.put(write.key(), merged);
     sizeBytes += merged.getSizeBytes() - (previous == null ? 0 : previous.getSizeBytes());
+  }
+
+  private Write mergeAfterAdds(MergedAdd adds, Write write) {
+    countExtraOperations(adds.listRangeChecks(), -1);
+    if (write instanceof Write.Add add) {
+      MergedAdd extended = adds.appendAdd(add);
+      mergedAdds.put(add.key(), extended);
+      countExtraOperations(extended.listRangeChecks(), 1);
+      return extended.sum();
+    }
+    mergedAdds.remove(write.key());
+    adds.listRangeChecks().forEach(this::appendCondition);
+    appendCondition(new Condition.Addable(adds.sum()));
+    replacedAdds.add(adds);
+    return write;
+  }
+
+  private void countExtraOperations(List<? extends Operation> operations, int sign) {
+    for (Operation operation : operations) {
+      extraOperationCount += sign;
+      sizeBytes += (long) sign * operation.getSizeBytes();
+    }
   }
 
   private void appendCondition(Condition condition) {
@@ -47,7 +89,7 @@ public final class WriteBuffer {
   }
 
   private int getOperationCount() {
-    return writesByKey.size() + conditions.size();
+    return writesByKey.size() + conditions.size() + extraOperationCount;
   }
 
   public long estimateHeapBytes() {
@@ -60,11 +102,24 @@ public final class WriteBuffer {
 
   /** Returns the writes in the order in which their keys were first written. */
   public List<Write> getWrites() {
-    return new ArrayList<>(writesByKey.values());
+    List<Write> writes = new ArrayList<>(writesByKey.values());
+    unmergedWrites.values().forEach(writes::addAll);
+    return writes;
   }
 
   public List<Condition> getConditions() {
-    return List.copyOf(conditions);
+    List<Condition> all = new ArrayList<>(conditions);
+    mergedAdds.values().forEach(adds -> all.addAll(adds.listRangeChecks()));
+    return all;
+  }
+
+  /** Returns {@code message}, but with the caller's own add if it names a merged one's floor. */
+  public String restoreMessage(String message) {
+    return Stream.concat(mergedAdds.values().stream(), replacedAdds.stream())
+        .filter(adds -> adds.sum().describeCrossedFloor().equals(message))
+        .map(adds -> adds.floorSource().describeCrossedFloor())
+        .findFirst()
+        .orElse(message);
   }
 
   /** Returns the view that a read of {@code keys} has now. Later writes do not change it. */
@@ -73,18 +128,28 @@ public final class WriteBuffer {
       return new View(keys, List.of());
     }
     List<@Nullable Write> writes = new ArrayList<>(keys.size());
+    Map<Key, List<Write>> laterWrites = new HashMap<>();
     for (Key key : keys) {
       writes.add(writesByKey.get(key));
+      if (unmergedWrites.containsKey(key)) {
+        laterWrites.put(key, List.copyOf(unmergedWrites.get(key)));
+      }
     }
-    return new View(keys, writes);
+    return new View(keys, writes, laterWrites);
   }
 
   /**
    * The buffered writes that one read sees.
    *
    * @param writes empty, or one element per key, null where the key has no write
+   * @param laterWrites the unmerged writes that follow those
    */
-  public record View(List<Key> keys, List<@Nullable Write> writes) {
+  public record View(
+      List<Key> keys, List<@Nullable Write> writes, Map<Key, List<Write>> laterWrites) {
+    public View(List<Key> keys, List<@Nullable Write> writes) {
+      this(keys, writes, Map.of());
+    }
+
     /**
      * Returns whether the read must lock exclusively: a key that is read and added to mixes modes.
      */
@@ -107,6 +172,9 @@ public final class WriteBuffer {
         Write write = writes.get(i);
         if (write != null) {
           values.set(i, applyWrite(write, values.get(i)));
+          for (Write later : laterWrites.getOrDefault(write.key(), List.of())) {
+            values.set(i, applyWrite(later, values.get(i)));
+          }
         }
       }
       return values;
@@ -128,29 +196,5 @@ public final class WriteBuffer {
       throw new RequestException(ErrorCode.CONDITION_FAILED, violation);
     }
     return Decimals.parseLong(value).orElseThrow() + add.delta();
-  }
-
-  private static Write mergeAdd(Write previous, Write.Add add) {
-    if (previous instanceof Write.Add first) {
-      // value + first.delta >= first.floor exactly when the final sum >= first.floor + add.delta.
-      boolean isFirstFloorImplied =
-          first.floor() == Write.NO_FLOOR
-              || (add.delta() < 0 && first.floor() < Long.MIN_VALUE - add.delta());
-      long firstFloor = isFirstFloorImplied ? Write.NO_FLOOR : addExactly(first.floor(), add);
-      return new Write.Add(
-          add.key(), addExactly(first.delta(), add), Math.max(firstFloor, add.floor()));
-    }
-    long ttlMs = previous instanceof Write.Put put ? put.ttlMs() : 0;
-    return new Write.Put(
-        add.key(), Decimals.formatLong(computeSum(add, applyWrite(previous, null))), ttlMs);
-  }
-
-  private static long addExactly(long value, Write.Add add) {
-    long sum = value + add.delta();
-    if ((sum < value) != (add.delta() < 0)) {
-      throw new RequestException(
-          ErrorCode.CONDITION_FAILED, add.describeFailure("the result would overflow int64"));
-    }
-    return sum;
   }
 }

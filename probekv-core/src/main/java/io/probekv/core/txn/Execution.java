@@ -88,7 +88,7 @@ final class Execution {
             isRecordLocked ? null : request.begin(),
             buffer.getWrites(),
             buffer.getConditions()),
-        this::onCommitReply);
+        reply -> onCommitReply(reply.restoreOperation(buffer)));
   }
 
   private void onCommitReply(Reply reply) {

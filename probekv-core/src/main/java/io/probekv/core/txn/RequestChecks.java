@@ -1,6 +1,7 @@
 package io.probekv.core.txn;
 
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.txn.commit.AddRanges;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
@@ -54,10 +55,13 @@ final class RequestChecks {
       return "a read-only transaction cannot write or check conditions";
     }
     Set<Key> keys = new ObjectOpenHashSet<>(Math.min(writes.size(), Limits.MAX_TRANSACTION_KEYS));
+    Set<Key> unmergedKeys = AddRanges.findUnmergedKeys(writes);
     long totalBytes = 0;
     for (Write write : writes) {
       String problem =
-          keys.add(write.key()) ? Limits.checkWrite(write) : "a commit has two writes to one key";
+          keys.add(write.key()) || unmergedKeys.contains(write.key())
+              ? Limits.checkWrite(write)
+              : "a commit has two writes to one key";
       if (problem != null) {
         return problem;
       }

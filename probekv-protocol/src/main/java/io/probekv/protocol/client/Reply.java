@@ -2,6 +2,7 @@ package io.probekv.protocol.client;
 
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.WriteBuffer;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Tag;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,13 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Reply
     permits Reply.Ok, Reply.Failure, TxnReply, ClusterReply, InspectReply {
   Codec<Reply> CODEC = Codec.of(Reply.class);
+
+  /** Returns this reply to the commit of {@code buffer}, in terms of the caller's operations. */
+  default Reply restoreOperation(WriteBuffer buffer) {
+    return this instanceof Failure failure && failure.code == ErrorCode.CONDITION_FAILED
+        ? new Failure(failure.code, buffer.restoreMessage(failure.message), failure.age, null)
+        : this;
+  }
 
   /** Success without a result. */
   @Tag(0)

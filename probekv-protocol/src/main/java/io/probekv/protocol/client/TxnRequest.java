@@ -72,9 +72,9 @@ public sealed interface TxnRequest extends Request {
   }
 
   /**
-   * Commits {@code writes}, at most one per key, if all {@code conditions} hold. No read may be
-   * pending. The reply is {@link Reply.Ok}. That reply and {@code CONDITION_FAILED} both prove that
-   * the attempt's reads were valid, so a commit without writes validates a decline.
+   * Commits {@code writes}, as a {@code WriteBuffer} merges them, if all {@code conditions} hold.
+   * No read may be pending. The reply is {@link Reply.Ok}. That reply and {@code CONDITION_FAILED}
+   * both prove that the attempt's reads were valid, so a commit without writes validates a decline.
    */
   @Tag(1)
   record Commit(

@@ -63,6 +63,7 @@ public sealed interface ShardMessage extends PeerMessage {
    * @param readsUncommitted whether the values may be writes of undecided transactions
    * @param reservedAdd if present, the call reads nothing, and takes the lock of this add for the
    *     transaction's next attempt to commit
+   * @param confirmsLeadership the shard answers only after a quorum has confirmed its leadership
    */
   @Tag(41)
   record Acquire(
@@ -74,8 +75,32 @@ public sealed interface ShardMessage extends PeerMessage {
       boolean readsUncommitted,
       List<Key> keys,
       boolean truncatesValues,
-      Write.@Nullable Add reservedAdd)
-      implements LockingCall {}
+      Write.@Nullable Add reservedAdd,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean confirmsLeadership)
+      implements LockingCall {
+    public Acquire(
+        int shardId,
+        TxnId txnId,
+        int waitId,
+        LockOptions options,
+        LockMode mode,
+        boolean readsUncommitted,
+        List<Key> keys,
+        boolean truncatesValues,
+        Write.@Nullable Add reservedAdd) {
+      this(
+          shardId,
+          txnId,
+          waitId,
+          options,
+          mode,
+          readsUncommitted,
+          keys,
+          truncatesValues,
+          reservedAdd,
+          false);
+    }
+  }
 
   /**
    * Locks the keys of {@code writes} and {@code conditions}, checks the conditions, and logs the
@@ -89,6 +114,7 @@ public sealed interface ShardMessage extends PeerMessage {
    * @param maxAddWaitMs if positive, the shard withdraws the attempt after so long a wait for
    *     locks. The deadlock detector does not see such a wait
    * @param deadlineTimestamp if positive, a shard whose clock has passed it refuses the attempt
+   * @param omitsRangeChecks the shard withdraws the attempt if it adds to a large value
    */
   @Tag(42)
   record Prepare(
@@ -104,7 +130,8 @@ public sealed interface ShardMessage extends PeerMessage {
       List<Write> writes,
       List<Condition> conditions,
       LogicalWrites logicalWrites,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) long deadlineTimestamp)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long deadlineTimestamp,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean omitsRangeChecks)
       implements LockingCall {}
 
   /** Replaces a {@link Prepare}: refuses the transaction durably unless it is already prepared. */

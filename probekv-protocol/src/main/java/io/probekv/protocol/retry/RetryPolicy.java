@@ -60,7 +60,7 @@ public final class RetryPolicy {
   private final Settings settings;
   private final long startMicros;
   private final @Nullable RetryBudget budget;
-  private final @Nullable RecordDeadline recordDeadline;
+  private @Nullable RecordDeadline recordDeadline;
   private long age;
   private int contentionCount;
   private int refusalCount;
@@ -82,6 +82,13 @@ public final class RetryPolicy {
         settings.idempotent && settings.recordTtlMs > 0
             ? new RecordDeadline(nowMicros, settings.recordTtlMs)
             : null;
+  }
+
+  /** Records that the request may have been sent {@code delayMs} before the call started. */
+  public void backdateRequest(long delayMs) {
+    if (recordDeadline != null) {
+      recordDeadline = new RecordDeadline(startMicros - delayMs * 1000, settings.recordTtlMs);
+    }
   }
 
   /** Returns the window of an attempt that begins now, or null if the record never expires. */

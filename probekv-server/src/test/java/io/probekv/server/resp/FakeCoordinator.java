@@ -111,6 +111,9 @@ final class FakeCoordinator implements CoordinatorAccess.Factory {
     public void truncateValues() {}
 
     @Override
+    public void requireCurrentValue(Key key) {}
+
+    @Override
     public void sendRollback() {
       rolledBack = true;
     }

@@ -238,6 +238,9 @@ public class RespFuzzTest {
       public void truncateValues() {}
 
       @Override
+      public void requireCurrentValue(Key key) {}
+
+      @Override
       public void sendRollback() {
         openCount -= open ? 1 : 0;
         open = false;

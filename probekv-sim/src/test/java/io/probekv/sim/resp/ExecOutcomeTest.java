@@ -58,6 +58,22 @@ class ExecOutcomeTest {
   }
 
   @Test
+  void commandInTheSocketOfAPausedServerDoesNotOutliveTheRecordOfAResend() {
+    String command = "TXN.EXEC id EX 5 ADD a 1";
+    resp.cluster.getServer(1).getProcess().pause();
+    CompletableFuture<String> first = client.sendCommand(command);
+    resp.simulator.runForMs(1_000);
+    assertThat(other.runCommand(command)).isEqualTo("+OK");
+    resp.simulator.runForMs(6_000);
+    resp.cluster.getServer(1).getProcess().resume();
+
+    assertThat(resp.awaitReply(first)).containsAnyOf("+OK", UNKNOWN);
+    assertThat(other.runCommand("GET a")).isEqualTo("1");
+    resp.simulator.runForMs(1_200);
+    assertThat(client.runCommand("TXN.EXEC next EX 5 ADD a 1")).isEqualTo("+OK");
+  }
+
+  @Test
   void copyThatTimesOutBeforeAnotherCommitsGetsOutcomeUnknown() {
     Client holder = resp.connect(3, 0);
     String token = holder.beginTransaction("GETFORUPDATE a");

@@ -74,6 +74,15 @@ class RespIdempotencyTest {
         .startsWith("-ERR digest length 0");
   }
 
+  @Test
+  void cutOffLeaderGivesNoTokenForAKeyThatHasCommitted() {
+    int leaderId = resp.isolateLeader("id");
+    commitPayment(resp.connect(leaderId % SimRespCluster.SERVER_COUNT + 1, 0), "IDEMPOTENCY id");
+
+    assertThat(resp.connect(leaderId, 0).runCommand("TXN.BEGIN IDEMPOTENCY id"))
+        .startsWith("-UNAVAILABLE");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -83,13 +92,13 @@ class RespIdempotencyTest {
         "TXN.DECLINE %s"
       })
   void tokenForAKeyThatCommittedBehindACutOffLeaderGetsNoOutcome(String end) {
-    int leaderId = resp.isolateLeader("id");
+    int leaderId =
+        resp.cluster.getLeaderId(resp.cluster.getMap().findShard(Key.of("id").getSlot()).id());
     Client stale = resp.connect(leaderId, 0);
     Client current = resp.connect(leaderId % SimRespCluster.SERVER_COUNT + 1, 0);
+    String token = stale.beginTransaction("IDEMPOTENCY id DIGEST pay:5");
+    resp.isolateLeader("id");
     commitPayment(current, "IDEMPOTENCY id DIGEST pay:5");
-    String begin = stale.runCommand("TXN.BEGIN IDEMPOTENCY id DIGEST pay:5");
-    assertThat(begin).startsWith("[");
-    String token = parseToken(begin);
 
     assertThat(stale.runCommand(end.formatted(token))).matches("-(UNAVAILABLE|OUTCOME_UNKNOWN) .*");
     resp.cluster.getNetwork().healPartitions();

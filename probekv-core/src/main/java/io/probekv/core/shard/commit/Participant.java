@@ -2,6 +2,7 @@ package io.probekv.core.shard.commit;
 
 import io.probekv.core.flow.Costs;
 import io.probekv.core.shard.admission.ContentionAdmission;
+import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.leader.ShardEnvironment;
 import io.probekv.core.shard.locking.CallLocker;
@@ -11,10 +12,13 @@ import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.locking.TransactionRegistry;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
+import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
@@ -151,6 +155,10 @@ public final class Participant implements CallLocker.Listener {
       return;
     }
     List<Key> refusedKeys = locks.getStripes().listRefusedKeys(transaction, request);
+    if (refusedKeys.isEmpty() && request.omitsRangeChecks()) {
+      refusedKeys =
+          request.writes().stream().filter(this::addsToLargeValue).map(Write::key).toList();
+    }
     if (refusedKeys.isEmpty()) {
       voter.logPrepare(transaction, request);
     } else {
@@ -263,5 +271,14 @@ public final class Participant implements CallLocker.Listener {
       }
     }
     return null;
+  }
+
+  private boolean addsToLargeValue(Write write) {
+    return write instanceof Write.Add
+        && Write.Add.isLarge(
+            Decimals.parseLong(
+                    StoredValues.decodeValue(
+                        state.getData().readLatest(write.key(), Limits.TRUNCATED_VALUE_BYTES)))
+                .orElse(0));
   }
 }

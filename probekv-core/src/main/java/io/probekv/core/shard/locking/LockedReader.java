@@ -41,7 +41,7 @@ public final class LockedReader {
           transaction.addReadStripedKey(acquire.keys().get(i));
         }
       }
-      environment.sendResponse(
+      CoordinatorMessage.Granted granted =
           new CoordinatorMessage.Granted(
               acquire.txnId(),
               acquire.waitId(),
@@ -52,7 +52,12 @@ public final class LockedReader {
               context.loop.getQueueingDelayMicros(),
               values,
               attributes.getKinds(),
-              attributes.getTtlsMs()));
+              attributes.getTtlsMs());
+      if (acquire.confirmsLeadership()) {
+        context.replica.confirmLeadership(() -> environment.sendResponse(granted));
+      } else {
+        environment.sendResponse(granted);
+      }
     }
   }
 }

@@ -3,14 +3,19 @@ package io.probekv.core.txn.commit;
 import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.core.txn.read.LockingRead;
+import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
+import io.probekv.protocol.RequestException;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.Vote;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +36,12 @@ public final class CommitSequence {
 
   final Transaction transaction;
   final long requestId;
-  final TxnRequest.Commit request;
+
+  /** What the next attempt commits. */
+  TxnRequest.Commit request;
+
+  /** The request with all its range checks, while {@link #request} omits some. */
+  private TxnRequest.@Nullable Commit fullRequest;
 
   /** The timestamp after which shards refuse its prepares, or 0. */
   final long deadlineTimestamp;
@@ -54,10 +64,41 @@ public final class CommitSequence {
   public void start(@Nullable String problem) {
     transaction.markCommitting();
     if (problem == null) {
-      lockKeysAndAttempt(List.of(), LockMode.EXCLUSIVE);
+      mergeAddsAndAttempt();
     } else {
       new ReadOnlyCommit(transaction, requestId, CoordinatorOperation.OK).start(problem);
     }
+  }
+
+  private void mergeAddsAndAttempt() {
+    Set<Key> unmergedKeys = AddRanges.findUnmergedKeys(request.writes());
+    if (!unmergedKeys.isEmpty()) {
+      List<Key> keys = unmergedKeys.stream().sorted().toList();
+      lockKeys(keys, LockMode.EXCLUSIVE, values -> mergeWrites(keys, (TxnReply.Values) values));
+      return;
+    }
+    List<Condition> conditions = AddRanges.omitSmallRangeChecks(request);
+    if (conditions.size() < request.conditions().size()) {
+      fullRequest = request;
+      request = new TxnRequest.Commit(request.handle(), null, request.writes(), conditions);
+    }
+    lockKeysAndAttempt(List.of(), LockMode.EXCLUSIVE);
+  }
+
+  private void mergeWrites(List<Key> keys, TxnReply.Values values) {
+    try {
+      request = AddRanges.mergeWrites(request, keys, values);
+    } catch (RequestException e) {
+      new ReadOnlyCommit(
+              transaction, requestId, transaction.createFailure(e.getCode(), e.getMessage()))
+          .start(null);
+      return;
+    }
+    mergeAddsAndAttempt();
+  }
+
+  boolean omitsRangeChecks() {
+    return fullRequest != null;
   }
 
   Set<Key> getHomeKeys() {
@@ -97,6 +138,10 @@ public final class CommitSequence {
     } else {
       vote.refusedKeys().stream().filter(Key::isStripe).forEach(this::avoidStripes);
       List<Key> counters = vote.refusedKeys().stream().filter(key -> !key.isStripe()).toList();
+      if (fullRequest != null && !counters.isEmpty()) {
+        request = fullRequest;
+        fullRequest = null;
+      }
       nextStep = () -> lockKeysAndAttempt(counters, LockMode.EXCLUSIVE);
     }
     new Withdrawal(transaction, requestId, attempt, shardId, reservedAdd, nextStep).start(null);
@@ -119,6 +164,13 @@ public final class CommitSequence {
       return;
     }
     List<Key> readKeys = Stream.concat(keys.stream(), counters.stream()).distinct().toList();
+    lockKeys(
+        readKeys,
+        counters.isEmpty() ? mode : LockMode.EXCLUSIVE,
+        values -> CommitPlanner.planAttempt(this).start(null));
+  }
+
+  private void lockKeys(List<Key> readKeys, LockMode mode, Consumer<Reply> onValues) {
     WriteCommit expectedAttempt =
         new WriteCommit(
             this,
@@ -128,11 +180,11 @@ public final class CommitSequence {
             transaction,
             requestId,
             readKeys,
-            counters.isEmpty() ? mode : LockMode.EXCLUSIVE,
+            mode,
             false,
             (read, values) -> {
               transaction.removeRequest(read);
-              CommitPlanner.planAttempt(this).start(null);
+              onValues.accept(values);
             })
         .withCommitIntents(() -> expectedAttempt.listLocksExcept(readKeys))
         .start(null);

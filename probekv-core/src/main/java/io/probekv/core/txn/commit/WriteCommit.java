@@ -339,7 +339,8 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
               writesByShard.get(shardId),
               conditionsByShard.getOrDefault(shardId, List.of()),
               shardId == participants[0] ? logicalWrites : logicalWrites.withoutAddedWrites(),
-              sequence.deadlineTimestamp);
+              sequence.deadlineTimestamp,
+              sequence.omitsRangeChecks());
       if (maxAddWaitMs > 0) {
         sendCall(prepare);
       } else {

@@ -3,6 +3,7 @@ package io.probekv.core.txn.lifecycle;
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.core.txn.context.TxnSettings;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
@@ -29,6 +30,7 @@ public abstract class Session implements ReplySink {
   private Set<Long> killedHandles = Set.of();
 
   private ClientQuota quota = new ClientQuota();
+  private @Nullable Key currentValueKey;
   private boolean truncatesValues;
   private boolean recordsDuration = true;
   private boolean closed;
@@ -52,6 +54,15 @@ public abstract class Session implements ReplySink {
    */
   public final void truncateValues() {
     truncatesValues = true;
+  }
+
+  /** Makes its locking reads of {@code key} see every acknowledged commit, without a validation. */
+  public final void requireCurrentValue(Key key) {
+    currentValueKey = key;
+  }
+
+  public boolean needsCurrentValue(List<Key> keys) {
+    return currentValueKey != null && keys.contains(currentValueKey);
   }
 
   /** Leaves the duration of its transactions to the caller, who knows when they arrived. */

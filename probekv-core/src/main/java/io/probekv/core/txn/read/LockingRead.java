@@ -108,7 +108,8 @@ public final class LockingRead extends KeyRead {
                   readsUncommitted,
                   shardKeys,
                   transaction.getSession().truncatesValues(),
-                  null));
+                  null,
+                  transaction.getSession().needsCurrentValue(shardKeys)));
         });
     WaitChain waitChain = transaction.findWaitChain();
     if (waitChain != null) {

@@ -1,5 +1,6 @@
 package io.probekv.server.resp.attempt;
 
+import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import java.util.function.Consumer;
@@ -39,6 +40,9 @@ public interface CoordinatorAccess {
 
   /** Makes its reads, whose keys must be distinct, return only the start of each value. */
   void truncateValues();
+
+  /** Makes its locking reads of {@code key} see every acknowledged commit. */
+  void requireCurrentValue(Key key);
 
   /** Ends the attempt. The reply of a pending commit tells whether it was cancelled. */
   void sendRollback();

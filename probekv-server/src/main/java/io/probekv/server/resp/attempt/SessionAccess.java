@@ -5,6 +5,7 @@ import io.probekv.core.txn.ClientSession;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.core.txn.lifecycle.ClientOrigin;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.server.net.LoopContext;
@@ -86,6 +87,13 @@ public final class SessionAccess implements CoordinatorAccess {
   public void truncateValues() {
     if (session != null) {
       session.truncateValues();
+    }
+  }
+
+  @Override
+  public void requireCurrentValue(Key key) {
+    if (session != null) {
+      session.requireCurrentValue(key);
     }
   }
 

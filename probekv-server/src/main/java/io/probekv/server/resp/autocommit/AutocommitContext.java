@@ -9,6 +9,7 @@ import io.probekv.server.resp.attempt.CoordinatorAccess;
 /** What one loop's commands share if each is a whole transaction that the server retries. */
 public final class AutocommitContext {
   final Loop loop;
+  final PauseMonitor pauses;
   private final GroupCommitter groupCommitter;
   private final CoordinatorAccess.Factory attempts;
   private final RetryBudget retryBudget = new RetryBudget();
@@ -16,6 +17,7 @@ public final class AutocommitContext {
   public AutocommitContext(Loop loop, CoordinatorAccess.Factory attempts) {
     this.loop = loop;
     this.attempts = attempts;
+    pauses = new PauseMonitor(loop);
     groupCommitter = new GroupCommitter(loop, this::createCommandAttempt);
   }
 

@@ -53,6 +53,9 @@ public final class ExecuteCall {
             context.createRetryPolicy(settings, queuedMs),
             this::startAttempt,
             (failure, lastAbort) -> reportFailure(failure));
+    retries
+        .getPolicy()
+        .backdateRequest(context.pauses.getUnreadMs(context.loop.getMonotonicMs() - queuedMs));
   }
 
   /** Starts the first attempt, and returns what retries it. */

@@ -39,6 +39,7 @@ final class PlainTransaction {
   private final List<DataCommand> commands;
   private final Consumer<List<RespValue>> onSuccess;
   private final Consumer<Reply.Failure> onFailure;
+  private @Nullable WriteBuffer sentBuffer;
   private boolean cancelled;
 
   PlainTransaction(
@@ -121,6 +122,7 @@ final class PlainTransaction {
     }
     Evaluation evaluation = evaluateCommands(stored);
     WriteBuffer buffer = evaluation.buffer();
+    sentBuffer = buffer;
     sendRequest(
         new TxnRequest.Commit(HANDLE, begin, buffer.getWrites(), buffer.getConditions()),
         reply -> evaluation.report().run());
@@ -184,7 +186,8 @@ final class PlainTransaction {
     coordinator.sendRequest(
         request,
         reply -> {
-          if (reply instanceof Reply.Failure failure) {
+          if ((sentBuffer == null ? reply : reply.restoreOperation(sentBuffer))
+              instanceof Reply.Failure failure) {
             coordinator.sendRollback();
             boolean isUnknown = failure.code() == ErrorCode.OUTCOME_UNKNOWN;
             onFailure.accept(cancelled && !isUnknown ? CANCELLED : failure);

@@ -47,6 +47,7 @@ final class TokenTransaction {
   private final ArrayDeque<Call> calls = new ArrayDeque<>(2);
 
   private Reply.@Nullable Failure rollbackCause;
+  private @Nullable WriteBuffer sentBuffer;
 
   TokenTransaction(
       CoordinatorAccess coordinator,
@@ -72,6 +73,7 @@ final class TokenTransaction {
     List<Key> lockedKeys = new ArrayList<>(read.exclusive() ? read.keys() : List.of());
     int recordIndex = lockedKeys.size();
     lockedKeys.add(idempotencyKey);
+    coordinator.requireCurrentValue(idempotencyKey);
     sendRequest(
         new TxnRequest.Read(HANDLE, options.attemptOptions(), true, lockedKeys),
         reply -> {
@@ -192,6 +194,7 @@ final class TokenTransaction {
       validateReads(() -> fail(Reply.Failure.of(e.getCode(), e.getMessage())));
       return;
     }
+    sentBuffer = buffer;
     sendRequest(
         new TxnRequest.Commit(HANDLE, null, buffer.getWrites(), buffer.getConditions()),
         reply -> end(new TokenOutcome(user, null, commit.checksum())));
@@ -206,7 +209,8 @@ final class TokenTransaction {
     coordinator.sendRequest(
         request,
         reply -> {
-          if (reply instanceof Reply.Failure failure) {
+          if ((sentBuffer == null ? reply : reply.restoreOperation(sentBuffer))
+              instanceof Reply.Failure failure) {
             boolean isUnknown = failure.code() == ErrorCode.OUTCOME_UNKNOWN;
             fail(rollbackCause == null || isUnknown ? failure : rollbackCause);
           } else if (rollbackCause == null || request instanceof TxnRequest.Commit) {

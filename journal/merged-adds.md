@@ -1,0 +1,22 @@
+# Overflow of merged adds
+
+A model tester pipelined `ADD k 1` and `ADD k -1` on 2^63-1, and got `+OK` twice. `ADD k 9223372036854775807 ADD k 1` on -(2^63-1) was
+declined for an overflow, although its result is 1. A crossed floor named an `ADDMIN` that the client had never sent.
+
+**Cause.** `WriteBuffer` replaced the adds to one key by their sum.
+
+**Fix.**
+
+- `MergedAdd` also yields a condition for its least and its greatest partial sum, if those are beyond the final one.
+- A condition makes an add's lock exclusive, and a credit with a fee is common on a hot key. So the coordinator omits the conditions of small
+  sums. A shard whose committed value is 2^62 or more in magnitude withdraws that attempt, and the next has them.
+- Deltas without an int64 sum stay separate writes. The coordinator locks and reads that key, and commits the result as a put.
+- A crossed floor is reported with the add that has the strictest one.
+
+**Limit.** The shard tests the committed value. If another transaction's add of over 2^61 is still undecided there, the partial sums
+are checked as if they came before it. No stored value overflows in either order.
+
+**Cost.** Adds of both signs to one key count as two or three operations towards the size limit. A coordinator of 1.0.0 locks such a
+key exclusively for a newer Java client, and refuses unmerged adds with `ERR`.
+
+**Test.** `MergedAddsTest`.

@@ -1,0 +1,91 @@
+package io.probekv.sim.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.Envelope;
+import io.probekv.sim.resp.SimRespCluster.Client;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Several adds to one key have the result of their execution in order. */
+class MergedAddsTest {
+  private static final long[] BASES = {
+    Long.MIN_VALUE, Long.MIN_VALUE / 2, -1, -1, -1, Long.MAX_VALUE / 2, Long.MAX_VALUE - 2
+  };
+
+  private final SimRespCluster resp = new SimRespCluster(1);
+  private final Client client = resp.connect(1, 0);
+
+  @Test
+  void transactionsNearTheLimitsMatchSequentialExecution() {
+    Random random = new Random(1);
+    for (int id = 0; id < 1_000; id++) {
+      long initial = drawNumber(random);
+      BigInteger value = BigInteger.valueOf(initial);
+      StringBuilder command = new StringBuilder("TXN.EXEC id" + id + " ADD other 1");
+      boolean fails = false;
+      for (int count = 2 + random.nextInt(3); count > 0; count--) {
+        long number = drawNumber(random);
+        long floor = random.nextInt(4) == 0 ? drawNumber(random) : Long.MIN_VALUE;
+        if (random.nextInt(8) == 0) {
+          command.append(" SET k ").append(number);
+          value = BigInteger.valueOf(number);
+        } else {
+          command.append(" ADDMIN k ").append(number).append(' ').append(floor);
+          value = value.add(BigInteger.valueOf(number));
+          fails |= value.bitLength() >= Long.SIZE || value.longValue() < floor;
+        }
+      }
+      client.runCommand("SET k " + initial);
+
+      assertThat(client.runCommand(command.toString()))
+          .as("%s on %d", command, initial)
+          .startsWith(fails ? "-CONDITION_FAILED" : "+OK");
+      assertThat(client.runCommand("GET k"))
+          .isEqualTo(fails ? Long.toString(initial) : value.toString());
+    }
+  }
+
+  @Test
+  void pipelinedAddsHaveTheirOwnResults() {
+    client.runCommand("SET k " + Long.MAX_VALUE);
+
+    assertThat(client.sendPipeline("ADD k 1", "ADD k -1", "GET k"))
+        .map(reply -> resp.awaitReply(reply).split(" ", 2)[0])
+        .containsExactly("-CONDITION_FAILED", "+OK", Long.toString(Long.MAX_VALUE - 1));
+  }
+
+  @Test
+  void ordinaryAddsOfBothSignsNeedNoExclusiveLock() {
+    List<Envelope> calls =
+        resp.cluster
+            .getNetwork()
+            .recordMessages(envelope -> envelope.message() instanceof ShardMessage.LockingCall);
+
+    assertThat(
+            client.runCommand("TXN.COMMIT " + client.beginTransaction("") + " ADD k 500 ADD k -15"))
+        .isEqualTo("+OK");
+
+    assertThat(calls)
+        .singleElement()
+        .matches(call -> ((ShardMessage.Prepare) call.message()).conditions().isEmpty());
+  }
+
+  @Test
+  void crossedFloorNamesAnOperationThatWasSent() {
+    String expected = "-CONDITION_FAILED ADDMIN k -5 0 failed";
+
+    assertThat(client.runCommand("TXN.EXEC id ADDMIN k -5 0 ADD k 7")).startsWith(expected);
+    assertThat(
+            client.runCommand(
+                "TXN.COMMIT " + client.beginTransaction("") + " ADD k 1 ADDMIN k -5 0"))
+        .startsWith(expected);
+  }
+
+  private static long drawNumber(Random random) {
+    return BASES[random.nextInt(BASES.length)] + random.nextInt(3);
+  }
+}
