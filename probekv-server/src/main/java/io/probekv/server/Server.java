@@ -29,6 +29,7 @@ import io.probekv.server.net.NetworkSettings;
 import io.probekv.server.net.PeerTransport;
 import io.probekv.server.resp.RespPipeline;
 import io.probekv.server.security.Authenticator;
+import io.probekv.server.storage.ClockFile;
 import io.probekv.server.storage.DataDirectory;
 import io.probekv.server.storage.ServerStorage;
 import io.probekv.server.storage.StorageSettings;
@@ -204,6 +205,7 @@ public final class Server {
                 assignment.clusterVersion(),
                 bootstrapper::saveClusterVersion,
                 FatalErrors::haltWithReason),
+            new ClockFile(directory.getPath()),
             assignment.isBootstrapping(),
             map -> {
               bootstrapper.saveMap(map);

@@ -4,11 +4,15 @@ import io.probekv.client.ScanPage;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.feed.FeedEntry;
+import io.probekv.protocol.feed.WallClockSample;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One checksummed block of a backup file. docs/backup.md has the layout. */
 public sealed interface BackupBlock {
@@ -58,9 +62,17 @@ public sealed interface BackupBlock {
     }
   }
 
-  /** Every commit after {@code afterTimestamp}, up to and including {@code resolvedTimestamp}. */
+  /**
+   * Every commit after {@code afterTimestamp}, up to and including {@code resolvedTimestamp}.
+   *
+   * @param wallClock a sample from when the block was written
+   */
   @Tag(5)
-  record Changes(long afterTimestamp, long resolvedTimestamp, Compressed entries)
+  record Changes(
+      long afterTimestamp,
+      long resolvedTimestamp,
+      Compressed entries,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) @Nullable WallClockSample wallClock)
       implements BackupBlock {
     private static final int TARGET_BYTES = 1 << 20;
     private static final Codec<FeedEntries> CODEC = Codec.of(FeedEntries.class);
@@ -91,7 +103,11 @@ public sealed interface BackupBlock {
 
     private static Changes create(long after, List<FeedEntry> entries, long resolved) {
       return new Changes(
-          after, resolved, Compressed.compressValue(CODEC, new FeedEntries(entries)));
+          after, resolved, Compressed.compressValue(CODEC, new FeedEntries(entries)), null);
+    }
+
+    Changes withWallClock(@Nullable WallClockSample sample) {
+      return new Changes(afterTimestamp, resolvedTimestamp, entries, sample);
     }
 
     List<FeedEntry> decodeEntries() {

@@ -23,6 +23,7 @@ final class BackupIndex {
   private final long[] keyCountsByRange = new long[SlotRanges.COUNT];
   private final long[] scanTimestampsByRange = new long[SlotRanges.COUNT];
   private final List<ChangeBlock> changeBlocks = new ArrayList<>();
+  private final WallClockIndex wallClocks = new WallClockIndex();
   private @Nullable BackupState state;
   private @Nullable IOException damage;
 
@@ -70,6 +71,26 @@ final class BackupIndex {
     return changeBlocks;
   }
 
+  WallClockIndex getWallClocks() {
+    return wallClocks;
+  }
+
+  /** Also gives the range in Unix times, if those differ from the cluster's. */
+  String describeRestorableRange() {
+    BackupState current = getState();
+    long firstMicros = wallClocks.convertToUnixMicros(current.getEarliestTimestamp());
+    long lastMicros = wallClocks.convertToUnixMicros(current.resolvedTimestamp());
+    if (firstMicros == current.getEarliestTimestamp()
+        && lastMicros == current.resolvedTimestamp()) {
+      return current.describeRestorableRange();
+    }
+    return current.describeRestorableRange()
+        + " in the cluster's time, which for --time is "
+        + FeedCursor.toInstant(firstMicros)
+        + " to "
+        + FeedCursor.toInstant(lastMicros);
+  }
+
   String describeContents() {
     BackupState current = getState();
     return String.format(
@@ -77,7 +98,7 @@ final class BackupIndex {
         "%,d keys of cluster %s, %s",
         Arrays.stream(keyCountsByRange).sum(),
         ClusterMap.formatClusterId(current.header().clusterId()),
-        current.describeRestorableRange());
+        describeRestorableRange());
   }
 
   private void addSingleFile() throws IOException {
@@ -154,6 +175,9 @@ final class BackupIndex {
     if (block instanceof BackupBlock.Changes changes) {
       if (changes.afterTimestamp() != getState().resolvedTimestamp()) {
         return "the changes after " + FeedCursor.toInstant(getState().resolvedTimestamp());
+      }
+      if (changes.wallClock() != null) {
+        wallClocks.addSample(changes.wallClock());
       }
       changeBlocks.add(
           new ChangeBlock(changes.afterTimestamp(), changes.entries().originalBytes(), location));

@@ -13,6 +13,7 @@ import io.probekv.protocol.Printable;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.feed.FeedEntry;
+import io.probekv.protocol.feed.WallClockSample;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.security.SecureRandom;
@@ -50,6 +51,7 @@ final class BackupRun {
   private long bufferedBytes;
   private final RestoreIntervals restoreIntervals = new RestoreIntervals();
   private final AtomicLong copiedKeyCount = new AtomicLong();
+  private @Nullable WallClockSample wallClock;
   private boolean isResumed;
   private volatile boolean isStopRequested;
 
@@ -222,6 +224,7 @@ final class BackupRun {
       bufferedEntries.addAll(batch.getEntries());
       batch.getEntries().forEach(entry -> bufferedBytes += entry.getSizeBytes());
       batch.getEntries().forEach(restoreIntervals::addEntry);
+      recordWallClock(batch.getWallClock());
       if (snapshot.isDone()) {
         SlotRanges.awaitResult(snapshot);
         isDone =
@@ -270,12 +273,18 @@ final class BackupRun {
     return delay != null || (isContinuous && state.isRestorable());
   }
 
+  private void recordWallClock(@Nullable WallClockSample sample) {
+    if (sample != null && (wallClock == null || sample.timestamp() > wallClock.timestamp())) {
+      wallClock = WallClockIndex.confirmSample(sample, 1000 * System.currentTimeMillis());
+    }
+  }
+
   private void writeChanges(long resolvedTimestamp) throws IOException {
     long afterTimestamp = destination.getState().resolvedTimestamp();
     if (resolvedTimestamp > afterTimestamp) {
-      for (BackupBlock block :
+      for (BackupBlock.Changes block :
           BackupBlock.Changes.ofEntries(afterTimestamp, bufferedEntries, resolvedTimestamp)) {
-        destination.writeBlock(block);
+        destination.writeBlock(block.withWallClock(wallClock));
       }
       bufferedEntries.clear();
       bufferedBytes = 0;

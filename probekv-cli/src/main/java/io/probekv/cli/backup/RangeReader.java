@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges one range's snapshot with its changes, and yields the result in {@link Key} order. */
 final class RangeReader {
-  /** Not counted against a TTL, because timestamps can lead the clock that expires keys. */
-  private static final long EXPIRY_MARGIN_MS = 1000;
+  /**
+   * Not counted against a TTL, because timestamps can lead the clock that expires keys. The rest of
+   * the documented second allows for the age of a cutoff.
+   */
+  private static final long EXPIRY_MARGIN_MS = 750;
 
   /** The effect of all changes to one key. */
   private static final class KeyChanges {

@@ -70,6 +70,9 @@ public final class RestoreCommand implements Callable<Integer> {
         requireNoKeys(client, prefix);
       }
       BackupIndex index = VerifyBackupCommand.verifyBackup(path, spec.commandLine());
+      if (requestedTimestamp != null && !isTimestamp(Objects.requireNonNull(time))) {
+        requestedTimestamp = index.getWallClocks().convertToTimestamp(requestedTimestamp);
+      }
       Long startedTimestamp =
           !resume
               ? null
@@ -95,7 +98,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 Locale.ROOT,
                 "Restored %,d keys as of %s%n",
                 keyCount,
-                FeedCursor.toInstant(timestamp));
+                FeedCursor.toInstant(index.getWallClocks().convertToUnixMicros(timestamp)));
       }
     }
     return 0;
@@ -137,7 +140,7 @@ public final class RestoreCommand implements Callable<Integer> {
     IOException damage = index.findDamage();
     if (damage != null && (requested == null || requested > state.resolvedTimestamp())) {
       throw new IOException(
-          damage.getMessage() + "; with --time, it is " + state.describeRestorableRange(), damage);
+          damage.getMessage() + "; with --time, it is " + index.describeRestorableRange(), damage);
     }
     if (requested == null) {
       return state.resolvedTimestamp();
@@ -145,17 +148,21 @@ public final class RestoreCommand implements Callable<Integer> {
     if (requested < state.getEarliestTimestamp() || requested > state.resolvedTimestamp()) {
       throw new IllegalStateException(
           "time "
-              + FeedCursor.toInstant(requested)
+              + FeedCursor.toInstant(index.getWallClocks().convertToUnixMicros(requested))
               + " is not in "
               + path
               + ", which is "
-              + state.describeRestorableRange());
+              + index.describeRestorableRange());
     }
     return requested;
   }
 
+  private static boolean isTimestamp(String text) {
+    return text.matches("\\d{15,18}");
+  }
+
   private static long parseTime(String text) {
-    if (text.matches("\\d{15,18}")) {
+    if (isTimestamp(text)) {
       return Long.parseLong(text);
     }
     try {

@@ -5,15 +5,19 @@ import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.feed.FeedEntry;
+import io.probekv.protocol.feed.WallClockSample;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Every {@link FeedBatch}. Backups copy its entries without decoding them. */
 public final class EntryBatch implements FeedBatch {
   private final List<FeedEntry> entries;
   private final FeedCursor cursor;
+  private final @Nullable WallClockSample wallClock;
 
-  EntryBatch(List<FeedEntry> entries, FeedCursor cursor) {
+  EntryBatch(List<FeedEntry> entries, FeedCursor cursor, @Nullable WallClockSample wallClock) {
+    this.wallClock = wallClock;
     this.entries = entries;
     this.cursor = cursor;
   }
@@ -48,5 +52,10 @@ public final class EntryBatch implements FeedBatch {
   @Override
   public String getCursor() {
     return cursor.toString();
+  }
+
+  /** Returns the median of the shard leaders' latest samples, or null if none has sent one. */
+  public @Nullable WallClockSample getWallClock() {
+    return wallClock;
   }
 }

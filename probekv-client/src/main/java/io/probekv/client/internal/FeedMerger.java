@@ -15,11 +15,14 @@ import io.probekv.protocol.feed.FeedPosition;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.feed.FeedStatus;
+import io.probekv.protocol.feed.WallClockSample;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,12 +40,16 @@ final class FeedMerger {
 
   private static final int MIN_PAGE_BYTES = 32 << 10;
 
+  /** After this long without progress, the shards are told to suspend their retention. */
+  private static final long STALL_MICROS = 500_000;
+
   private final FeedTransport transport;
   private final FeedOptions options;
   private final FeedFilter filter;
   private final Map<Integer, ShardStream> streamsByFirstSlot = new TreeMap<>();
   private FeedCursor cursor;
   private int fetchingCount;
+  private long progressMicros;
   private @Nullable CompletableFuture<FeedBatch> pendingPoll;
   private long pollDeadlineMicros;
   private @Nullable RuntimeException failure;
@@ -53,6 +60,7 @@ final class FeedMerger {
     this.options = options;
     filter = new FeedFilter(options.prefix(), options.partitionIndex(), options.partitionCount());
     this.cursor = cursor;
+    progressMicros = transport.getNowMicros();
     FeedPosition position = FeedPosition.createAfter(cursor.timestamp());
     for (ShardInfo shard : transport.getClusterMap().shards()) {
       streamsByFirstSlot.put(shard.firstSlot(), new ShardStream(shard.firstSlot(), position));
@@ -95,6 +103,10 @@ final class FeedMerger {
     }
     if (failure == null) {
       transport.schedule(POLL_INTERVAL_MICROS, this::tick);
+      if (computeCompleteTimestamp() > cursor.timestamp()) {
+        // It is the consumer that is slow.
+        progressMicros = transport.getNowMicros();
+      }
       List.copyOf(streamsByFirstSlot.values()).forEach(this::fetchPage);
       deliverBatch();
     }
@@ -105,11 +117,9 @@ final class FeedMerger {
     if (poll == null || poll.isDone()) {
       return;
     }
-    long timestamp = Long.MAX_VALUE;
-    for (ShardStream stream : streamsByFirstSlot.values()) {
-      timestamp = Math.min(timestamp, stream.position.getCompleteTimestamp());
-    }
+    long timestamp = computeCompleteTimestamp();
     if (timestamp > cursor.timestamp()) {
+      progressMicros = transport.getNowMicros();
       delayReason = null;
     } else if (transport.getNowMicros() < pollDeadlineMicros) {
       return;
@@ -121,11 +131,28 @@ final class FeedMerger {
       stream.drainEntries(timestamp, entries);
     }
     entries.sort(FeedEntry::compareEntries);
-    FeedBatch batch = new EntryBatch(entries, cursor);
+    FeedBatch batch = new EntryBatch(entries, cursor, findMedianWallClock());
     List.copyOf(streamsByFirstSlot.values()).forEach(this::fetchBacklog);
     if (!poll.complete(batch)) {
       stop(new IllegalStateException("a poll was cancelled while its batch was delivered"));
     }
+  }
+
+  private long computeCompleteTimestamp() {
+    long timestamp = Long.MAX_VALUE;
+    for (ShardStream stream : streamsByFirstSlot.values()) {
+      timestamp = Math.min(timestamp, stream.position.getCompleteTimestamp());
+    }
+    return timestamp;
+  }
+
+  private @Nullable WallClockSample findMedianWallClock() {
+    List<WallClockSample> samples =
+        streamsByFirstSlot.values().stream()
+            .flatMap(stream -> Stream.ofNullable(stream.wallClock))
+            .sorted(Comparator.comparingLong(WallClockSample::offsetMicros))
+            .toList();
+    return samples.isEmpty() ? null : samples.get(samples.size() / 2);
   }
 
   private void fetchBacklog(ShardStream stream) {
@@ -143,20 +170,25 @@ final class FeedMerger {
     boolean isFull =
         stream.getQueuedBytes() >= pageBytes
             && stream.position.getCompleteTimestamp() > cursor.timestamp();
-    if (failure != null || stream.isFetching || isFull) {
+    boolean isStalled = transport.getNowMicros() - progressMicros > STALL_MICROS;
+    if (failure != null || stream.isFetching || (isFull && !isStalled)) {
       return;
     }
     stream.isFetching = true;
     fetchingCount++;
+    // A full stream only reports the stall, and renews the lease.
+    FeedPosition after = isFull ? FeedPosition.createAfter(Long.MAX_VALUE) : stream.position;
     transport.sendRequest(
         stream.firstSlot,
-        new FeedRequest.Read(options.leaseId(), stream.position, filter, pageBytes),
+        new FeedRequest.Read(options.leaseId(), after, filter, pageBytes, isStalled),
         new FeedTransport.Listener() {
           @Override
           public void onResult(FeedReply.Result result) {
             stream.isFetching = false;
             fetchingCount--;
-            handleResult(stream, result);
+            if (!isFull) {
+              handleResult(stream, result);
+            }
           }
 
           @Override
@@ -177,6 +209,7 @@ final class FeedMerger {
       stop(explainRefusal(status, position.getCompleteTimestamp()));
       return;
     }
+    stream.wallClock = status.wallClock();
     stream.addPage(result.page(), status.resolvedTimestamp());
     if (status.endSlot() < Key.SLOT_COUNT && !streamsByFirstSlot.containsKey(status.endSlot())) {
       ShardStream child = new ShardStream(status.endSlot(), position);

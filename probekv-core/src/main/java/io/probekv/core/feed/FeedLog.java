@@ -11,6 +11,7 @@ import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.feed.FeedStatus;
 import io.probekv.protocol.feed.IdlePeriod;
+import io.probekv.protocol.feed.WallClockSample;
 import io.probekv.protocol.peer.LogicalWrites;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,6 +23,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's record of its shard's commits. It changes in the step that applies a commit and is
@@ -42,7 +45,8 @@ public final class FeedLog {
   private final byte[] clockKey;
   private final FeedChunks chunks;
   private final FeedSegments segments = new FeedSegments();
-  private final Map<Long, Long> renewalTimestampsByLease = new LinkedHashMap<>();
+  private final RetentionClock retentionClock;
+  private final Map<Long, FeedMetadata.Lease> leasesById = new LinkedHashMap<>();
 
   /** Logged before the recording began, and so without their {@link LogicalWrites}. */
   private final Set<TxnId> earlierPrepares = new LinkedHashSet<>();
@@ -69,16 +73,15 @@ public final class FeedLog {
     clockKey = encodeClockKey(shardId);
     chunks = new FeedChunks(shardId, directory + "/chunks");
     byte[] bytes = store.get(metadataKey);
-    if (bytes != null) {
-      FeedMetadata metadata = FeedMetadata.CODEC.decode(bytes);
+    FeedMetadata metadata = bytes == null ? null : FeedMetadata.CODEC.decode(bytes);
+    retentionClock = new RetentionClock(metadata == null ? 0 : metadata.retentionClockMs());
+    if (metadata != null) {
       hasStoredMetadata = true;
       retentionMs = metadata.retentionMs();
       startTimestamp = metadata.startTimestamp();
       byte[] clock = store.get(clockKey);
       lastLoggedTimestamp = clock == null ? startTimestamp : ByteBuffer.wrap(clock).getLong();
-      metadata
-          .leases()
-          .forEach(lease -> renewalTimestampsByLease.put(lease.id(), lease.renewalTimestamp()));
+      metadata.leases().forEach(lease -> leasesById.put(lease.id(), lease));
       metadata.segments().forEach(segments::addSegment);
       earlierPrepares.addAll(metadata.earlierPrepares());
       metadata.descriptions().forEach(entry -> describePrepare(entry.txnId(), entry.writes()));
@@ -92,12 +95,28 @@ public final class FeedLog {
   }
 
   public boolean isRecording() {
-    return retentionMs > 0 || !renewalTimestampsByLease.isEmpty();
+    return retentionMs > 0 || !leasesById.isEmpty();
   }
 
-  /** Returns a view of the time at which each lease was last renewed. */
-  public Map<Long, Long> getLeases() {
-    return Collections.unmodifiableMap(renewalTimestampsByLease);
+  public Set<Long> getLeaseIds() {
+    return Collections.unmodifiableSet(leasesById.keySet());
+  }
+
+  /**
+   * Returns for how long a consumer could have renewed {@code leaseId}, or 0 without that lease.
+   */
+  public long getLeaseAgeMs(long leaseId) {
+    FeedMetadata.Lease lease = leasesById.get(leaseId);
+    return lease == null ? 0 : retentionClock.getTimeMs() - lease.renewedAtMs();
+  }
+
+  /** Stops the aging of entries and leases for a few seconds. */
+  public void suspendRetention() {
+    retentionClock.suspendTime();
+  }
+
+  public List<TxnId> listDescribedPrepares() {
+    return List.copyOf(logicalWritesByPrepare.keySet());
   }
 
   /**
@@ -112,9 +131,10 @@ public final class FeedLog {
     if (leaseId == FeedRequest.NO_LEASE) {
       retentionMs = newRetentionMs;
     } else if (newRetentionMs == 0) {
-      renewalTimestampsByLease.remove(leaseId);
+      leasesById.remove(leaseId);
     } else {
-      renewalTimestampsByLease.put(leaseId, timestamp);
+      leasesById.put(
+          leaseId, new FeedMetadata.Lease(leaseId, timestamp, retentionClock.getTimeMs()));
     }
     if (!isRecording()) {
       dropEntries(Long.MAX_VALUE, 0);
@@ -141,7 +161,12 @@ public final class FeedLog {
     return earlierPrepares.contains(txnId);
   }
 
-  public void recordCommit(TxnId txnId, long commitTimestamp, List<Write> physicalWrites) {
+  /** {@code reduceTtl} gives a write the TTL that it has left at {@code commitTimestamp}. */
+  public void recordCommit(
+      TxnId txnId,
+      long commitTimestamp,
+      List<Write> physicalWrites,
+      UnaryOperator<Write> reduceTtl) {
     if (!isRecording()) {
       return;
     }
@@ -152,6 +177,7 @@ public final class FeedLog {
     List<Write> writes =
         Objects.requireNonNullElse(logicalWritesByPrepare.remove(txnId), LogicalWrites.UNCHANGED)
             .translateWrites(physicalWrites);
+    writes.replaceAll(reduceTtl);
     if (!writes.isEmpty()) {
       addEntry(FeedEntry.ofWrites(commitTimestamp, txnId, writes), commitTimestamp);
     }
@@ -161,22 +187,31 @@ public final class FeedLog {
    * Takes the timestamp of a log record, and records the {@link IdlePeriod} before it, if any.
    *
    * @param mayHaveTtls false only if no key of the slots has or is about to get a TTL
+   * @param maxIdleMicros bounds how much of a gap before the record did not count against TTLs
    */
   public void recordLoggedTimestamp(
-      long timestamp, int firstSlot, int endSlot, boolean mayHaveTtls) {
-    if (timestamp - lastLoggedTimestamp > MIN_IDLE_MICROS && mayHaveTtls && isRecording()) {
+      long timestamp, int firstSlot, int endSlot, boolean mayHaveTtls, long maxIdleMicros) {
+    if (followsGap(timestamp) && mayHaveTtls && maxIdleMicros > 0) {
+      long endTimestamp =
+          lastLoggedTimestamp + Math.min(maxIdleMicros, timestamp - lastLoggedTimestamp);
       addEntry(
           FeedEntry.ofIdlePeriod(
-              new IdlePeriod(firstSlot, endSlot, lastLoggedTimestamp, timestamp)),
+              new IdlePeriod(firstSlot, endSlot, lastLoggedTimestamp, endTimestamp)),
           timestamp);
     }
     lastLoggedTimestamp = Math.max(lastLoggedTimestamp, timestamp);
   }
 
-  /** The retention of {@code entry} counts from {@code timestamp}. */
+  /** Returns whether a record with {@code timestamp} may end an {@link IdlePeriod}. */
+  public boolean followsGap(long timestamp) {
+    return timestamp - lastLoggedTimestamp > MIN_IDLE_MICROS && isRecording();
+  }
+
+  /** Dropping {@code entry} moves the feed's start to {@code timestamp}. */
   private void addEntry(FeedEntry entry, long timestamp) {
     dirtyEntries.addEntry(entry);
-    segments.addEntry(timestamp, entry.getSizeBytes(), getEffectiveRetentionMicros());
+    segments.addEntry(
+        timestamp, entry.getSizeBytes(), getEffectiveRetentionMicros(), retentionClock.getTimeMs());
   }
 
   public void recordAbort(TxnId txnId) {
@@ -184,26 +219,36 @@ public final class FeedLog {
     logicalWritesByPrepare.remove(txnId);
   }
 
-  /** Drops what exceeds the retention or {@code maxBytes}, and returns whether anything did. */
-  public boolean trimEntries(long nowMicros, long maxBytes) {
-    return isRecording() && dropEntries(nowMicros - getEffectiveRetentionMicros(), maxBytes);
+  /**
+   * Ages the entries if the shard {@code hasLeader}, and drops what exceeds the retention or {@code
+   * maxBytes}. Returns whether that needs a checkpoint.
+   */
+  public boolean trimEntries(long monotonicMs, boolean hasLeader, long maxBytes) {
+    if (!isRecording()) {
+      return false;
+    }
+    retentionClock.advanceTime(monotonicMs, hasLeader);
+    return dropEntries(retentionClock.getTimeMs() - getEffectiveRetentionMicros() / 1000, maxBytes)
+        || retentionClock.needsCheckpoint();
   }
 
   /** {@code resolvedTimestamp} is what the shard's prepares allow. */
-  public FeedStatus createStatus(int endSlot, long resolvedTimestamp) {
+  public FeedStatus createStatus(
+      int endSlot, long resolvedTimestamp, @Nullable WallClockSample wallClock) {
     return new FeedStatus(
         endSlot,
         retentionMs,
-        renewalTimestampsByLease.size(),
+        leasesById.size(),
         startTimestamp,
         // Until then the start may still rise.
         earlierPrepares.isEmpty() ? resolvedTimestamp : 0,
-        segments.getTotalBytes());
+        segments.getTotalBytes(),
+        wallClock);
   }
 
   /** Returns whether this replica has every commit that {@code read} asks for, and may serve it. */
   public boolean canServe(FeedRequest.Read read) {
-    return (retentionMs > 0 || renewalTimestampsByLease.containsKey(read.leaseId()))
+    return (retentionMs > 0 || leasesById.containsKey(read.leaseId()))
         && read.after().getCompleteTimestamp() >= startTimestamp;
   }
 
@@ -253,6 +298,7 @@ public final class FeedLog {
       return writer -> {};
     }
     hasStoredMetadata = isRecording();
+    retentionClock.onCheckpointTaken();
     byte[] metadata =
         !isRecording()
             ? null
@@ -289,17 +335,15 @@ public final class FeedLog {
     maxStoredTimestamp = Math.max(maxStoredTimestamp, maxCheckpointTimestamp);
   }
 
-  private boolean dropEntries(long minTimestamp, long maxBytes) {
-    long timestamp = segments.dropSegments(minTimestamp, maxBytes);
+  private boolean dropEntries(long minTimeMs, long maxBytes) {
+    long timestamp = segments.dropSegments(minTimeMs, maxBytes);
     startTimestamp = Math.max(startTimestamp, timestamp);
     droppedTimestamp = Math.max(droppedTimestamp, timestamp);
     return timestamp != 0;
   }
 
   private long getEffectiveRetentionMicros() {
-    return 1000
-        * Math.max(
-            retentionMs, renewalTimestampsByLease.isEmpty() ? 0 : FeedRequest.LEASE_DURATION_MS);
+    return 1000 * Math.max(retentionMs, leasesById.isEmpty() ? 0 : FeedRequest.LEASE_DURATION_MS);
   }
 
   private byte[] encodeClockKey(int shardId) {
@@ -322,12 +366,11 @@ public final class FeedLog {
         new FeedMetadata(
             FeedMetadata.FORMAT_VERSION,
             retentionMs,
-            renewalTimestampsByLease.entrySet().stream()
-                .map(lease -> new FeedMetadata.Lease(lease.getKey(), lease.getValue()))
-                .toList(),
+            List.copyOf(leasesById.values()),
             startTimestamp,
             storedSegments,
             prepares,
-            descriptions));
+            descriptions,
+            retentionClock.getTimeMs()));
   }
 }

@@ -2,13 +2,15 @@ package io.probekv.core.feed;
 
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.LogicalWrites;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import java.util.List;
 
 /**
  * A recording shard's feed state apart from its entries, as a checkpoint stores it. A shard that
- * does not record has none.
+ * does not record has none. Its times in ms are those of a {@link RetentionClock}.
  */
 record FeedMetadata(
     int formatVersion,
@@ -17,7 +19,8 @@ record FeedMetadata(
     long startTimestamp,
     List<Segment> segments,
     List<TxnId> earlierPrepares,
-    List<Description> descriptions) {
+    List<Description> descriptions,
+    @Since(value = ClusterVersions.SECOND, ignorable = true) long retentionClockMs) {
   static final int FORMAT_VERSION = 1;
   static final Codec<FeedMetadata> CODEC = Codec.of(FeedMetadata.class);
 
@@ -28,10 +31,17 @@ record FeedMetadata(
     }
   }
 
-  record Lease(@Fixed long id, long renewalTimestamp) {}
+  record Lease(
+      @Fixed long id,
+      long renewalTimestamp,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long renewedAtMs) {}
 
   /** Consecutively applied entries, which are dropped together. */
-  record Segment(long firstTimestamp, long maxTimestamp, long sizeBytes) {}
+  record Segment(
+      long firstTimestamp,
+      long maxTimestamp,
+      long sizeBytes,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long extendedAtMs) {}
 
   record Description(TxnId txnId, LogicalWrites writes) {}
 }

@@ -19,13 +19,13 @@ final class FeedSegments {
     totalBytes += segment.sizeBytes();
   }
 
-  void addEntry(long timestamp, int sizeBytes, long retentionMicros) {
+  void addEntry(long timestamp, int sizeBytes, long retentionMicros, long nowMs) {
     FeedMetadata.Segment last = segments.peekLast();
     if (last == null
         || last.sizeBytes() >= Math.max(MIN_SEGMENT_BYTES, totalBytes / TARGET_SEGMENT_COUNT)
         || timestamp - last.firstTimestamp()
             >= Math.max(MIN_SEGMENT_MICROS, retentionMicros / TARGET_SEGMENT_COUNT)) {
-      last = new FeedMetadata.Segment(timestamp, timestamp, 0);
+      last = new FeedMetadata.Segment(timestamp, timestamp, 0, nowMs);
     } else {
       segments.removeLast();
     }
@@ -33,18 +33,19 @@ final class FeedSegments {
         new FeedMetadata.Segment(
             last.firstTimestamp(),
             Math.max(last.maxTimestamp(), timestamp),
-            last.sizeBytes() + sizeBytes));
+            last.sizeBytes() + sizeBytes,
+            nowMs));
     totalBytes += sizeBytes;
   }
 
   /**
-   * Drops the segments before {@code minTimestamp}, and the oldest ones beyond {@code maxBytes}.
-   * Returns the highest timestamp in them, or 0.
+   * Drops the segments last extended before {@code minTimeMs}, and the oldest ones beyond {@code
+   * maxBytes}. Returns the highest timestamp in them, or 0.
    */
-  long dropSegments(long minTimestamp, long maxBytes) {
+  long dropSegments(long minTimeMs, long maxBytes) {
     long droppedTimestamp = 0;
     while (!segments.isEmpty()
-        && (segments.element().maxTimestamp() < minTimestamp || totalBytes > maxBytes)) {
+        && (segments.element().extendedAtMs() < minTimeMs || totalBytes > maxBytes)) {
       FeedMetadata.Segment dropped = segments.remove();
       totalBytes -= dropped.sizeBytes();
       droppedTimestamp = Math.max(droppedTimestamp, dropped.maxTimestamp());

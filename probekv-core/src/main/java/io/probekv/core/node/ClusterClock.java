@@ -19,7 +19,8 @@ import java.util.stream.Stream;
  * rises. Servers exchange readings and adopt the highest, so they agree within a message delay.
  *
  * <p>A starting server takes the time of a running one. Wall clocks only set the time of a cluster
- * whose servers all start together. Loop 0 does the exchanges. See journal/shard-time.md.
+ * whose servers all start together, and never below the time that a server has saved. Loop 0 does
+ * the exchanges. See journal/shard-time.md.
  */
 final class ClusterClock {
   private static final long TICK_MS = 100;
@@ -30,6 +31,11 @@ final class ClusterClock {
   /** A larger increase of the offset is sent to every peer at once. */
   private static final long MAX_UNANNOUNCED_INCREASE_MICROS = 5000;
 
+  private static final long SAVE_INTERVAL_MICROS = 500_000;
+
+  /** How far the time may have passed the saved one: an interval, a tick and a write. */
+  private static final long MAX_UNSAVED_MICROS = 1_000_000;
+
   private static final int MAX_DEFERRED_MESSAGES = 1024;
   private static final long NO_OFFSET = Long.MIN_VALUE / 2;
 
@@ -39,10 +45,23 @@ final class ClusterClock {
   private final List<HybridClock> hybridClocks = new ArrayList<>();
   private final Interval exchangeInterval = new Interval(EXCHANGE_PERIOD_MS);
   private final ArrayDeque<Runnable> deferredDeliveries = new ArrayDeque<>();
+  private final ClockStore store;
+  private final long startMonotonicMicros;
+
+  /** The last saved time, or 0. Until the clock is set, it is that of the previous process. */
+  private long savedMicros;
+
+  /** The starting server whose wall clock has set this clock, until its own clock is set; or 0. */
+  private int wallClockPeerId;
+
   private long offsetMicros = NO_OFFSET;
   private int exchangeCount;
 
-  ClusterClock(Loop loop, ShardRouter router, IntFunction<ClusterClock> getClockOfLoop) {
+  ClusterClock(
+      Loop loop, ShardRouter router, ClockStore store, IntFunction<ClusterClock> getClockOfLoop) {
+    this.store = store;
+    savedMicros = store.getSavedMicros();
+    startMonotonicMicros = loop.readMonotonicMicros();
     this.loop = loop;
     this.router = router;
     this.getClockOfLoop = getClockOfLoop;
@@ -72,14 +91,29 @@ final class ClusterClock {
 
   void handleReading(int senderId, ClockReading reading) {
     if (reading.isSet()) {
+      wallClockPeerId = senderId == wallClockPeerId ? 0 : wallClockPeerId;
       publishTime(reading.timeMicros());
-    } else if (!isSet()) {
-      // A time that is too low is raised later, but one that is too high would stay.
-      publishTime(Math.min(reading.timeMicros(), loop.getWallClockMicros()));
+    } else if (!isSet() || senderId == wallClockPeerId) {
+      // A time that is too high would stay. One that waited in a socket is raised by the next.
+      if (tryPublishWallClock(Math.min(reading.timeMicros(), loop.getWallClockMicros()))) {
+        wallClockPeerId = senderId;
+      }
     }
     if (reading.requestsReply()) {
       sendReading(senderId, false);
     }
+  }
+
+  /** Returns false while the previous process may have used a later time than it would publish. */
+  private boolean tryPublishWallClock(long wallClockMicros) {
+    boolean isAfterPreviousProcess =
+        isSet()
+            || wallClockMicros >= savedMicros + MAX_UNSAVED_MICROS
+            || loop.getMonotonicMicros() - startMonotonicMicros >= MAX_UNSAVED_MICROS;
+    if (isAfterPreviousProcess) {
+      publishTime(wallClockMicros);
+    }
+    return isAfterPreviousProcess;
   }
 
   private void tick() {
@@ -93,9 +127,16 @@ final class ClusterClock {
     if (!isSet()) {
       listPeers().forEach(peerId -> sendReading(peerId, true));
       if (isQuorumAlone()) {
-        publishTime(loop.getWallClockMicros());
+        tryPublishWallClock(loop.getWallClockMicros());
       }
-    } else if (exchangeInterval.tryStart(loop.getMonotonicMs())) {
+      return;
+    }
+    long timeMicros = loop.getMonotonicMicros() + offsetMicros;
+    if (timeMicros >= savedMicros + SAVE_INTERVAL_MICROS) {
+      savedMicros = timeMicros;
+      store.saveTime(timeMicros);
+    }
+    if (exchangeInterval.tryStart(loop.getMonotonicMs())) {
       exchangeReadings();
     }
   }
@@ -125,6 +166,13 @@ final class ClusterClock {
   /** Raises the time of every loop of this server to {@code timeMicros}. */
   private void publishTime(long timeMicros) {
     long newOffsetMicros = timeMicros - loop.readMonotonicMicros();
+    if (!isSet()) {
+      newOffsetMicros = Math.max(newOffsetMicros, savedMicros - startMonotonicMicros);
+    }
+    publishOffset(newOffsetMicros);
+  }
+
+  private void publishOffset(long newOffsetMicros) {
     if (newOffsetMicros <= offsetMicros) {
       return;
     }

@@ -62,7 +62,9 @@ public final class Node {
             context.activeVersion,
             index -> context.getNode(index).placement,
             context.mapListener);
-    clock = new ClusterClock(loop, placement.getRouter(), index -> context.getNode(index).clock);
+    clock =
+        new ClusterClock(
+            loop, placement.getRouter(), context.clockStore, index -> context.getNode(index).clock);
     coordinator =
         new Coordinator(
             loop,

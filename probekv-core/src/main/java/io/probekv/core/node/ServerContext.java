@@ -15,10 +15,21 @@ public final class ServerContext {
   final NodeSettings settings;
   final ClusterMap startMap;
   final ActiveVersion activeVersion;
+  final ClockStore clockStore;
   final boolean isBootstrapping;
   final Consumer<ClusterMap> mapListener;
   final LocalReplicas localReplicas = new LocalReplicas();
   private final Map<Integer, Node> nodesByLoop = new HashMap<>();
+
+  /** Creates the context of a process that does not save the cluster's time. */
+  public ServerContext(
+      NodeSettings settings,
+      ClusterMap startMap,
+      ActiveVersion activeVersion,
+      boolean isBootstrapping,
+      Consumer<ClusterMap> mapListener) {
+    this(settings, startMap, activeVersion, ClockStore.NONE, isBootstrapping, mapListener);
+  }
 
   /**
    * Creates the context of one process.
@@ -32,11 +43,13 @@ public final class ServerContext {
       NodeSettings settings,
       ClusterMap startMap,
       ActiveVersion activeVersion,
+      ClockStore clockStore,
       boolean isBootstrapping,
       Consumer<ClusterMap> mapListener) {
     this.settings = settings;
     this.startMap = startMap;
     this.activeVersion = activeVersion;
+    this.clockStore = clockStore;
     this.isBootstrapping = isBootstrapping;
     this.mapListener = mapListener;
   }

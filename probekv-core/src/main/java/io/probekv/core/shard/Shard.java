@@ -148,7 +148,8 @@ public final class Shard implements StateMachine {
         log.discardState("it applied another outcome of transaction " + outcome.txnId());
         return;
       } else {
-        state.applyCommand(commands.get(i), log.getLastCommandAppendMicros());
+        // Treats each entry as another leader's, which is safe.
+        state.applyCommand(commands.get(i), index, log.getLastCommandAppendMicros());
       }
       if (proposal != null) {
         proposal.runCallback(i);
@@ -261,7 +262,9 @@ public final class Shard implements StateMachine {
     if (state.getData().getRetainedSnapshots().trimSnapshots(maxBytes / 2)) {
       requestCheckpoint();
     }
-    if (state.getFeed().trimEntries(environment.clock.getPhysicalMicros(), maxBytes)) {
+    if (state
+        .getFeed()
+        .trimEntries(environment.loop.getMonotonicMs(), log.getLeaderId() != 0, maxBytes)) {
       requestCheckpoint();
     }
   }

@@ -1,7 +1,9 @@
 package io.probekv.protocol.feed;
 
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +33,23 @@ public sealed interface FeedRequest {
   @Tag(0)
   record GetStatus() implements FeedRequest {}
 
-  /** Asks for the entries that follow {@code after}, and renews the lease {@code leaseId}. */
+  /**
+   * Asks for the entries that follow {@code after}, and renews the lease {@code leaseId}.
+   *
+   * @param isStalled whether the consumer waits for some shard, which suspends this one's retention
+   */
   @Tag(1)
-  record Read(@Fixed long leaseId, FeedPosition after, FeedFilter filter, int maxBytes)
+  record Read(
+      @Fixed long leaseId,
+      FeedPosition after,
+      FeedFilter filter,
+      int maxBytes,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isStalled)
       implements FeedRequest {
+    public Read(long leaseId, FeedPosition after, FeedFilter filter, int maxBytes) {
+      this(leaseId, after, filter, maxBytes, false);
+    }
+
     @Override
     public @Nullable String findProblem() {
       String problem = Limits.checkRange("maxBytes", maxBytes, 1, MAX_PAGE_BYTES);

@@ -2,6 +2,7 @@ package io.probekv.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.probekv.core.node.ClockStore;
 import io.probekv.core.node.Node;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.node.ServerContext;
@@ -32,6 +33,7 @@ public final class SimServer {
   private final ServerInfo info;
   private final NodeSettings settings;
   private final SimDisk disk;
+  private final ClockStore clockStore = new SimClockStore();
   private final Set<SimConnection> connections = new LinkedHashSet<>();
   private ClusterMap map;
   private Release release = Release.getCurrent();
@@ -196,7 +198,8 @@ public final class SimServer {
         new ActiveVersion(
             release, savedClusterVersion, this::setSavedClusterVersion, this::exitProcess);
     ServerContext context =
-        new ServerContext(settings, map, activeVersion, isBootstrapping, newMap -> map = newMap);
+        new ServerContext(
+            settings, map, activeVersion, clockStore, isBootstrapping, newMap -> map = newMap);
     nodes =
         process.getLoops().stream()
             .map(

@@ -310,6 +310,70 @@ class ExpiryTest extends TwoShardFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false})
+  void readingThatWaitedForPausedFollowersDoesNotDelayExpiry(boolean isOfAWrite) {
+    writeExpiringKey(firstKey, TTL_MS);
+    simulator.runForMs(500);
+    SimServer leader = getLeader(1);
+    List<SimServer> followers = listFollowers(1);
+    followers.forEach(follower -> follower.getProcess().pause());
+    if (isOfAWrite) {
+      var unused =
+          beginTransaction(leader)
+              .commit(new Write.Put(cluster.findKey(1, "other"), new byte[1], HOUR_MS));
+    }
+    simulator.runForMs(10_000);
+    leader.kill();
+    followers.forEach(follower -> follower.getProcess().resume());
+
+    assertExpiresAfterTtl(125);
+  }
+
+  @Test
+  void cutoffThatLockedKeysHeldBackDoesNotDelayExpiryAfterALeaderChange() {
+    writeExpiringKey(cluster.findKey(1, "earliest"), 3000);
+    Key[] keys =
+        IntStream.range(0, 100).mapToObj(i -> cluster.findKey(1, i + "-")).toArray(Key[]::new);
+    List.of(keys).forEach(key -> writeExpiringKey(key, 3000));
+    SimTransaction earliestHolder = beginTransaction(coordinator);
+    awaitValues(earliestHolder.readKeys(cluster.findKey(1, "earliest")));
+    awaitValues(beginTransaction(coordinator).readKeys(keys));
+    writeExpiringKey(firstKey, TTL_MS);
+    simulator.runForMs(12_000);
+    cluster.awaitReply(earliestHolder.rollback());
+    simulator.runForMs(500);
+
+    replaceLeader(1);
+
+    assertExpiresAfterTtl(125);
+  }
+
+  @Test
+  void restoredPrepareOfManyUncachedBytesDoesNotStopExpiry() {
+    List<Write> deletes = new ArrayList<>(List.of(new Write.Delete(secondKey)));
+    for (int i = 0; i < 60; i++) {
+      Key key = cluster.findKey(1, i + "-");
+      commitWrite(observer, new Write.Put(key, new byte[400_000], 0));
+      deletes.add(new Write.Delete(key));
+      simulator.runForMs(50);
+    }
+    writeExpiringKey(cluster.findKey(1, "other"), HOUR_MS);
+    restartServers();
+    holdMessages(
+        message ->
+            message instanceof ShardMessage.Decide || message instanceof ShardMessage.QueryVote);
+    assertThat(
+            cluster.awaitReply(beginTransaction(coordinator).commit(deletes.toArray(Write[]::new))))
+        .isEqualTo(OK);
+    replaceLeader(1);
+
+    writeExpiringKey(firstKey, 1000);
+    simulator.runForMs(1200);
+
+    assertThat(getValue(firstKey)).isNull();
+  }
+
   private void writeExpiringKey(Key key, long ttlMs) {
     writtenAtMs = simulator.getNowMs();
     commitWrite(

@@ -171,6 +171,55 @@ class WallClockTest extends TwoShardFixture {
     }
   }
 
+  @Test
+  void commitAfterARestartWithEarlierClocksFollowsOneOnAShardThatIsStillDown() {
+    List<SimServer> earlyServers = listFollowers(2);
+    simulator.runForMs(25_000);
+    commitWrite(getLeader(1), createAdd(firstKey, 1));
+    cluster.getServers().forEach(SimServer::kill);
+    earlyServers.forEach(server -> server.setClockSkewMs(-HOUR_MS));
+    earlyServers.forEach(SimServer::start);
+    simulator.runForMs(3000);
+    commitWrite(getLeader(2), createAdd(secondKey, 1));
+    SimTransaction snapshot = beginSnapshot(getLeader(2));
+    assertThat(awaitValues(snapshot.readKeys(secondKey))).containsExactly("1");
+
+    cluster.getServers().stream()
+        .filter(server -> !earlyServers.contains(server))
+        .forEach(SimServer::start);
+    cluster.waitUntilHealthy();
+
+    assertThat(awaitValues(snapshot.readKeys(firstKey))).containsExactly("1");
+  }
+
+  @Test
+  void readingsThatWaitedForAPausedServerDoNotDelayTheClustersTime() {
+    List<SimServer> servers = listFollowers(2);
+    cluster.getServers().forEach(SimServer::kill);
+    simulator.runForMs(20_000);
+    servers.get(0).start();
+    simulator.runForMs(500);
+    servers.get(0).getProcess().pause();
+    servers.get(1).start();
+    simulator.runForMs(8000);
+    // The resumed server reads its socket before its timer sends a current reading.
+    network.addFilter(
+        envelope ->
+            !(envelope.message() instanceof PlacementMessage.ClockReading reading)
+                || reading.isSet()
+                || envelope.from() != servers.get(0).getId());
+    servers.get(0).getProcess().resume();
+    simulator.runForMs(3000);
+
+    Runnable resume = holdMessages(PlacementMessage.ClockReading.class::isInstance);
+    simulator.runUntil("a clock reading", 2000, () -> !heldMessages.isEmpty());
+    resume.run();
+
+    long timeMicros = ((PlacementMessage.ClockReading) heldMessages.get(0).message()).timeMicros();
+    assertThat(servers.get(0).getProcess().getLoop(0).getWallClockMicros() - timeMicros)
+        .isBetween(0L, 150_000L);
+  }
+
   private void restartServers(List<SimServer> servers) {
     servers.forEach(SimServer::kill);
     servers.forEach(SimServer::start);

@@ -6,8 +6,17 @@ import io.probekv.cli.backup.BackupEntry;
 import io.probekv.cli.backup.SimBackup;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.sim.cluster.SimConnection;
 import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,5 +53,69 @@ final class RestoredTtlTest extends FeedFixture {
     assertThat(entries)
         .allSatisfy(
             entry -> assertThat(entry.ttlMs()).isBetween(TTL_MS - elapsedMs, TTL_MS - 8000));
+  }
+
+  @Test
+  void outageWithoutARestartCountsAgainstATtl() {
+    SimBackup backup = new SimBackup(cluster, client, startFeed().getStartCursor());
+    simulator.runForMs(5000);
+    long startMs = simulator.getNowMs();
+    commitWrites(
+        new Write.Put(firstKey, new byte[1], TTL_MS),
+        new Write.Put(secondKey, new byte[1], 10_000));
+    Runnable resume = holdMessages(RaftMessage.class::isInstance);
+    simulator.runForMs(20_000);
+    resume.run();
+    cluster.waitUntilHealthy();
+
+    assertOnlyFirstKeyIsRestored(backup, startMs);
+  }
+
+  @Test
+  void lockWaitOnAnotherShardCountsAgainstATtl() {
+    SimBackup backup = new SimBackup(cluster, client, startFeed().getStartCursor());
+    simulator.runForMs(5000);
+    SimTransaction holder = coordinator.openConnection(0).beginTransaction();
+    cluster.awaitReply(holder.readForUpdate(secondKey));
+    long startMs = simulator.getNowMs();
+    CompletableFuture<Reply> commit =
+        coordinator
+            .openConnection(0)
+            .beginTransaction()
+            .commit(new Write.Put(firstKey, new byte[1], TTL_MS), new Write.Delete(secondKey));
+    simulator.runForMs(9000);
+    cluster.awaitReply(holder.rollback());
+    assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
+
+    assertOnlyFirstKeyIsRestored(backup, startMs);
+  }
+
+  @Test
+  void scanHasTheTtlOfAShardsFirstExpiringKey() {
+    simulator.runForMs(30_000);
+    SimConnection connection = coordinator.openConnection(0);
+    commitWrites(new Write.Put(firstKey, new byte[1], TTL_MS));
+    // Another shard chooses the snapshot, before the first periodic cutoff.
+    cluster.awaitReply(
+        connection.sendRequest(
+            new TxnRequest.Read(1, TxnOptions.READ_ONLY, false, List.of(secondKey))));
+
+    TxnReply.Page page =
+        (TxnReply.Page)
+            cluster.awaitReply(
+                connection.sendRequest(new TxnRequest.Scan(1, null, firstKey, new byte[0], 1)));
+
+    assertThat(page.entries().get(0).ttlMs()).isBetween(TTL_MS - 100, TTL_MS + 100);
+  }
+
+  private void assertOnlyFirstKeyIsRestored(SimBackup backup, long startMs) {
+    simulator.runForMs(3000);
+    long timestamp = fetchSummary().resolvedTimestamp();
+    long remainingMs = startMs + TTL_MS - simulator.getNowMs();
+
+    List<BackupEntry> entries = backup.restoreEntries(timestamp);
+
+    assertThat(entries).extracting(BackupEntry::key).containsExactly(firstKey);
+    assertThat(entries.get(0).ttlMs()).isBetween(remainingMs, remainingMs + 1000);
   }
 }

@@ -96,12 +96,13 @@ final class PrepareBuilder {
         dependencyIds.add(writer.getTxnId());
       }
     }
+    long shardTime = context.expiry.readPrepareTime(writes, replacements);
     return new ShardCommand.Prepare(
         request.txnId(),
         request.options().age(),
         request.startTimestamp(),
         context.clock.nextTimestamp(),
-        context.expiry.readPrepareTime(writes),
+        shardTime,
         request.participants(),
         writes,
         replacements,

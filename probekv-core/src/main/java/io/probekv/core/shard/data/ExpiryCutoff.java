@@ -22,6 +22,9 @@ public record ExpiryCutoff(@Fixed long timestamp, long shardTime, List<LockedVal
     public static final long ANY_EXPIRY = StoredValues.NO_EXPIRY;
   }
 
+  /** Bounds the size of a cutoff. Further locked keys lower its {@code shardTime} instead. */
+  public static final int MAX_LOCKED_VALUES = 64;
+
   /** Expires nothing. */
   public static final ExpiryCutoff INITIAL = new ExpiryCutoff(0, 0, List.of());
 

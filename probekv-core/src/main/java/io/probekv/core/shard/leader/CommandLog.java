@@ -3,10 +3,13 @@ package io.probekv.core.shard.leader;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects a leader's commands into one log entry per loop turn, and keeps them until they are
@@ -17,6 +20,12 @@ public final class CommandLog {
 
   /** An entry is proposed before the turn ends once its commands reach this size. */
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
+
+  /**
+   * A larger entry is divided, so that each fits in a frame. The limits of a transaction bound a
+   * single command.
+   */
+  private static final int MAX_SHARED_ENTRY_BYTES = Limits.MAX_FRAME_BYTES / 2;
 
   private static final int INITIAL_BUFFER_BYTES = 1 << 10;
   private static final int MAX_RETAINED_BUFFER_BYTES = 256 << 10;
@@ -34,6 +43,13 @@ public final class CommandLog {
       return commands;
     }
 
+    private Proposal copyRange(int startIndex, int endIndex) {
+      Proposal part = new Proposal();
+      part.commands.addAll(commands.subList(startIndex, endIndex));
+      part.callbacks.addAll(callbacks.subList(startIndex, endIndex));
+      return part;
+    }
+
     public void runCallback(int commandIndex) {
       callbacks.get(commandIndex).run();
     }
@@ -42,13 +58,20 @@ public final class CommandLog {
   private final Loop loop;
   private final ReplicatedLog replica;
   private final DelayedProposals delayedProposals;
+  private final Supplier<@Nullable ShardCommand> createFirstCommand;
   private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
   private Proposal open = new Proposal();
   private WireWriter output = new WireWriter(INITIAL_BUFFER_BYTES);
   private boolean flushScheduled;
   private boolean closed;
 
-  CommandLog(Loop loop, ReplicatedLog replica, DelayedProposals delayedProposals) {
+  /** {@code createFirstCommand} may supply a command to start each entry. */
+  CommandLog(
+      Loop loop,
+      ReplicatedLog replica,
+      DelayedProposals delayedProposals,
+      Supplier<@Nullable ShardCommand> createFirstCommand) {
+    this.createFirstCommand = createFirstCommand;
     this.delayedProposals = delayedProposals;
     this.loop = loop;
     this.replica = replica;
@@ -107,8 +130,23 @@ public final class CommandLog {
     }
     Proposal proposal = open;
     open = new Proposal();
+    ShardCommand firstCommand = createFirstCommand.get();
+    if (firstCommand != null) {
+      proposal.commands.add(0, firstCommand);
+      proposal.callbacks.add(0, NO_CALLBACK);
+    }
+    proposeCommands(proposal);
+  }
 
+  private void proposeCommands(Proposal proposal) {
     ShardCommand.Batch.CODEC.write(output, new ShardCommand.Batch(proposal.commands));
+    int commandCount = proposal.commands.size();
+    if (output.size() > MAX_SHARED_ENTRY_BYTES && commandCount > 1) {
+      output.truncate(0);
+      proposeCommands(proposal.copyRange(0, commandCount / 2));
+      proposeCommands(proposal.copyRange(commandCount / 2, commandCount));
+      return;
+    }
     byte[] entry = output.toByteArray();
     if (output.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {
       output = new WireWriter(INITIAL_BUFFER_BYTES);

@@ -1,7 +1,6 @@
 package io.probekv.core.shard.leader;
 
 import io.probekv.core.shard.data.ExpiryCutoff;
-import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
@@ -33,9 +32,6 @@ public final class ExpiryService {
    * a follower keeps a reading of the shard time that reached it late.
    */
   private static final long CUTOFF_PERIOD_MS = 100;
-
-  /** Bounds the size of a cutoff. Further locked keys delay the whole shard's expiry instead. */
-  private static final int MAX_LOCKED_KEYS = 64;
 
   private static final long MAX_OVERDUE_MICROS = 1_000_000;
 
@@ -75,25 +71,46 @@ public final class ExpiryService {
     this.log = log;
     this.state = state;
     cutoff = state.getData().getExpiryHistory().getLatest();
-    cutoffProposedMs = environment.loop.getMonotonicMs();
-    state
-        .getTransactions()
-        .listPrepares()
-        .forEach(prepare -> restoredPrepares.add(prepare.txnId()));
+    cutoffProposedMs = environment.loop.getMonotonicMs() - CUTOFF_PERIOD_MS;
+    // Otherwise they have read no value that can expire.
+    if (state.hasExpiringKeys()) {
+      state
+          .getTransactions()
+          .listPrepares()
+          .forEach(prepare -> restoredPrepares.add(prepare.txnId()));
+    }
   }
 
   public void setCutoffListener(Runnable listener) {
     onCutoffApplied = listener;
   }
 
-  /** Returns the {@code shardTime} of a prepare with {@code writes}. */
-  public long readPrepareTime(List<Write> writes) {
+  /**
+   * Returns the {@code shardTime} of a prepare, whose timestamp must be chosen afterwards. A
+   * snapshot computes TTLs from its cutoff, so a shard's first TTL needs a current one.
+   */
+  public long readPrepareTime(List<Write> writes, List<ShardCommand.Replacement> replacements) {
+    if (!hasTtl(writes, replacements)) {
+      return ShardCommand.Prepare.NO_SHARD_TIME;
+    }
+    if (!state.hasExpiringKeys() && isCutoffDue()) {
+      logCutoff();
+    }
+    return state.readShardTime();
+  }
+
+  private static boolean hasTtl(List<Write> writes, List<ShardCommand.Replacement> replacements) {
     for (int i = 0; i < writes.size(); i++) {
       if (writes.get(i) instanceof Write.Put put && put.ttlMs() != 0) {
-        return state.readShardTime();
+        return true;
       }
     }
-    return ShardCommand.Prepare.NO_SHARD_TIME;
+    for (int i = 0; i < replacements.size(); i++) {
+      if (replacements.get(i).expiry() != StoredValues.NO_EXPIRY) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -172,29 +189,26 @@ public final class ExpiryService {
     return unappliedCutoffs.isEmpty() || unappliedCutoffs.element().timestamp() > timestamp;
   }
 
-  /** Loads the keys of the restored prepares, to learn which of them have an expiry time. */
-  private void lockRestoredKeys() {
-    hasLoadedRestoredKeys = true;
-    List<Key> uncachedKeys =
-        state
-            .getData()
-            .findUncachedKeys(
-                restoredPrepares.stream()
-                    .flatMap(txnId -> listUndecidedKeys(txnId).stream())
-                    .toList());
-    KeyLoader.Listener onLoaded =
-        isComplete -> {
-          if (isComplete && !log.isClosed()) {
-            for (TxnId txnId : List.copyOf(restoredPrepares)) {
-              listUndecidedKeys(txnId).forEach(key -> readLocked(txnId, key, 0));
-            }
-            restoredPrepares.clear();
-          }
-        };
+  /**
+   * Loads the {@code keys} of restored prepares, to learn which of them have an expiry time. It
+   * proceeds in steps, because their values may exceed one load or the cache.
+   */
+  private void lockRestoredKeys(List<Key> keys) {
+    if (log.isClosed()) {
+      return;
+    }
+    List<Key> uncachedKeys = state.getData().findUncachedKeys(keys);
+    Set<Key> cachedKeys = new HashSet<>(keys);
+    uncachedKeys.forEach(cachedKeys::remove);
+    for (TxnId txnId : List.copyOf(restoredPrepares)) {
+      listUndecidedKeys(txnId).stream()
+          .filter(cachedKeys::contains)
+          .forEach(key -> readLocked(txnId, key, 0));
+    }
     if (uncachedKeys.isEmpty()) {
-      onLoaded.onLoaded(true);
-    } else {
-      state.getData().loadKeys(uncachedKeys, onLoaded);
+      restoredPrepares.clear();
+    } else if (!restoredPrepares.isEmpty()) {
+      state.getData().loadKeys(uncachedKeys, isComplete -> lockRestoredKeys(uncachedKeys));
     }
   }
 
@@ -210,22 +224,33 @@ public final class ExpiryService {
   }
 
   public void tick() {
-    if (!hasLoadedRestoredKeys && !restoredPrepares.isEmpty() && state.hasExpiringKeys()) {
-      lockRestoredKeys();
+    if (!hasLoadedRestoredKeys && !restoredPrepares.isEmpty()) {
+      hasLoadedRestoredKeys = true;
+      lockRestoredKeys(
+          restoredPrepares.stream().flatMap(txnId -> listUndecidedKeys(txnId).stream()).toList());
     }
-    long elapsedMs = environment.loop.getMonotonicMs() - cutoffProposedMs;
-    if (elapsedMs >= CUTOFF_PERIOD_MS && unappliedCutoffs.isEmpty()) {
+    if (isCutoffDue() && unappliedCutoffs.isEmpty()) {
       proposeCutoff();
     }
   }
 
+  private boolean isCutoffDue() {
+    return environment.loop.getMonotonicMs() - cutoffProposedMs >= CUTOFF_PERIOD_MS;
+  }
+
   /** Expires every key that is due and not locked. */
   public void proposeCutoff() {
+    if (state.hasExpiringKeys() || state.getTransactions().hasPrepareWithTtl()) {
+      logCutoff();
+    }
+  }
+
+  private void logCutoff() {
     while (!restoredPrepares.isEmpty()
         && !state.getTransactions().isUndecided(restoredPrepares.element())) {
       restoredPrepares.remove();
     }
-    if (!restoredPrepares.isEmpty() || !state.hasExpiringKeys() || log.isClosed()) {
+    if (!restoredPrepares.isEmpty() || log.isClosed()) {
       return;
     }
     long shardTime = state.readShardTime();
@@ -234,7 +259,7 @@ public final class ExpiryService {
       if (locked.expiry > shardTime) {
         break;
       }
-      if (dueValues.size() == MAX_LOCKED_KEYS) {
+      if (dueValues.size() == ExpiryCutoff.MAX_LOCKED_VALUES) {
         shardTime = locked.expiry - 1;
         break;
       }

@@ -14,6 +14,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.feed.FeedStatus;
+import io.probekv.protocol.feed.WallClockSample;
 import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayDeque;
@@ -41,7 +42,7 @@ public final class FeedService {
   /** After this wait for the log, a reader is sent to look for another leader. */
   private static final long WAIT_TIMEOUT_MS = 1000;
 
-  private static final long LEASE_RENEWAL_MICROS = 60_000_000;
+  private static final long LEASE_RENEWAL_MS = 60_000;
   private static final long READER_TIMEOUT_MS = 1000;
   private static final int MAX_LEASE_COUNT = 64;
   private static final int MAX_WAITING_REQUESTS = 4096;
@@ -65,6 +66,7 @@ public final class FeedService {
   private long proposedCommandCount;
   private long appliedCommandCount;
   private int unappliedSettingCount;
+  private boolean hasStalledReader;
 
   FeedService(int shardId, ShardEnvironment environment, ShardState state, CommandLog log) {
     this.shardId = shardId;
@@ -72,12 +74,15 @@ public final class FeedService {
     this.log = log;
     this.state = state;
     feed = state.getFeed();
+    // A large prepare has a later log entry than its description, and may have been lost alone.
+    for (TxnId txnId : feed.listDescribedPrepares()) {
+      if (!state.getTransactions().isUndecided(txnId)) {
+        log.appendLazily(new ShardCommand.DescribePrepare(txnId, LogicalWrites.UNCHANGED));
+      }
+    }
   }
 
-  /**
-   * Logs what the feed cannot tell from {@code prepare}. The caller appends that next, so both are
-   * in one log entry.
-   */
+  /** Logs what the feed cannot tell from {@code prepare}. The caller appends that next. */
   public void describePrepare(ShardMessage.Prepare request, ShardCommand.Prepare prepare) {
     if (!feed.isRecording() && unappliedSettingCount == 0) {
       return;
@@ -126,13 +131,14 @@ public final class FeedService {
               : new Write.Put(
                   write.key(),
                   replacement.value(),
-                  StoredValues.computeTtlMs(replacement.expiry(), state.readShardTime())));
+                  StoredValues.computeTtlMs(replacement.expiry(), prepare.shardTime())));
     }
     return new LogicalWrites(logical.hiddenKeys(), writes);
   }
 
   public void handleRequest(FeedRequest request, Consumer<Reply> onReply) {
     readerDeadlineMs = environment.loop.getMonotonicMs() + READER_TIMEOUT_MS;
+    hasStalledReader |= request instanceof FeedRequest.Read read && read.isStalled();
     if (waiters.size() == MAX_WAITING_REQUESTS) {
       onReply.accept(OVERLOADED);
       return;
@@ -140,12 +146,12 @@ public final class FeedService {
     if (request instanceof FeedRequest.SetRetention setting) {
       proposeRetention(FeedRequest.NO_LEASE, setting.retentionMs());
       if (setting.endsLeases()) {
-        feed.getLeases().keySet().forEach(leaseId -> proposeRetention(leaseId, 0));
+        feed.getLeaseIds().forEach(leaseId -> proposeRetention(leaseId, 0));
       }
     } else if (request instanceof FeedRequest.SetLease lease) {
       if (lease.isHeld()
-          && !feed.getLeases().containsKey(lease.leaseId())
-          && feed.getLeases().size() + unappliedSettingCount >= MAX_LEASE_COUNT) {
+          && !feed.getLeaseIds().contains(lease.leaseId())
+          && feed.getLeaseIds().size() + unappliedSettingCount >= MAX_LEASE_COUNT) {
         onReply.accept(
             Reply.Failure.of(
                 ErrorCode.ERR,
@@ -160,9 +166,12 @@ public final class FeedService {
     } else if (feed.isRecording()
         && appliedCommandCount == proposedCommandCount
         && closeInterval.tryStart(environment.loop.getMonotonicMs())) {
-      proposeCommand(new ShardCommand.CloseTimestamp(environment.clock.nextTimestamp()), () -> {});
+      proposeCommand(
+          new ShardCommand.CloseTimestamp(environment.clock.nextTimestamp(), hasStalledReader),
+          () -> {});
+      hasStalledReader = false;
     }
-    if (request instanceof FeedRequest.Read read && isOlder(read.leaseId(), LEASE_RENEWAL_MICROS)) {
+    if (request instanceof FeedRequest.Read read && isOlder(read.leaseId(), LEASE_RENEWAL_MS)) {
       proposeRetention(read.leaseId(), FeedRequest.LEASE_DURATION_MS);
     }
     waiters.add(
@@ -180,8 +189,8 @@ public final class FeedService {
       waiters.remove().onReply().accept(NO_LEADER);
     }
     if (feed.isRecording()) {
-      for (long leaseId : feed.getLeases().keySet()) {
-        if (isOlder(leaseId, FeedRequest.LEASE_DURATION_MS * 1000)) {
+      for (long leaseId : feed.getLeaseIds()) {
+        if (isOlder(leaseId, FeedRequest.LEASE_DURATION_MS)) {
           proposeRetention(leaseId, 0);
         }
       }
@@ -194,11 +203,8 @@ public final class FeedService {
   }
 
   /** Returns whether the lease exists, is not being changed, and was renewed that long ago. */
-  private boolean isOlder(long leaseId, long ageMicros) {
-    Long renewalTimestamp = feed.getLeases().get(leaseId);
-    return renewalTimestamp != null
-        && unappliedSettingCount == 0
-        && environment.clock.getPhysicalMicros() - renewalTimestamp > ageMicros;
+  private boolean isOlder(long leaseId, long ageMs) {
+    return unappliedSettingCount == 0 && feed.getLeaseAgeMs(leaseId) > ageMs;
   }
 
   private void proposeRetention(long leaseId, long retentionMs) {
@@ -223,7 +229,7 @@ public final class FeedService {
     while (!waiters.isEmpty() && waiters.element().commandCount() <= appliedCommandCount) {
       Waiter waiter = waiters.remove();
       if (!(waiter.request() instanceof FeedRequest.Read read)) {
-        waiter.onReply().accept(createReply(state.createFeedStatus(), null));
+        waiter.onReply().accept(createReply(createStatus(), null));
       } else if (!environment.feedReads.trySubmit(
           onEnded -> readPage(read, waiter.onReply().andThen(reply -> onEnded.run())))) {
         waiter.onReply().accept(OVERLOADED);
@@ -232,7 +238,7 @@ public final class FeedService {
   }
 
   private void readPage(FeedRequest.Read read, Consumer<Reply> onReply) {
-    FeedStatus status = state.createFeedStatus();
+    FeedStatus status = createStatus();
     if (log.isClosed()) {
       // A snapshot may be replacing the stored entries.
       onReply.accept(NO_LEADER);
@@ -242,6 +248,15 @@ public final class FeedService {
     } else {
       onReply.accept(createReply(status, null));
     }
+  }
+
+  private FeedStatus createStatus() {
+    // Until the cluster's time is known, the physical time is negative.
+    long timestamp = environment.clock.getPhysicalMicros() + environment.measureTurnMicros();
+    return state.createFeedStatus(
+        timestamp < 0
+            ? null
+            : new WallClockSample(timestamp, environment.loop.getWallClockMicros() - timestamp));
   }
 
   private static Reply createReply(FeedStatus status, FeedReply.@Nullable Page page) {

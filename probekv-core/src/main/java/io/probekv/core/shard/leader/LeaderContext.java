@@ -10,7 +10,9 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One uninterrupted period in which a replica leads, and what the leader's parts share during it.
@@ -35,10 +37,25 @@ public final class LeaderContext {
     this.clock = environment.clock;
     this.state = state;
     this.replica = replica;
-    this.log = new CommandLog(loop, replica, environment.delayedProposals);
+    this.log =
+        new CommandLog(
+            loop,
+            replica,
+            environment.delayedProposals,
+            () -> createClockReading(environment, state));
     this.endSlot = state.getEndSlot();
     this.expiry = new ExpiryService(environment, state, log);
     this.feed = new FeedService(shardId, environment, state, log);
+  }
+
+  /** Returns the command that starts an entry after a gap in the log's timestamps, or null. */
+  private static @Nullable ShardCommand createClockReading(
+      ShardEnvironment environment, ShardState state) {
+    return state.getFeed().followsGap(environment.clock.getLatestTimestamp())
+            && state.mayHaveTtls()
+            && environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND
+        ? new ShardCommand.ClockReading(environment.readCurrentTimestamp(), state.readShardTime())
+        : null;
   }
 
   /** Returns the end of the slots that this leader serves, which a proposed split has lowered. */

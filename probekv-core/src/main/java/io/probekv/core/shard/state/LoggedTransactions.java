@@ -67,6 +67,12 @@ public final class LoggedTransactions {
     return ledger.countCommits() + fences.size();
   }
 
+  public boolean hasPrepareWithTtl() {
+    return prepared.values().stream()
+        .anyMatch(
+            transaction -> transaction.prepare.shardTime() != ShardCommand.Prepare.NO_SHARD_TIME);
+  }
+
   public boolean isUndecided(TxnId txnId) {
     PreparedTransaction transaction = prepared.get(txnId);
     return transaction != null && !transaction.isDecided();

@@ -7,8 +7,10 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.Vote;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,9 +139,16 @@ public sealed interface ShardCommand {
   record SetFeedRetention(@Fixed long timestamp, @Fixed long leaseId, long retentionMs)
       implements ShardCommand {}
 
-  /** Every later prepare has a timestamp above {@code timestamp}. */
+  /**
+   * Every later prepare has a timestamp above {@code timestamp}.
+   *
+   * @param suspendsRetention whether a consumer has reported that the feed waits for some shard
+   */
   @Tag(17)
-  record CloseTimestamp(@Fixed long timestamp) implements ShardCommand {}
+  record CloseTimestamp(
+      @Fixed long timestamp,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean suspendsRetention)
+      implements ShardCommand {}
 
   /**
    * Tells the change feed what the client wrote. The prepare follows, unless it was logged before
@@ -160,4 +169,12 @@ public sealed interface ShardCommand {
   /** Ends the retention of the snapshot {@code id}. */
   @Tag(21)
   record DropSnapshot(@Fixed long id) implements ShardCommand {}
+
+  /**
+   * The leader's two clocks when it proposed this entry, which it starts. It tells the feed how
+   * much of a gap between timestamps counted against TTLs.
+   */
+  @Tag(30)
+  @Since(ClusterVersions.SECOND)
+  record ClockReading(@Fixed long timestamp, long shardTime) implements ShardCommand {}
 }

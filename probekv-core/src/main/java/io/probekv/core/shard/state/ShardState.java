@@ -13,10 +13,13 @@ import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.feed.FeedStatus;
+import io.probekv.protocol.feed.WallClockSample;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * changes no key.
  */
 public final class ShardState {
+  /** The feed shows the client's own TTL unless this much of it has passed by the commit. */
+  private static final long MIN_TTL_REDUCTION_MS = 100;
 
   private final int shardId;
   private final HybridClock clock;
@@ -41,6 +46,7 @@ public final class ShardState {
   private long ceiling;
   private long maxTimestamp;
   private long closedTimestamp;
+  private ShardCommand.ClockReading clockReading = new ShardCommand.ClockReading(0, 0);
   private boolean isLeading;
   private long commitCount;
 
@@ -101,8 +107,9 @@ public final class ShardState {
     return transactions;
   }
 
-  public FeedStatus createFeedStatus() {
-    return feed.createStatus(endSlot, transactions.computeResolvedTimestamp(closedTimestamp));
+  public FeedStatus createFeedStatus(@Nullable WallClockSample wallClock) {
+    return feed.createStatus(
+        endSlot, transactions.computeResolvedTimestamp(closedTimestamp), wallClock);
   }
 
   public int getFirstSlot() {
@@ -127,6 +134,11 @@ public final class ShardState {
 
   public boolean hasExpiringKeys() {
     return applier.getEarliestExpiry() != ExpirySweeper.NEVER;
+  }
+
+  /** Returns false only if no key has a TTL, and no applied prepare sets one. */
+  public boolean mayHaveTtls() {
+    return transactions.getPreparedCount() > 0 || hasExpiringKeys();
   }
 
   /** Returns whether any key may have reached its expiry time. */
@@ -158,14 +170,15 @@ public final class ShardState {
   }
 
   /**
-   * Applies any command but a split, which this replica had by the monotonic {@code
+   * Applies any command of {@code term} but a split, which this replica had by the monotonic {@code
    * receivedMicros}.
    */
-  public void applyCommand(ShardCommand command, long receivedMicros) {
+  public void applyCommand(ShardCommand command, long term, long receivedMicros) {
     if (command instanceof ShardCommand.Prepare prepare) {
       observeLeaderClock(prepare.timestamp());
-      if (prepare.shardTime() != ShardCommand.Prepare.NO_SHARD_TIME) {
-        followShardTime(prepare.shardTime(), receivedMicros);
+      if (prepare.shardTime() != ShardCommand.Prepare.NO_SHARD_TIME && !isLeading) {
+        recordLeaderTime(term, prepare.shardTime(), receivedMicros);
+        shardClock.resetToLeaderTime();
       }
       if (prepare.isCommit()) {
         commitWrites(prepare, prepare.timestamp());
@@ -187,10 +200,15 @@ public final class ShardState {
     } else if (command instanceof ShardCommand.Expire expire) {
       observeLeaderClock(expire.cutoff().timestamp());
       data.getExpiryHistory().addCutoff(expire.cutoff());
-      followShardTime(expire.cutoff().shardTime(), receivedMicros);
+      recordLeaderTime(term, expire.cutoff().shardTime(), receivedMicros);
     } else if (command instanceof ShardCommand.CloseTimestamp close) {
       observeLeaderClock(close.timestamp());
       closedTimestamp = close.timestamp();
+      if (close.suspendsRetention()) {
+        feed.suspendRetention();
+      }
+    } else if (command instanceof ShardCommand.ClockReading reading) {
+      clockReading = reading;
     } else if (command instanceof ShardCommand.DescribePrepare description) {
       PreparedTransaction transaction = transactions.findPrepared(description.txnId());
       if (transaction == null || !transaction.isDecided()) {
@@ -297,9 +315,10 @@ public final class ShardState {
     return data.getExpiryHistory().getLatest();
   }
 
-  private void followShardTime(long loggedTime, long receivedMicros) {
+  private void recordLeaderTime(long term, long loggedTime, long receivedMicros) {
     if (!isLeading) {
-      shardClock.setTime(Math.max(loggedTime, getCutoff().shardTime()), receivedMicros);
+      shardClock.recordLeaderTime(
+          term, Math.max(loggedTime, getCutoff().shardTime()), receivedMicros);
     }
   }
 
@@ -329,15 +348,53 @@ public final class ShardState {
     observeTimestamp(commitTimestamp);
     applier.applyWrites(prepare, commitTimestamp, isLeading);
     transactions.addCommit(prepare, commitTimestamp);
-    feed.recordCommit(prepare.txnId(), commitTimestamp, prepare.writes());
+    feed.recordCommit(
+        prepare.txnId(),
+        commitTimestamp,
+        prepare.writes(),
+        createTtlReduction(prepare, commitTimestamp));
     commitCount++;
+  }
+
+  /** The store counts a TTL from the prepare, and the feed from the commit, which may be later. */
+  private UnaryOperator<Write> createTtlReduction(
+      ShardCommand.Prepare prepare, long commitTimestamp) {
+    if (prepare.shardTime() == ShardCommand.Prepare.NO_SHARD_TIME || !feed.isRecording()) {
+      return UnaryOperator.identity();
+    }
+    // Timestamps can jump, so only cutoffs prove that shard time has passed.
+    ExpiryCutoff cutoff = data.getExpiryHistory().findNearest(commitTimestamp);
+    long commitTime = cutoff.shardTime() - Math.max(0, cutoff.timestamp() - commitTimestamp);
+    long elapsedMs = (commitTime - prepare.shardTime()) / 1000;
+    return write ->
+        elapsedMs >= MIN_TTL_REDUCTION_MS
+                && write instanceof Write.Put put
+                && put.ttlMs() != 0
+                && put.key().getSlot() >= firstSlot
+                && put.key().getSlot() < endSlot
+            ? new Write.Put(
+                put.key(), put.value(), Math.max(1, put.ttlMs() - elapsedMs), put.kind())
+            : write;
   }
 
   /** Takes a logged reading of the leader's clock, which is the same on every replica. */
   private void observeLeaderClock(long timestamp) {
     observeTimestamp(timestamp);
     feed.recordLoggedTimestamp(
-        timestamp, firstSlot, endSlot, transactions.getPreparedCount() > 0 || hasExpiringKeys());
+        timestamp, firstSlot, endSlot, mayHaveTtls(), computeMaxIdleMicros(timestamp));
+  }
+
+  /**
+   * Returns how much more the timestamps have advanced than the shard time, between the last cutoff
+   * and the entry with {@code timestamp}; or {@code Long.MAX_VALUE} if the log does not tell.
+   */
+  private long computeMaxIdleMicros(long timestamp) {
+    ExpiryCutoff cutoff = getCutoff();
+    return clockReading.timestamp() < timestamp
+            || cutoff.lockedValues().size() >= ExpiryCutoff.MAX_LOCKED_VALUES
+        ? Long.MAX_VALUE
+        : (clockReading.timestamp() - cutoff.timestamp())
+            - (clockReading.shardTime() - cutoff.shardTime());
   }
 
   private void observeTimestamp(long timestamp) {

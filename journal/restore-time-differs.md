@@ -1,0 +1,29 @@
+# `restore --time` restored another time
+
+A model tester found two cases on server processes. After a pause during a restart, a restore had commits from 6 s after the requested
+time. After clocks had once been 10 minutes ahead, it lacked commits from before it.
+
+## Cause
+
+`restore` used a Unix time as a timestamp. But the cluster's time follows monotonic clocks, and never falls. In the first case it was
+also set from a wall-clock reading that had waited in a socket.
+
+## Fix
+
+- Each feed reply has its leader's difference between the wall clock and the cluster's time. A backup stores the median with each
+  block of changes, and `restore` converts with it, or refuses an ambiguous time.
+- The backup host's clock decides between the servers' wall clocks and the cluster's time. Otherwise one leader's wrong clock,
+  which used to be harmless, would move a restore.
+- A clock that a peer's wall clock has set also takes that peer's following readings.
+
+Making the cluster's time follow the wall clocks cannot work: it must never fall.
+
+## Limits
+
+Differences under 100 ms are ignored, so that printed times stay exact in the usual case. Blocks that release 1.0.0 wrote have no
+sample, and use the nearest one, if any.
+
+## Tests
+
+`WallClockTest.readingsThatWaitedForAPausedServerDoNotDelayTheClustersTime` fails without the fix, and `WallClockIndexTest` covers the
+conversion. `checks/bugs/outcomes/paused-start-delays-cluster-time.py` and `restore-time-after-fast-clock.py` show it on processes.

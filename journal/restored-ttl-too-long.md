@@ -1,0 +1,23 @@
+# Restored TTLs were too long, and expired keys returned
+
+A model tester found three causes on server processes.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A shard has no quorum | The feed marked every gap between logged timestamps as idle, although shard time stops only for a restart. | The first entry after a gap starts with the leader's two clocks. Only the part that shard time skipped is idle. |
+| A commit waits for a lock on another shard | The store counts a TTL from the prepare, and a restore from the commit. | The feed subtracts the shard time between them. |
+| A shard gets its first key with a TTL | A scan computes TTLs from the last cutoff, and a shard without such keys logged none. | A cutoff precedes the first prepare with a TTL, and more follow while it is undecided. |
+
+Subtracting the timestamps of the prepare and the commit would be wrong: a restart with later wall clocks between them would drop a live key.
+
+A restore's safety margin was the whole documented second, so the age of a cutoff could exceed that. It is now 750 ms.
+
+## Limits
+
+The first fix needs cluster version 2. A put with a TTL that replaces a striped counter may be recorded by another shard than its own, and
+then keeps its whole TTL.
+
+## Tests
+
+Three cases of `RestoredTtlTest` fail without the fixes. `checks/bugs/backup/ttl-after-quorum-loss.py`, `ttl-after-lock-wait.py` and
+`ttl-from-stale-cutoff.py` show them on processes.

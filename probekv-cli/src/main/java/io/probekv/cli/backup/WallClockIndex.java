@@ -1,0 +1,111 @@
+package io.probekv.cli.backup;
+
+import io.probekv.client.feed.FeedCursor;
+import io.probekv.protocol.feed.WallClockSample;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+
+/** Converts a Unix time to the cluster's time, by the samples in a backup's changes. */
+final class WallClockIndex {
+  /** Offsets that differ by less count as equal, and so does such an offset and 0. */
+  private static final long TOLERANCE_MICROS = 100_000;
+
+  /** The largest change of the offset across which a time is still converted. */
+  private static final long MAX_ERROR_MICROS = 1_000_000;
+
+  /** A running backup takes a sample every second. */
+  private static final long MAX_SAMPLE_INTERVAL_MICROS = 5_000_000;
+
+  /** Timestamps that were sampled continuously, with one offset. */
+  private record Period(long firstTimestamp, long lastTimestamp, long offsetMicros) {
+    long getFirstUnixMicros() {
+      return firstTimestamp + offsetMicros;
+    }
+
+    long getLastUnixMicros() {
+      return lastTimestamp + offsetMicros;
+    }
+  }
+
+  private final List<Period> periods = new ArrayList<>();
+
+  void addSample(WallClockSample sample) {
+    long offsetMicros =
+        Math.abs(sample.offsetMicros()) < TOLERANCE_MICROS ? 0 : sample.offsetMicros();
+    Period last = periods.isEmpty() ? null : periods.get(periods.size() - 1);
+    if (last == null
+        || Math.abs(sample.offsetMicros() - last.offsetMicros()) >= TOLERANCE_MICROS
+        || sample.timestamp() - last.lastTimestamp() > MAX_SAMPLE_INTERVAL_MICROS) {
+      periods.add(new Period(sample.timestamp(), sample.timestamp(), offsetMicros));
+    } else if (sample.timestamp() > last.lastTimestamp()) {
+      periods.set(
+          periods.size() - 1,
+          new Period(last.firstTimestamp(), sample.timestamp(), last.offsetMicros()));
+    }
+  }
+
+  /** Returns the Unix time of {@code timestamp}, by the first sample that is not before it. */
+  long convertToUnixMicros(long timestamp) {
+    long offsetMicros = 0;
+    for (Period period : periods) {
+      offsetMicros = period.offsetMicros();
+      if (period.lastTimestamp() >= timestamp) {
+        break;
+      }
+    }
+    return timestamp + offsetMicros;
+  }
+
+  /** Returns the timestamp at {@code unixMicros}, or throws if the samples allow several. */
+  long convertToTimestamp(long unixMicros) {
+    LongSummaryStatistics timestamps =
+        findPeriods(unixMicros).stream()
+            .mapToLong(period -> unixMicros - period.offsetMicros())
+            .summaryStatistics();
+    if (timestamps.getCount() == 0) {
+      return unixMicros;
+    }
+    if (timestamps.getMax() - timestamps.getMin() > MAX_ERROR_MICROS) {
+      throw new IllegalStateException(
+          "time "
+              + FeedCursor.toInstant(unixMicros)
+              + " is ambiguous, because a clock was changed: it may be timestamp "
+              + timestamps.getMin()
+              + " or "
+              + timestamps.getMax()
+              + "; pass a timestamp of the change feed to --time");
+    }
+    return timestamps.getMin();
+  }
+
+  /** Returns the periods that contain {@code unixMicros}, or else those beside it. */
+  private List<Period> findPeriods(long unixMicros) {
+    List<Period> containing = new ArrayList<>();
+    List<Period> adjacent = new ArrayList<>();
+    for (int i = 0; i < periods.size(); i++) {
+      Period period = periods.get(i);
+      if (unixMicros < period.getFirstUnixMicros()) {
+        if (i == 0 || unixMicros > periods.get(i - 1).getLastUnixMicros()) {
+          adjacent.add(period);
+        }
+      } else if (unixMicros <= period.getLastUnixMicros()) {
+        containing.add(period);
+      } else if (i == periods.size() - 1 || unixMicros < periods.get(i + 1).getFirstUnixMicros()) {
+        adjacent.add(period);
+      }
+    }
+    return containing.isEmpty() ? adjacent : containing;
+  }
+
+  /**
+   * Returns the servers' {@code sample}, or an offset of 0 if this host's {@code unixMicros} is
+   * nearer to the cluster's time. Of these three clocks, one that is wrong thus has no effect.
+   */
+  static WallClockSample confirmSample(WallClockSample sample, long unixMicros) {
+    long hostOffsetMicros = unixMicros - sample.timestamp();
+    return Math.abs(hostOffsetMicros - sample.offsetMicros()) <= Math.abs(hostOffsetMicros)
+        ? sample
+        : new WallClockSample(sample.timestamp(), 0);
+  }
+}

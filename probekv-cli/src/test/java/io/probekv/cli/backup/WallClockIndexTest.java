@@ -1,0 +1,67 @@
+package io.probekv.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.probekv.protocol.feed.WallClockSample;
+import org.junit.jupiter.api.Test;
+
+class WallClockIndexTest {
+  private static final long SECOND_MICROS = 1_000_000;
+
+  private final WallClockIndex index = new WallClockIndex();
+
+  @Test
+  void backupWithoutSamplesUsesTheClustersTime() {
+    assertThat(convertSeconds(1000)).isEqualTo(1000);
+  }
+
+  @Test
+  void usesTheOffsetOfTheRequestedTime() {
+    addSamples(1000, 1010, 6);
+    addSamples(1620, 1640, -600);
+
+    assertThat(convertSeconds(1005)).isEqualTo(999);
+    assertThat(convertSeconds(1010)).isEqualTo(1004);
+    assertThat(convertSeconds(1030)).isEqualTo(1630);
+    assertThat(convertSeconds(1050)).isEqualTo(1650);
+    assertThat(index.convertToUnixMicros(1630 * SECOND_MICROS)).isEqualTo(1030 * SECOND_MICROS);
+  }
+
+  @Test
+  void convertsATimeWithoutSamplesOnlyIfTheOffsetStayedEqual() {
+    addSamples(1000, 1010, 6);
+    addSamples(1100, 1110, 6);
+    addSamples(1200, 1210, 0);
+
+    assertThat(convertSeconds(1056)).isEqualTo(1050);
+    assertThatThrownBy(() -> convertSeconds(1150)).hasMessageContaining("ambiguous");
+  }
+
+  @Test
+  void refusesATimeThatTheWallClocksShowedTwice() {
+    addSamples(1000, 1100, 0);
+    addSamples(1101, 1200, -50);
+
+    assertThat(convertSeconds(1040)).isEqualTo(1040);
+    assertThatThrownBy(() -> convertSeconds(1070)).hasMessageContaining("1070000000 or 1120000000");
+  }
+
+  @Test
+  void offsetCountsOnlyIfTheBackupHostConfirmsIt() {
+    WallClockSample sample = new WallClockSample(1000, 600);
+
+    assertThat(WallClockIndex.confirmSample(sample, 1601)).isEqualTo(sample);
+    assertThat(WallClockIndex.confirmSample(sample, 1001).offsetMicros()).isZero();
+  }
+
+  private void addSamples(long firstSeconds, long lastSeconds, long offsetSeconds) {
+    for (long seconds = firstSeconds; seconds <= lastSeconds; seconds++) {
+      index.addSample(new WallClockSample(seconds * SECOND_MICROS, offsetSeconds * SECOND_MICROS));
+    }
+  }
+
+  private long convertSeconds(long unixSeconds) {
+    return index.convertToTimestamp(unixSeconds * SECOND_MICROS) / SECOND_MICROS;
+  }
+}
