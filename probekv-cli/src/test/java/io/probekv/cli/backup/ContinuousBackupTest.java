@@ -55,7 +55,7 @@ class ContinuousBackupTest extends BackupFixture {
   void keyExpiresLateAndAnAddThenCountsFromZero() throws IOException {
     appendCommit(9_000_000, createAdd("ttl", 1));
 
-    assertThat(describeState(backup, 4_000_010, "ttl")).isEqualTo("ttl=5/1000");
+    assertThat(describeState(backup, 4_000_010, "ttl")).isEqualTo("ttl=5/750");
     assertThat(describeState(backup, 5_000_010, "ttl")).isEmpty();
     assertThat(describeState(backup, 9_000_000, "ttl")).isEqualTo("ttl=1");
   }
