@@ -1,5 +1,6 @@
 package io.probekv.cli.admin;
 
+import io.probekv.cli.common.ServerReplies;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.internal.Conversions;
 import io.probekv.core.placement.map.InitialMap;
@@ -24,6 +25,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
@@ -85,6 +87,8 @@ public final class ClusterInitializer {
           List.of(addresses.get(plan.nonces().indexOf(Collections.min(plan.nonces()))));
       checkIdentities(
           arbiter, callServers(arbiter, new ClusterRequest.Initialize(plan, clusterVersion)), plan);
+    } else {
+      refuseRemovedServers(addresses, identities, plan);
     }
     checkIdentities(addresses, identities, plan);
     checkIdentities(
@@ -114,6 +118,43 @@ public final class ClusterInitializer {
                 + " Start them, and the listed servers join by themselves; or for a new cluster remove them from --seeds");
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MS));
+    }
+  }
+
+  /** The plan is as old as its cluster, so it may give an empty server the id of a removed one. */
+  private void refuseRemovedServers(
+      List<String> addresses, List<ClusterReply> identities, BootstrapPlan plan)
+      throws IOException {
+    List<ServerInfo> unassigned = new ArrayList<>();
+    List<String> memberAddresses = new ArrayList<>();
+    for (int i = 0; i < addresses.size(); i++) {
+      if (identities.get(i) instanceof ClusterReply.Unassigned server) {
+        Optional.ofNullable(plan.map().findServerByAddress(server.address()))
+            .ifPresent(unassigned::add);
+      } else {
+        memberAddresses.add(addresses.get(i));
+      }
+    }
+    if (unassigned.isEmpty()) {
+      return;
+    }
+    ClusterMap map =
+        callServers(
+                memberAddresses.subList(0, 1),
+                new ClusterRequest.GetMap(),
+                ClusterReply.CurrentMap.class)
+            .get(0)
+            .map();
+    ClusterMap newestMap =
+        ServerReplies.queryMembers(
+                map, options, new InspectRequest.GetVersion(), InspectReply.Version.class)
+            .map();
+    for (ServerInfo server : unassigned) {
+      if (newestMap.isRemoved(server.id())) {
+        throw new IOException(
+            "server %d at %s was removed; start it with a seed to add it under a new id"
+                .formatted(server.id(), server.address()));
+      }
     }
   }
 

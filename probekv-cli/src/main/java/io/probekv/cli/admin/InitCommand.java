@@ -1,6 +1,7 @@
 package io.probekv.cli.admin;
 
 import io.probekv.cli.common.ConnectOptions;
+import io.probekv.cli.status.ClusterReport;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.server.command.OptionChecks;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -21,6 +23,8 @@ import picocli.CommandLine.Option;
     description =
         "Initialize a cluster on running, empty servers. List all of them in --connect. Safe to repeat.")
 public final class InitCommand implements Callable<Integer> {
+  private static final long POLL_INTERVAL_MS = 100;
+
   @Mixin ConnectOptions connect = new ConnectOptions();
 
   @Option(
@@ -32,11 +36,12 @@ public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--timeout-seconds",
       paramLabel = "S",
-      description = "How long to wait for servers to listen. Default: ${DEFAULT-VALUE}.")
+      description =
+          "How long to wait for servers to listen, and then for leaders. Default: ${DEFAULT-VALUE}.")
   int timeoutSeconds = 60;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (shardCount != null) {
       OptionChecks.requireRange("--shards", shardCount, 1, ClusterMap.MAX_SHARDS);
     }
@@ -49,6 +54,7 @@ public final class InitCommand implements Callable<Integer> {
             shardCount == null ? 0 : shardCount,
             Duration.ofSeconds(timeoutSeconds),
             connect.createClientOptions());
+    waitForLeaders();
     Map<String, Long> countsByZone =
         map.servers().stream()
             .collect(Collectors.groupingBy(ServerInfo::zone, TreeMap::new, Collectors.counting()));
@@ -68,5 +74,35 @@ public final class InitCommand implements Callable<Integer> {
               + countsByZone);
     }
     return 0;
+  }
+
+  /** A group is durable once it has had a leader. Until then, a restart of its members loses it. */
+  private void waitForLeaders() throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
+    for (String problem;
+        (problem = findLeaderlessGroup()) != null;
+        Thread.sleep(POLL_INTERVAL_MS)) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new IOException(
+            "the cluster exists, but does not serve after --timeout-seconds "
+                + timeoutSeconds
+                + ": "
+                + problem);
+      }
+    }
+  }
+
+  private @Nullable String findLeaderlessGroup() {
+    try {
+      return ClusterReport.fetchReport(connect.getAddresses(), connect.createClientOptions())
+          .shards()
+          .stream()
+          .filter(group -> group.leaderId() == 0)
+          .map(group -> group.formatName() + ": " + String.join("; ", group.causes()))
+          .findFirst()
+          .orElse(null);
+    } catch (IOException e) {
+      return String.valueOf(e.getMessage());
+    }
   }
 }
