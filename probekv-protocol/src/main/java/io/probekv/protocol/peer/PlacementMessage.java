@@ -7,7 +7,9 @@ import io.probekv.protocol.cluster.MapDelta;
 import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.SlowServer;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 
@@ -40,8 +42,13 @@ public sealed interface PlacementMessage extends PeerMessage {
    * The state of a group according to its leader.
    *
    * @param currentVoters the voters that respond and have caught up, including the leader
+   * @param silentLearners the learners that have stopped answering the leader
    */
-  record GroupReport(ShardInfo group, long commitsPerSecond, List<Integer> currentVoters) {}
+  record GroupReport(
+      ShardInfo group,
+      long commitsPerSecond,
+      List<Integer> currentVoters,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) List<Integer> silentLearners) {}
 
   /**
    * How long {@code serverId} took to confirm appends as durable.
@@ -81,7 +88,12 @@ public sealed interface PlacementMessage extends PeerMessage {
       List<PeerLatency> latencies,
       List<GroupReport> ledGroups) {}
 
-  /** A server's heartbeat to the placement leader. */
+  /**
+   * A server's heartbeat to the placement leader.
+   *
+   * @param isStopping whether it accepts no leaders or replicas, as during a shutdown or with a
+   *     full disk
+   */
   @Tag(164)
   record ServerReport(
       long knownVersion,

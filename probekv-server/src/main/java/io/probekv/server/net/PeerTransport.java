@@ -111,10 +111,10 @@ public final class PeerTransport {
     }
   }
 
-  /** Elections and placement never depend on a third server, and no message takes two. */
+  /** Elections and clocks never depend on a third server, and no message takes two. */
   private static boolean isRelayable(PeerMessage message) {
     return !(message instanceof RaftMessage
-        || message instanceof PlacementMessage
+        || message instanceof PlacementMessage.ClockReading
         || message instanceof RelayedMessage);
   }
 

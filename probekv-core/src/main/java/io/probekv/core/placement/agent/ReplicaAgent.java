@@ -15,6 +15,7 @@ import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +38,8 @@ final class ReplicaAgent {
 
   /** A replica that has no state at two checks in a row is not about to be forked. */
   private static final long MISSING_CHECK_INTERVAL_MS = 1_000;
+
+  private static final long LEARNER_TIMEOUT_MS = 30_000;
 
   private record Target(List<Integer> replicas, long deadlineMs) {}
 
@@ -96,7 +99,15 @@ final class ReplicaAgent {
     LongSupplier commitCount = () -> shards.getCommitCount(group.id());
     RateMeter meter =
         rateMeters.computeIfAbsent(group.id(), id -> new RateMeter(nowMs, commitCount.getAsLong()));
-    return new GroupReport(group, meter.measureRate(nowMs, commitCount), listCurrentVoters(status));
+    return new GroupReport(
+        group,
+        meter.measureRate(nowMs, commitCount),
+        listCurrentVoters(status),
+        status.followers().stream()
+            .filter(follower -> follower.replyAgeMs() >= LEARNER_TIMEOUT_MS)
+            .map(ReplicaStatus.Follower::serverId)
+            .filter(status.membership()::isLearner)
+            .toList());
   }
 
   private static List<Integer> listCurrentVoters(ReplicaStatus status) {
@@ -151,10 +162,15 @@ final class ReplicaAgent {
     Membership members = status.membership();
     int surplusLearnerId = findFirstNotIn(members.learners(), target.replicas());
     int missingVoterId = findFirstNotIn(target.replicas(), members.voters());
+    List<Integer> jointSuccessor = chooseJointSuccessor(status, target.replicas());
     if (surplusLearnerId != 0) {
       replicas.removeMember(groupId, surplusLearnerId);
     } else if (missingVoterId == 0) {
       removeSurplusVoter(status, target.replicas());
+    } else if (!jointSuccessor.isEmpty()) {
+      // A further promotion would pass through four voters that need three, of which two share a
+      // zone.
+      removeSurplusVoter(status, jointSuccessor);
     } else if (!router.getClusterMap().isActive(missingVoterId)) {
       // The drain command relies on this refusal. The map may also lack a drain's cancellation.
       router.reportStaleMap();
@@ -164,6 +180,24 @@ final class ReplicaAgent {
     } else {
       replicas.addLearner(groupId, missingVoterId);
     }
+  }
+
+  /**
+   * Returns a joint membership's voters without one that neither stays nor is in {@code
+   * targetReplicas}, preferably one that does not keep up. Returns none if there is no such voter.
+   */
+  private static List<Integer> chooseJointSuccessor(
+      ReplicaStatus status, List<Integer> targetReplicas) {
+    Membership members = status.membership();
+    return members.voters().stream()
+        .filter(
+            id ->
+                members.isJoint()
+                    && !members.stayingVoters().contains(id)
+                    && !targetReplicas.contains(id))
+        .min(Comparator.comparing(listCurrentVoters(status)::contains))
+        .map(removedId -> members.voters().stream().filter(id -> !id.equals(removedId)).toList())
+        .orElse(List.of());
   }
 
   private void removeSurplusVoter(ReplicaStatus status, List<Integer> targetReplicas) {

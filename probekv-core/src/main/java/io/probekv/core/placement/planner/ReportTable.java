@@ -42,7 +42,11 @@ public final class ReportTable {
   /** Up to this median utilization, a doubling of the load saturates no typical loop. */
   private static final int SPARE_CAPACITY_PERCENT = 33;
 
+  /** How long a server gets no replica after a leader could not reach it for one. */
+  private static final long RECEIVER_EXCLUSION_MS = 60_000;
+
   private static final class ServerEntry {
+    long excludedUntilMs = Long.MIN_VALUE;
     @Nullable ServerReport report;
     long reportMs;
 
@@ -151,6 +155,9 @@ public final class ReportTable {
     group.term = info.term();
     group.leaderId = info.leaderHint();
     group.currentVoters = report.currentVoters();
+    report
+        .silentLearners()
+        .forEach(id -> getServer(id).excludedUntilMs = nowMs + RECEIVER_EXCLUSION_MS);
     if (report.commitsPerSecond() != RateMeter.UNKNOWN_RATE) {
       group.recordRate(report.commitsPerSecond(), nowMs, settings.balance().settlingMs() / 3);
     }
@@ -288,7 +295,11 @@ public final class ReportTable {
 
   boolean canReceiveReplicas(int serverId) {
     ServerEntry server = getServer(serverId);
-    return server.isActive && server.isUp && server.report != null && !server.report.isStopping();
+    return server.isActive
+        && server.isUp
+        && server.report != null
+        && !server.report.isStopping()
+        && loop.getMonotonicMs() >= server.excludedUntilMs;
   }
 
   /** Returns whether the server may receive leaders and replicas for load balancing. */
@@ -326,8 +337,15 @@ public final class ReportTable {
     return count;
   }
 
+  /**
+   * Two of four voters are a quorum in a joint membership, which only their leader's report shows.
+   */
   boolean hasRunningMajority(ShardInfo info) {
-    return countRunningVoters(info) > info.replicas().size() / 2;
+    return countRunningVoters(info) > info.replicas().size() / 2
+        || (info.replicas().size() > ClusterMap.REPLICATION_FACTOR
+            && getLoopReports(info.leaderHint()).stream()
+                .flatMap(report -> report.ledGroups().stream())
+                .anyMatch(led -> led.group().id() == info.id()));
   }
 
   public boolean isHealthy(ShardInfo info) {

@@ -149,7 +149,10 @@ final class PlannerFixture implements Loop {
             .map(
                 shard ->
                     new PlacementMessage.GroupReport(
-                        shard, ratesByShard.getOrDefault(shard.id(), COLD_RATE), shard.replicas()))
+                        shard,
+                        ratesByShard.getOrDefault(shard.id(), COLD_RATE),
+                        shard.replicas(),
+                        List.of()))
             .toList());
   }
 
