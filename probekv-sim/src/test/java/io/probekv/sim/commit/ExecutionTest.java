@@ -72,8 +72,7 @@ final class ExecutionTest extends TwoShardFixture {
     assertThat(readBothKeys()).containsExactly("1", null);
   }
 
-  @Test
-  void deletionOfMoreUncachedBytesThanOneReplySucceeds() {
+  private List<Key> storeUncachedValues() {
     List<Key> keys =
         IntStream.range(0, 40).mapToObj(i -> Key.of("{" + recordKey + "}" + i)).toList();
     keys.forEach(
@@ -83,7 +82,26 @@ final class ExecutionTest extends TwoShardFixture {
     cluster.getServers().forEach(SimServer::start);
     cluster.waitUntilHealthy();
 
-    Operation[] deletes = keys.stream().map(Write.Delete::new).toArray(Operation[]::new);
+    return keys;
+  }
+
+  @Test
+  void conditionsOnMoreUncachedBytesThanOneReplyAreAllChecked() {
+    List<Key> keys = storeUncachedValues();
+    Key lastKey = keys.get(keys.size() - 1);
+    Operation[] conditions =
+        keys.stream()
+            .map(key -> key.equals(lastKey) ? new Condition.Absent(key) : new Condition.Exists(key))
+            .toArray(Operation[]::new);
+
+    assertThat(((Reply.Failure) cluster.awaitReply(execute(coordinator, conditions))).message())
+        .isEqualTo("IFABSENT " + lastKey + " is false");
+  }
+
+  @Test
+  void deletionOfMoreUncachedBytesThanOneReplySucceeds() {
+    Operation[] deletes =
+        storeUncachedValues().stream().map(Write.Delete::new).toArray(Operation[]::new);
 
     assertThat(cluster.awaitReply(execute(coordinator, deletes))).isEqualTo(OK);
   }

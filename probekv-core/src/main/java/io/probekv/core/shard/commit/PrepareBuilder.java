@@ -3,11 +3,10 @@ package io.probekv.core.shard.commit;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.locking.ConditionChecker;
 import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.state.ShardCommand;
-import io.probekv.protocol.Condition;
 import io.probekv.protocol.Decimals;
-import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
@@ -44,11 +43,10 @@ final class PrepareBuilder {
    * null.
    */
   @Nullable String resolveWrites(ShardTransaction transaction, LockTable<ShardTransaction> table) {
-    for (Condition condition : request.conditions()) {
-      String violation = findViolation(context, request.txnId(), condition);
-      if (violation != null) {
-        return violation;
-      }
+    ConditionChecker conditions = transaction.getConditionChecker();
+    String violation = conditions == null ? null : conditions.findViolation(context);
+    if (violation != null) {
+      return violation;
     }
     for (Write write : request.writes()) {
       payloadBytes += write.getSizeBytes();
@@ -73,15 +71,6 @@ final class PrepareBuilder {
           });
     }
     return null;
-  }
-
-  /** Evaluates {@code condition}, whose key {@code txnId} has locked. */
-  static @Nullable String findViolation(LeaderContext context, TxnId txnId, Condition condition) {
-    // A longer value exists, and is neither equal nor a counter. Copying all of it for each
-    // condition would let a small request block the loop for seconds.
-    int prefixBytes = condition.getSizeBytes() + IdempotencyRecord.Header.MAX_BYTES;
-    byte[] stored = context.expiry.readLocked(txnId, condition.key(), prefixBytes);
-    return condition.findViolation(StoredValues.decodeValue(stored), StoredValues.getKind(stored));
   }
 
   int getPayloadBytes() {

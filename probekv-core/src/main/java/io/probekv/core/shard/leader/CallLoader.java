@@ -103,8 +103,8 @@ public final class CallLoader {
             onRefused.accept(ErrorCode.OVERLOADED, "has too many reads waiting for its disk");
           } else if (result == Result.SLOTS_MOVED) {
             onRefused.accept(ErrorCode.UNAVAILABLE, context.environment.reportMovedSlots(call));
-          } else if (result == Result.LOADED
-              || (call instanceof ShardMessage.Prepare prepare && hasCachedConditions(prepare))) {
+          } else if (result == Result.LOADED || call instanceof ShardMessage.Prepare) {
+            // A prepare returns no values, and loads the rest of its conditions under its locks.
             onLoaded.run();
           } else {
             onRefused.accept(ErrorCode.ERR, ShardEnvironment.describeOversizedRead(maxBytes));
@@ -120,11 +120,5 @@ public final class CallLoader {
       return Result.OVERSIZED;
     }
     return maxSlot < context.getEndSlot() ? Result.LOADED : Result.SLOTS_MOVED;
-  }
-
-  /** A prepare reads only the keys of its conditions, which are loaded first. */
-  private boolean hasCachedConditions(ShardMessage.Prepare prepare) {
-    return data.findUncachedKeys(prepare.conditions().stream().map(Condition::key).toList())
-        .isEmpty();
   }
 }

@@ -233,7 +233,9 @@ public final class CallLocker {
                 + " does not starve");
       } else if (wait.queuedKeyCount > 1) {
         wait.queuedKeyCount--;
-      } else if (!awaitCommittedValues(transaction, wait.call) && !reloadKeys(wait)) {
+      } else if (!awaitCommittedValues(transaction, wait.call)
+          && !reloadKeys(wait)
+          && !loadConditionKeys(wait)) {
         waits.removeWait(wait);
         listener.onCallGranted(transaction, wait.call);
       }
@@ -290,6 +292,23 @@ public final class CallLocker {
     List<Key> keys = wait.hasReloaded ? List.of() : loader.findUncachedKeys(wait.call);
     if (!keys.isEmpty()) {
       wait.hasReloaded = true;
+    }
+    return loadLockedKeys(wait, keys);
+  }
+
+  /**
+   * Returns whether {@code wait}, which has its locks, must load the keys of further conditions.
+   */
+  private boolean loadConditionKeys(ShardTransaction.Wait wait) {
+    ConditionChecker checker = wait.transaction.getConditionChecker();
+    return wait.call instanceof ShardMessage.Prepare
+        && checker != null
+        && loadLockedKeys(wait, checker.checkCachedKeys(context));
+  }
+
+  /** Returns whether there are {@code keys}. After their load, {@code wait} is granted again. */
+  private boolean loadLockedKeys(ShardTransaction.Wait wait, List<Key> keys) {
+    if (!keys.isEmpty()) {
       loadKeys(
           wait,
           keys,
@@ -310,6 +329,9 @@ public final class CallLocker {
     }
     if (queuedKeyCount == 0 && !awaitCommittedValues(transaction, call)) {
       if (deferral != null) {
+        if (loadConditionKeys(deferral)) {
+          return;
+        }
         waits.removeWait(deferral);
       }
       listener.onCallGranted(transaction, call);

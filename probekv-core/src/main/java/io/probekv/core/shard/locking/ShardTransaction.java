@@ -92,6 +92,8 @@ public final class ShardTransaction extends LockOwner {
   /** Set from {@code PREPARING} on, unless the transaction was restored from the log. */
   ShardMessage.@Nullable Prepare request;
 
+  private @Nullable ConditionChecker conditionChecker;
+
   /** Every hold that has served a read has at most this serial. It is 0 before the first read. */
   long readSerial;
 
@@ -214,6 +216,12 @@ public final class ShardTransaction extends LockOwner {
   public void startAttempt(ShardMessage.Prepare request) {
     phase = Phase.PREPARING;
     this.request = request;
+    conditionChecker = request.conditions().isEmpty() ? null : new ConditionChecker(request);
+  }
+
+  /** Returns the checker of the latest attempt, or null if that has no conditions. */
+  public @Nullable ConditionChecker getConditionChecker() {
+    return conditionChecker;
   }
 
   /** Enters {@code phase}, from {@code PROPOSED} on, with the logged {@code prepare}. */
