@@ -5,6 +5,7 @@ import re
 
 from .history import DISCONNECTED, UNKNOWN_CODES, Attempt, Step
 from .plain_timeouts import PLAIN_LOCK_TIMEOUT_MS
+from .recorder import REPLY_TIMEOUT_S
 from .report import Report, Rule
 
 ACYCLIC_KINDS = ("ordered", "chain", "outsider")
@@ -105,9 +106,20 @@ def check_error(
         limit_ms = attempt.parameters.get("lock_timeout_ms", DEFAULT_LOCK_TIMEOUT_MS)
         if list_written_keys(step) and any(is_blocked_by(attempt, step, h) for h in holders):
             limit_ms = PLAIN_LOCK_TIMEOUT_MS
-        waited_ms = (step.received_s - step.sent_s) * 1000
+        waited_ms = (step.received_s - find_earliest_start_s(attempt, step)) * 1000
         is_due = waited_ms >= limit_ms - TIMER_RESOLUTION_MS
         report.add_case(Rule.LOCK_TIMEOUT, is_due, f"{description} after {waited_ms:.0f} ms")
+
+
+def find_earliest_start_s(attempt: Attempt, step: Step) -> float:
+    """Returns a lower bound on the start of `step`. Pipelined plain commands wait in turn."""
+    end_s = -math.inf
+    for earlier in attempt.steps if "hot_key" in attempt.parameters else []:
+        if earlier is step:
+            break
+        if earlier.code == "LOCK_TIMEOUT":
+            end_s = max(end_s, earlier.sent_s) + PLAIN_LOCK_TIMEOUT_MS / 1000
+    return max(end_s, step.sent_s)
 
 
 def list_written_keys(step: Step) -> list[str]:
@@ -123,10 +135,11 @@ def is_blocked_by(attempt: Attempt, step: Step, holder: Step) -> bool:
     if not any(key in holder_keys for key in list_written_keys(step)):
         return False
     start_s = max(holder.sent_s, step.sent_s)
-    if holder.name == "TXN.EXEC":
-        release_s = math.inf if holder.code in UNKNOWN_CODES else holder.received_s
-    else:
-        release_s = holder.received_s + DEFAULT_LOCK_TIMEOUT_MS / 1000
+    # A command without a reply has no receive time, and ended with its connection.
+    release_s = min(holder.received_s, holder.sent_s + REPLY_TIMEOUT_S)
+    if holder.code in UNKNOWN_CODES:
+        release_s += DEFAULT_LOCK_TIMEOUT_MS / 1000
+    if holder.name != "TXN.EXEC":
         if holder in attempt.steps:
             start_s = max(start_s, holder.received_s)
         # In a pipeline, `step` starts after the replies to all earlier commands.
