@@ -20,6 +20,7 @@ pipelined-scan-heap.py and unread-small-replies-memory.py.
 |---|---|
 | Unparsed input, the incomplete command and its line, a `MULTI` block | Charged; 9 MiB a command, 32 MiB a block |
 | Queued commands, held replies, unsent replies | Charged; 8 MiB each, plus the running reads |
+| The values that a block has read, while its commit waits | Charged |
 | A token's queued steps | Charged and refusable |
 | Open tokens | The coordinator's limit of open transactions |
 | Token outcomes | 8 MiB a loop |

@@ -73,6 +73,11 @@ public class TrackedTransaction {
     return isInWaitChain;
   }
 
+  /** Returns whether a shard has reported that another transaction waited for one of its locks. */
+  public final boolean hasBlockedOthers() {
+    return isBlocker;
+  }
+
   /** Counts a report of a stalled hold, and returns the number of those in {@code period}. */
   final int countStalledHold(long period) {
     if (period != stalledHoldPeriod) {

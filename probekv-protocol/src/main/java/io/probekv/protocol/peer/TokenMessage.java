@@ -47,9 +47,21 @@ public sealed interface TokenMessage extends PeerMessage {
   @Tag(3)
   record Decline() implements Step {}
 
-  /** Aborts with {@code cause}, unless the commit can no longer be cancelled. */
+  /**
+   * Aborts with {@code cause}, unless the commit can no longer be cancelled.
+   *
+   * @param isOnlyForBlocker it fails, without an effect, unless the transaction is idle and another
+   *     has waited for one of its locks
+   */
   @Tag(4)
-  record Rollback(Reply.Failure cause) implements Step {}
+  record Rollback(
+      Reply.Failure cause,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isOnlyForBlocker)
+      implements Step {
+    public Rollback(Reply.Failure cause) {
+      this(cause, false);
+    }
+  }
 
   /** Runs {@code step} at the owner. The origin repeats it until it has the reply. */
   @Tag(220)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.client.TxnReply;
 import io.probekv.server.resp.codec.RespCommand;
 import io.probekv.server.resp.scheduling.RespService;
 import io.probekv.server.security.Role;
@@ -38,6 +39,20 @@ class CommandMemoryTest {
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - earlierBytes).isLessThan(50 << 20);
     assertThat(connection.replies).endsWith("*2\r\n+OK\r\n:100\r\n");
+  }
+
+  @Test
+  void resultsOfABlockAreChargedWhileItsCommitWaits() {
+    for (String command : List.of("MULTI", "GET large", "SET locked 1", "EXEC")) {
+      submitCommand(connection, command);
+    }
+    loop.advanceClock(0);
+    coordinator.answerNextRequest(
+        new TxnReply.Values(List.of(new byte[Limits.MAX_VALUE_BYTES]), 1));
+    assertThat(loop.getMemory().getUsedBytes()).isEqualTo(Limits.MAX_VALUE_BYTES);
+    coordinator.answerRequests();
+
+    assertThat(loop.getMemory().getUsedBytes()).isZero();
   }
 
   @Test

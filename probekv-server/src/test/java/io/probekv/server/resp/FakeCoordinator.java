@@ -119,6 +119,11 @@ final class FakeCoordinator implements CoordinatorAccess.Factory {
     }
 
     @Override
+    public boolean hasBlockedOthers() {
+      return false;
+    }
+
+    @Override
     public boolean isQueuedForLock() {
       return false;
     }

@@ -247,6 +247,11 @@ public class RespFuzzTest {
       }
 
       @Override
+      public boolean hasBlockedOthers() {
+        return random.nextBoolean();
+      }
+
+      @Override
       public boolean isQueuedForLock() {
         return random.nextBoolean();
       }

@@ -58,13 +58,12 @@ class AbortReasonTest {
     delayLinks();
     assertThat(shared.runCommand("SET b 1")).isEqualTo("+OK");
     String holder = other.beginTransaction("GETFORUPDATE a");
-    assertThat(resp.awaitReply(shared.sendPipeline("TXN.EXEC id SET a 1", "PING").get(0)))
-        .startsWith("-ABORTED");
+    String begin = "TXN.BEGIN GETFORUPDATE a b c d";
+    assertThat(resp.awaitReply(shared.sendPipeline(begin, "PING").get(0))).startsWith("-ABORTED");
     other.runCommand("TXN.ROLLBACK " + holder);
     resp.simulator.runForMs(300);
 
-    assertThat(resp.awaitReply(shared.sendPipeline("TXN.EXEC id SET a 1", "PING").get(0)))
-        .isEqualTo("+OK");
+    assertThat(resp.awaitReply(shared.sendPipeline(begin, "PING").get(0))).startsWith("[");
   }
 
   @Test

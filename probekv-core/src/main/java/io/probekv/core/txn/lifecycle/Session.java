@@ -121,6 +121,12 @@ public abstract class Session implements ReplySink {
                         || (!transaction.isCommitting() && call.isPresumedQueued()));
   }
 
+  /** Returns whether another transaction has waited for a lock of {@code handle}. */
+  public final boolean hasBlockedOthers(long handle) {
+    Transaction transaction = transactionsByHandle.get(handle);
+    return transaction != null && transaction.hasBlockedOthers();
+  }
+
   /** Rolls back the open transactions, and cancels the commits that are not prepared everywhere. */
   public final void close() {
     closed = true;

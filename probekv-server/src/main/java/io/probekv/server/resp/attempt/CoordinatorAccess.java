@@ -52,4 +52,7 @@ public interface CoordinatorAccess {
 
   /** Returns whether the pending request is in a lock queue. That may be known 350 ms late. */
   boolean isQueuedForLock();
+
+  /** Returns whether another transaction has waited for a lock of the attempt. */
+  boolean hasBlockedOthers();
 }

@@ -114,6 +114,11 @@ public final class SessionAccess implements CoordinatorAccess {
     return session != null && session.isQueuedForLock(HANDLE);
   }
 
+  @Override
+  public boolean hasBlockedOthers() {
+    return session != null && session.hasBlockedOthers(HANDLE);
+  }
+
   private void handleReply(long requestId, Reply reply) {
     if (requestId == AWAITED_REQUEST_ID) {
       Consumer<Reply> callback = Objects.requireNonNull(pendingCallback);

@@ -99,6 +99,7 @@ public final class GroupCommitter {
     PlainTransaction transaction =
         new PlainTransaction(
             attempts.apply(first.client),
+            loop.getMemory(),
             commands,
             replies -> {
               onEnd.run();

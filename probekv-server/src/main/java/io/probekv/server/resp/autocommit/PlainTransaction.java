@@ -2,6 +2,8 @@ package io.probekv.server.resp.autocommit;
 
 import static io.probekv.server.resp.attempt.CoordinatorAccess.HANDLE;
 
+import io.probekv.core.flow.MemoryBudget;
+import io.probekv.core.flow.MemoryCharge;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
@@ -36,6 +38,10 @@ final class PlainTransaction {
           ErrorCode.ABORTED, "a client of the shared transaction disconnected or gave up");
 
   private final CoordinatorAccess coordinator;
+
+  /** Holds the values that were read, until the commit ends. */
+  private final MemoryCharge resultCharge;
+
   private final List<DataCommand> commands;
   private final Consumer<List<RespValue>> onSuccess;
   private final Consumer<Reply.Failure> onFailure;
@@ -44,10 +50,12 @@ final class PlainTransaction {
 
   PlainTransaction(
       CoordinatorAccess coordinator,
+      MemoryBudget memory,
       List<DataCommand> commands,
       Consumer<List<RespValue>> onSuccess,
       Consumer<Reply.Failure> onFailure) {
     this.coordinator = coordinator;
+    this.resultCharge = new MemoryCharge(memory);
     this.commands = commands;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
@@ -123,6 +131,7 @@ final class PlainTransaction {
     Evaluation evaluation = evaluateCommands(stored);
     WriteBuffer buffer = evaluation.buffer();
     sentBuffer = buffer;
+    resultCharge.setBytes(countValueBytes(stored));
     sendRequest(
         new TxnRequest.Commit(HANDLE, begin, buffer.getWrites(), buffer.getConditions()),
         reply -> evaluation.report().run());
@@ -132,10 +141,7 @@ final class PlainTransaction {
     WriteBuffer buffer = new WriteBuffer();
     List<RespValue> replies = new ArrayList<>(commands.size());
     int offset = 0;
-    long copiedBytes = 0;
-    for (byte[] value : stored.values()) {
-      copiedBytes += value == null ? 0 : value.length;
-    }
+    long copiedBytes = countValueBytes(stored);
     try {
       for (DataCommand command : commands) {
         WriteBuffer.View view = buffer.createView(command.readKeys());
@@ -157,6 +163,14 @@ final class PlainTransaction {
           new WriteBuffer(), () -> onFailure.accept(Reply.Failure.of(e.getCode(), e.getMessage())));
     }
     return new Evaluation(buffer, () -> onSuccess.accept(replies));
+  }
+
+  private static long countValueBytes(TxnReply.Values stored) {
+    long sizeBytes = 0;
+    for (byte[] value : stored.values()) {
+      sizeBytes += value == null ? 0 : value.length;
+    }
+    return sizeBytes;
   }
 
   /** Returns the keys of {@code view}, whose stored values start at {@code offset}. */
@@ -186,6 +200,7 @@ final class PlainTransaction {
     coordinator.sendRequest(
         request,
         reply -> {
+          resultCharge.setBytes(0);
           if ((sentBuffer == null ? reply : reply.restoreOperation(sentBuffer))
               instanceof Reply.Failure failure) {
             coordinator.sendRollback();

@@ -132,6 +132,12 @@ final class JobEntry {
         || (job instanceof Job.Plain plain && plain.command().access() != DataCommand.Access.READ);
   }
 
+  boolean isSnapshotRead() {
+    return job instanceof Job.Block block
+        ? block.commands().stream().allMatch(command -> command.access() == DataCommand.Access.READ)
+        : getReadKeyCount() > 0 && !isLockingRead();
+  }
+
   /** Returns the keys of a plain write, and none for any other job. */
   Set<Key> listPlainWriteKeys() {
     if (!isPlainWrite()) {

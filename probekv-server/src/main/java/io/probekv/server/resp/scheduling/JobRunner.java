@@ -126,21 +126,36 @@ final class JobRunner {
       entry.retries.abort(cause);
       return;
     }
-    rollBackToken(entry, cause, reply -> {});
+    rollBackToken(entry, new TokenMessage.Rollback(cause), reply -> {});
+  }
+
+  /**
+   * Rolls back the transaction of {@code holder}, a finished read. Its reply is replaced if it is
+   * unwritten when the owner confirms that.
+   */
+  void abortHolder(JobEntry holder, TokenMessage.Rollback rollback) {
+    holder.refusal = rollback.cause();
+    rollBackToken(
+        holder,
+        rollback,
+        reply -> {
+          if (reply instanceof Reply.Ok) {
+            holder.reply = RespValue.encodeReply(rollback.cause());
+          } else if (rollback.isOnlyForBlocker()) {
+            holder.refusal = null;
+          }
+        });
   }
 
   /** Rolls back the token of {@code entry}. {@code callback} gets the reply of its owner. */
-  void rollBackToken(JobEntry entry, Reply.Failure cause, Consumer<Reply> callback) {
+  private void rollBackToken(
+      JobEntry entry, TokenMessage.Rollback rollback, Consumer<Reply> callback) {
     ClientIdentity client =
         entry.job instanceof Job.Begin begin ? begin.client() : ((Job.Step) entry.job).client();
     service
         .getTokenRouter()
         .executeStep(
-            connectionId,
-            client.user(),
-            Objects.requireNonNull(entry.token),
-            new TokenMessage.Rollback(cause),
-            callback);
+            connectionId, client.user(), Objects.requireNonNull(entry.token), rollback, callback);
   }
 
   /** Returns whether an open transaction may have sent its latest command on this connection. */
@@ -152,8 +167,8 @@ final class JobRunner {
    * Aborts this loop's locking transactions whose latest command was on this connection, and
    * returns whether there was one.
    */
-  boolean tryAbortLockHolders(Reply.Failure cause) {
-    return service.getTokenTable().tryAbortLockHolders(connectionId, cause);
+  boolean tryAbortLockHolders(TokenMessage.Rollback rollback) {
+    return service.getTokenTable().tryAbortLockHolders(connectionId, rollback);
   }
 
   void closeConnection() {

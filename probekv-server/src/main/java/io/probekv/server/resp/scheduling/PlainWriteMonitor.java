@@ -8,6 +8,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.server.resp.codec.RespValue;
 import java.util.Collections;
 import java.util.List;
@@ -33,10 +34,12 @@ final class PlainWriteMonitor {
   /** A pipeline's commands arrive within this time after the first has started. */
   private static final long MAX_PIPELINE_MS = 25;
 
-  static final Reply.Failure HOLDER_CAUSE =
+  private static final Reply.Failure HOLDER_CAUSE =
       Reply.Failure.of(
           ErrorCode.ABORTED,
           "a plain write on this connection delayed a lock holder for " + MAX_DELAY_MS + " ms");
+
+  static final TokenMessage.Rollback HOLDER_ROLLBACK = new TokenMessage.Rollback(HOLDER_CAUSE);
 
   private final Loop loop;
   private final JobRunner runner;
@@ -82,14 +85,14 @@ final class PlainWriteMonitor {
       abortWrite(write, keys, isQueueFull);
     } else if (!holders.isEmpty() && runningMs >= MAX_DELAY_MS) {
       holderAbortKeys.addKeys(keys, nowMs);
-      holders.forEach(this::abortHolder);
+      holders.forEach(holder -> runner.abortHolder(holder, HOLDER_ROLLBACK));
     } else if (findDelayedEntry(
             write, isSuspect ? Long.MIN_VALUE : write.changedAtMs + MAX_PIPELINE_MS)
         != null) {
       abortWrite(write, keys, isQueueFull);
     } else if (isQueueFull
         && runningMs >= maxDelayMs
-        && (yieldsToHolders || !runner.tryAbortLockHolders(HOLDER_CAUSE))) {
+        && (yieldsToHolders || !runner.tryAbortLockHolders(HOLDER_ROLLBACK))) {
       abortWrite(write, keys, true);
     }
   }
@@ -152,19 +155,6 @@ final class PlainWriteMonitor {
         refuseQueuedWrites(keys);
       }
     }
-  }
-
-  /** Replaces the reply of {@code holder}, if that is unwritten when its transaction has ended. */
-  private void abortHolder(JobEntry holder) {
-    holder.refusal = HOLDER_CAUSE;
-    runner.rollBackToken(
-        holder,
-        HOLDER_CAUSE,
-        reply -> {
-          if (reply instanceof Reply.Ok) {
-            holder.reply = RespValue.encodeReply(HOLDER_CAUSE);
-          }
-        });
   }
 
   private void refuseQueuedWrites(Set<Key> keys) {

@@ -4,6 +4,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.server.resp.command.Job;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +49,16 @@ final class StallMonitor {
   static final Reply.Failure WAITER_CAUSE =
       Reply.Failure.of(
           ErrorCode.ABORTED, "a lock wait delayed the other commands of this connection");
+
+  /** How long snapshot reads may delay a lock holder that another transaction waits for. */
+  private static final long MAX_BLOCKER_DELAY_MS = 400;
+
+  private static final TokenMessage.Rollback BLOCKER_ROLLBACK =
+      new TokenMessage.Rollback(
+          Reply.Failure.of(
+              ErrorCode.ABORTED,
+              "reads on this connection delayed a lock holder that another transaction waited for"),
+          true);
 
   private final Loop loop;
   private final JobRunner runner;
@@ -140,11 +151,31 @@ final class StallMonitor {
     } else if (first.isPlainWrite()) {
       if (waitsForLock && hasUnreadInput.getAsBoolean() && budget.isBacklogOverdue()) {
         // Other writes succeed, so the budget is renewed, but the commit behind them stays unread.
-        runner.tryAbortLockHolders(PlainWriteMonitor.HOLDER_CAUSE);
+        runner.tryAbortLockHolders(PlainWriteMonitor.HOLDER_ROLLBACK);
       }
       plainWrites.checkWrite(first, runningMs, !quota.hasRoom());
     }
+    if (runningMs >= MIN_HOLDER_DELAY_MS && first.isSnapshotRead()) {
+      abortDelayedBlockers(first);
+    }
     onChecked.run();
+  }
+
+  /**
+   * A snapshot read can wait for a prepared writer that waits for a lock. The read is in no lock
+   * queue, so the evidence of that cycle is the waiter behind a delayed holder.
+   */
+  private void abortDelayedBlockers(JobEntry read) {
+    long cutoffMs =
+        loop.getMonotonicMs()
+            - Math.max(MAX_BLOCKER_DELAY_MS, commitLatency.getSuspectThresholdMs());
+    entries.stream()
+        .filter(entry -> entry.isAwaitedByLockHolder() && entry.changedAtMs <= cutoffMs)
+        .toList()
+        .forEach(holder -> runner.abortHolder(holder, BLOCKER_ROLLBACK));
+    if (!quota.hasRoom() && read.arrivedAtMs <= cutoffMs) {
+      runner.tryAbortLockHolders(BLOCKER_ROLLBACK);
+    }
   }
 
   private void refuseBacklog(JobEntry first) {

@@ -226,7 +226,7 @@ public final class TokenRouter {
   private void startCall(Call call) {
     TokenMessage.Request request = call.request;
     TxnToken token = request.token();
-    if (request.step() instanceof TokenMessage.Rollback) {
+    if (request.step() instanceof TokenMessage.Rollback step && !step.isOnlyForBlocker()) {
       rollbacks.addRollback(request, tickCount);
     }
     if (isStarted.getAsBoolean() && !isMember.test(token.serverId())) {

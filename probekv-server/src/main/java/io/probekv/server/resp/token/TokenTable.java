@@ -106,14 +106,14 @@ public final class TokenTable {
   }
 
   /**
-   * Likewise with {@code cause}, for the idle transactions that are not read-only. Returns whether
-   * there was one.
+   * Likewise with {@code rollback}, for the idle transactions that are not read-only. Returns
+   * whether there was one.
    */
-  public boolean tryAbortLockHolders(long connectionId, Reply.Failure cause) {
+  public boolean tryAbortLockHolders(long connectionId, TokenMessage.Rollback rollback) {
     boolean hasAborted = false;
     for (TokenTransaction transaction : listTransactions(connectionId)) {
       if (transaction.isIdleLockHolder()) {
-        transaction.submitStep(new TokenMessage.Rollback(cause), reply -> {});
+        transaction.submitStep(rollback, reply -> {});
         hasAborted = true;
       }
     }

@@ -95,6 +95,12 @@ final class TokenTransaction {
 
   void submitStep(TokenMessage.Step step, Consumer<Reply> callback) {
     boolean isIdle = calls.isEmpty();
+    if (step instanceof TokenMessage.Rollback rollback
+        && rollback.isOnlyForBlocker()
+        && !(isIdle && coordinator.hasBlockedOthers())) {
+      callback.accept(Reply.Failure.of(ErrorCode.ERR, "the transaction is not an idle blocker"));
+      return;
+    }
     // A queued step outlives its connection, and that connection's charge.
     long chargedBytes = isIdle ? 0 : estimateHeapBytes(step);
     String refusal = chargedBytes == 0 ? null : memory.findRefusal(0, chargedBytes);

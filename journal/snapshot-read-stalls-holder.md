@@ -1,0 +1,17 @@
+# A wait cycle through a snapshot read
+
+**Found by** a model tester. On one connection, a holder's reply waited behind an `MGET`, which waited for a prepared
+payment, which waited for the holder's lock. That lasted 3 to 10 s.
+
+**Cause.** The stall monitor acted only behind commands that take locks.
+
+**Fix.** Letting reads pass a commit that waits for a lock (`QueuedPrepareTracker`) made the tester's script hold, but was
+not enough: it needs cluster version 2, and each read still waits for a round of queries, so eight took 1 s. Now a holder
+that snapshot reads have delayed for 400 ms is aborted, if another transaction has waited for one of its locks. The
+coordinator already knows that from the deadlock detector. A timeout alone was rejected on paper, because each failover would
+abort uncontended holders. The condition reaches another loop's token in the ignorable component `isOnlyForBlocker`; an owner
+of 1.0.0 rolls back without it.
+
+**Cost.** A contended holder is also aborted behind reads that are slow for another reason.
+
+**Tests.** `SnapshotReadStallTest`; checks/bugs/resp/snapshot-read-stalls-holder.py.
