@@ -14,6 +14,7 @@ public enum SeedRange {
   FEED(500_000, "500000 to 749999 modulo 10^6", "Change feed, backup and slow scans"),
   TIMESTAMPS(750_000, "750000 to 999999 modulo 10^6, positive", "Clock steps and late TTL changes"),
   SLOW_COORDINATORS(100_000_000_000L, "10^11 up to 2*10^11", "Slow coordinators, with stripes"),
+  REPEATS(200_000_000_000L, "2*10^11 up to 4*10^11", "Repeated payments with short record TTLs"),
   ACCEPTED_LOSS(500_000_000_000L, "5*10^11 up to 10^12", "An accepted loss of data"),
   EARLY_RELEASE(1_000_000_000_000L, "from 10^12, of either sign", "Chains of early lock release"),
   RAFT_MOVES(-1, "raft: negative", "Long absences during growth, splits and moves"),
@@ -46,7 +47,7 @@ public enum SeedRange {
       case STRIPES -> Math.floorMod(seed, 16) >= firstSeed || SLOW_COORDINATORS.containsSeed(seed);
       case ATTEMPTS, TIMESTAMPS -> seed > 0 && quarterStart == firstSeed;
       case FEED -> quarterStart == firstSeed;
-      case SLOW_COORDINATORS -> seed / firstSeed == 1;
+      case SLOW_COORDINATORS, REPEATS -> seed / firstSeed == 1;
       case ACCEPTED_LOSS -> seed >= firstSeed && seed < EARLY_RELEASE.firstSeed;
       case EARLY_RELEASE -> seed >= firstSeed || seed <= -firstSeed;
       case RAFT_POWER_LOSS, RAFT_IDENTITY_FAULTS -> seed >= firstSeed;

@@ -12,6 +12,7 @@ import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.load.ExpiryLoad;
 import io.probekv.sim.load.FeedLoad;
+import io.probekv.sim.load.RepeatLoad;
 import io.probekv.sim.load.SimLoad;
 import io.probekv.sim.load.StripeChurn;
 import io.probekv.sim.load.TimestampLoad;
@@ -73,7 +74,12 @@ public final class FaultSimulation {
         SeedRange.SLOW_COORDINATORS.containsSeed(simulator.getSeed())
             ? new SlowCoordinatorFaults(cluster, coverage)
             : null;
+    RepeatLoad repeats =
+        SeedRange.REPEATS.containsSeed(simulator.getSeed()) ? new RepeatLoad(cluster) : null;
     schedule.runFaults();
+    if (repeats != null) {
+      repeats.stopPayments();
+    }
     if (slowCoordinators != null) {
       slowCoordinators.stopFaults();
     }
@@ -99,6 +105,9 @@ public final class FaultSimulation {
     cluster.waitUntilResolved(
         "replicas differ", 30_000, () -> checks.findDivergence(finalRead.getReads().keySet()));
 
+    if (repeats != null) {
+      repeats.checkPayments(coverage);
+    }
     load.getHistory()
         .getAttempts()
         .forEach(attempt -> coverage.addCount("attempts " + attempt.getResultName(), 1));

@@ -43,6 +43,10 @@ final class FaultSimulationTest {
         SeedRange.ATTEMPTS.getFirstSeed() + 4, SeedRange.ATTEMPTS.getFirstSeed() + 16);
   }
 
+  static LongStream listRepeatSeeds() {
+    return LongStream.range(SeedRange.REPEATS.getFirstSeed(), SeedRange.REPEATS.getFirstSeed() + 8);
+  }
+
   static LongStream listSlowCoordinatorSeeds() {
     return LongStream.range(
         SeedRange.SLOW_COORDINATORS.getFirstSeed(), SeedRange.SLOW_COORDINATORS.getFirstSeed() + 8);
@@ -54,6 +58,7 @@ final class FaultSimulationTest {
     "listFeedSeeds",
     "listTimestampSeeds",
     "listAttemptSeeds",
+    "listRepeatSeeds",
     "listSlowCoordinatorSeeds"
   })
   @CsvFileSource(resources = "/failed-seeds.csv")
