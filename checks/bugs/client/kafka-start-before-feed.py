@@ -1,0 +1,24 @@
+"""The Kafka publisher must start once the operator has followed its advice to turn the feed on.
+
+The control turns the feed on before the first start.
+"""
+from common import *
+
+
+def check():
+    with Cluster("--servers", 1) as cluster, KafkaExample(cluster, "balance:") as kafka:
+        assert Connection(cluster.ports[0]).call("SET", "balance:1", 100) == "OK"
+        if not IS_CONTROL:
+            publisher = kafka.start_class("example.FeedPublisher")
+            publisher.wait(90)
+            assert "the change feed is off" in publisher.output_path.read_text(), publisher.output_path.read_text()
+        cluster.run_cli("feed", "--connect", cluster.addresses, "--retention", "1h")
+        for _ in range(2):
+            publisher = kafka.start_publisher()
+            time.sleep(5)
+            if publisher.poll() is None:
+                return False, "the publisher runs"
+        return True, "both later starts failed: " + publisher.output_path.read_text().splitlines()[1]
+
+
+run_main(check)
