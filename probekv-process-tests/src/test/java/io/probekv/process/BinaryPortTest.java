@@ -7,11 +7,18 @@ import static org.awaitility.Awaitility.await;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.feed.FeedOptions;
+import io.probekv.client.feed.Subscription;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.feed.FeedFilter;
+import io.probekv.protocol.feed.FeedPosition;
+import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.server.storage.ServerIdentity;
@@ -26,8 +33,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -155,6 +164,37 @@ final class BinaryPortTest {
   }
 
   @Test
+  void consumerThatDoesNotReadHasFewPagesBuffered() throws IOException {
+    long timestamp = client.getFeedAdmin().setRetention(Duration.ofHours(1)).resolvedTimestamp();
+    Key key = Key.of("page");
+    int requestCount = 50;
+    try (Socket socket = openSession(0);
+        Subscription subscription = client.subscribe(FeedOptions.DEFAULT)) {
+      client.runTransactionWithoutResult(txn -> txn.put(key, new byte[Limits.MAX_VALUE_BYTES]));
+      awaitCommit(subscription);
+      FeedRequest read =
+          new FeedRequest.Read(0, FeedPosition.createAfter(timestamp), FeedFilter.ALL, 1);
+      int firstSlot = client.getClusterMap().findShard(key.getSlot()).firstSlot();
+      sendRequests(socket, new ClusterRequest.Feed(firstSlot, read), requestCount);
+      await().until(() -> socket.getInputStream().available() > 0);
+      // A loop reads pages in order, so this one follows those of the socket.
+      try (Subscription later =
+          client.subscribe(
+              FeedOptions.DEFAULT.withCursor(subscription.getStartCursor().toString()))) {
+        awaitCommit(later);
+      }
+
+      assertThat(
+              readReplies(socket, requestCount).values().stream()
+                  .filter(ClusterReply.Feed.class::isInstance)
+                  .count())
+          .isBetween(1L, requestCount / 2L);
+    } finally {
+      client.getFeedAdmin().setRetention(Duration.ZERO);
+    }
+  }
+
+  @Test
   void incompleteFramesBeyondBufferBudgetAreDisconnected() throws IOException {
     byte[] incompleteFrame =
         ByteBuffer.allocate(Limits.MAX_FRAME_BYTES).putInt(Limits.MAX_FRAME_BYTES).array();
@@ -173,6 +213,24 @@ final class BinaryPortTest {
         socket.close();
       }
     }
+  }
+
+  private static void awaitCommit(Subscription subscription) {
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> !subscription.poll(Duration.ofSeconds(1)).listCommits().isEmpty());
+  }
+
+  private static Map<Long, Reply> readReplies(Socket socket, int replyCount) throws IOException {
+    var input = new DataInputStream(socket.getInputStream());
+    Map<Long, Reply> repliesById = new HashMap<>();
+    while (repliesById.size() < replyCount) {
+      WireReader frame = new WireReader(input.readNBytes(input.readInt()));
+      while (frame.hasRemaining()) {
+        repliesById.put(frame.readVarLong(), Reply.CODEC.read(frame));
+      }
+    }
+    return repliesById;
   }
 
   private static Socket openSocket() throws IOException {

@@ -24,6 +24,9 @@ public interface ReplicatedLog {
    */
   void confirmLeadership(Runnable onConfirmed);
 
+  /** Returns the term of the entry that is being applied. */
+  long getAppliedTerm();
+
   /** Returns a monotonic time by which this replica had every command that its log has now. */
   long getLastCommandAppendMicros();
 

@@ -148,8 +148,7 @@ public final class Shard implements StateMachine {
         log.discardState("it applied another outcome of transaction " + outcome.txnId());
         return;
       } else {
-        // Treats each entry as another leader's, which is safe.
-        state.applyCommand(commands.get(i), index, log.getLastCommandAppendMicros());
+        state.applyCommand(commands.get(i), log.getAppliedTerm(), log.getLastCommandAppendMicros());
       }
       if (proposal != null) {
         proposal.runCallback(i);

@@ -9,6 +9,14 @@ public interface StoreWriter {
     put(key, 0, key.length, value, 0, value.length);
   }
 
+  /**
+   * Puts a metadata key outside the batch's atomicity, so that the batch's memory stays bounded. It
+   * may take effect before the batch's earlier changes, and survive a crash without them.
+   */
+  default void putSeparately(byte[] key, byte[] value) {
+    put(key, value);
+  }
+
   void delete(byte[] key);
 
   void deleteRange(KeyRange range);

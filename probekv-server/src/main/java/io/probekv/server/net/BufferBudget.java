@@ -50,4 +50,11 @@ public final class BufferBudget {
               + " bytes, and the server's memory budget is nearly used up");
     }
   }
+
+  /**
+   * Returns whether the buffers are well below the share at which large transactions are refused.
+   */
+  boolean hasRoomForPage() {
+    return charge.getBytes() < 2 * guaranteedBytes;
+  }
 }

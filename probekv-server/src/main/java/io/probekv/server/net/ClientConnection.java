@@ -9,11 +9,14 @@ import io.probekv.core.txn.lifecycle.ClientOrigin;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.Printable;
+import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.feed.FeedEntry;
+import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireReader;
@@ -50,6 +53,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private static final long WRITE_STALL_TIMEOUT_MS = 10_000;
   private static final long STALL_CHECK_MS = 500;
+  private static final int MAX_SMALL_PAGE_BYTES = 16 << 10;
+  private static final Reply PAGE_REFUSAL =
+      Reply.Failure.of(ErrorCode.OVERLOADED, "too many pages of the change feed are unread");
 
   private final LoopContext context;
   private final Channel channel;
@@ -194,7 +200,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private void dispatchRequest(long requestId, Request request) {
     String denial = role.checkRequest(request);
-    if (denial != null) {
+    // The handshake could not check the cluster id if it arrived before the server had one.
+    String clusterError = context.checkClusterId(expectedClusterId);
+    if (clusterError != null) {
+      refuseConnection(clusterError);
+    } else if (denial != null) {
       sendReply(requestId, Reply.Failure.of(ErrorCode.ERR, denial));
     } else if (request instanceof TxnRequest txnRequest) {
       if (session == null) {
@@ -207,8 +217,27 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       }
     } else {
       logAdministration(request);
-      context.handleAdminRequest(request, reply -> sendReply(requestId, reply));
+      context.handleAdminRequest(
+          request, reply -> sendReply(requestId, isExcessPage(reply) ? PAGE_REFUSAL : reply));
     }
+  }
+
+  /**
+   * Returns whether {@code reply} is a page of the feed that must not be buffered. A consumer asks
+   * all shards at once, and a page has at least one whole transaction.
+   */
+  private boolean isExcessPage(Reply reply) {
+    if (!(reply instanceof ClusterReply.Feed feed
+        && feed.reply() instanceof FeedReply.Result result
+        && result.page() != null)) {
+      return false;
+    }
+    long pageBytes = result.page().entries().stream().mapToLong(FeedEntry::getSizeBytes).sum();
+    if (pageBytes <= MAX_SMALL_PAGE_BYTES) {
+      return false;
+    }
+    flushReplies();
+    return !channel.isWritable() || !context.getBufferBudget().hasRoomForPage();
   }
 
   /** Logs a request that changes the cluster or ends another client's transaction. */
@@ -229,8 +258,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private @Nullable ClientSession openSession() {
     LoopContext.Member member = context.findMember();
-    // The handshake could not check the cluster id if it arrived before the server had one.
-    return member == null || (expectedClusterId != 0 && expectedClusterId != member.clusterId())
+    return member == null
         ? null
         : member
             .coordinator()
@@ -240,7 +268,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void refuseInput(MalformedMessageException error) {
-    String reason = "malformed request: " + error.getMessage();
+    refuseConnection("malformed request: " + error.getMessage());
+  }
+
+  private void refuseConnection(String reason) {
     frames.clear();
     writeReply(writer, Handshake.REFUSAL_REQUEST_ID, Reply.Failure.of(ErrorCode.ERR, reason));
     writer.flush();

@@ -118,20 +118,14 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
 
   private void acceptClient(Handshake.Client client) {
     LoopContext target = loops.get(Math.floorMod(client.routingKey(), loops.size()));
-    LoopContext.Member member = target.findMember();
+    String clusterError = target.checkClusterId(client.clusterId());
     Grant grant = target.getAuthenticator().findGrant(channel);
     if (grant == null) {
       target.getAuthenticator().logRefusedCertificate(channel);
       refuseClient(
           "authentication failed: the client needs the certificate of a user in users.txt");
-    } else if (member != null
-        && client.clusterId() != 0
-        && client.clusterId() != member.clusterId()) {
-      refuseClient(
-          "the server belongs to cluster "
-              + ClusterMap.formatClusterId(member.clusterId())
-              + ", not "
-              + ClusterMap.formatClusterId(client.clusterId()));
+    } else if (clusterError != null) {
+      refuseClient(clusterError);
     } else {
       moveToLoop(
           target,

@@ -4,7 +4,9 @@ import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Handshake;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.security.Authenticator;
 import java.util.function.Consumer;
@@ -93,6 +95,17 @@ public final class LoopContext {
   /** See {@link ServerLoop#runAtFlush}. */
   public void runAtFlush(Runnable task) {
     loop.runAtFlush(task);
+  }
+
+  /** Returns why a client that expects {@code clusterId}, or any if 0, is refused; or null. */
+  @Nullable String checkClusterId(long clusterId) {
+    Member current = findMember();
+    return current == null || clusterId == 0 || clusterId == current.clusterId()
+        ? null
+        : Handshake.CLUSTER_ERROR_PREFIX
+            + ClusterMap.formatClusterId(current.clusterId())
+            + ", not "
+            + ClusterMap.formatClusterId(clusterId);
   }
 
   void handleAdminRequest(Request request, Consumer<Reply> onReply) {

@@ -105,7 +105,8 @@ final class RocksDatabase implements AutoCloseable {
         (key, offset, length) -> {
           emptyRanges.recordPut(key, offset, length);
           onPut.recordKey(key, offset, length);
-        });
+        },
+        this::applyBatch);
   }
 
   /**
@@ -148,11 +149,18 @@ final class RocksDatabase implements AutoCloseable {
    * Applies and closes {@code batch}. Returns false, having applied nothing, if the disk is full.
    */
   boolean writeBatch(WriteBatch batch) {
+    boolean isWritten = applyBatch(batch);
+    if (isWritten) {
+      emptyRanges.closeBatch();
+    }
+    return isWritten;
+  }
+
+  private boolean applyBatch(WriteBatch batch) {
     try (batch) {
       while (!tryWriteBatch(batch)) {
         LockSupport.parkNanos(computeStallDelayNanos(batch.getDataSize()));
       }
-      emptyRanges.closeBatch();
       limiter.recordWrite(
           batch.getDataSize(), () -> readProperty("rocksdb.estimate-pending-compaction-bytes"));
       return true;

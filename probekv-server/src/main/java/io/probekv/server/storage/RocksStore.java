@@ -99,6 +99,10 @@ final class RocksStore implements AutoCloseable {
             () -> {
               WriteBatch encoded = encoder.encodeBatch(batch);
               filterAdder.flushKeys();
+              if (encoder.isDiskFull()) {
+                encoded.close();
+                return false;
+              }
               boolean written = database.writeBatch(encoded);
               if (written) {
                 encoder.getDeletedDataRanges().forEach(reclaimer::reclaimRange);

@@ -8,6 +8,7 @@ import io.probekv.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDBException;
@@ -42,14 +43,23 @@ final class WriteBatchEncoder implements StoreWriter {
   private final ColumnFamilyHandle dataFamily;
   private final int dataFamilyId;
   private final KeyListener onPut;
+  private final Predicate<WriteBatch> writeSeparateBatch;
   private final WireWriter output = new WireWriter(INITIAL_BUFFER_BYTES);
   private final List<KeyRange> deletedDataRanges = new ArrayList<>();
   private @Nullable WriteBatch nativeBatch;
   private int recordCount;
+  private boolean isDiskFull;
 
-  /** {@code metadataFamily} is the default column family, whose id is 0. */
+  /**
+   * {@code metadataFamily} is the default column family, whose id is 0. {@code writeSeparateBatch}
+   * applies and closes a batch, or returns false if the disk is full.
+   */
   WriteBatchEncoder(
-      ColumnFamilyHandle metadataFamily, ColumnFamilyHandle dataFamily, KeyListener onPut) {
+      ColumnFamilyHandle metadataFamily,
+      ColumnFamilyHandle dataFamily,
+      KeyListener onPut,
+      Predicate<WriteBatch> writeSeparateBatch) {
+    this.writeSeparateBatch = writeSeparateBatch;
     this.onPut = onPut;
     this.metadataFamily = metadataFamily;
     this.dataFamily = dataFamily;
@@ -62,6 +72,7 @@ final class WriteBatchEncoder implements StoreWriter {
     output.writeFixedLong(0);
     output.writeFixedInt(0);
     recordCount = 0;
+    isDiskFull = false;
     nativeBatch = null;
     deletedDataRanges.clear();
     batch.writeTo(this);
@@ -86,6 +97,25 @@ final class WriteBatchEncoder implements StoreWriter {
     startRecord(COLUMN_FAMILY_VALUE, key, keyOffset, keyLength);
     output.writeVarInt(valueLength);
     output.writeRaw(value, valueOffset, valueLength);
+  }
+
+  /** Returns whether a separate put of the latest batch has failed, so that it must be repeated. */
+  boolean isDiskFull() {
+    return isDiskFull;
+  }
+
+  @Override
+  public void putSeparately(byte[] key, byte[] value) {
+    if (!isBufferFull()) {
+      put(key, value);
+    } else if (!isDiskFull) {
+      try (WriteBatch batch = new WriteBatch()) {
+        batch.put(metadataFamily, key, value);
+        isDiskFull = !writeSeparateBatch.test(batch);
+      } catch (RocksDBException e) {
+        throw RocksDatabase.convertError(e);
+      }
+    }
   }
 
   @Override

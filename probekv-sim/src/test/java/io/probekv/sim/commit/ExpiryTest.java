@@ -311,7 +311,7 @@ class ExpiryTest extends TwoShardFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false})
+  @ValueSource(booleans = {false, true})
   void readingThatWaitedForPausedFollowersDoesNotDelayExpiry(boolean isOfAWrite) {
     writeExpiringKey(firstKey, TTL_MS);
     simulator.runForMs(500);

@@ -286,6 +286,11 @@ public final class Applier implements ReplicatedLog {
   }
 
   @Override
+  public long getAppliedTerm() {
+    return log.getPosition(appliedIndex).term();
+  }
+
+  @Override
   public long getLastCommandAppendMicros() {
     return log.getLastCommandAppendMicros();
   }

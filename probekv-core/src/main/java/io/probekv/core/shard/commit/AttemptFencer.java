@@ -27,6 +27,12 @@ public final class AttemptFencer {
           ErrorCode.UNAVAILABLE, "had not prepared the transaction when it was cancelled");
   private static final Vote.Refused REPEATED_DECLINE =
       new Vote.Refused(ErrorCode.UNAVAILABLE, "declined the transaction, but its reply was lost");
+
+  /**
+   * Every replica keeps and checkpoints each fence for up to 33 s, and a refusal may name a key.
+   */
+  private static final int MAX_FENCE_MESSAGE_LENGTH = 80;
+
   private static final int MAX_UNAPPLIED_FENCES = 10_000;
 
   /** Further listeners are dropped; their senders ask again. */
@@ -54,9 +60,13 @@ public final class AttemptFencer {
       declinePrepare(request, refusal.message());
       return;
     }
+    Vote.Refused logged =
+        refusal.message().length() <= MAX_FENCE_MESSAGE_LENGTH
+            ? refusal
+            : new Vote.Refused(refusal.code(), "refused the transaction");
     fenceAcceptedPrepare(
-        new ShardCommand.Fence(request.txnId(), request.startTimestamp(), refusal),
-        vote -> voter.sendVote(request, vote, false));
+        new ShardCommand.Fence(request.txnId(), request.startTimestamp(), logged),
+        vote -> voter.sendVote(request, vote.equals(logged) ? refusal : vote, false));
   }
 
   /** A decline reports a read, so the writes of every later leader must follow its timestamp. */

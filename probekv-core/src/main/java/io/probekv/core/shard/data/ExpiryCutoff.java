@@ -33,6 +33,10 @@ public record ExpiryCutoff(@Fixed long timestamp, long shardTime, List<LockedVal
     return expiry != StoredValues.NO_EXPIRY && expiry <= shardTime && !isLocked(key, expiry);
   }
 
+  public ExpiryCutoff withLockedValues(List<LockedValue> values) {
+    return new ExpiryCutoff(timestamp, shardTime, values);
+  }
+
   private boolean isLocked(Key key, long expiry) {
     for (LockedValue locked : lockedValues) {
       if ((locked.expiry() == expiry || locked.expiry() == LockedValue.ANY_EXPIRY)

@@ -1,6 +1,9 @@
 package io.probekv.core.shard.data;
 
 import io.probekv.protocol.Key;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +19,21 @@ public final class ExpiryHistory {
   /** Covers about 7 minutes of periodic cutoffs. */
   private static final int MAX_CUTOFF_COUNT = 4096;
 
+  private static final long MAX_LOCKED_KEY_BYTES = 1 << 20;
+
+  /**
+   * The one retained copy of a locked value, and the timestamp of the last cutoff that lists it.
+   */
+  private record SharedValue(ExpiryCutoff.LockedValue value, long lastTimestamp) {}
+
+  private final Map<ExpiryCutoff.LockedValue, SharedValue> sharedValues = new HashMap<>();
   private final TreeMap<Long, ExpiryCutoff> cutoffsByTimestamp = new TreeMap<>();
   private ExpiryCutoff latest;
+  private long lockedKeyBytes;
 
   public ExpiryHistory(ExpiryCutoff first) {
-    latest = first;
-    cutoffsByTimestamp.put(first.timestamp(), first);
+    latest = shareValues(first);
+    cutoffsByTimestamp.put(first.timestamp(), latest);
   }
 
   public ExpiryCutoff getLatest() {
@@ -31,13 +43,34 @@ public final class ExpiryHistory {
   /** Adds {@code cutoff}, unless it is not the newest, as in the replay of a format 1 log. */
   public void addCutoff(ExpiryCutoff cutoff) {
     if (cutoff.timestamp() > latest.timestamp()) {
-      latest = cutoff;
-      cutoffsByTimestamp.put(cutoff.timestamp(), cutoff);
+      latest = shareValues(cutoff);
+      cutoffsByTimestamp.put(cutoff.timestamp(), latest);
     }
-    while (cutoffsByTimestamp.size() > MAX_CUTOFF_COUNT
+    while (cutoffsByTimestamp.size()
+            > (lockedKeyBytes > MAX_LOCKED_KEY_BYTES ? 1 : MAX_CUTOFF_COUNT)
         && cutoffsByTimestamp.higherKey(cutoffsByTimestamp.firstKey())
             <= latest.timestamp() - MIN_SPAN_MICROS) {
-      cutoffsByTimestamp.pollFirstEntry();
+      releaseValues(cutoffsByTimestamp.pollFirstEntry().getValue());
+    }
+  }
+
+  private ExpiryCutoff shareValues(ExpiryCutoff cutoff) {
+    List<ExpiryCutoff.LockedValue> values = new ArrayList<>(cutoff.lockedValues().size());
+    for (ExpiryCutoff.LockedValue decoded : cutoff.lockedValues()) {
+      SharedValue shared = sharedValues.get(decoded);
+      ExpiryCutoff.LockedValue value = shared == null ? decoded : shared.value();
+      lockedKeyBytes += shared == null ? value.key().getBytes().length : 0;
+      sharedValues.put(value, new SharedValue(value, cutoff.timestamp()));
+      values.add(value);
+    }
+    return cutoff.withLockedValues(List.copyOf(values));
+  }
+
+  private void releaseValues(ExpiryCutoff dropped) {
+    for (ExpiryCutoff.LockedValue value : dropped.lockedValues()) {
+      if (sharedValues.remove(value, new SharedValue(value, dropped.timestamp()))) {
+        lockedKeyBytes -= value.key().getBytes().length;
+      }
     }
   }
 

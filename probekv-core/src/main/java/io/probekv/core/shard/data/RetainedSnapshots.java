@@ -43,7 +43,6 @@ public final class RetainedSnapshots {
   private static final class Entry {
     RetainedSnapshot snapshot;
     Map<Key, PendingValue> pendingValues = new HashMap<>();
-    boolean hasStoredValues;
 
     /** The store's writer adds to it. */
     final AtomicLong storedBytes = new AtomicLong();
@@ -71,7 +70,6 @@ public final class RetainedSnapshots {
       Metadata metadata = CODEC.decode(bytes);
       for (RetainedSnapshot snapshot : metadata.snapshots()) {
         Entry entry = new Entry(snapshot);
-        entry.hasStoredValues = true;
         entry.storedBytes.set(metadata.storedBytes()[entries.size()]);
         entries.add(entry);
       }
@@ -136,9 +134,7 @@ public final class RetainedSnapshots {
     Entry entry = findEntry(id);
     if (entry != null) {
       entries.remove(entry);
-      if (entry.hasStoredValues) {
-        droppedRanges.add(getRange(shardId, entry.snapshot));
-      }
+      droppedRanges.add(getRange(shardId, entry.snapshot));
     }
   }
 
@@ -168,13 +164,12 @@ public final class RetainedSnapshots {
   /** Returns the changes since the last checkpoint, for the same batch as the changed keys. */
   StoreBatch takeCheckpoint() {
     List<StoreBatch> batches = new ArrayList<>();
-    droppedRanges.forEach(range -> batches.add(writer -> writer.deleteRange(range)));
+    droppedRanges.forEach(range -> batches.add(writer -> deleteValues(writer, range)));
     droppedRanges.clear();
     for (Entry entry : entries) {
       Map<Key, PendingValue> pendingValues = entry.pendingValues;
       RetainedSnapshot snapshot = entry.snapshot;
       entry.pendingValues = new HashMap<>();
-      entry.hasStoredValues |= !pendingValues.isEmpty();
       batches.add(
           writer ->
               entry.storedBytes.addAndGet(
@@ -242,7 +237,12 @@ public final class RetainedSnapshots {
           && (pending.replacesStored() || store.get(source.encodeKey(storeKey)) == null)) {
         byte[] key = target.encodeKey(storeKey);
         byte[] value = pending.value() != null ? pending.value() : encodeValue(store.get(storeKey));
-        writer.put(key, value);
+        if (pending.value() == null) {
+          // No limit bounds these, and a replay of the log would copy the same value.
+          writer.putSeparately(key, value);
+        } else {
+          writer.put(key, value);
+        }
         writtenBytes += key.length + value.length;
       }
     }
@@ -260,13 +260,29 @@ public final class RetainedSnapshots {
             getValues(shardId, snapshot).readWindow(view, range, false, Integer.MAX_VALUE);
         for (Map.Entry<byte[], byte[]> entry : window.values().entrySet()) {
           byte[] key = target.encodeKey(entry.getKey());
-          writer.put(key, entry.getValue());
+          writer.putSeparately(key, entry.getValue());
           writtenBytes += key.length + entry.getValue().length;
         }
         range = range.withMinStart(window.range().end());
       }
     }
     return writtenBytes;
+  }
+
+  /** Runs on the store's writer. Most snapshots have no values, and need no range tombstone. */
+  private void deleteValues(StoreWriter writer, KeyRange range) {
+    boolean[] hasValues = {false};
+    try (StoreView view = store.openView()) {
+      view.scan(
+          range,
+          (key, value) -> {
+            hasValues[0] = true;
+            return false;
+          });
+    }
+    if (hasValues[0]) {
+      writer.deleteRange(range);
+    }
   }
 
   private void writeMetadata(StoreWriter writer, int targetShardId, Metadata metadata) {

@@ -38,6 +38,9 @@ public final class ShardData {
   /** Bounds the lookups in the store's memory for one call. Other threads do the rest. */
   private static final int MAX_STORE_LOOKUPS = 64;
 
+  /** The objects that hold one earlier value of a snapshot, while it is read and then pinned. */
+  private static final int EARLIER_VALUE_OVERHEAD_BYTES = 150;
+
   private final KeyLoader loader;
   private final VersionCache cache;
   private final Store store;
@@ -342,6 +345,29 @@ public final class ShardData {
                 earlierValues.put(
                     StoreKeys.encodeDataKey(key), stored == null ? EarlierValues.ABSENT : stored));
     return new PinnedSnapshot(store.openView(), new EarlierValues.InMemory(earlierValues), cutoff);
+  }
+
+  /** Returns about the heap that {@link #readEarlierValues} needs, without copying anything. */
+  public long estimateEarlierBytes(long timestamp, int firstSlot, int endSlot)
+      throws SnapshotTooOldException {
+    requireHistory(timestamp);
+    long[] sizeBytes = {0};
+    cache.forEachVersionAfter(
+        timestamp,
+        version -> {
+          if (version.getSlot() < firstSlot || version.getSlot() >= endSlot) {
+            return;
+          }
+          Version previous =
+              cache.isRetained(version.getPrevious())
+                  ? cache.getVersion(version.getPrevious())
+                  : null;
+          if (previous == null || previous.getMaxTimestamp() <= timestamp) {
+            sizeBytes[0] +=
+                EARLIER_VALUE_OVERHEAD_BYTES + (previous == null ? 0 : previous.getSizeBytes());
+          }
+        });
+    return sizeBytes[0];
   }
 
   /** Returns the values at {@code timestamp} of the keys in a range of slots that changed later. */

@@ -7,6 +7,7 @@ import io.probekv.core.shard.state.ShardState;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -268,11 +269,16 @@ public final class ExpiryService {
     if (shardTime == cutoff.shardTime() && dueValues.equals(cutoff.lockedValues())) {
       return;
     }
-    cutoff = new ExpiryCutoff(environment.clock.nextTimestamp(), shardTime, dueValues);
+    boolean repeatsLockedValues =
+        !dueValues.isEmpty()
+            && dueValues.equals(cutoff.lockedValues())
+            && environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND;
+    cutoff = new ExpiryCutoff(environment.readCurrentTimestamp(), shardTime, dueValues);
     cutoffProposedMs = environment.loop.getMonotonicMs();
     unappliedCutoffs.add(cutoff);
     log.appendCommand(
-        new ShardCommand.Expire(cutoff),
+        new ShardCommand.Expire(
+            repeatsLockedValues ? cutoff.withLockedValues(List.of()) : cutoff, repeatsLockedValues),
         () -> {
           unappliedCutoffs.remove();
           onCutoffApplied.run();

@@ -1,5 +1,6 @@
 package io.probekv.core.shard.read;
 
+import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.shard.data.PinnedSnapshot;
 import io.probekv.core.shard.data.RetainedSnapshot;
 import io.probekv.core.shard.data.RetainedSnapshots;
@@ -94,6 +95,17 @@ public final class ScanService {
       return;
     }
     try {
+      long sizeBytes =
+          retained != null
+              ? 0
+              : data.estimateEarlierBytes(pin.timestamp(), pin.firstSlot(), pin.endSlot());
+      if (!hasMemoryFor(sizeBytes)) {
+        environment.rejectCall(
+            pin,
+            ErrorCode.OVERLOADED,
+            "has no memory for the " + sizeBytes + " bytes that changed after the scan's snapshot");
+        return;
+      }
       List<StripedKey> stripedKeys =
           retained != null
               ? retained.stripedKeys()
@@ -108,11 +120,18 @@ public final class ScanService {
       }
       CoordinatorMessage.Pinned response =
           new CoordinatorMessage.Pinned(pin.txnId(), pin.waitId(), stripedKeys);
-      pins.addPin(pin, snapshot, response);
+      pins.addPin(pin, snapshot, response, sizeBytes);
       environment.sendResponse(response);
     } catch (SnapshotTooOldException e) {
       environment.rejectOldSnapshot(pin, e);
     }
+  }
+
+  /** One copy may take half of the unused budget. */
+  private boolean hasMemoryFor(long sizeBytes) {
+    MemoryBudget memory = context.loop.getMemory();
+    return memory.hasRoomFor(sizeBytes)
+        && sizeBytes <= (memory.getLimitBytes() - memory.getUsedBytes()) / 2;
   }
 
   private void rejectUnretainedSnapshot(ShardMessage.PinSnapshot pin) {
@@ -172,6 +191,9 @@ public final class ScanService {
       return new ShardCommand.DropSnapshot(id);
     }
     try {
+      if (!hasMemoryFor(data.estimateEarlierBytes(timestamp, call.firstSlot(), call.endSlot()))) {
+        return new ShardCommand.DropSnapshot(id);
+      }
       Map<Key, byte @Nullable []> valuesByKey =
           data.readEarlierValues(timestamp, call.firstSlot(), call.endSlot());
       for (int i = 0; i < call.counters().size(); i++) {

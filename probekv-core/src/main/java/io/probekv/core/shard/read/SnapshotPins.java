@@ -40,7 +40,10 @@ public final class SnapshotPins {
   private record ReadResult(CoordinatorMessage.Response response, long sizeBytes) {}
 
   private record Pin(
-      ShardMessage.PinSnapshot call, PinnedSnapshot snapshot, CoordinatorMessage.Pinned response) {}
+      ShardMessage.PinSnapshot call,
+      PinnedSnapshot snapshot,
+      CoordinatorMessage.Pinned response,
+      long sizeBytes) {}
 
   private static final class Owner {
     /** The reads that are queued or active, by wait id. A resent one is ignored. */
@@ -90,13 +93,17 @@ public final class SnapshotPins {
   }
 
   /**
-   * Takes over {@code snapshot}, which serves {@code call}. The pin must be new, and within {@link
-   * #MAX_PIN_COUNT}.
+   * Takes over {@code snapshot}, which serves {@code call} and holds {@code sizeBytes} of heap. The
+   * pin must be new, and within {@link #MAX_PIN_COUNT}.
    */
   void addPin(
-      ShardMessage.PinSnapshot call, PinnedSnapshot snapshot, CoordinatorMessage.Pinned response) {
+      ShardMessage.PinSnapshot call,
+      PinnedSnapshot snapshot,
+      CoordinatorMessage.Pinned response,
+      long sizeBytes) {
+    loop.getMemory().chargeBytes(sizeBytes);
     Owner owner = owners.computeIfAbsent(call.txnId(), unused -> new Owner(call.shardId()));
-    owner.pinsByWaitId.put(call.waitId(), new Pin(call, snapshot, response));
+    owner.pinsByWaitId.put(call.waitId(), new Pin(call, snapshot, response, sizeBytes));
     pinCount++;
   }
 
@@ -228,7 +235,10 @@ public final class SnapshotPins {
   private void closeIfIdle(Owner owner) {
     if (owner.activeReadCount == 0) {
       pinCount -= owner.pinsByWaitId.size();
-      owner.pinsByWaitId.values().forEach(pin -> pin.snapshot().close());
+      for (Pin pin : owner.pinsByWaitId.values()) {
+        pin.snapshot().close();
+        loop.getMemory().releaseBytes(pin.sizeBytes());
+      }
     }
   }
 

@@ -126,9 +126,19 @@ public sealed interface ShardCommand {
   @Tag(6)
   record Split(int splitSlot, int childShardId) implements ShardCommand {}
 
-  /** Expires the keys that {@code cutoff} covers. */
+  /**
+   * Expires the keys that {@code cutoff} covers.
+   *
+   * @param repeatsLockedValues whether its locked values are omitted, and equal the previous
+   *     cutoff's
+   */
   @Tag(8)
-  record Expire(ExpiryCutoff cutoff) implements ShardCommand {}
+  record Expire(ExpiryCutoff cutoff, @Since(ClusterVersions.SECOND) boolean repeatsLockedValues)
+      implements ShardCommand {
+    public Expire(ExpiryCutoff cutoff) {
+      this(cutoff, false);
+    }
+  }
 
   /** Occurs only in entries of format 2, and is decoded as an {@link Expire}. */
   @Tag(7)

@@ -199,7 +199,11 @@ public final class ShardState {
       ceiling = Math.max(ceiling, raise.timestamp());
     } else if (command instanceof ShardCommand.Expire expire) {
       observeLeaderClock(expire.cutoff().timestamp());
-      data.getExpiryHistory().addCutoff(expire.cutoff());
+      data.getExpiryHistory()
+          .addCutoff(
+              expire.repeatsLockedValues()
+                  ? expire.cutoff().withLockedValues(getCutoff().lockedValues())
+                  : expire.cutoff());
       recordLeaderTime(term, expire.cutoff().shardTime(), receivedMicros);
     } else if (command instanceof ShardCommand.CloseTimestamp close) {
       observeLeaderClock(close.timestamp());

@@ -1,0 +1,27 @@
+# Scans took memory without a bound
+
+A model tester found two cases on server processes.
+
+## Cause
+
+- A pin copies the earlier value of every key that changed after its snapshot. Only the number of pins was limited, so 20 scans of an
+  old snapshot exhausted the leader's heap.
+- A retained snapshot copies each replaced value in the checkpoint's batch. Deleting 1,000 MiB of uncached values in one small
+  transaction took 4 GiB of native memory.
+
+## Fix
+
+- A pin's size is computed before anything is copied, and charged to the memory budget until it closes. A scan for which there is no
+  room gets `OVERLOADED`. The record that completes a retained snapshot has the same check.
+- Beyond 6 MiB in a batch, values that are copied within the store are written separately, by checkpoints and by splits. They need no
+  atomicity, because a replay copies the same values. Dropping the snapshot instead would have ended scans that can now continue.
+
+## Cost
+
+Each pin makes one more pass over the versions after its snapshot. A scan whose changed values exceed half of the unused budget needs
+a new snapshot, even on an idle server.
+
+## Tests
+
+`RetainedMemoryTest` and `RetainedValuesTest` fail without the fixes. `checks/bugs/core/scan-pins-exhaust-heap.py` and
+`delete-during-scan-native-memory.py` show them on processes.

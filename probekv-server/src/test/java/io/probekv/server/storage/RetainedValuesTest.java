@@ -1,0 +1,67 @@
+package io.probekv.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.probekv.core.shard.data.ExpiryCutoff;
+import io.probekv.core.shard.data.KeyLoader;
+import io.probekv.core.shard.data.PinnedSnapshot;
+import io.probekv.core.shard.data.RetainedSnapshot;
+import io.probekv.core.shard.data.RetainedSnapshots;
+import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.data.StoredValues;
+import io.probekv.core.shard.data.VersionCache;
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreView;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.ValueKind;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A small checkpoint can make a retained snapshot copy any amount of stored values. */
+class RetainedValuesTest {
+  private static final byte[] VALUE =
+      StoredValues.encodeValue(new byte[1 << 20], StoredValues.NO_EXPIRY, ValueKind.PLAIN);
+
+  @Test
+  void copiesAreWrittenBeforeTheirBatchEnds(@TempDir Path directory) throws Exception {
+    try (StorageFixture fixture = new StorageFixture(directory.resolve("data"), directory)) {
+      Store store = fixture.store;
+      RetainedSnapshots snapshots = new RetainedSnapshots(store, 1, "scan");
+      KeyLoader loader =
+          new KeyLoader(store, new VersionCache(1 << 20), new SimpleMeterRegistry(), () -> 0);
+      ShardData data = new ShardData(loader, 0, ExpiryCutoff.INITIAL, snapshots);
+      RetainedSnapshot snapshot =
+          new RetainedSnapshot(1, 1, 0, Key.SLOT_COUNT, ExpiryCutoff.INITIAL, List.of());
+      snapshots.startSnapshot(snapshot);
+      List<Key> keys = IntStream.range(0, 40).mapToObj(i -> Key.of("key" + i)).toList();
+      for (Key key : keys) {
+        store.write(writer -> writer.put(StoreKeys.encodeDataKey(key), VALUE), () -> {});
+        data.putValue(key, null, 2, false);
+      }
+      StoreBatch checkpoint = data.takeCheckpoint();
+      List<byte[]> copiedKeys = new ArrayList<>();
+      StoreBatch observedCheckpoint =
+          writer -> {
+            checkpoint.writeTo(writer);
+            try (StoreView view = store.openView()) {
+              view.scan(StoreKeys.getMetadataRange(1, "scan"), (key, value) -> copiedKeys.add(key));
+            }
+          };
+
+      fixture.awaitCallback(onWritten -> store.write(observedCheckpoint, onWritten));
+
+      assertThat(copiedKeys).hasSizeGreaterThan(30);
+      PinnedSnapshot pinned = snapshots.pinSnapshot(snapshot);
+      assertThat(keys).allMatch(key -> pinned.readEntry(key) != null);
+      pinned.close();
+      assertThat(keys).allMatch(key -> store.get(StoreKeys.encodeDataKey(key)) == null);
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.probekv.sim.commit;
+
+import static io.probekv.sim.cluster.SimTransaction.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.core.node.NodeSettings;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.sim.Envelope;
+import io.probekv.sim.cluster.SimConnection;
+import io.probekv.sim.cluster.SimTransaction;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What a shard keeps beyond a request is small, or charged to the memory budget. */
+class RetainedMemoryTest extends TwoShardFixture {
+  private static final String LONG_NAME = "k".repeat(4000);
+
+  RetainedMemoryTest() {
+    super(NodeSettings.DEFAULT.withCacheBytes(64 << 20));
+  }
+
+  @Test
+  void fenceOmitsTheKeyThatItsRefusalNames() {
+    Key key = createKey(LONG_NAME);
+    for (int i = 0; i < 200; i++) {
+      SimTransaction holder = beginTransaction(observer);
+      var unused =
+          holder
+              .readForUpdate(key)
+              .thenRun(
+                  () ->
+                      simulator.scheduleMs(
+                          20,
+                          () -> {
+                            var unusedReply = holder.rollback();
+                          }));
+    }
+    simulator.runForMs(2000);
+    List<Envelope> appends = recordAppends();
+
+    Reply.Failure refusal =
+        (Reply.Failure)
+            cluster.awaitReply(
+                coordinator
+                    .openConnection(0)
+                    .beginTransaction(new TxnOptions(false, 0, 0, "", false, false, 250))
+                    .commit(createPut(key, "1")));
+
+    assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(refusal.message()).contains("k".repeat(50));
+    assertThat(sumEntryBytes(appends)).isBetween(1L, 200L);
+  }
+
+  @Test
+  void readsOfDueKeysDoNotEachLogAllLockedKeys() {
+    Key[] lockedKeys =
+        IntStream.range(0, 64).mapToObj(i -> createKey(LONG_NAME + i)).toArray(Key[]::new);
+    List.of(lockedKeys)
+        .forEach(key -> commitWrite(observer, new Write.Put(key, new byte[1], 2000)));
+    awaitValues(beginTransaction(observer).readKeys(lockedKeys));
+    Write[] puts =
+        IntStream.range(0, 200)
+            .mapToObj(i -> new Write.Put(createKey("due" + i), new byte[1], 3000 + i))
+            .toArray(Write[]::new);
+    cluster.awaitReply(beginTransaction(observer).commit(puts));
+    simulator.runForMs(3000);
+    List<Envelope> appends = recordAppends();
+
+    for (Write put : puts) {
+      var unused = beginTransaction(coordinator).readKeys(put.key());
+      simulator.runForMs(1);
+    }
+
+    assertThat(sumEntryBytes(appends)).isLessThan(4 << 20);
+  }
+
+  @Test
+  void pinsBeyondTheMemoryBudgetAreRefusedUntilOthersEnd() {
+    overwriteValues();
+    List<SimConnection> connections =
+        Stream.generate(() -> observer.openConnection(0)).limit(20).toList();
+    for (SimConnection connection : connections) {
+      awaitValues(
+          connection.sendRequest(
+              new TxnRequest.Read(1, TxnOptions.READ_ONLY, false, List.of(firstKey))));
+    }
+    overwriteValues();
+
+    assertThat(connections.stream().skip(1).map(this::scanHashTag))
+        .startsWith(null, null)
+        .endsWith(ErrorCode.OVERLOADED);
+
+    connections.stream().skip(1).forEach(SimConnection::close);
+    simulator.runForMs(100);
+    assertThat(scanHashTag(connections.get(0))).isNull();
+  }
+
+  private ErrorCode scanHashTag(SimConnection connection) {
+    return awaitErrorCode(
+        connection.sendRequest(new TxnRequest.Scan(1, null, createKey("absent"), new byte[0], 1)));
+  }
+
+  private void overwriteValues() {
+    for (int i = 0; i < 20; i++) {
+      commitWrite(observer, new Write.Put(createKey("value" + i), new byte[500_000], 0));
+      simulator.runForMs(100);
+    }
+  }
+
+  private Key createKey(String name) {
+    return Key.of("{" + firstKey + "}" + name);
+  }
+
+  private List<Envelope> recordAppends() {
+    int followerId = listFollowers(1).get(0).getId();
+    return network.recordMessages(
+        envelope ->
+            envelope.to() == followerId
+                && envelope.message() instanceof RaftMessage.Append append
+                && append.groupId() == 1);
+  }
+
+  private static long sumEntryBytes(List<Envelope> appends) {
+    return appends.stream()
+        .flatMap(envelope -> ((RaftMessage.Append) envelope.message()).entries().stream())
+        .mapToLong(entry -> entry.payload().length)
+        .sum();
+  }
+}
