@@ -22,3 +22,15 @@ component, so it works before an upgrade is finalized.
 **Tests.** `UnqueuedWaitTest` has a cycle through each of these waits; all failed before the fix. The oracle's
 `RequestCycleChecker` builds its graph from requests and grants, and `OracleTest.droppedIntentsLeaveACycleOfRequests` shows
 that it finds this bug while the checks of the lock tables pass.
+
+## Cycles that the first fix left
+
+The new check found these in `--large` seeds. Each has a case in `UnqueuedWaitTest`.
+
+| Cause | Fix |
+|---|---|
+| An intent named a stripe that had been merged, while the other member held the home key. | A commit's intents name home keys. |
+| A last attempt added to a missing stripe, and was refused only once it had all its other locks. | It is withdrawn at once. |
+| Upgrades were paired in queue order, and with intents of ended transactions. A random partner was often a victim itself. | They are sorted by age, and each is also paired with the oldest. |
+
+The check itself was wrong twice: it counted a lock that a split had taken away as held, and a granted key as still requested.

@@ -12,6 +12,7 @@ import io.probekv.protocol.peer.WaitEdge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates between one lock table and the edges that messages carry. */
 final class LocalWaitGraph {
+  private static final Comparator<Waiter> BY_OWNER_AGE =
+      Comparator.comparing(
+          Waiter::getOwner,
+          Comparator.comparingLong(LockOwner::getAge).thenComparing(LockOwner::getTxnId));
+
   private final int serverId;
   private final int shardId;
   private final LockTable<?> table;
@@ -72,13 +78,27 @@ final class LocalWaitGraph {
   }
 
   /**
-   * Returns a cycle for each upgrade of {@code lock} but the oldest, with a random older one. So no
-   * unreachable coordinator delays all of their validations.
+   * Returns the cycles of each upgrade of {@code lock} with the oldest, which is no victim itself,
+   * and with a random older one, so that no unreachable coordinator delays all of their
+   * validations.
    */
   List<List<WaitEdge>> listUpgradeCycles(Lock lock, RandomGenerator random) {
-    List<Waiter> upgrades = lock.getWaitersAndIntents().stream().filter(Waiter::isUpgrade).toList();
+    List<Waiter> upgrades =
+        lock.getWaitersAndIntents().stream()
+            .filter(Waiter::isUpgrade)
+            // An intent can outlast its transaction's hold.
+            .filter(upgrade -> findHold(lock, upgrade.getOwner().getTxnId()) != null)
+            .sorted(BY_OWNER_AGE)
+            .toList();
     return IntStream.range(1, upgrades.size())
-        .mapToObj(i -> createUpgradeCycle(upgrades.get(i), upgrades.get(random.nextInt(i))))
+        .boxed()
+        .flatMap(
+            i ->
+                IntStream.of(0, random.nextInt(i))
+                    .distinct()
+                    .mapToObj(
+                        olderIndex ->
+                            createUpgradeCycle(upgrades.get(i), upgrades.get(olderIndex))))
         .filter(cycle -> !cycle.isEmpty())
         .toList();
   }
@@ -93,10 +113,10 @@ final class LocalWaitGraph {
   }
 
   private List<WaitEdge> createUpgradeCycle(Waiter first, Waiter second) {
-    Hold firstHold = findHold(first.getLock(), first.getOwner().getTxnId());
-    Hold secondHold = findHold(first.getLock(), second.getOwner().getTxnId());
-    // An intent can outlast its transaction's hold.
-    return firstHold == null || secondHold == null || firstHold == secondHold
+    Lock lock = first.getLock();
+    Hold firstHold = Objects.requireNonNull(findHold(lock, first.getOwner().getTxnId()));
+    Hold secondHold = Objects.requireNonNull(findHold(lock, second.getOwner().getTxnId()));
+    return firstHold == secondHold
         ? List.of()
         : List.of(createHolderEdge(first, secondHold), createHolderEdge(second, firstHold));
   }

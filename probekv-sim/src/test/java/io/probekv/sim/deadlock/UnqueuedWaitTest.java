@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -136,29 +137,14 @@ class UnqueuedWaitTest {
   @EnumSource
   void stripeOfALockingRead(Environment environment) {
     startCluster(environment);
-    Key counter =
-        IntStream.range(0, 1000)
-            .mapToObj(index -> fixture.cluster.findKey(4, "counter" + index))
-            .filter(key -> getShardId(key.getStripe(1)) != POOL_SHARD_ID)
-            .findFirst()
-            .orElseGet(() -> fixture.cluster.findKey(5, "counter"));
-    ScriptedTransaction creator = beginTransaction();
-    creator.commitWrites(createAdd(counter));
-    fixture.awaitErrorCodes(List.of(creator));
-    sendToCoordinator(new CoordinatorMessage.Restripe(0, counter, 0, 1));
-    fixture.simulator.runForMs(1000);
+    Key counter = createStripedCounter();
     beginHolder(fee);
-    Key payer = fixture.cluster.findKey(getShardId(counter.getStripe(1)), "payer");
     ScriptedTransaction payment = beginHolder(merchant);
-    ScriptedTransaction settlement = beginHolder(payer);
+    ScriptedTransaction settlement = beginHolder(findKeyBesideStripe(counter));
     // The payment blocks a lock holder, so it keeps its add while it waits.
     beginHolder(customer).lockExclusive(merchant);
     fixture.simulator.runForMs(1000);
-    sendToCoordinator(
-        new CoordinatorMessage.StripeHint(
-            0, counter, 1, CoordinatorMessage.StripeHint.Cause.NOTICE));
-    fixture.simulator.runForMs(1);
-    payment.commitWrites(SimTransaction.createPut(payer, "1"), createAdd(counter));
+    commitToStripe(payment, counter, SimTransaction.createPut(merchant, "1"));
     fixture.simulator.runForMs(300);
     pauseServer();
     settlement.lockExclusive(counter, fee);
@@ -207,6 +193,93 @@ class UnqueuedWaitTest {
     ScriptedTransaction second = beginTransaction();
     second.lockExclusive(customer, merchant);
     assertOnlyVictim(second, first);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void withdrawnUpgradesThatArriveYoungestFirst(Environment environment) {
+    startCluster(environment);
+    beginHolder(fee);
+    List<ScriptedTransaction> members = Stream.generate(this::beginTransaction).limit(200).toList();
+    members.stream()
+        .map(member -> member.lockShared(merchant))
+        .toList()
+        .forEach(fixture::awaitGrant);
+    pauseServer();
+    for (int i = members.size() - 1; i >= 0; i--) {
+      members.get(i).commitWrites(createAdd(merchant), createAdd(fee));
+      fixture.simulator.runForMs(1);
+    }
+    fixture.simulator.runForMs(MAX_RESOLUTION_MS);
+    assertThat(members.subList(1, members.size()))
+        .extracting(ScriptedTransaction::getErrorCode)
+        .containsOnly(ErrorCode.DEADLOCK);
+    assertThat(members.get(0).hasEnded()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void lastAttemptThatAddsToAMissingStripe(Environment environment) {
+    startCluster(environment);
+    Key counter = findStripableKey();
+    beginHolder(findKeyBesideStripe(counter));
+    ScriptedTransaction payment = beginHolder(customer);
+    ScriptedTransaction refund = beginHolder(counter);
+    refund.lockExclusive(customer);
+    fixture.simulator.runForMs(1000);
+    pauseServer();
+    commitToStripe(payment, counter, SimTransaction.createPut(fee, "1"));
+    assertOnlyVictim(refund, payment);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void withdrawnCommitWhoseStripeIsMerged(Environment environment) {
+    startCluster(environment);
+    Key counter = createStripedCounter();
+    beginHolder(fee);
+    ScriptedTransaction payment = beginHolder(customer);
+    commitToStripe(payment, counter, createAdd(fee));
+    fixture.simulator.runForMs(1000);
+    sendToCoordinator(new CoordinatorMessage.Restripe(0, counter, 1, 0));
+    fixture.simulator.runForMs(1000);
+    ScriptedTransaction refund = beginHolder(counter);
+    pauseServer();
+    refund.lockExclusive(customer);
+    assertOnlyVictim(refund, payment);
+  }
+
+  private Key findStripableKey() {
+    return IntStream.range(0, 1000)
+        .mapToObj(index -> fixture.cluster.findKey(4 + index % 2, "counter" + index))
+        .filter(key -> getShardId(key.getStripe(1)) != POOL_SHARD_ID)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Key createStripedCounter() {
+    Key counter = findStripableKey();
+    ScriptedTransaction writer = beginTransaction();
+    writer.commitWrites(createAdd(counter));
+    fixture.awaitErrorCodes(List.of(writer));
+    sendToCoordinator(new CoordinatorMessage.Restripe(0, counter, 0, 1));
+    fixture.simulator.runForMs(1000);
+    return counter;
+  }
+
+  private Key findKeyBesideStripe(Key counter) {
+    return fixture.cluster.findKey(getShardId(counter.getStripe(1)), "payer");
+  }
+
+  private void commitToStripe(ScriptedTransaction payment, Key counter, Write otherWrite) {
+    sendToCoordinator(
+        new CoordinatorMessage.StripeHint(
+            0, counter, 1, CoordinatorMessage.StripeHint.Cause.NOTICE));
+    fixture.simulator.runForMs(1);
+    payment.commitWrites(
+        SimTransaction.createPut(findKeyBesideStripe(counter), "1"),
+        createAdd(counter),
+        otherWrite);
   }
 
   private void checkWithdrawnCommit(Write feeWrite) {

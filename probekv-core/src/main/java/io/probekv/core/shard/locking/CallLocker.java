@@ -11,6 +11,7 @@ import io.probekv.core.shard.leader.CallLoader;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
@@ -233,6 +234,9 @@ public final class CallLocker {
                 + " does not starve");
       } else if (wait.queuedKeyCount > 1) {
         wait.queuedKeyCount--;
+        if (ended.key().isStripe()) {
+          withdrawIfStripeRefused(wait);
+        }
       } else if (!awaitCommittedValues(transaction, wait.call)
           && !reloadKeys(wait)
           && !loadConditionKeys(wait)) {
@@ -339,7 +343,7 @@ public final class CallLocker {
     }
     ShardTransaction.Wait wait = deferral != null ? deferral : waits.addWait(transaction, call);
     wait.queuedKeyCount = Math.max(1, queuedKeyCount);
-    if (queuedKeyCount == 0) {
+    if (queuedKeyCount == 0 || withdrawIfStripeRefused(wait)) {
       return;
     }
     if (call instanceof ShardMessage.Prepare prepare && prepare.maxAddWaitMs() > 0) {
@@ -364,6 +368,29 @@ public final class CallLocker {
         declinePrepare(transaction, prepare, add.describeCrossedFloor());
       }
     }
+  }
+
+  /**
+   * Withdraws a waiting prepare whose add escrow has not accepted on a stripe, and returns whether
+   * it did. The add needs its home key, whose holders the detector would otherwise not see.
+   */
+  private boolean withdrawIfStripeRefused(ShardTransaction.Wait wait) {
+    if (!(wait.call instanceof ShardMessage.Prepare prepare)) {
+      return false;
+    }
+    List<Key> refusedKeys =
+        prepare.writes().stream()
+            .filter(write -> write instanceof Write.Add)
+            .map(Write::key)
+            .filter(
+                key ->
+                    key.isStripe()
+                        && table.getHeldMode(wait.transaction, key) == LockMode.EXCLUSIVE)
+            .toList();
+    if (!refusedKeys.isEmpty()) {
+      listener.onPrepareBlocked(wait.transaction, prepare, new Vote.Withdrawn(null, refusedKeys));
+    }
+    return !refusedKeys.isEmpty();
   }
 
   private void expireWait(ShardTransaction.Wait wait) {

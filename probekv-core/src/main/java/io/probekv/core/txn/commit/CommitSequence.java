@@ -171,11 +171,7 @@ public final class CommitSequence {
   }
 
   private void lockKeys(List<Key> readKeys, LockMode mode, Consumer<Reply> onValues) {
-    WriteCommit expectedAttempt =
-        new WriteCommit(
-            this,
-            transaction.getContext().stripeHints().routeAdds(request.writes(), homeKeys),
-            request.conditions());
+    WriteCommit expectedAttempt = new WriteCommit(this, request.writes(), request.conditions());
     new LockingRead(
             transaction,
             requestId,

@@ -102,13 +102,15 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
   }
 
   /**
-   * Returns the locks of this attempt, other than those on {@code requestedKeys} or their stripes.
+   * Returns the locks of this attempt, other than those on {@code requestedKeys}. A stripe may be
+   * merged at any time, so its home key stands for it. Whoever reads a stripe holds that too.
    */
   List<LockIntent> listLocksExcept(List<Key> requestedKeys) {
     Map<Key, LockMode> modesByKey = new LinkedHashMap<>();
     for (Write write : writes) {
       if (!locks.coversWrites(List.of(write))) {
-        modesByKey.put(write.key(), write.asAdd() == null ? LockMode.EXCLUSIVE : LockMode.ADD);
+        modesByKey.put(
+            write.key().getHomeKey(), write.asAdd() == null ? LockMode.EXCLUSIVE : LockMode.ADD);
       }
     }
     for (Condition condition : conditions) {
@@ -119,7 +121,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
     }
     Set<Key> excludedKeys = new HashSet<>(requestedKeys);
     return modesByKey.entrySet().stream()
-        .filter(entry -> !excludedKeys.contains(entry.getKey().getHomeKey()))
+        .filter(entry -> !excludedKeys.contains(entry.getKey()))
         .map(entry -> new LockIntent(entry.getKey(), entry.getValue()))
         .toList();
   }
