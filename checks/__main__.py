@@ -11,6 +11,7 @@ from .history import read_history
 from .mutations import MUTATIONS
 from .recorder import Recorder
 from .report import Rule
+from .rings import restrict_reachability
 from .suite import check_history, record_history
 
 
@@ -52,6 +53,14 @@ def parse_arguments() -> argparse.Namespace:
         help="a balance that the benchmark updates; gets aborting writes and reads",
     )
     verify = commands.add_parser("verify", help="check a history")
+    verify.add_argument(
+        "--fault-interval",
+        type=float,
+        nargs=2,
+        action="append",
+        metavar=("START", "END"),
+        help="seconds of the recording with a fault; outside them nothing excuses a slow deadlock",
+    )
     mutate = commands.add_parser("mutate", help="show that each rule rejects a corrupted history")
     for command in (record, verify, mutate):
         command.add_argument("history", type=Path)
@@ -87,7 +96,10 @@ def main() -> int:
         return 0
     if arguments.command == "mutate":
         return 0 if check_mutations(arguments.history) else 1
-    report = check_history(read_history(arguments.history))
+    history = read_history(arguments.history)
+    if arguments.fault_interval:
+        history = restrict_reachability(history, arguments.fault_interval)
+    report = check_history(history)
     print(report.format_text())
     return 0 if report.get_verdict() == "PASS" else 1
 

@@ -77,6 +77,21 @@ async def record_reachability(
         await asyncio.sleep(REACHABILITY_INTERVAL_S)
 
 
+def restrict_reachability(
+    history: list[Attempt], fault_intervals_s: list[tuple[float, float]]
+) -> list[Attempt]:
+    """Omits the reachability reads that overlap no fault, so that they restart no ring's clock."""
+    return [
+        attempt
+        for attempt in history
+        if attempt.kind != "reachability"
+        or any(
+            start_s - REACHABILITY_LIMIT_S <= attempt.started_s <= end_s
+            for start_s, end_s in fault_intervals_s
+        )
+    ]
+
+
 def check_rings(history: list[Attempt], report: Report) -> None:
     break_times_s = []
     for ring_id, attempts in group_attempts(history, "ring").items():

@@ -29,8 +29,8 @@ final class CycleAgeChecker {
   private static final long MAX_CYCLE_AGE_MS = 2000;
   private static final long SAMPLE_INTERVAL_MS = 20;
 
-  /** Queue-order edges are quadratic in the number of clients. */
-  private static final int MAX_QUEUE_ORDER_CLIENT_COUNT = 48;
+  /** Queue-order edges are quadratic in the number of clients, so more are sampled less often. */
+  private static final int CLIENTS_PER_QUEUE_ORDER_INTERVAL = 48;
 
   private final Simulator simulator;
   private final ClusterObserver observer;
@@ -39,6 +39,8 @@ final class CycleAgeChecker {
   private final RandomWorkload workload;
   private final QueueDependencies dependencies = new QueueDependencies();
   private final Map<CycleKind, Long> longestCycleMs = new EnumMap<>(CycleKind.class);
+
+  private long nextQueueOrderSampleMs;
 
   // The first sample of each hold and waiter, and of each waiter's conflict.
   private Map<Object, Long> sinceMs = Map.of();
@@ -88,7 +90,9 @@ final class CycleAgeChecker {
     conflictSinceMs = nextConflictSinceMs;
     checkForOlderCycle(CycleKind.ANY, ageMs -> buildGraph(locks, sinceMs, ageMs));
     checkForOlderCycle(CycleKind.HARD, ageMs -> buildGraph(locks, conflictSinceMs, ageMs));
-    if (workload.clientCount() <= MAX_QUEUE_ORDER_CLIENT_COUNT) {
+    if (nowMs >= nextQueueOrderSampleMs) {
+      nextQueueOrderSampleMs =
+          nowMs + SAMPLE_INTERVAL_MS * (workload.clientCount() / CLIENTS_PER_QUEUE_ORDER_INTERVAL);
       dependencies.sampleEdges(locks, sinceMs::containsKey, nowMs);
       checkForOlderCycle(CycleKind.QUEUE_ORDER, ageMs -> dependencies.buildGraph(nowMs - ageMs));
     }
@@ -120,6 +124,10 @@ final class CycleAgeChecker {
     if (ageMs + SAMPLE_INTERVAL_MS == MAX_CYCLE_AGE_MS) {
       findings.recordViolation(
           kind + " cycle is " + ageMs + " ms old at " + nowMs + " ms: " + cycle);
+    }
+    if (kind == CycleKind.QUEUE_ORDER) {
+      // It may have aged by several intervals.
+      checkForOlderCycle(kind, buildGraphOfAge);
     }
   }
 }

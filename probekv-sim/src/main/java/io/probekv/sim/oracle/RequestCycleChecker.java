@@ -1,11 +1,13 @@
 package io.probekv.sim.oracle;
 
+import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.shard.Shard;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
@@ -23,7 +25,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
- * Checks the detector against a wait-for graph that uses no lock table: an edge leads from a
+ * Checks the detector against a wait-for graph that uses no lock queue: an edge leads from a
  * client's unanswered request to each transaction that was granted one of its keys in a conflicting
  * mode. So it also has the waits that a server keeps outside its lock queues.
  */
@@ -31,15 +33,8 @@ final class RequestCycleChecker implements ClientPool.RequestListener {
   private static final long MAX_CYCLE_AGE_MS = 2000;
   private static final long SAMPLE_INTERVAL_MS = 50;
 
-  /** It is void once {@code term} has ended, or its leader or coordinator was unreachable. */
   private record Grant(
-      Key key,
-      LockMode mode,
-      int shardId,
-      long term,
-      int leaderId,
-      int coordinatorId,
-      long sinceMs) {}
+      TxnId txnId, Key key, LockMode mode, int shardId, int leaderId, long sinceMs) {}
 
   private record Holder(Attempt attempt, Grant grant) {}
 
@@ -47,7 +42,7 @@ final class RequestCycleChecker implements ClientPool.RequestListener {
     final String label;
     final Map<Integer, ShardMessage.Acquire> callsByWaitId = new HashMap<>();
     final List<Grant> grants = new ArrayList<>();
-    Map<Key, LockMode> request = Map.of();
+    Map<Key, LockMode> request = new LinkedHashMap<>();
     long requestedAtMs;
 
     Attempt(String label) {
@@ -81,7 +76,7 @@ final class RequestCycleChecker implements ClientPool.RequestListener {
   @Override
   public void onRequestChanged(String label, Map<Key, LockMode> request) {
     Attempt attempt = openAttemptsByLabel.computeIfAbsent(label, Attempt::new);
-    attempt.request = request;
+    attempt.request = new LinkedHashMap<>(request);
     attempt.requestedAtMs = simulator.getNowMs();
     requestedKeysByLabel.computeIfAbsent(label, unused -> new HashSet<>()).addAll(request.keySet());
   }
@@ -103,13 +98,11 @@ final class RequestCycleChecker implements ClientPool.RequestListener {
   /** Samples now, and then periodically. */
   void sampleGraph() {
     simulator.scheduleMs(SAMPLE_INTERVAL_MS, this::sampleGraph);
-    Map<Integer, Long> termsByShard = new HashMap<>();
+
     for (Attempt attempt : openAttemptsByLabel.values()) {
       attempt.grants.removeIf(
           grant ->
-              !isReachable.test(grant.leaderId())
-                  || !isReachable.test(grant.coordinatorId())
-                  || grant.term() != termsByShard.computeIfAbsent(grant.shardId(), this::getTerm));
+              !isReachable.test(grant.leaderId()) || !isReachable.test(grant.txnId().serverId()));
     }
     long ageMs = longestCycleMs + SAMPLE_INTERVAL_MS;
     List<Object> cycle = buildGraph(simulator.getNowMs() - ageMs).findCycle();
@@ -132,7 +125,7 @@ final class RequestCycleChecker implements ClientPool.RequestListener {
     Map<Key, List<Holder>> holdersByKey =
         waiting.stream()
             .flatMap(attempt -> attempt.grants.stream().map(grant -> new Holder(attempt, grant)))
-            .filter(holder -> holder.grant().sinceMs() <= maxSinceMs)
+            .filter(holder -> holder.grant().sinceMs() <= maxSinceMs && isStillHeld(holder.grant()))
             .collect(Collectors.groupingBy(holder -> holder.grant().key()));
     WaitForGraph graph = new WaitForGraph();
     for (Attempt attempt : waiting) {
@@ -154,9 +147,14 @@ final class RequestCycleChecker implements ClientPool.RequestListener {
         && (mode != LockMode.ADD || holder.grant().sinceMs() < holder.attempt().requestedAtMs);
   }
 
-  private long getTerm(int shardId) {
-    ReplicaStatus status = cluster.findLeaderStatus(shardId);
-    return status == null ? -1 : status.term();
+  /** A leader change or a split can take a lock away without any message. */
+  private boolean isStillHeld(Grant grant) {
+    Shard shard = cluster.getServer(grant.leaderId()).findShard(grant.shardId());
+    LockTable<?> table = shard == null ? null : shard.getLockTable();
+    Lock lock = table == null ? null : table.findLock(grant.key());
+    return lock != null
+        && lock.listHolds().stream()
+            .anyMatch(hold -> hold.getOwner().getTxnId().equals(grant.txnId()));
   }
 
   private void recordMessage(Envelope envelope) {
@@ -179,21 +177,14 @@ final class RequestCycleChecker implements ClientPool.RequestListener {
     if (response instanceof CoordinatorMessage.Voted voted
         && voted.vote() instanceof Vote.Declined) {
       // A declined commit no longer needs the locks on the declining shard.
-      attempt.request = Map.of();
-    } else if (call != null
-        && response instanceof CoordinatorMessage.Granted
-        && senderId == cluster.getLeaderId(call.shardId())) {
-      long term = getTerm(call.shardId());
+      attempt.request.clear();
+    } else if (call != null && response instanceof CoordinatorMessage.Granted) {
       for (Key key : call.keys()) {
+        // The request no longer waits for this key, even if the lock is lost.
+        attempt.request.remove(key, call.mode());
         attempt.grants.add(
             new Grant(
-                key,
-                call.mode(),
-                call.shardId(),
-                term,
-                senderId,
-                call.txnId().serverId(),
-                simulator.getNowMs()));
+                call.txnId(), key, call.mode(), call.shardId(), senderId, simulator.getNowMs()));
       }
     }
   }
