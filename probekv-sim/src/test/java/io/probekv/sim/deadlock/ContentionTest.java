@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Long queues and heavy contention, in simulated time. */
 class ContentionTest {
@@ -62,12 +64,18 @@ class ContentionTest {
         .containsExactly(ErrorCode.DEADLOCK);
   }
 
-  @Test
-  void overloadedKeyRefusesEarlyAndKeepsItsGoodput() {
-    LockingLoad load = new LockingLoad(fixture, () -> List.<Key[]>of(new Key[] {Key.of("hot")}));
-    long startMs = fixture.simulator.getNowMs();
+  /**
+   * The load stays on the key's first leader, so a leader transfer would add a hop to each lock.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 13})
+  void overloadedKeyRefusesEarlyAndKeepsItsGoodput(int seed) {
+    DeadlockFixture fixedLeaders = DeadlockFixture.createWithFixedLeaders(seed);
+    LockingLoad load =
+        new LockingLoad(fixedLeaders, () -> List.<Key[]>of(new Key[] {Key.of("hot")}));
+    long startMs = fixedLeaders.simulator.getNowMs();
     load.scheduleArrivals(450, 25_000);
-    fixture.simulator.runForMs(25_000);
+    fixedLeaders.simulator.runForMs(25_000);
     assertThat(load.abortCounts).containsOnlyKeys(ErrorCode.OVERLOADED);
     assertThat(load.countCommits(startMs + 20_000, startMs + 25_000))
         .isGreaterThan(load.countCommits(startMs, startMs + 5000) * 95 / 100);
