@@ -113,6 +113,10 @@ final class Attempt implements ScanRecovery.Owner {
     return copy;
   }
 
+  boolean isDisconnected() {
+    return loop.isClosed() || (connection != null && connection.getCloseCause() != null);
+  }
+
   @Nullable CommitWindow createCommitWindow() {
     return retries.createCommitWindow(loop.getNowMicros());
   }
@@ -551,7 +555,7 @@ final class Attempt implements ScanRecovery.Owner {
     Connection coordinator = Objects.requireNonNull(connection);
     boolean isFirst = lastRequestId == 0;
     long sentHandle = handle;
-    lastRequestId =
+    long requestId =
         coordinator.send(
             addGrants(request),
             abandonable,
@@ -561,11 +565,15 @@ final class Attempt implements ScanRecovery.Owner {
               }
               deliverReply(sentHandle, callback, reply);
             });
-    firstRequestId = isFirst ? lastRequestId : firstRequestId;
+    // On a closed connection the callback has run, and may have restarted the transaction.
+    if (sentHandle == handle) {
+      lastRequestId = requestId;
+      firstRequestId = isFirst ? requestId : firstRequestId;
+    }
     if (scanRecovery != null) {
       scanRecovery.recordRequest();
     }
-    return lastRequestId;
+    return requestId;
   }
 
   /** Ignores the replies of a transaction whose snapshot another has resumed. */

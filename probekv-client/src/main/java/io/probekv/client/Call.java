@@ -308,8 +308,8 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
       loop.getCallQueue().recordOverload();
     }
     Reply.Failure reported = retries.getFinalFailure(failure, loop.getNowMicros());
-    if (options.idempotent() && (stopCause != null || loop.isClosed())) {
-      // Unlike the ERR of an invalid request, that of a stopped call is not true of other copies.
+    if (options.idempotent() && (stopCause != null || transaction.getAttempt().isDisconnected())) {
+      // Unlike the ERR of an invalid request, this one is not true of other copies.
       reported = reported.toUnknownOutcome();
     }
     boolean isCause =

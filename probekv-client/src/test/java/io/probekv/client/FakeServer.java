@@ -33,6 +33,10 @@ final class FakeServer implements AutoCloseable {
   volatile Handler handler = FakeServer::createSuccess;
   volatile ClusterMap map;
   volatile boolean paused;
+
+  /** Makes a failure the refusal of its whole connection. */
+  volatile boolean refusesConnections;
+
   volatile Reply pingReply = new TxnReply.Pong(1);
 
   /** The answer to every handshake, or null to accept them. */
@@ -105,11 +109,14 @@ final class FakeServer implements AutoCloseable {
     return handler.handleRequest(request);
   }
 
-  private static void writeReply(Socket socket, long requestId, Reply reply) throws IOException {
+  private void writeReply(Socket socket, long requestId, Reply reply) throws IOException {
     if (reply != null) {
       WireWriter frame = new WireWriter(64);
       frame.writeFixedInt(0);
-      frame.writeVarLong(requestId);
+      frame.writeVarLong(
+          refusesConnections && reply instanceof Reply.Failure
+              ? Handshake.REFUSAL_REQUEST_ID
+              : requestId);
       Reply.CODEC.write(frame, reply);
       frame.setFixedInt(0, frame.size() - Integer.BYTES);
       socket.getOutputStream().write(frame.toByteArray());

@@ -173,6 +173,20 @@ class IdempotencyTest extends FakeClusterFixture {
   }
 
   @Test
+  void refusedConnectionSaysNothingAboutOtherCopies() {
+    leader.handler = failWith(ErrorCode.ERR);
+    follower.handler = leader.handler;
+    assertThatThrownBy(() -> client.execute("id", new Operations().add("k", 1)))
+        .hasMessageStartingWith("ERR");
+
+    leader.refusesConnections = true;
+    follower.refusesConnections = true;
+    assertThatThrownBy(() -> client.runIdempotent("id", transaction -> 1))
+        .hasMessageStartingWith("OUTCOME_UNKNOWN")
+        .hasMessageContaining("refused the connection");
+  }
+
+  @Test
   void oversizedExecuteIsNotSent() {
     assertThatThrownBy(() -> client.execute("id", new Operations().put("k", new byte[2 << 20])))
         .hasMessageStartingWith("ERR value length");

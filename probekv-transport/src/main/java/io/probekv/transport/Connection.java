@@ -195,7 +195,11 @@ public final class Connection implements Transport.Listener {
       return;
     }
     inputAgeMs += TICK_MS;
-    boolean isPingDue = inputAgeMs >= PING_TIMEOUT_SHARE * options.failoverTimeout().toMillis();
+    boolean isPingDue =
+        inputAgeMs
+            >= PING_TIMEOUT_SHARE
+                * Math.min(
+                    options.failoverTimeout().toMillis(), options.connectionTimeout().toMillis());
     if (established && !pingPending && (isPingDue || serverLoopCount == 0)) {
       sendPing();
     }

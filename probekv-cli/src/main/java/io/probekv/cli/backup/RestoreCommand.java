@@ -180,7 +180,12 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private static void writeMarker(ProbeKvClient client, List<Write> writes) {
     client.runTransactionWithoutResult(
-        BackupLoader.OPTIONS, transaction -> writes.forEach(transaction::write));
+        BackupLoader.OPTIONS,
+        transaction -> {
+          // An abandoned attempt must have lost its locks, or it could commit after a later write.
+          transaction.getAllForUpdate(writes.stream().map(Write::key).toList());
+          writes.forEach(transaction::write);
+        });
   }
 
   private void requireNoKeys(ProbeKvClient client, Key prefix) {

@@ -4,6 +4,7 @@ import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.txn.commit.AddRanges;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.protocol.Condition;
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.SlotCursor;
@@ -84,7 +85,13 @@ final class RequestChecks {
         return "an operation names the idempotency key " + operation.key();
       }
     }
-    return execute.begin().readOnly() ? "a read-only transaction cannot execute operations" : null;
+    return execute.begin().readOnly()
+        ? "a read-only transaction cannot execute operations"
+        : Limits.checkRange(
+            "requestDigest length",
+            execute.requestDigest().length,
+            0,
+            IdempotencyRecord.MAX_DIGEST_BYTES);
   }
 
   static @Nullable String checkScan(Transaction transaction, TxnRequest.Scan scan) {
