@@ -49,7 +49,7 @@ public final class CommandInterpreter {
       if (multiBlock != null) {
         multiBlock.markFailed();
       }
-      job = new Job.Immediate(new RespValue.SimpleError(e));
+      job = TransactionCommandParser.createErrorJob(command, connectionCommands.getClient(), e);
     }
     if (job != null) {
       long retainedBytes = job instanceof Job.Block block ? block.sizeBytes() : 0;

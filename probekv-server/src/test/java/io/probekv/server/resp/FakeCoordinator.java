@@ -111,6 +111,14 @@ final class FakeCoordinator implements CoordinatorAccess.Factory {
     public void truncateValues() {}
 
     @Override
+    public void readWholeValues() {}
+
+    @Override
+    public long getLockWaitSpanMs() {
+      return 0;
+    }
+
+    @Override
     public void requireCurrentValue(Key key) {}
 
     @Override

@@ -238,6 +238,14 @@ public class RespFuzzTest {
       public void truncateValues() {}
 
       @Override
+      public void readWholeValues() {}
+
+      @Override
+      public long getLockWaitSpanMs() {
+        return 0;
+      }
+
+      @Override
       public void requireCurrentValue(Key key) {}
 
       @Override

@@ -7,6 +7,8 @@ import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each abort of a RESP command has its documented cause, and its retry keeps its age. */
 class AbortReasonTest {
@@ -64,6 +66,19 @@ class AbortReasonTest {
     resp.simulator.runForMs(300);
 
     assertThat(resp.awaitReply(shared.sendPipeline(begin, "PING").get(0))).startsWith("[");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 600, 1_250})
+  void blockWhoseLockWaitsReachItsDeadlineGetsLockTimeout(int firstWaitMs) {
+    String holder = other.beginTransaction("GETFORUPDATE a");
+    other.beginTransaction("GETFORUPDATE b");
+    CompletableFuture<String> reply =
+        shared.sendPipeline("MULTI", "INCR a", "SET b 1", "EXEC").get(3);
+    resp.simulator.runForMs(firstWaitMs);
+    other.runCommand("TXN.ROLLBACK " + holder);
+
+    assertThat(resp.awaitReply(reply)).startsWith("-LOCK_TIMEOUT");
   }
 
   @Test

@@ -86,6 +86,23 @@ class LargeReadTest {
     assertThat(reply.getNow("")).startsWith("[");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DEL", "EXISTS"})
+  void blockReadsWholeValuesOnlyForTheCommandsThatNeedThem(String command) {
+    StringBuilder keys = new StringBuilder();
+    for (int i = 0; i < 20; i++) {
+      keys.append(" key").append(i);
+      assertThat(payer.runCommand("SET key" + i + " " + "v".repeat(Limits.MAX_VALUE_BYTES)))
+          .isEqualTo("+OK");
+    }
+    String reply =
+        resp.awaitReply(
+            payer.sendPipeline("MULTI", "GET key0", command + keys, "GET small", "EXEC").get(4));
+
+    assertThat(reply.replace("v".repeat(Limits.MAX_VALUE_BYTES), "VALUE"))
+        .isEqualTo("[VALUE, :20, 1]");
+  }
+
   @Test
   void largeReadsBetweenSmallOnesArePaced() {
     List<Client> readers = new ArrayList<>();

@@ -164,6 +164,29 @@ class TokenFaultTest {
     assertThat(observer.runCommand("INCR a")).isEqualTo(":1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"MULTI;TXN.GETFORUPDATE %s b;EXEC", "TXN.SET %s b 1"})
+  void errorOfAMisplacedOrUnknownCommandEndsItsToken(String pipeline) {
+    String token = owner.beginTransaction("GETFORUPDATE a");
+    owner.sendPipeline(pipeline.formatted(token).split(";", -1)).forEach(resp::awaitReply);
+
+    assertThat(owner.runCommand("TXN.COMMIT " + token + " SET a 9")).startsWith("-ERR");
+    assertThat(observer.runCommand("INCR a")).isEqualTo(":1");
+  }
+
+  @Test
+  void forwardedCommitIsNotResentDuringItsLockWait() {
+    observer.beginTransaction("GETFORUPDATE a");
+    List<?> requests =
+        resp.cluster
+            .getNetwork()
+            .recordMessages(envelope -> envelope.message() instanceof TokenMessage.Request);
+    otherServer.sendPipeline("TXN.COMMIT " + owner.beginTransaction("") + " SET a 1");
+    resp.simulator.runForMs(5_000);
+
+    assertThat(requests).hasSize(1);
+  }
+
   @Test
   void abandonedTokensEndAtTheirTimeouts() {
     String idle = owner.beginTransaction("GETFORUPDATE a");

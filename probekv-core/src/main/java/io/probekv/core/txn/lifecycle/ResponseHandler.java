@@ -83,6 +83,7 @@ public final class ResponseHandler {
     ShardCall call = findCall(transaction, waitId);
     if (call != null) {
       call.recordQueued(senderId);
+      transaction.getSession().recordLockWait();
       context.detector().onWaitQueued(transaction, waitId);
       // A shard can refuse a first request by itself.
       if (waitId > 1 && !transaction.hasWaitedLong) {

@@ -33,6 +33,8 @@ public abstract class Session implements ReplySink {
   private @Nullable Key currentValueKey;
   private boolean truncatesValues;
   private boolean recordsDuration = true;
+  private long firstLockWaitMs = Long.MAX_VALUE;
+  private long lastLockWaitMs;
   private boolean closed;
 
   protected Session(
@@ -63,6 +65,21 @@ public abstract class Session implements ReplySink {
 
   public boolean needsCurrentValue(List<Key> keys) {
     return currentValueKey != null && keys.contains(currentValueKey);
+  }
+
+  /** Reverses {@link #truncateValues} for later reads. */
+  public final void readWholeValues() {
+    truncatesValues = false;
+  }
+
+  /** Returns the time from the first to the latest report of one of its calls in a lock queue. */
+  public final long getLockWaitSpanMs() {
+    return Math.max(0, lastLockWaitMs - firstLockWaitMs);
+  }
+
+  void recordLockWait() {
+    lastLockWaitMs = context.loop().getMonotonicMs();
+    firstLockWaitMs = Math.min(firstLockWaitMs, lastLockWaitMs);
   }
 
   /** Leaves the duration of its transactions to the caller, who knows when they arrived. */

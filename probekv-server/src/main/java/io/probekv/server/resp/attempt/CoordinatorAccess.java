@@ -41,6 +41,12 @@ public interface CoordinatorAccess {
   /** Makes its reads, whose keys must be distinct, return only the start of each value. */
   void truncateValues();
 
+  /** Reverses {@link #truncateValues} for later reads. */
+  void readWholeValues();
+
+  /** Returns the time between the first and the latest report of its lock waits. */
+  long getLockWaitSpanMs();
+
   /** Makes its locking reads of {@code key} see every acknowledged commit. */
   void requireCurrentValue(Key key);
 

@@ -98,6 +98,18 @@ public final class SessionAccess implements CoordinatorAccess {
   }
 
   @Override
+  public void readWholeValues() {
+    if (session != null) {
+      session.readWholeValues();
+    }
+  }
+
+  @Override
+  public long getLockWaitSpanMs() {
+    return session == null ? 0 : session.getLockWaitSpanMs();
+  }
+
+  @Override
   public void sendRollback() {
     if (session != null) {
       session.handleRequest(ROLLBACK_REQUEST_ID, new TxnRequest.Rollback(HANDLE));

@@ -76,6 +76,10 @@ final class AutocommitAttempt {
     return transaction != null && transaction.isQueuedForLock();
   }
 
+  long getLockWaitSpanMs() {
+    return transaction == null ? 0 : transaction.getLockWaitSpanMs();
+  }
+
   /** Makes the attempt fail with {@code ABORTED}, unless its writes can no longer be cancelled. */
   void abort() {
     aborted = true;

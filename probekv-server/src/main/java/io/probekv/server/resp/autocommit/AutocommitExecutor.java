@@ -41,6 +41,17 @@ public final class AutocommitExecutor {
   /** Within {@link #TIMEOUT_MS}, so that a locked key is reported as such. */
   private static final int LOCK_TIMEOUT_MS = 1_300;
 
+  /**
+   * The reports of lock waits of {@link #LOCK_TIMEOUT_MS} span at least this: the first is up to
+   * 350 ms late, and they are 250 ms apart.
+   */
+  private static final int MIN_REPORTED_WAIT_MS = LOCK_TIMEOUT_MS - 600;
+
+  private static final Reply.Failure TOTAL_LOCK_TIMEOUT =
+      Reply.Failure.of(
+          ErrorCode.LOCK_TIMEOUT,
+          "the command's lock waits together exceeded " + LOCK_TIMEOUT_MS + " ms");
+
   /** Short, so that one locked key does not delay the commands before it. */
   private static final int BATCH_LOCK_TIMEOUT_MS = 100;
 
@@ -228,6 +239,10 @@ public final class AutocommitExecutor {
                     // A retry would extend the lock wait beyond its limit.
                     if (failure.code() == ErrorCode.LOCK_TIMEOUT) {
                       onFailure.accept(failure);
+                    } else if (failure.code() == ErrorCode.TXN_TIMEOUT
+                        && Objects.requireNonNull(currentAttempt).getLockWaitSpanMs()
+                            >= MIN_REPORTED_WAIT_MS) {
+                      onFailure.accept(TOTAL_LOCK_TIMEOUT);
                     } else {
                       call.handleFailure(failure);
                     }

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,31 +66,102 @@ final class PlainTransaction {
     List<Key> keys = new ArrayList<>();
     boolean hasWrites = false;
     boolean needsValues = false;
+    boolean truncatesValues = false;
     for (DataCommand command : commands) {
       keys.addAll(command.readKeys());
       needsValues |= command.needsValues();
+      truncatesValues |= !command.needsValues() && !command.readKeys().isEmpty();
       hasWrites |= command.access() != DataCommand.Access.READ;
     }
     if (keys.isEmpty()) {
       evaluateAndCommit(options, new TxnReply.Values(List.of(), 0));
       return;
     }
-    if (!needsValues) {
+    if (truncatesValues) {
       coordinator.truncateValues();
     }
     List<Key> requestedKeys =
-        needsValues || keys.size() > Limits.MAX_TRANSACTION_KEYS
+        !truncatesValues || keys.size() > Limits.MAX_TRANSACTION_KEYS
             ? keys
             : List.copyOf(new LinkedHashSet<>(keys));
+    boolean isMixed = truncatesValues && needsValues;
     if (hasWrites) {
       sendRequest(
           new TxnRequest.Read(HANDLE, options, true, requestedKeys),
-          reply -> evaluateAndCommit(null, repeatValues((TxnReply.Values) reply, keys)));
+          reply -> {
+            TxnReply.Values stored = repeatValues((TxnReply.Values) reply, keys);
+            if (isMixed) {
+              completeValues(keys, stored, true, values -> evaluateAndCommit(null, values));
+            } else {
+              evaluateAndCommit(null, stored);
+            }
+          });
+    } else if (isMixed) {
+      TxnOptions readOnly =
+          new TxnOptions(true, 0, 0, options.label(), false, false, options.timeoutMs());
+      sendRequest(
+          new TxnRequest.Read(HANDLE, readOnly, false, requestedKeys),
+          reply ->
+              completeValues(
+                  keys,
+                  repeatValues((TxnReply.Values) reply, keys),
+                  false,
+                  values -> {
+                    coordinator.sendRollback();
+                    evaluateCommands(values).report().run();
+                  }));
     } else {
       sendRequest(
           new TxnRequest.Get(requestedKeys, options.timeoutMs()),
           reply -> evaluateCommands(repeatValues((TxnReply.Values) reply, keys)).report().run());
     }
+  }
+
+  /**
+   * Reads again the {@code truncated} values of {@code keys} that a command needs whole, at the
+   * same snapshot or under the same locks.
+   */
+  private void completeValues(
+      List<Key> keys,
+      TxnReply.Values truncated,
+      boolean exclusive,
+      Consumer<TxnReply.Values> callback) {
+    Set<Key> incompleteKeys = new LinkedHashSet<>();
+    int index = 0;
+    for (DataCommand command : commands) {
+      for (Key key : command.readKeys()) {
+        byte[] value = truncated.values().get(index++);
+        if (command.needsValues()
+            && value != null
+            && value.length >= Limits.TRUNCATED_VALUE_BYTES) {
+          incompleteKeys.add(key);
+        }
+      }
+    }
+    if (incompleteKeys.isEmpty()) {
+      callback.accept(truncated);
+      return;
+    }
+    coordinator.readWholeValues();
+    sendRequest(
+        new TxnRequest.Read(HANDLE, null, exclusive, List.copyOf(incompleteKeys)),
+        reply -> {
+          List<byte @Nullable []> wholeValues = ((TxnReply.Values) reply).values();
+          Map<Key, byte @Nullable []> valuesByKey = new HashMap<>();
+          incompleteKeys.forEach(key -> valuesByKey.put(key, wholeValues.get(valuesByKey.size())));
+          List<byte @Nullable []> values = new ArrayList<>(keys.size());
+          for (int i = 0; i < keys.size(); i++) {
+            values.add(valuesByKey.getOrDefault(keys.get(i), truncated.values().get(i)));
+          }
+          callback.accept(
+              new TxnReply.Values(
+                  values,
+                  truncated.leaderId(),
+                  false,
+                  truncated.kinds(),
+                  truncated.ttlsMs(),
+                  null));
+        });
   }
 
   /** Returns a value for each of {@code keys}, given one for each distinct key or for all. */
@@ -120,6 +192,10 @@ final class PlainTransaction {
     return coordinator.isQueuedForLock();
   }
 
+  long getLockWaitSpanMs() {
+    return coordinator.getLockWaitSpanMs();
+  }
+
   /** What to commit, and what to run once that has succeeded. */
   private record Evaluation(WriteBuffer buffer, Runnable report) {}
 
@@ -131,7 +207,8 @@ final class PlainTransaction {
     Evaluation evaluation = evaluateCommands(stored);
     WriteBuffer buffer = evaluation.buffer();
     sentBuffer = buffer;
-    resultCharge.setBytes(countValueBytes(stored));
+    // Repeated keys share their arrays.
+    resultCharge.setBytes(Math.min(countValueBytes(stored.values()), Limits.MAX_REPLY_BYTES));
     sendRequest(
         new TxnRequest.Commit(HANDLE, begin, buffer.getWrites(), buffer.getConditions()),
         reply -> evaluation.report().run());
@@ -141,10 +218,14 @@ final class PlainTransaction {
     WriteBuffer buffer = new WriteBuffer();
     List<RespValue> replies = new ArrayList<>(commands.size());
     int offset = 0;
-    long copiedBytes = countValueBytes(stored);
+    long copiedBytes = 0;
     try {
       for (DataCommand command : commands) {
         WriteBuffer.View view = buffer.createView(command.readKeys());
+        if (command.needsValues()) {
+          copiedBytes +=
+              countValueBytes(stored.values().subList(offset, offset + command.readKeys().size()));
+        }
         // The coordinator bounds stored values, but a buffered value can be copied many times too.
         for (Write write : view.writes()) {
           copiedBytes +=
@@ -165,9 +246,9 @@ final class PlainTransaction {
     return new Evaluation(buffer, () -> onSuccess.accept(replies));
   }
 
-  private static long countValueBytes(TxnReply.Values stored) {
+  private static long countValueBytes(List<byte @Nullable []> values) {
     long sizeBytes = 0;
-    for (byte[] value : stored.values()) {
+    for (byte[] value : values) {
       sizeBytes += value == null ? 0 : value.length;
     }
     return sizeBytes;

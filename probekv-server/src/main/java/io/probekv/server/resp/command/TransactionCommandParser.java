@@ -14,6 +14,7 @@ import io.probekv.protocol.peer.TxnToken;
 import io.probekv.server.resp.attempt.ClientIdentity;
 import io.probekv.server.resp.codec.ArgumentReader;
 import io.probekv.server.resp.codec.RespCommand;
+import io.probekv.server.resp.codec.RespValue;
 import io.probekv.server.security.Role;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +22,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** The syntax of the {@code TXN.} commands. */
 public final class TransactionCommandParser {
   private static final int DEFAULT_SCAN_COUNT = 100;
   private static final Set<String> EXECUTE_OPTIONS = Set.of("EX", "PX", "TIMEOUT", "LABEL");
+  private static final Set<String> TOKENLESS_COMMANDS =
+      Set.of("TXN.BEGIN", "TXN.EXEC", "TXN.OUTCOME");
   private static final String OVERVIEW =
       "a transaction is TXN.BEGIN [option...] [GETFORUPDATE key...], which returns a token, then"
           + " TXN.GET token key... or TXN.GETFORUPDATE token key..., and then TXN.COMMIT token"
@@ -63,6 +67,23 @@ public final class TransactionCommandParser {
     };
   }
 
+  /**
+   * Returns the job that answers {@code command} with {@code error}. If it has a token, that
+   * transaction ends, so that a pipelined commit cannot succeed without this command.
+   */
+  public static Job createErrorJob(
+      RespCommand command, @Nullable ClientIdentity client, RequestException error) {
+    TxnToken token =
+        command.name().startsWith("TXN.") && !TOKENLESS_COMMANDS.contains(command.name())
+            ? findToken(command)
+            : null;
+    if (token == null || client == null) {
+      return new Job.Immediate(new RespValue.SimpleError(error));
+    }
+    Reply.Failure failure = Reply.Failure.of(error.getCode(), error.getMessage());
+    return new Job.Step(client, token, new TokenMessage.Rollback(failure), failure);
+  }
+
   private static Job parseExecute(ArgumentReader arguments, ClientIdentity client) {
     Key idempotencyKey = arguments.readKey();
     long recordTtlMs = 0;
@@ -92,27 +113,24 @@ public final class TransactionCommandParser {
       throw new RequestException(
           ErrorCode.ERR, "unknown command '" + command.name() + "'; " + OVERVIEW);
     }
-    TxnToken token =
-        command.arguments().isEmpty() ? null : TxnToken.tryParse(command.arguments().get(0));
+    TxnToken token = findToken(command);
     if (token == null) {
       throw new RequestException(
           ErrorCode.ERR,
           "the first argument is not a token; the syntax is %s %s, with the token from TXN.BEGIN"
               .formatted(command.name(), usage));
     }
-    try {
-      TokenMessage.Step step = parseStep(command);
-      // The owner knows only the role that the user had at TXN.BEGIN.
-      String denial = client.role().checkIncludes(Role.READ_WRITE);
-      if (denial != null && !token.isReadOnly() && !step.equals(ROLLBACK)) {
-        throw new RequestException(ErrorCode.ERR, denial);
-      }
-      return new Job.Step(client, token, step, null);
-    } catch (RequestException e) {
-      // The transaction ends, so that a pipelined commit cannot succeed without this command.
-      Reply.Failure failure = Reply.Failure.of(e.getCode(), e.getMessage());
-      return new Job.Step(client, token, new TokenMessage.Rollback(failure), failure);
+    TokenMessage.Step step = parseStep(command);
+    // The owner knows only the role that the user had at TXN.BEGIN.
+    String denial = client.role().checkIncludes(Role.READ_WRITE);
+    if (denial != null && !token.isReadOnly() && !step.equals(ROLLBACK)) {
+      throw new RequestException(ErrorCode.ERR, denial);
     }
+    return new Job.Step(client, token, step, null);
+  }
+
+  private static @Nullable TxnToken findToken(RespCommand command) {
+    return command.arguments().isEmpty() ? null : TxnToken.tryParse(command.arguments().get(0));
   }
 
   private static TokenMessage.Step parseStep(RespCommand command) {

@@ -341,6 +341,8 @@ public final class TokenRouter {
     List.copyOf(callsById.values()).forEach(this::checkCall);
     deferredCalls.removeIf(call -> !callsById.containsKey(call.request.callId()));
     lockWaitersByToken.values().removeIf(call -> !callsById.containsKey(call.request.callId()));
+    // Each report postpones the resend of a request, which may have 9 MiB.
+    runningRequestsByCallId.forEach(this::reportProgress);
     if (++tickCount % RESEND_TICKS == 0) {
       rollbacks.removeAddedBefore(tickCount - ROLLBACK_LIFETIME_TICKS);
       rollbacks.forEach(this::sendRequest);
