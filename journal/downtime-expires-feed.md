@@ -16,6 +16,8 @@ One shard's outage stops the whole feed, and the other shards cannot see that. S
 tells all shards that it is stalled. They log that, and their replicas stop the clock for 3 s. The same requests renew a backup's lease
 on shards whose pages it cannot take yet.
 
+A lease is renewed only once a minute, so it could end 59 minutes after its last read. It now lasts that minute longer.
+
 ## Cost and limits
 
 Entries stay longer, within the same share of the disk. An upgrade or rollback restarts their ages. An idle recording replica

@@ -32,11 +32,14 @@ final class FeedRetentionTest extends FeedFixture {
   @Test
   void leaseLastsAnHourOfRunningTimeThroughARestart() {
     clients.awaitResult(client.getFeedAdmin().setLeaseAsync(LEASE_ID, true));
-    simulator.runForMs(FeedRequest.LEASE_DURATION_MS - 60_000);
+    Subscription subscription = subscribe(FeedOptions.DEFAULT.withLeaseId(LEASE_ID));
+    pollCommits(subscription, 55_000);
+    subscription.close();
+    simulator.runForMs(FeedRequest.LEASE_DURATION_MS - 40_000);
 
     restartWithLaterClocks();
 
-    simulator.runForMs(50_000);
+    simulator.runForMs(30_000);
     assertThat(fetchSummary().leaseCount()).isOne();
     simulator.runForMs(80_000);
     assertThat(fetchSummary().leaseCount()).isZero();

@@ -190,7 +190,8 @@ public final class FeedService {
     }
     if (feed.isRecording()) {
       for (long leaseId : feed.getLeaseIds()) {
-        if (isOlder(leaseId, FeedRequest.LEASE_DURATION_MS)) {
+        // The last read may have been a whole renewal interval after the last renewal.
+        if (isOlder(leaseId, FeedRequest.LEASE_DURATION_MS + LEASE_RENEWAL_MS)) {
           proposeRetention(leaseId, 0);
         }
       }
