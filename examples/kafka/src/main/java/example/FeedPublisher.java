@@ -95,6 +95,8 @@ public final class FeedPublisher {
    * outlast a Kafka transaction, so the first record tells readers to discard an unfinished one.
    */
   private String publishSnapshot(ProbeKvClient client, String prefix) {
+    // This fails if the feed is off, in which case no commit could follow the snapshot.
+    client.subscribe().close();
     producer.beginTransaction();
     sendRecord(createRecord("reset", 0));
     producer.commitTransaction();

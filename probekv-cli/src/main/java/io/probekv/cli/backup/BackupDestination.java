@@ -18,6 +18,9 @@ abstract class BackupDestination implements Closeable {
   /** Returns the state of an earlier run, and prepares to continue it; or returns null. */
   abstract @Nullable BackupState resumeBackup() throws IOException;
 
+  /** Checks what {@link #resumeBackup} has not read. Another thread may call it during writes. */
+  void verifyResumedData() throws IOException {}
+
   /** Starts an empty backup, in place of any earlier one. */
   abstract void startBackup(BackupBlock.Header header) throws IOException;
 

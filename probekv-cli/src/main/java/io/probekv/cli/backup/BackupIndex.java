@@ -54,6 +54,13 @@ final class BackupIndex {
     return index;
   }
 
+  /** Returns the first damage or gap in {@code directory}, whose snapshot may be incomplete. */
+  static @Nullable IOException findDirectoryDamage(Path directory) {
+    BackupIndex index = new BackupIndex(directory);
+    index.addDirectory();
+    return index.damage;
+  }
+
   BackupState getState() {
     return Objects.requireNonNull(state);
   }

@@ -106,7 +106,12 @@ final class BackupLoader {
     }
     return transaction
         .getAllForUpdate(keys)
-        .thenApply(values -> bufferWrites(transaction, entries, values, endProgress));
+        .thenCompose(
+            values ->
+                transaction
+                    .get(marker.getRunKey())
+                    .thenAccept(marker::requireOwnRun)
+                    .thenApply(unused -> bufferWrites(transaction, entries, values, endProgress)));
   }
 
   /** Returns the number of persistent keys written. */

@@ -92,8 +92,8 @@ final class BackupRun {
       messages.println("Starting again: " + obstacle + ".");
     }
     long backupId = new SecureRandom().nextLong() | 1;
-    FeedSummary summary = callCluster(isContinuous, () -> lease.acquire(backupId));
     try {
+      FeedSummary summary = callCluster(isContinuous, () -> lease.acquire(backupId));
       destination.startBackup(
           new BackupBlock.Header(
               client.getClusterMap().clusterId(), backupId, summary.resolvedTimestamp()));
@@ -153,7 +153,7 @@ final class BackupRun {
             .withCursor(
                 new FeedCursor(state.header().clusterId(), state.resolvedTimestamp()).toString())
             .withLeaseId(state.header().backupId());
-    ExecutorService thread = Executors.newSingleThreadExecutor();
+    ExecutorService thread = Executors.newCachedThreadPool();
     try (Subscription subscription = client.subscribe(options)) {
       Future<Boolean> snapshot =
           thread.submit(
@@ -162,7 +162,15 @@ final class BackupRun {
                     ranges, threadCount, index -> copyRange(index, progress, isContinuous));
                 return true;
               });
-      copyChanges(subscription, snapshot, endTimestamp);
+      Future<Boolean> verification =
+          thread.submit(
+              () -> {
+                if (isResumed) {
+                  destination.verifyResumedData();
+                }
+                return true;
+              });
+      copyChanges(subscription, snapshot, verification, endTimestamp);
     } finally {
       thread.shutdownNow();
       thread.awaitTermination(15, TimeUnit.SECONDS);
@@ -205,7 +213,8 @@ final class BackupRun {
     progress.recordFinishedRange();
   }
 
-  private void copyChanges(Subscription subscription, Future<?> snapshot, long minEndTimestamp)
+  private void copyChanges(
+      Subscription subscription, Future<?> snapshot, Future<?> verification, long minEndTimestamp)
       throws IOException, InterruptedException {
     long endTimestamp = minEndTimestamp;
     CompletableFuture<Long> stopTimestamp = null;
@@ -225,6 +234,10 @@ final class BackupRun {
       batch.getEntries().forEach(entry -> bufferedBytes += entry.getSizeBytes());
       batch.getEntries().forEach(restoreIntervals::addEntry);
       recordWallClock(batch.getWallClock());
+      boolean isVerified = verification.isDone();
+      if (isVerified) {
+        SlotRanges.awaitResult(verification);
+      }
       if (snapshot.isDone()) {
         SlotRanges.awaitResult(snapshot);
         isDone =
@@ -245,7 +258,7 @@ final class BackupRun {
       if (nowNanos - reportNanos >= REPORT_INTERVAL_NANOS
           && reportState(
               subscription,
-              minEndTimestamp == Long.MAX_VALUE,
+              isVerified && minEndTimestamp == Long.MAX_VALUE,
               nowNanos - progressNanos >= STALL_NANOS)) {
         reportNanos = nowNanos;
       }

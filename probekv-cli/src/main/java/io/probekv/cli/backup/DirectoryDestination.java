@@ -1,10 +1,12 @@
 package io.probekv.cli.backup;
 
+import io.probekv.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -19,6 +21,7 @@ final class DirectoryDestination extends BackupDestination {
   private final FileChannel lock;
   private @Nullable FileChannel channel;
   private int fileCount;
+  private @Nullable Object openFileKey;
 
   DirectoryDestination(Path directory) throws IOException {
     this(directory, TARGET_FILE_BYTES);
@@ -35,6 +38,7 @@ final class DirectoryDestination extends BackupDestination {
       Files.createDirectories(
           directory,
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      DurableFiles.syncPath(directory.resolve(".."));
     }
     lock = BackupWriter.lockFile(directory.resolve("lock"), directory);
   }
@@ -98,12 +102,39 @@ final class DirectoryDestination extends BackupDestination {
 
   private void syncFile(FileChannel file, Manifest manifest) throws IOException {
     file.force(true);
+    requireUnmovedFile();
     manifest.writeTo(directory);
+    requireUnmovedFile();
+  }
+
+  /**
+   * The manifest is written by path, so it describes the open file only while that has its path.
+   */
+  private void requireUnmovedFile() throws IOException {
+    Path file = Manifest.getDataFile(directory, fileCount);
+    if (!Files.exists(file) || !Objects.equals(readFileKey(), openFileKey)) {
+      throw new IOException(file + " was moved or deleted; resume the backup at its new path");
+    }
+  }
+
+  private @Nullable Object readFileKey() throws IOException {
+    return Files.readAttributes(
+            Manifest.getDataFile(directory, fileCount), BasicFileAttributes.class)
+        .fileKey();
+  }
+
+  @Override
+  void verifyResumedData() throws IOException {
+    IOException damage = BackupIndex.findDirectoryDamage(directory);
+    if (damage != null) {
+      throw new IOException(damage.getMessage() + "; back up to a new directory", damage);
+    }
   }
 
   private void startFile(BackupState state) throws IOException {
     FileChannel next = BackupWriter.createPrivateFile(Manifest.getDataFile(directory, ++fileCount));
     channel = next;
+    openFileKey = readFileKey();
     setOutput(state, BackupWriter.startFile(Channels.newOutputStream(next), state.header()));
   }
 

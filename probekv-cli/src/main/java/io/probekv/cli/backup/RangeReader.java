@@ -20,11 +20,22 @@ final class RangeReader {
    */
   private static final long EXPIRY_MARGIN_MS = 750;
 
+  /** One hash tag can fill a bucket beyond this. The bucket is then read once for each part. */
+  private static final long MAX_LOADED_BYTES = 16 << 20;
+
+  private static final int KEY_OVERHEAD_BYTES = 100;
+
   /** The effect of all changes to one key. */
   private static final class KeyChanges {
     ChangeBuckets.@Nullable Change lastReplacement;
     boolean hasAdds;
     long delta;
+
+    long getValueBytes() {
+      return lastReplacement != null && lastReplacement.write() instanceof Write.Put put
+          ? put.value().length
+          : 0;
+    }
 
     void addChange(ChangeBuckets.Change change) {
       hasAdds = change.write() instanceof Write.Add;
@@ -39,6 +50,11 @@ final class RangeReader {
   private final TreeMap<Key, KeyChanges> changesByKey = new TreeMap<>();
   private final ArrayDeque<BackupEntry> snapshotEntries = new ArrayDeque<>();
   private int nextBucketSlot;
+  private long loadedBytes;
+
+  /** The first key of the next bucket that is not loaded, or null if none of them was. */
+  private @Nullable Key nextPartKey;
+
   private @Nullable IdleTime idleTime;
 
   RangeReader(RestorePoint point, int rangeIndex) {
@@ -87,13 +103,40 @@ final class RangeReader {
       }
     }
     while (changesByKey.isEmpty() && nextBucketSlot < SlotRanges.getFirstSlot(rangeIndex + 1)) {
+      Key firstKey = nextPartKey;
+      nextPartKey = null;
+      loadedBytes = 0;
       point.changes.readBucket(
           nextBucketSlot,
-          change ->
-              changesByKey
-                  .computeIfAbsent(change.write().key(), unused -> new KeyChanges())
-                  .addChange(change));
-      nextBucketSlot += point.changes.getSlotsPerBucket();
+          change -> {
+            Key key = change.write().key();
+            if ((firstKey == null || key.compareTo(firstKey) >= 0)
+                && (nextPartKey == null || key.compareTo(nextPartKey) < 0)) {
+              loadChange(key, change);
+            }
+          });
+      if (nextPartKey == null) {
+        nextBucketSlot += point.changes.getSlotsPerBucket();
+      }
+    }
+  }
+
+  /** Leaves the greatest keys to the next part if the loaded ones exceed their limit. */
+  private void loadChange(Key key, ChangeBuckets.Change change) {
+    KeyChanges changes = changesByKey.get(key);
+    if (changes == null) {
+      changes = new KeyChanges();
+      changesByKey.put(key, changes);
+      loadedBytes += KEY_OVERHEAD_BYTES + key.getBytes().length;
+    }
+    loadedBytes -= changes.getValueBytes();
+    changes.addChange(change);
+    loadedBytes += changes.getValueBytes();
+    while (loadedBytes > MAX_LOADED_BYTES) {
+      Map.Entry<Key, KeyChanges> last = Objects.requireNonNull(changesByKey.pollLastEntry());
+      nextPartKey = last.getKey();
+      loadedBytes -=
+          KEY_OVERHEAD_BYTES + nextPartKey.getBytes().length + last.getValue().getValueBytes();
     }
   }
 

@@ -3,6 +3,7 @@ package io.probekv.cli.backup;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -112,9 +114,11 @@ public final class RestoreCommand implements Callable<Integer> {
     RestoreMarker marker = new RestoreMarker(point);
     if (isStarted) {
       RestoreAudit.checkCluster(client, point, /* isLoadComplete= */ false, threadCount, messages);
+      writeMarker(client, marker, Objects::nonNull, List.of(marker.createRunWrite()));
     } else {
       requireNoKeys(client, point.prefix);
-      writeMarker(client, marker.listStartWrites(System.currentTimeMillis()));
+      writeMarker(
+          client, marker, Objects::isNull, marker.listStartWrites(System.currentTimeMillis()));
     }
     ProgressReporter progress =
         new ProgressReporter(messages, "Restoring", point.listRanges().size());
@@ -127,8 +131,10 @@ public final class RestoreCommand implements Callable<Integer> {
         new RestoreWriteMonitor(client, marker, point.prefix, messages)) {
       RestoreAudit.checkCluster(client, point, /* isLoadComplete= */ true, threadCount, messages);
       monitor.checkComparison();
-      writeMarker(
-          client, marker.listDeletes(SnapshotScanner.readAllKeys(client, RestoreMarker.PREFIX)));
+      List<ScanEntry> markerEntries = SnapshotScanner.readAllKeys(client, RestoreMarker.PREFIX);
+      // Once the marker is known to be this run's, its absence means that a deletion has committed.
+      writeMarker(client, marker, unused -> false, List.of());
+      writeMarker(client, marker, Objects::isNull, marker.listDeletes(markerEntries));
       monitor.checkMarkerDeletion();
     }
     return progress.getKeyCount();
@@ -178,12 +184,19 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private static void writeMarker(ProbeKvClient client, List<Write> writes) {
+  /** Throws unless the marker's run id, or null, is this run's or passes {@code isAcceptable}. */
+  private static void writeMarker(
+      ProbeKvClient client,
+      RestoreMarker marker,
+      Predicate<byte @Nullable []> isAcceptable,
+      List<Write> writes) {
     client.runTransactionWithoutResult(
         BackupLoader.OPTIONS,
         transaction -> {
-          // An abandoned attempt must have lost its locks, or it could commit after a later write.
-          transaction.getAllForUpdate(writes.stream().map(Write::key).toList());
+          byte[] runId = transaction.getForUpdate(marker.getRunKey());
+          if (!isAcceptable.test(runId)) {
+            marker.requireOwnRun(runId);
+          }
           writes.forEach(transaction::write);
         });
   }

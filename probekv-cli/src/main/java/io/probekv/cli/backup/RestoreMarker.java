@@ -5,6 +5,8 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
+import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that exist in a cluster from the start of a restore until it succeeds: a start time, the
- * number of written persistent keys, and for each range the number of loaded keys with a TTL. A
- * range loads those in key order, so that number tells an expired key from one that is not loaded
- * yet. All of the marker's keys are in one slot.
+ * id of the only run that may write, the number of written persistent keys, and for each range the
+ * number of loaded keys with a TTL. A range loads those in key order, so that number tells an
+ * expired key from one that is not loaded yet. All of the marker's keys are in one slot.
  */
 final class RestoreMarker {
   static final Key PREFIX = Key.of("{probekv:restore}:");
@@ -22,11 +24,14 @@ final class RestoreMarker {
   private final Key counterKey;
   private final Key startTimeKey;
   private final Key progressPrefix;
+  private final Key runKey;
+  private final byte[] runId = Decimals.formatLong(new SecureRandom().nextLong());
 
   RestoreMarker(RestorePoint point) {
     String name = formatBackupName(point.index.getState().header(), point.prefix) + point.timestamp;
     counterKey = Key.of(name);
     startTimeKey = Key.of(name + ":start-time");
+    runKey = Key.of(name + ":run");
     progressPrefix = Key.of(name + ":range-");
   }
 
@@ -54,7 +59,10 @@ final class RestoreMarker {
   }
 
   boolean isOwnKey(Key key) {
-    return key.equals(counterKey) || key.equals(startTimeKey) || key.startsWith(progressPrefix);
+    return key.equals(counterKey)
+        || key.equals(runKey)
+        || key.equals(startTimeKey)
+        || key.startsWith(progressPrefix);
   }
 
   /** It is the same after a resume, which so releases the lease of an interrupted run. */
@@ -83,12 +91,28 @@ final class RestoreMarker {
     return Key.of(progressPrefix.toString() + rangeIndex);
   }
 
+  Key getRunKey() {
+    return runKey;
+  }
+
+  Write createRunWrite() {
+    return new Write.Put(runKey, runId, 0);
+  }
+
+  /** Throws unless {@code storedRunId}, the value of {@link #getRunKey}, is this run's. */
+  void requireOwnRun(byte @Nullable [] storedRunId) {
+    if (!Arrays.equals(storedRunId, runId)) {
+      throw new IllegalStateException("another run has resumed or ended this restore");
+    }
+  }
+
   Key getStartTimeKey() {
     return startTimeKey;
   }
 
   List<Write> listStartWrites(long wallClockMs) {
     return List.of(
+        createRunWrite(),
         new Write.Add(counterKey, 0, Write.NO_FLOOR),
         new Write.Put(startTimeKey, Decimals.formatLong(wallClockMs), Limits.MAX_TTL_MS));
   }

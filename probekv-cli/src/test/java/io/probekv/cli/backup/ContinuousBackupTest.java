@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -176,6 +177,40 @@ class ContinuousBackupTest extends BackupFixture {
                 .filter(offset -> intervals.findInterval(START + offset) != null))
         .containsExactly(50, 59, 70);
     assertThat(intervals.describeIntervals()).hasSize(2).last().asString().endsWith("backup's end");
+  }
+
+  @Test
+  void renamedDirectoryFailsTheNextSync() throws IOException {
+    try (BackupDestination destination = new DirectoryDestination(backup)) {
+      destination.resumeBackup();
+      Files.move(backup, directory.resolve("backup.old"));
+      Files.createDirectory(backup);
+      assertThatThrownBy(() -> writeCommit(destination, 50)).hasMessageContaining("was moved");
+    }
+    assertThat(backup).isEmptyDirectory();
+  }
+
+  @Test
+  void changesOfOneHashTagBeyondOnePassAreMergedInKeyOrder() throws IOException {
+    String value = "v".repeat(1 << 20);
+    try (BackupDestination destination = new DirectoryDestination(backup)) {
+      destination.resumeBackup();
+      for (int i = 0; i < 40; i++) {
+        writeCommit(
+            destination,
+            50 + i,
+            createPut("{tag}" + (10 + i * 7 % 40), value, 0),
+            createAdd("{tag}30:sum", 1));
+      }
+      writeCommit(destination, 90, new Write.Delete(Key.of("{tag}49")));
+    }
+    List<BackupEntry> entries = readEntries(BackupIndex.verifyBackup(backup), START + 90, "{tag}");
+    assertThat(entries)
+        .extracting(BackupEntry::key)
+        .hasSize(40)
+        .doesNotHaveDuplicates()
+        .doesNotContain(Key.of("{tag}49"));
+    assertThat(entries.get(21).value()).asString().isEqualTo("40");
   }
 
   private void assertDamagedAfter(long offset, String expectedMessage) throws IOException {

@@ -50,7 +50,7 @@ public final class DurableFiles {
     }
   }
 
-  static void syncPath(Path fileOrDirectory) throws IOException {
+  public static void syncPath(Path fileOrDirectory) throws IOException {
     try (FileChannel channel = FileChannel.open(fileOrDirectory, StandardOpenOption.READ)) {
       channel.force(true);
     }

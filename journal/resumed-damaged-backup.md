@@ -1,0 +1,7 @@
+# A backup resumed over a damaged file
+
+A model tester truncated a file other than the last. The resumed backup reported the manifest's range, of which no time
+was restorable. It now verifies its files beside the copying, prints its periodic range only afterwards, and fails at damage.
+Verifying first was rejected, because the lease could expire while a large directory is read.
+
+Tests: `checks/bugs/backup/resume-accepts-truncated-file.py`.
