@@ -84,9 +84,7 @@ An acceptance is not withdrawn if a member stops afterwards.
 
 ## Limits
 
-- Only members are asked for a copy. An unsplit parent on a server outside the child's group is not found. This is from reading the code.
-- A lost child that is only in the map of a server outside its group is never forked again, so that server cannot reach its slots. No seed has reached this.
 - A placement group that is rebuilt from the maps can reuse the id of a removed server, if that was the highest.
-- A child that has a voter outside its parent's is not forked again, because it may be alive. Parent and child then claim one range on the
-  servers that they share, and one of them stays down. Seed 500007013696 later reached this; [surviving-child.md](surviving-child.md) has a fix that was reverted.
 - A server that joined just before the loss, is in no other server's map, and is down for the 10 s, is forgotten.
+
+[last-copy.md](last-copy.md), [surviving-child.md](surviving-child.md) and [unknown-lost-child.md](unknown-lost-child.md) removed the others.

@@ -1,6 +1,6 @@
 # A child that survives its parent's accepted loss
 
-**The fix below was reverted, and the case is still a limit.** [surviving-child.patch](surviving-child.patch) has its code and tests.
+Simulator seeds found this. The first fix was reverted; [the second](#the-second-fix) builds on it.
 
 ## Problem
 
@@ -41,6 +41,25 @@ It reports that no server has a copy, because it asks only its members, and the 
 
 A stopped shard is better than deleted data, so seed 500007013696 fails again. A complete fix must first make `TotalLoss` ask every
 server for a parent's copy, and discard only the slots that the confirming child has.
+
+## The second fix
+
+`CopySearch` now [asks every server](last-copy.md), so a child is not listed while a running parent has its keys. `LostSplitResolver` polls the child's members. The parent
+discards the slots only if a member's state reaches the parent's last slot. It forks the child again only if every member has answered without a state.
+
+Seed 500007070492 of `3923dc48` was the first limit above: the child repaired one emptied server and moved to the other, before the parent resumed.
+Both refused the parent's snapshot. They now report that to the survivor, which makes itself the only voter and them learners. It commits the split alone,
+and refuses transactions until it has promoted one of them, so no new commit rests on one disk. A server that has reported does not vote on the old log,
+so the old membership elects nobody.
+
+| Rejected | Reason |
+|---|---|
+| Only list the parent before the child | A child with one lost disk needs no acceptance. |
+| Clear a replica of the child | It may be one of only two copies. |
+
+**Cost.** Both need cluster version 2. A parent with four voters whose quorum the child occupies still needs a `drain` of one of those servers; `status` names them.
+
+**Tests.** `SurvivingChildTest`.
 
 ## A trigger for a server without a process
 

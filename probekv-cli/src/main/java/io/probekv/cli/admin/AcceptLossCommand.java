@@ -6,6 +6,7 @@ import io.probekv.cli.status.ShardHealth;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.cluster.ReplicaStatus;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Spec;
     name = "accept-loss",
     description = {
       "Resume shards that have lost most of their disks from the best replica that is left.",
-      "A shard of which no copy is left resumes empty.",
+      "A shard of which no copy is left resumes empty, if --empty-shards names it too.",
       "Without --shards it only lists them, with the commits that may be missing."
     })
 public final class AcceptLossCommand implements Callable<Integer> {
@@ -36,6 +37,13 @@ public final class AcceptLossCommand implements Callable<Integer> {
       paramLabel = "ID",
       description = "The shards to resume; 0 is the placement group.")
   List<Integer> shardIds = List.of();
+
+  @Option(
+      names = "--empty-shards",
+      split = ",",
+      paramLabel = "ID",
+      description = "Those of --shards that may resume without any keys.")
+  List<Integer> emptyShardIds = List.of();
 
   @Override
   public Integer call() throws IOException {
@@ -62,10 +70,18 @@ public final class AcceptLossCommand implements Callable<Integer> {
     stopped.forEach(shard -> printLine(shard.formatName() + ": " + shard.possibleLoss()));
     printLine(
         "Acknowledged transactions may be missing, or be applied only on their other shards.");
-    if (shardIds.isEmpty()) {
+    List<Integer> emptyIds =
+        stopped.stream()
+            .filter(shard -> ReplicaStatus.TOTAL_LOSS.equals(shard.possibleLoss()))
+            .map(ShardHealth::id)
+            .toList();
+    // The last copy may have vanished since the listing from which the operator took --shards.
+    if (shardIds.isEmpty() || !emptyShardIds.containsAll(emptyIds)) {
       printLine(
-          "Nothing was changed. To accept that, repeat the command with --shards "
-              + stoppedIds.stream().map(String::valueOf).collect(Collectors.joining(",")));
+          "Nothing was changed. To accept that, repeat the command with "
+              + (emptyIds.isEmpty() ? "" : "--empty-shards " + formatIds(emptyIds) + " ")
+              + "--shards "
+              + formatIds(stoppedIds));
       return 1;
     }
     resumeShards(report, stopped);
@@ -93,6 +109,10 @@ public final class AcceptLossCommand implements Callable<Integer> {
       throw new IOException(
           "no server resumed the shards " + remainingIds + "; see 'probekv status'");
     }
+  }
+
+  private static String formatIds(List<Integer> ids) {
+    return ids.stream().map(String::valueOf).collect(Collectors.joining(","));
   }
 
   private void printLine(String line) {

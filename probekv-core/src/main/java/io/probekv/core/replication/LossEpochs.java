@@ -1,5 +1,7 @@
 package io.probekv.core.replication;
 
+import io.probekv.protocol.cluster.Membership;
+
 /**
  * A group's terms are divided into epochs, and each accepted loss starts a later one. Log indexes
  * repeat after a loss, so a version that outlives the log has the epoch in its high bits.
@@ -34,6 +36,13 @@ public final class LossEpochs {
 
   public static boolean isAfterLoss(long term) {
     return term >= TERM_COUNT;
+  }
+
+  /**
+   * Placement adds one learner at a time, so only {@code VoterReplacer} creates such a membership.
+   */
+  public static boolean isAwaitingSecondVoter(long term, Membership membership) {
+    return isAfterLoss(term) && membership.voters().size() == 1 && membership.learners().size() > 1;
   }
 
   /** Returns the first term of the epoch of {@code term}. */

@@ -4,6 +4,17 @@ import io.probekv.core.storage.StoreBatch;
 
 /** What a {@link StateMachine} may ask of its replica. No method calls back before it returns. */
 public interface ReplicatedLog {
+  /** The {@code childGroupId} of a {@link #forkGroup} that creates no group. Logs store it. */
+  int NO_CHILD = -1;
+
+  /**
+   * Returns whether an accepted loss has left one voter, which must discard a child's slots before
+   * the other members can store its state. It must accept no new transaction.
+   */
+  default boolean isAwaitingSecondVoter() {
+    return false;
+  }
+
   /** Returns the server that is believed to lead the group, or 0. */
   int getLeaderId();
 
@@ -50,6 +61,9 @@ public interface ReplicatedLog {
    * Creates the group {@code childGroupId} with this group's members, from within {@link
    * StateMachine#applyCommand}. {@code childState} is written atomically with this group's next
    * checkpoint, and the child's replica starts once both are durable.
+   *
+   * <p>With {@link #NO_CHILD}, that checkpoint instead deletes the keys that the command has
+   * removed from the end of each of the state machine's ranges.
    */
   void forkGroup(int childGroupId, StoreBatch childState);
 }

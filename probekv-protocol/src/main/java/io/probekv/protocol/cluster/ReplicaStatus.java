@@ -27,6 +27,10 @@ public record ReplicaStatus(
     List<Follower> followers,
     String waitReason,
     @Nullable String possibleLoss) {
+  /** The {@code possibleLoss} of a group that can only resume empty. */
+  public static final String TOTAL_LOSS =
+      "no server has a copy, so all of its data is missing and it can only resume empty";
+
   /** Returns a copy whose {@code waitReason} ends with {@code reason}. */
   public ReplicaStatus appendWaitReason(String reason) {
     return new ReplicaStatus(

@@ -145,6 +145,27 @@ public sealed interface PlacementMessage extends PeerMessage {
   record ClockReading(@Fixed long timeMicros, boolean isSet, boolean requestsReply)
       implements PlacementMessage {}
 
+  /** Asks a member of a child whose split an accepted loss has removed from the sender's log. */
+  @Tag(180)
+  @Since(ClusterVersions.SECOND)
+  record ChildQuery(int parentShardId, long parentTerm, int childShardId)
+      implements PlacementMessage {
+    @Override
+    public int getRoutingKey() {
+      return childShardId;
+    }
+  }
+
+  /** The member's state of the child ends at {@code endSlot}, which is 0 without a state. */
+  @Tag(181)
+  @Since(ClusterVersions.SECOND)
+  record ChildReport(ChildQuery query, int endSlot) implements PlacementMessage {
+    @Override
+    public int getRoutingKey() {
+      return query.parentShardId();
+    }
+  }
+
   /**
    * An instruction of the placement leader to a group's leader. A stale or repeated one is
    * harmless.

@@ -227,36 +227,72 @@ public sealed interface RaftMessage extends PeerMessage {
   record MembershipCheck(int groupId, long membershipIndex) implements RaftMessage, ToMember {}
 
   /**
-   * Asks whether a server has a copy of a group, after no member's replica has reported a state.
+   * Asks whether a server has a copy of a group, whose keys are in {@code ranges}, before a loss is
+   * reported.
    */
   @Tag(15)
-  record CopyQuery(int groupId, @Fixed long nonce) implements RaftMessage {}
+  record CopyQuery(
+      int groupId,
+      @Fixed long nonce,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) List<SnapshotRange> ranges)
+      implements RaftMessage {}
 
   /**
    * Answers a {@link CopyQuery}.
    *
    * @param missingGroup the group's entry in the server's map, or null if it may have a copy
+   * @param hasState whether its replica of the group has a complete state
+   * @param hasOverlap whether its replica of another group has keys of the ranges
    */
   @Tag(16)
-  record CopyReply(int groupId, @Fixed long nonce, @Nullable ShardInfo missingGroup)
+  record CopyReply(
+      int groupId,
+      @Fixed long nonce,
+      @Nullable ShardInfo missingGroup,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean hasState,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean hasOverlap)
       implements RaftMessage {}
 
   /**
    * As of {@code commitIndex} the group has {@code membership}, which excludes the receiver.
    *
    * @param lossEpoch the number of losses accepted before that entry; indexes repeat after each
+   * @param isUnconfirmed whether the sender lacks a state or a leader, so that the receiver's copy
+   *     may be the last one
    */
   @Tag(13)
   record Removed(
       int groupId,
       long commitIndex,
       Membership membership,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) long lossEpoch)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long lossEpoch,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isUnconfirmed)
       implements RaftMessage {
     public Removed(int groupId, long commitIndex, Membership membership) {
-      this(groupId, commitIndex, membership, 0);
+      this(groupId, commitIndex, membership, 0, false);
+    }
+
+    public Removed withoutConfirmation() {
+      return new Removed(groupId, commitIndex, membership, lossEpoch, true);
     }
   }
+
+  /**
+   * After a loss accepted in {@code term}, asks the server with the best log to append a membership
+   * of {@code voters}, if that log still ends at {@code lastPosition}.
+   */
+  @Tag(17)
+  @Since(ClusterVersions.SECOND)
+  record ReplaceVoters(int groupId, long term, LogPosition lastPosition, List<Integer> voters)
+      implements RaftMessage {}
+
+  /**
+   * After a loss accepted in {@code term}, the sender cannot store the receiver's state, because a
+   * child has some of its keys. It does not vote while the best log ends at {@code lastPosition}.
+   */
+  @Tag(18)
+  @Since(ClusterVersions.SECOND)
+  record RangeOccupied(int groupId, long term, LogPosition lastPosition) implements RaftMessage {}
 
   /** Refuses a message, because the receiver's server has the incarnation {@code current}. */
   @Tag(14)

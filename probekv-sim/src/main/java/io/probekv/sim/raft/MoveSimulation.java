@@ -43,6 +43,10 @@ final class MoveSimulation {
   private final DiskFaults diskFaults;
   private final Map<Integer, QuorumInvariant> invariantsByGroup = new TreeMap<>();
   private final Map<Integer, Integer> outgoingIdsByGroup = new HashMap<>();
+
+  /** The members that the absent server knows. */
+  private List<Integer> staleMemberIds = List.of();
+
   private long absenceEndMs;
   private int restoredServerId;
   private boolean areFaultsEnabled = true;
@@ -141,7 +145,8 @@ final class MoveSimulation {
     coverage.addCount("absences", 1);
     long durationMs = random.nextLong(random.nextBoolean() ? 1000 : MAX_ABSENCE_MS);
     absenceEndMs = simulator.getNowMs() + durationMs;
-    List<Integer> memberIds = new ArrayList<>(previous.getMembers());
+    staleMemberIds = previous.getMembers();
+    List<Integer> memberIds = new ArrayList<>(staleMemberIds);
     crashServer(removeRandomServer(memberIds), durationMs);
     if (memberIds.size() > 2 && random.nextBoolean()) {
       crashServer(removeRandomServer(memberIds), drawDurationMs(2000));
@@ -160,12 +165,16 @@ final class MoveSimulation {
     if (sent.message() instanceof RaftMessage.SnapshotChunk chunk
         && chunk.chunkIndex() == 0
         && areFaultsEnabled
-        && simulator.drawBoolean(0.4)) {
+        && simulator.drawBoolean(isKnownToAbsentServer(sent.to()) ? 0.95 : 0.2)) {
       coverage.addCount("crashes during snapshots", 1);
       simulator.scheduleMs(
           0, () -> crashServer(cluster.getServer(sent.to()), random.nextLong(1000)));
     }
     return true;
+  }
+
+  private boolean isKnownToAbsentServer(int serverId) {
+    return simulator.getNowMs() < absenceEndMs && staleMemberIds.contains(serverId);
   }
 
   private void injectFault(RaftServer server) {
@@ -258,9 +267,7 @@ final class MoveSimulation {
     ReplicaStatus status = cluster.findLeaderStatus(slot);
     for (RaftServer server : cluster.servers) {
       if (status != null && server.isActive()) {
-        server
-            .getHost(status.groupId())
-            .removeReplica(status.groupId(), status.committedMembership(), 0);
+        server.deliverRemoval(status.groupId(), status.committedMembership());
       }
     }
   }

@@ -10,6 +10,7 @@ import io.probekv.core.replication.host.LocalReplicas;
 import io.probekv.core.replication.host.ReplicaHost;
 import io.probekv.core.storage.Store;
 import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage;
@@ -100,6 +101,12 @@ final class RaftServer implements ReplicaListener {
   /** Makes this process the receiver of all messages to its server id. */
   void takeOverLinks() {
     cluster.servers.forEach(peer -> cluster.network.routeLink(peer.id, getProcess()));
+  }
+
+  /** Delivers what a member answers if {@code committed} excludes this server. */
+  void deliverRemoval(int groupId, Membership committed) {
+    getHost(groupId)
+        .handleMessage(id, new RaftMessage.Removed(groupId, committed.index(), committed));
   }
 
   ClusterReply.Resumed trustDisk() {

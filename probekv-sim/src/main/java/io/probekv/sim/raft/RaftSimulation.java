@@ -349,7 +349,7 @@ final class RaftSimulation {
     for (RaftServer server : cluster.servers) {
       if (server.isActive()) {
         committedMemberships.forEach(
-            (groupId, membership) -> server.getHost(groupId).removeReplica(groupId, membership, 0));
+            (groupId, membership) -> server.deliverRemoval(groupId, membership));
       }
     }
     for (int slot = 0; slot < ListModel.SLOT_COUNT; slot++) {

@@ -115,6 +115,57 @@ final class AcceptLossTest extends TwoShardFixture {
   }
 
   @Test
+  void parentRefusesACommitWithALostChildThatItsMapLacks() {
+    Key parentKey = findKeyBefore(secondKey);
+    List<SimServer> victims = stopSurvivor(2, observer);
+    splitAt(secondKey.getSlot());
+    Runnable resumeMaps = withholdMapsFromLeader(2, observer);
+    destroyDisks(victims, observer);
+    acceptLosses();
+    assertThat(observer.getMap().shards()).hasSize(2);
+    var unused =
+        beginTransaction(coordinator).commit(createAdd(parentKey, 1), createAdd(secondKey, 1));
+    simulator.runForMs(1000);
+    observer.kill();
+    observer.start();
+    resumeMaps.run();
+    simulator.runForMs(20_000);
+    assertThat(observer.getShard(2).getEndSlot()).isEqualTo(secondKey.getSlot());
+  }
+
+  @Test
+  void lostSplitIsRepeatedIfOnlyTheMapOfANonMemberHasTheChild() {
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    simulator.runForMs(500);
+    SimServer survivor = listFollowers(1).get(0);
+    ShardInfo parent = cluster.getMap().shards().get(0);
+    List<SimServer> victims = stopSurvivor(1, survivor);
+    ShardInfo child =
+        new ShardInfo(
+            3, firstKey.getSlot(), parent.endSlot(), parent.replicas(), parent.leaderHint());
+    network.deliverMessage(
+        new Envelope(
+            victims.get(0).getId(),
+            observer.getId(),
+            new PlacementMessage.KnownShards(List.of(child))));
+    destroyDisks(victims, survivor);
+    acceptLosses();
+    simulator.runForMs(10_000);
+    assertThat(awaitValues(beginTransaction(observer).readKeys(firstKey))).containsExactly("1");
+  }
+
+  /** Lets only {@code leader} win an election of {@code groupId}, and keeps its map unchanged. */
+  private Runnable withholdMapsFromLeader(int groupId, SimServer leader) {
+    return network.addFilter(
+        sent ->
+            sent.message() instanceof RaftMessage.VoteRequest request
+                ? (request.groupId() == groupId) == (sent.from() == leader.getId())
+                : sent.to() != leader.getId()
+                    || !(sent.message() instanceof PlacementMessage)
+                    || sent.message() instanceof PlacementMessage.ClockReading);
+  }
+
+  @Test
   void lostSplitIsRepeatedWithTheSurvivingData() {
     assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
     simulator.runForMs(500);

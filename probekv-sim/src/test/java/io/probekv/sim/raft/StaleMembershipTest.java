@@ -47,7 +47,12 @@ class StaleMembershipTest {
     }
 
     stale.startProcess();
-    cluster.waitUntil("the removal of the stale replica", () -> stale.findStatus() == null);
+    List<Envelope> removals =
+        cluster.network.recordMessages(
+            sent -> sent.to() == 2 && sent.message() instanceof RaftMessage.Removed);
+    cluster.runForMs(10_000);
+    assertThat(stale.hasRole(Role.LEADER)).isFalse();
+    assertThat(removals).map(Envelope::from).contains(1);
     cluster.commitValue();
   }
 

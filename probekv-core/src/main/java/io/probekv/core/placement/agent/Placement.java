@@ -111,12 +111,16 @@ public final class Placement implements ReplicaListener {
    */
   public void start(ReplicaHost replicaHost, LocalShards shards, Runnable onRemoving) {
     replicas = replicaHost;
-    agent = new ReplicaAgent(loop, replicaHost, shards, router);
+    agent = new ReplicaAgent(loop, replicaHost, shards, router, activeVersion);
     loop.schedule(loop.getRandom().nextLong(1, TICK_MS), () -> tick(onRemoving));
   }
 
   public void handleMessage(int from, PlacementMessage message) {
-    if (!(message instanceof PlacementMessage.Directive directive)) {
+    if (message instanceof PlacementMessage.ChildQuery query && agent != null) {
+      agent.getLostSplits().handleQuery(from, query);
+    } else if (message instanceof PlacementMessage.ChildReport report && agent != null) {
+      agent.getLostSplits().handleReport(from, report);
+    } else if (!(message instanceof PlacementMessage.Directive directive)) {
       getServer().handleMessage(from, message);
     } else if (agent != null) {
       agent.handleDirective(directive);
@@ -266,8 +270,8 @@ public final class Placement implements ReplicaListener {
         }
       }
       agent.advanceReconfiguration(status);
-      agent.repeatLostSplit(status);
-      agent.removeIfOrphaned(status);
+      agent.getLostSplits().repeatLostSplit(status);
+      agent.checkIfOrphaned(status);
     }
     int loopIndex = loop.getLoopIndex();
     PlacementMessage.LoopReport loopReport =

@@ -1,5 +1,6 @@
 package io.probekv.core.placement.agent;
 
+import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.placement.group.PlacementGroup;
 import io.probekv.core.placement.map.MapRouter;
 import io.probekv.core.placement.report.RateMeter;
@@ -14,6 +15,7 @@ import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
+import io.probekv.protocol.peer.RaftMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,8 +35,7 @@ final class ReplicaAgent {
   /** A target that the placement leader stops repeating is abandoned. */
   private static final long TARGET_TIMEOUT_MS = 2_000;
 
-  /** Far longer than the map takes to show that a server was added to a group. */
-  private static final long ORPHAN_TIMEOUT_MS = 30_000;
+  private static final long ORPHAN_CHECK_INTERVAL_MS = 2_000;
 
   /** A replica that has no state at two checks in a row is not about to be forked. */
   private static final long MISSING_CHECK_INTERVAL_MS = 1_000;
@@ -47,17 +48,24 @@ final class ReplicaAgent {
   private final ReplicaHost replicas;
   private final LocalShards shards;
   private final MapRouter router;
+  private final LostSplitResolver lostSplits;
   private final Map<Integer, Target> targets = new TreeMap<>();
   private final Map<Integer, RateMeter> rateMeters = new HashMap<>();
   private final Map<Integer, Long> orphanedSinceMs = new HashMap<>();
   private final Interval missingCheckInterval = new Interval(MISSING_CHECK_INTERVAL_MS);
   private Set<Integer> missingGroupIds = Set.of();
 
-  ReplicaAgent(Loop loop, ReplicaHost replicas, LocalShards shards, MapRouter router) {
+  ReplicaAgent(
+      Loop loop,
+      ReplicaHost replicas,
+      LocalShards shards,
+      MapRouter router,
+      ActiveVersion activeVersion) {
     this.loop = loop;
     this.replicas = replicas;
     this.shards = shards;
     this.router = router;
+    lostSplits = new LostSplitResolver(loop, replicas, shards, router, activeVersion);
   }
 
   /** Returns what a replica knows of its group, or null if it has no state yet. */
@@ -156,7 +164,7 @@ final class ReplicaAgent {
       targets.remove(groupId);
       return;
     }
-    if (findLostChild(status) != null) {
+    if (lostSplits.isMembershipNeeded(status)) {
       return;
     }
     Membership members = status.membership();
@@ -218,30 +226,8 @@ final class ReplicaAgent {
     return serverIds.stream().filter(id -> !excluded.contains(id)).findFirst().orElse(0);
   }
 
-  void repeatLostSplit(ReplicaStatus status) {
-    ShardInfo child = findLostChild(status);
-    if (child != null) {
-      shards.requestSplit(status.groupId(), child.firstSlot(), child.id());
-    }
-  }
-
-  /**
-   * Returns a child that the map shows, and whose split an accepted loss removed from the log. If
-   * its voters are all the parent's, it has no state left, or the parent would have the split.
-   */
-  private @Nullable ShardInfo findLostChild(ReplicaStatus status) {
-    if (status.role() != ReplicaStatus.Role.LEADER || !LossEpochs.isAfterLoss(status.term())) {
-      return null;
-    }
-    LocalShards.SlotRange range = shards.findRange(status.groupId());
-    if (range == null) {
-      return null;
-    }
-    ShardInfo child = router.getClusterMap().findShard(range.endSlot() - 1);
-    return child.id() != status.groupId()
-            && status.membership().voters().containsAll(child.replicas())
-        ? child
-        : null;
+  LostSplitResolver getLostSplits() {
+    return lostSplits;
   }
 
   /**
@@ -284,21 +270,21 @@ final class ReplicaAgent {
     return shard == null ? null : shards.createEmptyGroup(shard);
   }
 
-  /** Removes a replica that missed its own removal and has no former peer left to tell it so. */
-  void removeIfOrphaned(ReplicaStatus status) {
+  /**
+   * Asks the map's members about a replica that may have missed its removal. The map proves neither
+   * the removal nor that another copy exists, so only their answer deletes it.
+   */
+  void checkIfOrphaned(ReplicaStatus status) {
     ShardInfo group = router.findGroup(status.groupId());
-    long configIndex = group == null ? 0 : LossEpochs.decodeIndex(group.configVersion());
-    if (group == null
-        || group.hasMember(status.serverId())
-        || configIndex < status.membership().index()) {
+    if (group == null || group.hasMember(status.serverId()) || status.leaderId() != 0) {
       orphanedSinceMs.remove(status.groupId());
     } else if (loop.getMonotonicMs()
             - orphanedSinceMs.computeIfAbsent(group.id(), id -> loop.getMonotonicMs())
-        >= ORPHAN_TIMEOUT_MS) {
-      replicas.removeReplica(
-          group.id(),
-          new Membership(configIndex, group.replicas(), group.learners()),
-          LossEpochs.decodeEpoch(group.configVersion()));
+        >= ORPHAN_CHECK_INTERVAL_MS) {
+      orphanedSinceMs.remove(group.id());
+      for (int serverId : group.listMembers()) {
+        loop.send(serverId, new RaftMessage.MembershipCheck(group.id(), 0));
+      }
     }
   }
 

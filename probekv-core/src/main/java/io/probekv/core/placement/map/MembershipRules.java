@@ -40,7 +40,8 @@ public final class MembershipRules {
     if (member == null) {
       return null;
     }
-    if (member.state() == ServerState.REMOVING) {
+    // A group that has lost its quorum needs the answer of each member.
+    if (member.state() == ServerState.REMOVING && !map.hasReplicaOn(member.id())) {
       return Reply.Failure.of(
           ErrorCode.UNAVAILABLE,
           "address "

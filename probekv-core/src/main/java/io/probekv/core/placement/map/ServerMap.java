@@ -1,5 +1,6 @@
 package io.probekv.core.placement.map;
 
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -57,8 +58,22 @@ public final class ServerMap {
   @SuppressWarnings("ReferenceEquality") // An unchanged map is the same instance.
   private void replaceMap(ClusterMap newMap) {
     if (newMap != map) {
+      sendMapToResumedShards(newMap);
       map = newMap;
       onChanged.accept(newMap);
     }
+  }
+
+  /** Only this map may have a child whose split an accepted loss has removed from its parent. */
+  private void sendMapToResumedShards(ClusterMap newMap) {
+    newMap.shards().stream()
+        .filter(shard -> LossEpochs.isAfterLoss(shard.term()))
+        .filter(
+            shard ->
+                LossEpochs.getEpoch(shard.term())
+                    > LossEpochs.getEpoch(map.findShard(shard.firstSlot()).term()))
+        .flatMap(shard -> shard.replicas().stream())
+        .distinct()
+        .forEach(serverId -> loop.send(serverId, new PlacementMessage.FullMap(newMap)));
   }
 }

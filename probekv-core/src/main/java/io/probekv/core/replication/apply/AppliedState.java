@@ -19,6 +19,7 @@ public final class AppliedState {
   private final StoredState storedState;
   private final ApplyListener listener;
   private @Nullable Applier applier;
+  private boolean isRangeOccupied;
 
   public AppliedState(ReplicaState state, ApplyListener listener) {
     this.state = state;
@@ -33,6 +34,11 @@ public final class AppliedState {
 
   public boolean isComplete() {
     return applier != null;
+  }
+
+  /** Returns whether another local replica had keys of the last snapshot that was offered. */
+  public boolean isRangeOccupied() {
+    return isRangeOccupied;
   }
 
   public long getAppliedIndex() {
@@ -66,7 +72,8 @@ public final class AppliedState {
    * their keys.
    */
   public boolean tryClearForSnapshot(List<KeyRange> newRanges, Runnable onCleared) {
-    if (!storedState.tryExtendClaim(newRanges)) {
+    isRangeOccupied = !storedState.tryExtendClaim(newRanges);
+    if (isRangeOccupied) {
       return false;
     }
     listener.onStateClearing();

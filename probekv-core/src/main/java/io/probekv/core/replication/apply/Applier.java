@@ -13,11 +13,13 @@ import io.probekv.core.replication.state.LeaderTracker;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
+import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link StateMachine} instance: feeds it committed commands and serves its requests. */
@@ -52,6 +54,9 @@ public final class Applier implements ReplicatedLog {
   private Membership appliedMembership;
   private long unappliedBytes;
 
+  /** The state machine's ranges, which it has already reduced when it calls {@link #forkGroup}. */
+  private List<KeyRange> keyRanges;
+
   /** Committed entries that were read from the disk, from {@code firstStoredIndex} on. */
   private List<LogEntry> storedEntries = List.of();
 
@@ -84,6 +89,7 @@ public final class Applier implements ReplicatedLog {
     appliedMembership = record.membership();
     checkpointer = new Checkpointer(state, listener, this);
     stateMachine = context.factory.openStateMachine(groupId, this);
+    keyRanges = stateMachine.getKeyRanges();
   }
 
   public StateMachine getStateMachine() {
@@ -269,6 +275,11 @@ public final class Applier implements ReplicatedLog {
   }
 
   @Override
+  public boolean isAwaitingSecondVoter() {
+    return LossEpochs.isAwaitingSecondVoter(getTerm(), log.getMembership());
+  }
+
+  @Override
   public long propose(byte[] command) {
     if (proposer == null) {
       throw new IllegalStateException(
@@ -312,6 +323,16 @@ public final class Applier implements ReplicatedLog {
 
   @Override
   public void forkGroup(int childGroupId, StoreBatch childState) {
+    List<KeyRange> previousRanges = keyRanges;
+    keyRanges = stateMachine.getKeyRanges();
+    if (childGroupId == NO_CHILD) {
+      checkpointer.addDeletion(
+          IntStream.range(0, keyRanges.size())
+              .mapToObj(index -> previousRanges.get(index).withMinStart(keyRanges.get(index).end()))
+              .filter(range -> !range.isEmpty())
+              .toList());
+      return;
+    }
     // If a lost disk may have applied this entry, the child may have voted already and must
     // recover.
     long continuityId =

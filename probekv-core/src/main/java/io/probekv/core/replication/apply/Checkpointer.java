@@ -6,6 +6,7 @@ import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.state.StoredState;
+import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,7 @@ final class Checkpointer {
   private final Applier applier;
   private final List<Runnable> waiters = new ArrayList<>();
   private final List<Fork> forks = new ArrayList<>();
+  private final List<KeyRange> discardedRanges = new ArrayList<>();
   private long dueAtMs;
   private long writeStartMs;
   private long flushedIndex;
@@ -100,6 +102,11 @@ final class Checkpointer {
     requestCheckpoint();
   }
 
+  void addDeletion(List<KeyRange> ranges) {
+    discardedRanges.addAll(ranges);
+    requestCheckpoint();
+  }
+
   private void startRequestedCheckpoint() {
     if (!isRequested || isWriting || applier.isClosed()) {
       return;
@@ -109,13 +116,16 @@ final class Checkpointer {
     writeStartMs = context.getNowMs();
     List<Runnable> callbacks = List.copyOf(waiters);
     List<Fork> children = List.copyOf(forks);
+    List<KeyRange> deletedRanges = List.copyOf(discardedRanges);
+    boolean hasShrunk = !children.isEmpty() || !deletedRanges.isEmpty();
+    discardedRanges.clear();
     waiters.clear();
     forks.clear();
     long index = applier.getAppliedIndex();
     StoreBatch changes = applier.getStateMachine().takeCheckpoint();
-    // Protects the children's ranges until they claim them.
+    // Protects the children's ranges until they claim them, and deletions until they are durable.
     Object forkClaim = new Object();
-    if (!children.isEmpty()) {
+    if (hasShrunk) {
       context.rangeClaims.setClaim(forkClaim, storedState.getRanges());
     }
     StoreBatch batch =
@@ -125,13 +135,14 @@ final class Checkpointer {
             child.state().writeTo(writer);
             child.record().writeTo(writer);
           }
+          deletedRanges.forEach(writer::deleteRange);
         };
     storedState.writeCheckpoint(
         batch,
         log.getPosition(index),
         applier.getAppliedMembership(),
         () -> finishCheckpoint(callbacks));
-    if (!children.isEmpty()) {
+    if (hasShrunk) {
       storedState.claimRanges(applier.getStateMachine().getKeyRanges());
       List<ReplicaRecord> records = children.stream().map(Fork::record).toList();
       context.store.flush(

@@ -33,7 +33,7 @@ public final class RangeClaims {
   }
 
   /** Returns whether {@code ranges} are known to overlap no claim except that of {@code owner}. */
-  synchronized boolean canClaim(@Nullable Object owner, List<KeyRange> ranges) {
+  public synchronized boolean canClaim(@Nullable Object owner, List<KeyRange> ranges) {
     if (!isLoaded) {
       return false;
     }

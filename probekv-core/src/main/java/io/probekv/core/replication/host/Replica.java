@@ -11,6 +11,7 @@ import io.probekv.core.replication.raft.Elector;
 import io.probekv.core.replication.raft.LeaderState;
 import io.probekv.core.replication.recovery.Recovery;
 import io.probekv.core.replication.recovery.RecoveryResponder;
+import io.probekv.core.replication.recovery.VoterReplacer;
 import io.probekv.core.replication.state.Fencing;
 import io.probekv.core.replication.state.HardStateStore;
 import io.probekv.core.replication.state.LeaderTracker;
@@ -75,6 +76,7 @@ final class Replica
   private final LogReceiver receiver;
   private final Elector elector;
   private final RecoveryResponder responder;
+  private final VoterReplacer voterReplacer;
   private final ForkStarter forkStarter;
   private @Nullable Recovery recovery;
   private @Nullable LeaderState leader;
@@ -101,6 +103,7 @@ final class Replica
     catchUpStreams = new CatchUpStreams(streamSource);
     receiver = new LogReceiver(state, appliedState, health, catchUpStreams, this::isCurrentStream);
     elector = new Elector(state, appliedState, health, this);
+    voterReplacer = new VoterReplacer(state, appliedState, this::observeTerm);
     responder = new RecoveryResponder(state, appliedState, this::commitIncarnation);
   }
 
@@ -226,6 +229,10 @@ final class Replica
       recovery.handleCopyReply(from, reply);
     } else if (message instanceof RaftMessage.CatchUpRequest request && leader == null) {
       catchUpStreams.handleCatchUpRequest(from, request);
+    } else if (message instanceof RaftMessage.ReplaceVoters request) {
+      voterReplacer.handleReplaceVoters(request);
+    } else if (message instanceof RaftMessage.RangeOccupied report) {
+      voterReplacer.handleRangeOccupied(from, report);
     } else if (message instanceof RaftMessage.TimeoutNow request
         && request.term() == hardStateStore.getTerm()) {
       leaderTracker.restartTransferTimer();

@@ -12,7 +12,6 @@ import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.client.ClusterReply;
-import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.RaftMessage;
 import java.util.Comparator;
@@ -119,20 +118,18 @@ public final class ReplicaHost {
 
   /**
    * Creates an empty replica that recovers through {@code memberHints}, unless one exists or was
-   * removed.
+   * removed after the map's entry.
    */
   public void createReplica(int groupId, List<Integer> memberHints) {
     table.createReplica(groupId, memberHints);
   }
 
-  /**
-   * Replaces the replica by a tombstone, if {@code committedMembership} excludes this server and is
-   * not outdated.
-   */
-  public void removeReplica(int groupId, Membership committedMembership, long lossEpoch) {
-    table.handleRemoval(
-        new RaftMessage.Removed(
-            groupId, committedMembership.index(), committedMembership, lossEpoch));
+  /** Returns whether the local replica recovers, and another server has reported a state to it. */
+  public boolean hasFoundRemoteState(int groupId) {
+    Replica replica = table.findReplica(groupId);
+    return replica != null
+        && replica.getRecovery() != null
+        && replica.getRecovery().hasFoundRemoteState();
   }
 
   public void handleMessage(int from, RaftMessage message) {

@@ -10,6 +10,7 @@ import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
@@ -221,10 +222,25 @@ final class ReplicaTable {
   }
 
   void createReplica(int groupId, List<Integer> memberHints) {
-    Replica replica = isKnownGroup(groupId) ? replicas.get(groupId) : openEmptyReplica(groupId);
+    RaftMessage.Removed removal = tombstones.getOrDefault(groupId, HardState.INITIAL).tombstone();
+    boolean isMissing =
+        removal == null
+            ? !isKnownGroup(groupId)
+            : !busyGroups.contains(groupId) && isListedInMapAfter(removal);
+    Replica replica = isMissing ? openEmptyReplica(groupId) : replicas.get(groupId);
     if (replica != null && replica.getRecovery() != null) {
       memberHints.forEach(replica.getRecovery()::addHint);
     }
+  }
+
+  /** A member that has missed this server's addition reports it as removed. */
+  private boolean isListedInMapAfter(RaftMessage.Removed removal) {
+    ShardInfo group = context.listener.findKnownGroup(removal.groupId());
+    return group != null
+        && group.hasMember(context.serverId)
+        && group.configVersion()
+            > LossEpochs.encodeVersion(
+                removal.lossEpoch() * LossEpochs.TERM_COUNT, removal.commitIndex());
   }
 
   private Replica openEmptyReplica(int groupId) {
@@ -244,10 +260,12 @@ final class ReplicaTable {
     return hardState.toInitialState();
   }
 
-  void handleRemoval(RaftMessage.Removed removal) {
+  private void handleRemoval(RaftMessage.Removed removal) {
     Replica replica = replicas.get(removal.groupId());
     if (replica != null
         && !removal.membership().isMember(context.serverId)
+        && (!removal.isUnconfirmed() || replica.storedState.getRecord().isEmpty())
+        && !isListedInMapAfter(removal)
         && !replica.isMemberAfter(removal)) {
       tombstones.put(replica.groupId, replica.createTombstone(removal));
       deleteReplica(replica);
@@ -289,19 +307,28 @@ final class ReplicaTable {
     if (message instanceof RaftMessage.Removed removal) {
       handleRemoval(removal);
     } else if (message instanceof RaftMessage.CopyQuery query) {
-      EmptyGroup group =
-          replica == null
-              ? context.findUnclaimedGroup(query.groupId(), null)
-              : replica.appliedState.findMissingGroup();
-      context.loop.send(
-          from,
-          new RaftMessage.CopyReply(
-              query.groupId(), query.nonce(), group == null ? null : group.info()));
+      context.loop.send(from, createCopyReply(query, replica));
     } else if (replica != null) {
       replica.handleMessage(from, message);
     } else if (isStarted && !busyGroups.contains(message.groupId())) {
       handleMessageWithoutReplica(from, message);
     }
+  }
+
+  private RaftMessage.CopyReply createCopyReply(
+      RaftMessage.CopyQuery query, @Nullable Replica replica) {
+    EmptyGroup group =
+        replica == null
+            ? context.findUnclaimedGroup(query.groupId(), null)
+            : replica.appliedState.findMissingGroup();
+    List<KeyRange> ranges =
+        query.ranges().stream().map(range -> new KeyRange(range.start(), range.end())).toList();
+    return new RaftMessage.CopyReply(
+        query.groupId(),
+        query.nonce(),
+        group == null ? null : group.info(),
+        replica != null && replica.appliedState.isComplete(),
+        !context.rangeClaims.canClaim(replica == null ? null : replica.storedState, ranges));
   }
 
   /** Returns whether the group has accepted a loss between {@code removal} and {@code message}. */
@@ -346,7 +373,7 @@ final class ReplicaTable {
                 false));
       }
       if (!removal.membership().isMember(from)) {
-        context.loop.send(from, removal);
+        context.loop.send(from, removal.withoutConfirmation());
       }
     }
   }

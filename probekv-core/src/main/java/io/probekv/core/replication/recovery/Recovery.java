@@ -11,11 +11,14 @@ import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.stream.LogReceiver;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.RaftMessage.DiskState;
 import io.probekv.protocol.peer.RaftMessage.RecoveryReply;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,6 +61,7 @@ public final class Recovery {
   private final long startedAtMs;
   private final Set<Integer> hintedServers = new TreeSet<>();
   private final RecoveryPoll poll;
+  private final CopySearch copySearch;
   private final TotalLoss totalLoss;
 
   /** Any complete set of replies gives a safe target, so this is the lowest one so far. */
@@ -69,7 +73,11 @@ public final class Recovery {
   private boolean isClaimDurable;
 
   private boolean isDiskTrusted;
-  private boolean isLossAccepted;
+
+  /** The best log at the acceptance of a loss, or null without one. */
+  private @Nullable LogPosition acceptedPosition;
+
+  private boolean hasReportedOccupiedRange;
   private long lossResumeMs = Long.MAX_VALUE;
   private int sourceId;
   private long catchUpId;
@@ -90,7 +98,8 @@ public final class Recovery {
     this.appliedState = appliedState;
     this.transitions = transitions;
     startedAtMs = context.getNowMs();
-    poll = new RecoveryPoll(state);
+    poll = new RecoveryPoll(state, appliedState);
+    copySearch = new CopySearch(context, groupId);
     totalLoss = new TotalLoss(state, appliedState, receiver, poll.getReplies());
   }
 
@@ -157,7 +166,7 @@ public final class Recovery {
     if (describePossibleLoss() == null) {
       return false;
     }
-    isLossAccepted = true;
+    acceptedPosition = poll.getBestCopy().position();
     totalLoss.acceptIfDetected().ifPresent(transitions::observeTerm);
     lossResumeMs = context.getNowMs() + context.getLossDelayMs();
     transitions.observeTerm(hardStateStore.getTerm() + LossEpochs.TERM_COUNT);
@@ -192,7 +201,12 @@ public final class Recovery {
       requestCatchUp();
     }
     if (context.getNowMs() % Timeouts.RECOVERY_POLL_MS == 0) {
-      totalLoss.sendQueries(nonce);
+      totalLoss.reconcileMaps();
+    }
+    if (totalLoss.isSuspected() || (target == null && !poll.listLostQuorum().isEmpty())) {
+      copySearch.sendQueriesIfDue(nonce);
+    } else {
+      copySearch.stopSearch();
     }
     if (context.getNowMs() >= lossResumeMs) {
       totalLoss.recreateIfAccepted();
@@ -208,6 +222,9 @@ public final class Recovery {
     if (!recipients.containsKey(context.serverId)) {
       hintedServers.forEach(serverId -> recipients.putIfAbsent(serverId, 0L));
     }
+    copySearch
+        .listServers(RaftMessage.CopyReply::hasState)
+        .forEach(serverId -> recipients.putIfAbsent(serverId, 0L));
     recipients.forEach(
         (serverId, membershipIndex) -> {
           if (serverId != context.serverId
@@ -245,20 +262,31 @@ public final class Recovery {
   public void handleCopyReply(int from, RaftMessage.CopyReply reply) {
     if (reply.nonce() == nonce) {
       poll.recordContact(from);
+      copySearch.recordReply(from, reply);
       totalLoss.handleReply(from, reply);
     }
   }
 
   private void updateTarget() {
     poll.discardObsoleteReplies();
+    poll.recordDeletedServers();
     boolean ignoresUnresponsiveMembers =
         isDiskTrusted
             && recoveryStatus.getDiskState() == DiskState.INTACT
             && context.getNowMs() - startedAtMs >= Timeouts.RECOVERY_POLL_MS;
+    if (acceptedPosition != null && poll.getBestCopy().position().isBefore(acceptedPosition)) {
+      // The loss has grown since the operator accepted it.
+      acceptedPosition = null;
+      target = null;
+      lossResumeMs = Long.MAX_VALUE;
+    }
     if (poll.getRequiredMembers().containsKey(context.serverId)
-        && (ignoresUnresponsiveMembers || poll.isComplete())
-        && (context.getNowMs() >= lossResumeMs || poll.listLostQuorum().isEmpty())) {
-      lowerTarget(poll.getBestPosition());
+        && (ignoresUnresponsiveMembers || poll.isComplete())) {
+      if (poll.listLostQuorum().isEmpty()) {
+        lowerTarget(poll.getBestPosition());
+      } else if (context.getNowMs() >= lossResumeMs) {
+        resumeFromBestCopy();
+      }
     }
     if (recoveryStatus.hasOnlyMissedFork() && poll.isVoterOfAnyCopy()) {
       lowerTarget(poll.getBestPosition());
@@ -266,22 +294,57 @@ public final class Recovery {
     finishIfCaughtUp();
   }
 
+  /** A copy whose membership can elect no leader first gets another; see {@link VoterReplacer}. */
+  private void resumeFromBestCopy() {
+    RecoveryPoll.Copy best = poll.getBestCopy();
+    RaftMessage request =
+        context.getClusterVersion() < ClusterVersions.SECOND ? null : createVoterRequest(best);
+    if (request == null) {
+      lowerTarget(best.position());
+      return;
+    }
+    target = null;
+    if (context.isHeartbeatTick()) {
+      context.loop.send(best.serverId(), request);
+    }
+  }
+
+  private @Nullable RaftMessage createVoterRequest(RecoveryPoll.Copy best) {
+    long term = hardStateStore.getTerm();
+    if (best.position().term() >= LossEpochs.getFirstTerm(term)) {
+      return null;
+    }
+    List<Integer> voters = poll.listReplacementVoters(best);
+    if (!voters.isEmpty()) {
+      return new RaftMessage.ReplaceVoters(groupId, term, best.position(), voters);
+    }
+    hasReportedOccupiedRange |=
+        appliedState.isRangeOccupied()
+            && best.membership().isVoter(best.serverId())
+            && best.membership().voters().size() == ClusterMap.REPLICATION_FACTOR;
+    return hasReportedOccupiedRange && best.position().equals(acceptedPosition)
+        ? new RaftMessage.RangeOccupied(groupId, term, best.position())
+        : null;
+  }
+
   /**
    * Describes the commits that may be missing if the replica waits for an operator, or returns
    * null.
    */
   public @Nullable String describePossibleLoss() {
-    if (!poll.listUnconfirmedMembers().isEmpty() || !poll.listUnresponsiveSeeds().isEmpty()) {
+    if (!poll.listUnconfirmedMembers().isEmpty()
+        || !poll.listUnresponsiveSeeds().isEmpty()
+        || !hasFoundAllCopies()) {
       return null;
     }
     if (totalLoss.isDetected()) {
-      return totalLoss.isAccepted() ? null : TotalLoss.DESCRIPTION;
+      return totalLoss.isAccepted() ? null : ReplicaStatus.TOTAL_LOSS;
     }
     List<Integer> lostIds = poll.listLostQuorum();
-    if (target != null || isLossAccepted || lostIds.isEmpty()) {
+    if (target != null || acceptedPosition != null || lostIds.isEmpty()) {
       return null;
     }
-    LogPosition best = poll.getBestPosition();
+    LogPosition best = poll.getBestCopy().position();
     return "servers "
         + lostIds
         + " have lost their disks, so any commit after entry "
@@ -289,6 +352,19 @@ public final class Recovery {
         + " of term "
         + best.term()
         + " is missing";
+  }
+
+  /** A parent that has the group's keys must resume first, because it must fork or discard them. */
+  private boolean hasFoundAllCopies() {
+    return copySearch.isComplete()
+        && copySearch.listServers(RaftMessage.CopyReply::hasOverlap).isEmpty()
+        && poll.getReplies()
+            .keySet()
+            .containsAll(copySearch.listServers(RaftMessage.CopyReply::hasState));
+  }
+
+  public boolean hasFoundRemoteState() {
+    return totalLoss.hasAnyReplyState();
   }
 
   private void lowerTarget(LogPosition position) {
@@ -333,6 +409,15 @@ public final class Recovery {
     String possibleLoss = describePossibleLoss();
     if (possibleLoss != null) {
       return "stopped: " + possibleLoss + "; see 'probekv accept-loss'";
+    }
+    if (appliedState.isRangeOccupied()) {
+      return "recovering: another shard's replica on this server has some of its slots";
+    }
+    List<Integer> parentServerIds = copySearch.listServers(RaftMessage.CopyReply::hasOverlap);
+    if (!parentServerIds.isEmpty()) {
+      return "recovering: servers "
+          + parentServerIds
+          + " have its keys in a shard that missed the split, which must resume first";
     }
     if (poll.getRequiredMembers().isEmpty()) {
       return "recovering: no server that holds the group has answered";

@@ -1,6 +1,7 @@
 package io.probekv.core.replication.recovery;
 
 import io.probekv.core.replication.LossEpochs;
+import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
 import io.probekv.core.replication.state.Fencing;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The replies to one {@link Recovery}. They determine who must answer, and whether a quorum is
@@ -31,7 +33,11 @@ final class RecoveryPoll {
   /** A member that has not replied for this long may have stopped, and have another disk. */
   private static final int MAX_REPLY_AGE_MS = 3 * Timeouts.RECOVERY_POLL_MS;
 
+  /** A log with a complete state. Without one, {@code position} is empty. */
+  record Copy(int serverId, LogPosition position, Membership membership) {}
+
   private final ReplicaState state;
+  private final AppliedState appliedState;
   private final HostContext context;
   private final int groupId;
   private final RaftLog log;
@@ -40,7 +46,11 @@ final class RecoveryPoll {
   private final Map<Integer, RecoveryReply> replies = new TreeMap<>();
   private final Map<Integer, Long> replyTimesMs = new TreeMap<>();
 
-  RecoveryPoll(ReplicaState state) {
+  /** Members of the surviving logs that have since left the group and the cluster. */
+  private final Set<Integer> deletedServerIds = new TreeSet<>();
+
+  RecoveryPoll(ReplicaState state, AppliedState appliedState) {
+    this.appliedState = appliedState;
     this.state = state;
     context = state.context();
     groupId = state.groupId();
@@ -72,7 +82,7 @@ final class RecoveryPoll {
    * added again. The next request makes such a server create a replica.
    */
   void discardObsoleteReplies() {
-    Membership committed = getCommittedMembership();
+    Membership committed = getNewestMembership();
     replies
         .entrySet()
         .removeIf(
@@ -87,19 +97,39 @@ final class RecoveryPoll {
             });
   }
 
-  private Membership getCommittedMembership() {
+  /** Returns whether {@code term} precedes a loss after which another log has continued. */
+  private boolean isFromLostEpoch(long term) {
+    return LossEpochs.getEpoch(term) < LossEpochs.getEpoch(getBestPosition().term());
+  }
+
+  /** Returns the replies whose membership indexes are comparable with those of the best log. */
+  private Stream<RecoveryReply> streamComparableReplies() {
     return replies.values().stream()
+        .filter(reply -> !isFromLostEpoch(getLogTerm(reply.lastPosition(), reply.term())));
+  }
+
+  private boolean isOwnLogComparable() {
+    return !isFromLostEpoch(getLogTerm(log.getLastPosition(), state.hardStateStore().getTerm()));
+  }
+
+  private static long getLogTerm(LogPosition lastPosition, long currentTerm) {
+    return lastPosition.equals(LogPosition.EMPTY) ? currentTerm : lastPosition.term();
+  }
+
+  private Membership getCommittedMembership() {
+    return streamComparableReplies()
         .map(RecoveryReply::committedMembership)
         .reduce(
-            state.getNewestCommittedMembership(),
+            isOwnLogComparable() ? state.getNewestCommittedMembership() : Membership.UNKNOWN,
             BinaryOperator.maxBy(Comparator.comparingLong(Membership::index)));
   }
 
   /** Returns the newest committed membership and every later one. */
   private List<Membership> listRequiredMemberships() {
     Membership committed = getCommittedMembership();
-    List<Membership> memberships = new ArrayList<>(List.of(log.getMembership()));
-    replies.values().forEach(reply -> memberships.add(reply.membership()));
+    List<Membership> memberships =
+        new ArrayList<>(isOwnLogComparable() ? List.of(log.getMembership()) : List.of());
+    streamComparableReplies().forEach(reply -> memberships.add(reply.membership()));
     memberships.removeIf(membership -> membership.index() <= committed.index());
     memberships.add(committed);
     return memberships;
@@ -114,30 +144,51 @@ final class RecoveryPoll {
     long index = listRequiredMemberships().stream().mapToLong(Membership::index).max().orElse(0);
     return group != null
             && index > 0
-            && group.configVersion()
-                > LossEpochs.encodeVersion(state.hardStateStore().getTerm(), index)
+            && group.configVersion() > LossEpochs.encodeVersion(getBestPosition().term(), index)
         ? new Membership(
             LossEpochs.decodeIndex(group.configVersion()), group.replicas(), group.learners())
         : Membership.UNKNOWN;
+  }
+
+  /** Returns the newest committed membership of the logs and the map. */
+  private Membership getNewestMembership() {
+    Membership mapMembership = findNewerMapMembership();
+    return mapMembership.voters().isEmpty() ? getCommittedMembership() : mapMembership;
   }
 
   /** Returns the members to ask, each with the index of the newest membership that lists it. */
   Map<Integer, Long> getRequiredMembers() {
     Map<Integer, Long> members = new TreeMap<>();
     // The lost disks may have been the only ones to know of a newer member, which has their log.
-    if (!listLostQuorum().isEmpty()) {
+    boolean isQuorumLost = !listLostQuorum().isEmpty();
+    if (isQuorumLost) {
       context.listener.listKnownMembers(groupId).forEach(id -> members.put(id, 0L));
     }
     if (isSoleVoter()) {
       context.listener.listKnownServers().forEach(id -> members.put(id, 0L));
     }
-    findNewerMapMembership().getMembers().forEach(id -> members.put(id, 0L));
+    Membership mapMembership = findNewerMapMembership();
+    mapMembership.getMembers().forEach(id -> members.put(id, mapMembership.index()));
     for (Membership membership : listRequiredMemberships()) {
       membership
           .getMembers()
           .forEach(serverId -> members.merge(serverId, membership.index(), Math::max));
     }
+    if (isQuorumLost) {
+      members.keySet().removeAll(deletedServerIds);
+    }
     return members;
+  }
+
+  /** Notes the members that can never answer. The map stops being newer once the group resumes. */
+  void recordDeletedServers() {
+    Membership mapMembership = findNewerMapMembership();
+    if (!mapMembership.voters().isEmpty()) {
+      listRequiredMemberships()
+          .forEach(membership -> deletedServerIds.addAll(membership.getMembers()));
+      deletedServerIds.removeAll(mapMembership.getMembers());
+      deletedServerIds.removeAll(context.listener.listKnownServers());
+    }
   }
 
   /**
@@ -202,6 +253,39 @@ final class RecoveryPoll {
                 && replyTimesMs.getOrDefault(serverId, Long.MIN_VALUE)
                     >= context.getNowMs() - MAX_REPLY_AGE_MS);
     return List.copyOf(memberIds);
+  }
+
+  /** Of equal logs, every server chooses the one with the lowest server id. */
+  Copy getBestCopy() {
+    Copy own =
+        appliedState.isComplete()
+            ? new Copy(context.serverId, log.getLastPosition(), log.getMembership())
+            : new Copy(context.serverId, LogPosition.EMPTY, Membership.UNKNOWN);
+    return replies.entrySet().stream()
+        .filter(entry -> entry.getValue().hasState())
+        .map(
+            entry ->
+                new Copy(
+                    entry.getKey(), entry.getValue().lastPosition(), entry.getValue().membership()))
+        .reduce(
+            own,
+            BinaryOperator.maxBy(
+                Comparator.comparing(Copy::position).thenComparingInt(copy -> -copy.serverId())));
+  }
+
+  /**
+   * Returns the newest voters if {@code copy} has missed so many changes that they and its server
+   * are no quorum of its membership. Otherwise the list is empty.
+   */
+  List<Integer> listReplacementVoters(Copy copy) {
+    Membership newest = getNewestMembership();
+    Set<Integer> serverIds = new TreeSet<>(newest.voters());
+    serverIds.add(copy.serverId());
+    return copy.membership().index() > 0
+            && newest.index() > copy.membership().index()
+            && !copy.membership().containsQuorum(serverIds)
+        ? newest.voters()
+        : List.of();
   }
 
   LogPosition getBestPosition() {

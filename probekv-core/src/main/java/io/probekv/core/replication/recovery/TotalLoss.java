@@ -34,9 +34,6 @@ import org.slf4j.LoggerFactory;
 final class TotalLoss {
   private static final Logger LOGGER = LoggerFactory.getLogger(TotalLoss.class);
 
-  static final String DESCRIPTION =
-      "no server has a copy, so all of its data is missing and it can only resume empty";
-
   private final HostContext context;
   private final int groupId;
   private final RaftLog log;
@@ -92,7 +89,7 @@ final class TotalLoss {
         : null;
   }
 
-  private boolean hasAnyReplyState() {
+  boolean hasAnyReplyState() {
     return replies.values().stream().anyMatch(RecoveryReply::hasState);
   }
 
@@ -106,8 +103,10 @@ final class TotalLoss {
         && other.replicas().equals(own.replicas());
   }
 
-  /** Repeats the queries while a total loss is suspected, and otherwise forgets their replies. */
-  void sendQueries(long nonce) {
+  /**
+   * Merges the members' maps while a total loss is suspected, and otherwise forgets their replies.
+   */
+  void reconcileMaps() {
     if (!hasAnyReplyState() && context.listener.listKnownMembers(groupId).isEmpty()) {
       // Only another member's map has the group, so a local parent would not repeat its split.
       replies.keySet().forEach(this::mergeMapOf);
@@ -120,7 +119,6 @@ final class TotalLoss {
       return;
     }
     for (int serverId : listPeers(group.info())) {
-      context.loop.send(serverId, new RaftMessage.CopyQuery(groupId, nonce));
       ShardInfo reported = groupsByServer.get(serverId);
       if (reported != null && !isSameLayout(group.info(), reported)) {
         mergeMapOf(serverId);
@@ -139,6 +137,10 @@ final class TotalLoss {
     } else {
       groupsByServer.put(from, reply.missingGroup());
     }
+  }
+
+  boolean isSuspected() {
+    return findSuspectedGroup() != null;
   }
 
   boolean isDetected() {

@@ -146,6 +146,11 @@ public final class RaftLog {
     return index < terms.getFirstIndex();
   }
 
+  /** Returns the term of the oldest known entry, which no compacted entry exceeds. */
+  public long getFirstTerm() {
+    return terms.getTerm(terms.getFirstIndex());
+  }
+
   public boolean hasEntry(long index, long term) {
     return terms.getTerm(index) == term;
   }
@@ -253,6 +258,7 @@ public final class RaftLog {
       cache.clear();
       cacheCharge.setBytes(0);
       durableIndex = position.index();
+      commitIndex = position.index();
       firstCachedIndex = position.index() + 1;
       membership = snapshotMembership;
       context.logStore.resetEntries(groupId, position.index() + 1);

@@ -65,14 +65,16 @@ public record ReplicaState(
 
   private RaftMessage.Removed createRemoval() {
     RaftMessage.Removed previous = hardStateStore.getHardState().getHistory().removal();
-    return previous != null
-            && !precedesAcceptedLoss(previous)
-            && previous.membership().index() > log.getCommittedMembership().index()
-        ? previous
-        : new RaftMessage.Removed(
-            groupId,
-            log.getCommitIndex(),
-            log.getCommittedMembership(),
-            LossEpochs.getEpoch(log.getPosition(log.getCommitIndex()).term()));
+    if (previous != null
+        && !precedesAcceptedLoss(previous)
+        && previous.membership().index() > log.getCommittedMembership().index()) {
+      return previous.withoutConfirmation();
+    }
+    return new RaftMessage.Removed(
+        groupId,
+        log.getCommitIndex(),
+        log.getCommittedMembership(),
+        LossEpochs.getEpoch(log.getPosition(log.getCommitIndex()).term()),
+        leaderTracker.getLeaderId() == 0 || storedState.getRecord().partialRanges() != null);
   }
 }

@@ -131,7 +131,7 @@ public final class LogReceiver {
 
   /** Compacted entries are committed. The first entry whose term is known verifies them. */
   private boolean isMatching(long index, long term) {
-    return log.isCompacted(index) || log.hasEntry(index, term);
+    return (log.isCompacted(index) && term <= log.getFirstTerm()) || log.hasEntry(index, term);
   }
 
   /** Sends one acknowledgement for everything that this turn received or made durable. */

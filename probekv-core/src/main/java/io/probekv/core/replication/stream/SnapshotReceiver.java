@@ -1,5 +1,6 @@
 package io.probekv.core.replication.stream;
 
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.state.Fencing;
@@ -79,6 +80,10 @@ final class SnapshotReceiver {
 
   private boolean isNeeded() {
     LogPosition position = offer.position();
+    if (LossEpochs.getEpoch(position.term()) > LossEpochs.getEpoch(log.getLastPosition().term())) {
+      // An accepted loss may have removed entries that this replica has committed.
+      return true;
+    }
     if (!appliedState.isComplete()) {
       return position.index() >= storedState.getRecord().applied().index();
     }

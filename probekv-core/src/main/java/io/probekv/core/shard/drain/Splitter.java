@@ -1,5 +1,6 @@
 package io.probekv.core.shard.drain;
 
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.ShardBroadcast;
 import io.probekv.core.shard.commit.Participant;
@@ -78,7 +79,6 @@ public final class Splitter {
     this.participant = participant;
     this.locks = participant.getLocks();
     this.registry = locks.getRegistry();
-    mappedEndSlot = readMappedEndSlot();
   }
 
   public void requestSplit(ShardCommand.Split split) {
@@ -102,8 +102,7 @@ public final class Splitter {
 
   /** Returns whether {@code call} was deferred or refused. */
   public boolean interceptCall(ShardMessage.LockingCall call) {
-    if (mappedEndSlot < context.getEndSlot()
-        && (usesSlotOfLostChild(call) || needsVoteOfLostChild(call))) {
+    if (isRefusedAfterLoss(call)) {
       participant.refuseCall(call, REFUSAL_REASON);
       return true;
     }
@@ -128,6 +127,24 @@ public final class Splitter {
     if (transaction != null && transaction.getPhase() == ShardTransaction.Phase.PREPARING) {
       locks.getCallLocker().failTransaction(transaction, ErrorCode.ABORTED, REFUSAL_REASON);
     }
+  }
+
+  private boolean isRefusedAfterLoss(ShardMessage.LockingCall call) {
+    if (!LossEpochs.isAfterLoss(context.replica.getTerm())) {
+      return false;
+    }
+    mappedEndSlot = readMappedEndSlot();
+    return context.replica.isAwaitingSecondVoter()
+        || hasUnknownParticipant(call)
+        || (mappedEndSlot < context.getEndSlot()
+            && (usesSlotOfLostChild(call) || needsVoteOfLostChild(call)));
+  }
+
+  /** A participant that this server's map lacks may be a lost child. */
+  private boolean hasUnknownParticipant(ShardMessage.LockingCall call) {
+    return call instanceof ShardMessage.Prepare prepare
+        && IntStream.of(prepare.participants())
+            .anyMatch(id -> context.environment.router.getLeader(id) == 0);
   }
 
   /** A transaction that is prepared here and waits for the child's vote would block its split. */
@@ -162,7 +179,6 @@ public final class Splitter {
   }
 
   public void tick() {
-    mappedEndSlot = readMappedEndSlot();
     ShardCommand.Split split = pendingSplit;
     if (split == null) {
       return;

@@ -1,0 +1,14 @@
+# A lost child that the parent's map lacks
+
+**Found by** reading. An accepted loss can remove a split from the parent's log while only some servers' maps have the child. Scripted tests then showed two results.
+
+| Result | Cause | Fix |
+|---|---|---|
+| The repeated split and a prepare waited for each other. | The parent refused prepares that need the child's vote only if its own map had the child. | After a loss, a shard refuses any prepare with a participant that its map lacks, and refreshes the map. |
+| A server could never reach the child's slots. | Only its map had the child, and it was no member of the parent. | A server that sees a shard enter a new loss epoch sends its map to that shard's voters. |
+
+**Cost.** On a shard that has accepted a loss, a transaction with the child of any later split can get a retryable `ABORTED` until the map has arrived.
+
+**Limit.** The map is sent once. If all three messages are lost, the second case remains.
+
+**Tests.** `AcceptLossTest.parentRefusesACommitWithALostChildThatItsMapLacks` and `lostSplitIsRepeatedIfOnlyTheMapOfANonMemberHasTheChild`.

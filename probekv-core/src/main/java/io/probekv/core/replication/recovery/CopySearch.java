@@ -1,0 +1,91 @@
+package io.probekv.core.replication.recovery;
+
+import io.probekv.core.replication.EmptyGroup;
+import io.probekv.core.replication.context.HostContext;
+import io.probekv.core.replication.context.Timeouts;
+import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.peer.RaftMessage.CopyReply;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * Asks every server for a copy of a group before a {@link Recovery} reports a loss. A server that
+ * missed its removal still has a replica, and one that missed a split has the keys in the parent.
+ */
+final class CopySearch {
+  /** A server that has not answered for this long counts as down. Members are required anyway. */
+  private static final long TIMEOUT_MS = 2L * Timeouts.RECOVERY_POLL_MS;
+
+  private record Answer(CopyReply reply, long receivedAtMs) {}
+
+  private final HostContext context;
+  private final int groupId;
+  private final Map<Integer, Answer> answers = new TreeMap<>();
+
+  /** {@code Long.MAX_VALUE} while no search runs. */
+  private long deadlineMs = Long.MAX_VALUE;
+
+  CopySearch(HostContext context, int groupId) {
+    this.context = context;
+    this.groupId = groupId;
+  }
+
+  /** Starts the search, or repeats its queries once in each poll interval. */
+  void sendQueriesIfDue(long nonce) {
+    if (deadlineMs != Long.MAX_VALUE && context.getNowMs() % Timeouts.RECOVERY_POLL_MS != 0) {
+      return;
+    }
+    EmptyGroup group = context.listener.createEmptyGroup(groupId);
+    if (group == null) {
+      return;
+    }
+    deadlineMs = Math.min(deadlineMs, context.getNowMs() + TIMEOUT_MS);
+    answers.values().removeIf(answer -> answer.receivedAtMs() < context.getNowMs() - TIMEOUT_MS);
+    RaftMessage query =
+        new RaftMessage.CopyQuery(
+            groupId,
+            nonce,
+            group.ranges().stream()
+                .map(range -> new RaftMessage.SnapshotRange(range.start(), range.end()))
+                .toList());
+    getRecipientIds().forEach(serverId -> context.loop.send(serverId, query));
+    // The other replica may be a child that this server's map lacks.
+    for (int serverId : listServers(CopyReply::hasOverlap)) {
+      context.notifyListener(listener -> listener.mergeMapOf(serverId));
+    }
+  }
+
+  void stopSearch() {
+    deadlineMs = Long.MAX_VALUE;
+    answers.clear();
+  }
+
+  void recordReply(int from, CopyReply reply) {
+    answers.put(from, new Answer(reply, context.getNowMs()));
+  }
+
+  /** Returns whether every running server has answered. A group outside the map has no search. */
+  boolean isComplete() {
+    return context.listener.findKnownGroup(groupId) == null
+        || context.getNowMs() >= deadlineMs
+        || answers.keySet().containsAll(getRecipientIds());
+  }
+
+  List<Integer> listServers(Predicate<CopyReply> condition) {
+    return answers.entrySet().stream()
+        .filter(entry -> condition.test(entry.getValue().reply()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Set<Integer> getRecipientIds() {
+    Set<Integer> serverIds = new TreeSet<>(context.listener.listKnownServers());
+    serverIds.addAll(context.listener.listKnownMembers(groupId));
+    serverIds.remove(context.serverId);
+    return serverIds;
+  }
+}
