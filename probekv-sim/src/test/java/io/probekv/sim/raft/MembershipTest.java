@@ -119,6 +119,11 @@ class MembershipTest {
     List<Envelope> voteRequests =
         cluster.network.recordMessages(sent -> sent.message() instanceof RaftMessage.VoteRequest);
     cluster.runForMs(5000);
+    assertThat(leader.hasRole(Role.RECOVERING))
+        .as("a copy that no member has confirmed as redundant")
+        .isTrue();
+    cluster.network.healPartitions();
+    cluster.runForMs(2000);
     assertThat(voteRequests).isEmpty();
     assertThat(leader.findStatus()).isNull();
   }
