@@ -8,6 +8,7 @@ import io.probekv.cli.Main;
 import io.probekv.cli.admin.ClusterInitializer;
 import io.probekv.cli.cluster.LoopbackPorts;
 import io.probekv.client.ClientOptions;
+import io.probekv.core.storage.log.SyncCounter;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterRequest;
@@ -21,6 +22,7 @@ import io.probekv.server.storage.StorageSettings;
 import io.probekv.transport.ServerConnection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -113,7 +115,10 @@ final class FatalErrorTest {
     byte[] counter =
         Files.readAllBytes(
             StorageSettings.resolveSyncCounterFile(new ServerIdentity(clusterId, 1)));
-    assertThat(ByteBuffer.wrap(counter).getLong()).as("the sync counter's epoch").isZero();
+    assertThat(ByteBuffer.wrap(counter).order(ByteOrder.LITTLE_ENDIAN).getLong())
+        .as("the sync counter's epoch")
+        .isEqualTo(SyncCounter.REVOKED_EPOCH)
+        .isEven();
   }
 
   @Test
