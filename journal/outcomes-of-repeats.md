@@ -16,9 +16,8 @@ a clock can exclude that: the call ends at its deadline, while its last prepare 
 `RepeatLoad` instead checks each copy's result against the state long after the last call, and the independent check no longer
 exempts the errors of `TXN.EXEC`.
 
-Three related mistakes were found by reading, and none was reproduced. `restore` wrote its marker without a lock, so an abandoned attempt could
-have recreated it. A keep-alive on a closed connection overwrote the request ids of the scan's next transaction. With a `failoverTimeout` of over
-twice the `connectionTimeout`, no ping preceded the close.
+Two related mistakes were found by reading, and neither was reproduced. `restore` wrote its marker without a lock, so an abandoned attempt could
+have recreated it. A keep-alive on a closed connection overwrote the request ids of the scan's next transaction.
 
 **Cost.** A caller that treated `OVERLOADED` or `TXN_TIMEOUT` as final must repeat the request, or read the own code if it knows that there is no other copy.
 

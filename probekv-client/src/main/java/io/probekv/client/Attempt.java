@@ -56,6 +56,12 @@ final class Attempt implements ScanRecovery.Owner {
   private @Nullable RequestFactory commitFactory;
   private @Nullable TxnRequest sentCommit;
   private Reply.@Nullable Failure stopCause;
+
+  /**
+   * Why an earlier request was not sent. No later one may be, since it would lack {@code begin}.
+   */
+  private Reply.@Nullable Failure sendFailure;
+
   private @Nullable ProbeKvException failure;
   private @Nullable Connection connection;
   private @Nullable DirectLocks directLocks;
@@ -441,6 +447,7 @@ final class Attempt implements ScanRecovery.Owner {
   public void restartTransaction(ErrorCode cause, RequestFactory firstRequest, long delayMicros) {
     suspectCoordinator(cause);
     connection = null;
+    sendFailure = null;
     handle = 0;
     firstRequestId = 0;
     lastRequestId = 0;
@@ -516,8 +523,10 @@ final class Attempt implements ScanRecovery.Owner {
       callback.accept(ClientThreads.CLIENT_CLOSED);
       return null;
     }
-    Reply.Failure cause = findSendFailure(connection, isFirst);
+    Reply.Failure cause = sendFailure != null ? sendFailure : findSendFailure(connection, isFirst);
     if (cause != null) {
+      sendFailure = cause;
+
       // Deferred, so that a caller that starts a transaction from each completion does not recurse.
       long failedHandle = handle;
       loop.schedule(0, () -> deliverReply(failedHandle, callback, cause));

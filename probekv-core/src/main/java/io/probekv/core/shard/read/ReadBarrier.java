@@ -95,6 +95,12 @@ public final class ReadBarrier {
 
   /** Waits until the applied log fixes the ceiling and the expiry cutoff for {@code timestamp}. */
   void awaitCeiling(ShardMessage.Call call, long timestamp, Runnable continuation) {
+    awaitCeiling(call, timestamp, continuation, () -> {});
+  }
+
+  /** Likewise, and runs {@code onRejected} if it rejects {@code call} instead. */
+  void awaitCeiling(
+      ShardMessage.Call call, long timestamp, Runnable continuation, Runnable onRejected) {
     long ceiling = context.state.getCeiling();
     long leadMicros =
         Math.max(
@@ -113,8 +119,9 @@ public final class ReadBarrier {
     if (timestamp <= ceiling && context.expiry.isAppliedUpTo(timestamp)) {
       continuation.run();
     } else if (ceilingWaiters.size() < MAX_CEILING_WAITERS) {
-      ceilingWaiters.add(() -> awaitCeiling(call, timestamp, continuation));
+      ceilingWaiters.add(() -> awaitCeiling(call, timestamp, continuation, onRejected));
     } else {
+      onRejected.run();
       environment.rejectCall(
           call,
           ErrorCode.OVERLOADED,

@@ -46,6 +46,9 @@ public final class SnapshotReader {
   /** Reads that wait for the loop's budget of versions. */
   private final Map<CallId, Runnable> deferredReads = new LinkedHashMap<>();
 
+  /** The confirmations that have released their locks and are not answered yet. */
+  private final Set<CallId> pendingConfirmations = new HashSet<>();
+
   private final Counter visitedVersionCounter;
 
   public SnapshotReader(
@@ -89,6 +92,10 @@ public final class SnapshotReader {
    * at once. One that is prepared here has been declined by another shard.
    */
   public void confirmLocks(ShardMessage.ConfirmLocks confirm) {
+    CallId callId = new CallId(confirm.txnId(), confirm.waitId());
+    if (pendingConfirmations.contains(callId)) {
+      return;
+    }
     ShardTransaction transaction = registry.findTransaction(confirm.txnId());
     if (transaction == null
         || transaction.getLockToken() != confirm.lockToken()
@@ -105,10 +112,18 @@ public final class SnapshotReader {
       voter.decideTransaction(confirm.txnId(), ShardMessage.ABORTED);
     }
     long timestamp = context.clock.nextTimestamp();
+    pendingConfirmations.add(callId);
+    Runnable onAnswered = () -> pendingConfirmations.remove(callId);
     context.replica.confirmLeadership(
         () ->
             barrier.awaitCeiling(
-                confirm, timestamp, () -> environment.completeCall(confirm, timestamp)));
+                confirm,
+                timestamp,
+                () -> {
+                  onAnswered.run();
+                  environment.completeCall(confirm, timestamp);
+                },
+                onAnswered));
   }
 
   /**

@@ -14,8 +14,10 @@ import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.Vote;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +84,7 @@ public final class CommitSequence {
       fullRequest = request;
       request = new TxnRequest.Commit(request.handle(), null, request.writes(), conditions);
     }
-    lockKeysAndAttempt(List.of(), LockMode.EXCLUSIVE);
+    lockKeysAndAttempt(List.of());
   }
 
   private void mergeWrites(List<Key> keys, TxnReply.Values values) {
@@ -133,8 +135,8 @@ public final class CommitSequence {
     if (reservedAdd != null) {
       nextStep = () -> attempt.createRepetition().start(null);
     } else if (blockedKey != null) {
-      LockMode mode = write == null ? LockMode.SHARED : LockMode.EXCLUSIVE;
-      nextStep = () -> lockKeysAndAttempt(List.of(blockedKey.getHomeKey()), mode);
+
+      nextStep = () -> lockKeysAndAttempt(List.of(blockedKey.getHomeKey()));
     } else {
       vote.refusedKeys().stream().filter(Key::isStripe).forEach(this::avoidStripes);
       List<Key> counters = vote.refusedKeys().stream().filter(key -> !key.isStripe()).toList();
@@ -142,7 +144,7 @@ public final class CommitSequence {
         request = fullRequest;
         fullRequest = null;
       }
-      nextStep = () -> lockKeysAndAttempt(counters, LockMode.EXCLUSIVE);
+      nextStep = () -> lockKeysAndAttempt(counters);
     }
     new Withdrawal(transaction, requestId, attempt, shardId, reservedAdd, nextStep).start(null);
   }
@@ -154,7 +156,7 @@ public final class CommitSequence {
   }
 
   /** Locks {@code keys} and the counters whose whole value the commit needs, and plans it. */
-  private void lockKeysAndAttempt(List<Key> keys, LockMode mode) {
+  private void lockKeysAndAttempt(List<Key> keys) {
     List<Key> counters =
         transaction.getSession().accessesStripes()
             ? List.of()
@@ -163,14 +165,26 @@ public final class CommitSequence {
       CommitPlanner.planAttempt(this).start(null);
       return;
     }
-    List<Key> readKeys = Stream.concat(keys.stream(), counters.stream()).distinct().toList();
+    Set<Key> writtenKeys = request.writes().stream().map(Write::key).collect(Collectors.toSet());
+    Map<Boolean, List<Key>> keysByIsWritten =
+        Stream.concat(keys.stream(), counters.stream())
+            .distinct()
+            .collect(Collectors.partitioningBy(writtenKeys::contains));
     lockKeys(
-        readKeys,
-        counters.isEmpty() ? mode : LockMode.EXCLUSIVE,
-        values -> CommitPlanner.planAttempt(this).start(null));
+        keysByIsWritten.getOrDefault(true, List.of()),
+        LockMode.EXCLUSIVE,
+        written ->
+            lockKeys(
+                keysByIsWritten.getOrDefault(false, List.of()),
+                LockMode.SHARED,
+                checked -> CommitPlanner.planAttempt(this).start(null)));
   }
 
   private void lockKeys(List<Key> readKeys, LockMode mode, Consumer<Reply> onValues) {
+    if (readKeys.isEmpty()) {
+      onValues.accept(new TxnReply.Values(List.of(), 0));
+      return;
+    }
     WriteCommit expectedAttempt = new WriteCommit(this, request.writes(), request.conditions());
     new LockingRead(
             transaction,

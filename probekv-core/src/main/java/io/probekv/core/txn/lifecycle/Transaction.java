@@ -15,8 +15,10 @@ import io.probekv.protocol.client.AttemptIdentity;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * commit.
  */
 public final class Transaction extends TrackedTransaction {
+  /** The coordinator and the shards search a transaction's running requests linearly. */
+  private static final int MAX_RUNNING_REQUESTS = 256;
+
   /** Its key in its session. */
   long handle;
 
@@ -46,6 +51,10 @@ public final class Transaction extends TrackedTransaction {
   private final MemoryCharge charge;
   private long requestBytes;
   private final List<PendingRequest> requests = new ArrayList<>(1);
+
+  /** The requests that wait for room in {@link #requests}. */
+  private final ArrayDeque<PendingRequest> queuedRequests = new ArrayDeque<>(0);
+
   private final List<ShardCall> calls = new ArrayList<>(4);
   private @Nullable Snapshot snapshot;
   private @Nullable WaitChain waitChain;
@@ -120,7 +129,7 @@ public final class Transaction extends TrackedTransaction {
   }
 
   public boolean hasPendingRequests() {
-    return !requests.isEmpty();
+    return !requests.isEmpty() || !queuedRequests.isEmpty();
   }
 
   @Nullable PendingRequest findOldestRequest() {
@@ -134,7 +143,10 @@ public final class Transaction extends TrackedTransaction {
           .detector()
           .announceIntents(
               this,
-              () -> requests.stream().flatMap(request -> request.listIntents().stream()).toList());
+              () ->
+                  Stream.concat(requests.stream(), queuedRequests.stream())
+                      .flatMap(request -> request.listIntents().stream())
+                      .toList());
     }
   }
 
@@ -218,7 +230,8 @@ public final class Transaction extends TrackedTransaction {
   }
 
   void addRequest(PendingRequest request) {
-    requests.add(request);
+    (requests.size() < MAX_RUNNING_REQUESTS && queuedRequests.isEmpty() ? requests : queuedRequests)
+        .add(request);
   }
 
   /** Charges {@code byteCount} for {@code request}, or aborts with {@code OVERLOADED}. */
@@ -244,6 +257,9 @@ public final class Transaction extends TrackedTransaction {
    * admission.
    */
   void runWhenAdmitted(PendingRequest request) {
+    if (request.equals(queuedRequests.peekLast())) {
+      return;
+    }
     if (admitted) {
       runRequest(request);
     } else if (session.accessesStripes()) {
@@ -260,6 +276,14 @@ public final class Transaction extends TrackedTransaction {
       if (!ended) {
         runRequest(request);
       }
+    }
+  }
+
+  private void runQueuedRequests() {
+    while (!queuedRequests.isEmpty() && requests.size() < MAX_RUNNING_REQUESTS) {
+      PendingRequest request = queuedRequests.remove();
+      requests.add(request);
+      runRequest(request);
     }
   }
 
@@ -314,6 +338,9 @@ public final class Transaction extends TrackedTransaction {
 
   /** Ends {@code request} without a reply. */
   public void removeRequest(PendingRequest request) {
+    if (requests.size() == MAX_RUNNING_REQUESTS) {
+      context.loop().runAtTurnEnd(this::runQueuedRequests);
+    }
     requests.remove(request);
     context.detector().retractIntents(this);
     addRequestBytes(-request.getHeldBytes());
@@ -379,6 +406,8 @@ public final class Transaction extends TrackedTransaction {
   /** Forgets the transaction, and answers all of its pending requests with {@code reply}. */
   public void end(Reply reply) {
     ended = true;
+    requests.addAll(queuedRequests);
+    queuedRequests.clear();
     calls.forEach(ShardCall::releasePrepareLimit);
     calls.clear();
     charge.setBytes(0);
