@@ -176,10 +176,6 @@ class BookChecker:
             if "cancelled" in call and (attempt["planned"] or math.inf) > call["cancelled"]:
                 self.require("CANCELLED_CALL", not is_committed, call)
         for expected, actual in call["repeats"]:
-            if (expected, actual) == ("DUPLICATE", "OK"):
-                # A cut-off leader may issue a token for a used key, but its commit must fail.
-                self.require("REPEATED_REQUEST", call["repeat_commit"] != "OK", call)
-                continue
             self.require("REPEATED_REQUEST", actual == expected or actual in ({UNKNOWN} if expected == "ERR" else TRANSIENT_CODES), call)
         if "timeout_ms" in call:
             self.require("DEADLINE", call.get("first_end", call["end"]) - call["start"] <= call["timeout_ms"] * 10**6 + DEADLINE_GRACE_NS, call)
@@ -301,7 +297,6 @@ class BookChecker:
             for reader, _, versions, newest_start in reads:
                 detail = LazyDetail(self, reader)
                 self.notes["counter reads by " + (reader.kind if reader.is_snapshot else reader.kind.split("/")[0])] += 1
-                self.checker.counter_read_times.append(reader.start)
                 if counter in reader.current_names:
                     self.require("COUNTER_MONOTONIC", all(version >= indexes[sequence].find_version(reader.start) for sequence, version in versions.items()), detail)
                 missing = [self.find_writer(sequence, version + 1) for sequence, version in versions.items()]
@@ -556,7 +551,7 @@ class Checker:
 
     def check_books(self):
         calls, snapshots, finals = collections.defaultdict(list), collections.defaultdict(list), {}
-        self.counter_read_times, self.reversed_reads = [], []
+        self.reversed_reads = []
         for call in self.events["payment"]:
             calls[call["book"]].append(call)
         for event in self.events["book_snapshot"]:
@@ -621,21 +616,8 @@ class Checker:
         for event in self.events["metric"]:
             totals[event["kind"]] += event["increase"]
         self.notes.update(totals)
-        # Reads dominate in phase "reads", so a restripe after its first second is a merge.
-        restripes = sorted((event for event in self.events["metric"] if "restripes" in event["kind"]), key=lambda event: event["end"])
-        stripe_count = merge_count = striped_read_count = 0
-        for credits, reads in zip(self.events["phase"][::3], self.events["phase"][2::3]):
-            stripes = [event for event in restripes if credits["start"] < event["start"] and event["end"] < reads["start"] for _ in range(event["increase"])]
-            # The few reads of phase "mixed" can already merge a counter.
-            stripe_count += min(len(stripes), len(credits["books"]) * len(COUNTERS))
-            merge_count += max(0, len(stripes) - len(credits["books"]) * len(COUNTERS))
-            merge_count += sum(event["increase"] for event in restripes if reads["start"] + 10**9 < event["start"] and event["end"] < reads["end"])
-            if len(stripes) >= len(credits["books"]) * len(COUNTERS):
-                first_merge = next((event["start"] for event in restripes if event["end"] > reads["start"]), reads["end"])
-                striped_read_count += sum(stripes[-1]["end"] < time < min(first_merge, reads["end"]) for time in self.counter_read_times)
-        self.notes.update({"restripes while credits dominated": stripe_count, "restripes while reads dominated (merges)": merge_count,
-                           "counter reads after all counters of a phase were striped and before any merge (estimate)": striped_read_count})
-        self.require("COVERAGE", stripe_count and merge_count, f"{stripe_count} counters were striped and {merge_count} merged")
+        # Only a striped counter can merge.
+        self.require("COVERAGE", totals["counters_merges"], "no striped counter was merged")
         if any(count is None for count, _ in self.direct_lock_counts):
             self.notes["direct locks were not counted; update Recorder.countDirectLocks"] += 1
         elif has_registers:
@@ -768,7 +750,7 @@ def list_minimal_histories(is_wrong):
         ("RESEND_OUTCOME", "resent TXN.COMMIT gets another outcome", create_history(create_credit(1, 20, 30, kind="resp_token", replies=["OK", choose(UNKNOWN, "UNAVAILABLE")]))),
         ("RESEND_OUTCOME", "resent TXN.EXEC is declined", create_history(create_credit(1, 20, 30, kind="resp_exec", replies=["OK", choose("OK", "CONDITION_FAILED")]))),
         ("REPEATED_REQUEST", "other operations reuse a key", create_history(credit | {"repeats": [["IDEMPOTENCY_MISMATCH", choose("IDEMPOTENCY_MISMATCH", "OK")]]})),
-        ("REPEATED_REQUEST", "a token for a used key commits", create_history(credit | {"repeats": [["DUPLICATE", "OK"]], "repeat_commit": choose("UNAVAILABLE", "OK")})),
+        ("REPEATED_REQUEST", "a used key gets a token", create_history(credit | {"repeats": [["DUPLICATE", choose("UNAVAILABLE", "OK")]]})),
         ("CANCELLED_CALL", "cancelled function commits", create_history(credit | {"outcome": UNKNOWN, "cancelled": choose(30, 25) * 10**6})),
         ("DEADLINE", "call outlasts its deadline", create_history(create_credit(1, 20, choose(280, 1100), timeout_ms=10))),
         ("CANCELLED_COMMIT", "waiting commit applies after its cancellation", create_history(credit, blocked, other_keys=choose("", "ab"))),

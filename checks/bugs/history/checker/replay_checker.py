@@ -349,8 +349,9 @@ class ReplayChecker:
                             self.require("VICTIM_YOUNGEST", member["start"] < call["start"] + SCHEDULING_GRACE_NS, (message, call, member))
                     self.require("DEADLOCK_TRUE", is_true, (message, call))
         for event in self.events["late_commit"]:
-            # A token's unreachable server has not seen the failed read.
-            self.require("ERROR_ENDS_TOKEN", event["outcome"] != "OK", lambda: (self.list_faults(event["start"], event["end"]), event))
+            # Only this reply does not claim the end: the token's server has not seen the failed read.
+            is_unconfirmed = event["kind"] == "OUTCOME_UNKNOWN" and "which owns the token" in event["first_message"]
+            self.require("ERROR_ENDS_TOKEN", event["outcome"] != "OK" or is_unconfirmed, lambda: (self.list_faults(event["start"], event["end"]), event))
             self.notes[f"token commands after an error, same error={event['outcome'] == event['kind']}"] += 1
 
     def check_causes(self):
@@ -378,7 +379,7 @@ class ReplayChecker:
     def check_pipelines(self):
         values, increments, uncertain_counts = {}, collections.defaultdict(list), collections.Counter()
         for event in sorted(self.events["pipeline"], key=lambda event: event["start"]):
-            previous_end = event["start"]
+            previous_end = earliest_timeout = event["start"]
             for index, (command, (code, result, end)) in enumerate(zip(event["commands"], event["replies"])):
                 def describe():
                     return index, command, code, result, (end - previous_end) // MS, self.list_faults(event["start"], end), event
@@ -387,7 +388,9 @@ class ReplayChecker:
                 if command[0] != "TXN.EXEC" and not self.is_paused(event["servers"], previous_end, end):
                     self.require("RESP_DEADLINE", end - previous_end <= 2000 * MS + SCHEDULING_GRACE_NS, describe)
                 if code == "LOCK_TIMEOUT":
-                    self.notes[f"pipelined LOCK_TIMEOUT, waited={end - previous_end > 100 * MS}"] += 1
+                    # Plain commands wait in turn. A reply's arrival can be late, so it is no bound on the next command's start.
+                    earliest_timeout += (1300 - 2) * MS * (command[0] != "TXN.EXEC")
+                    self.require("LOCK_TIMEOUT_TRUE", end >= earliest_timeout, describe)
                 if name == "INCR":
                     increments[key] += [(int(result), event["start"], end, index)] if code == "OK" else []
                     uncertain_counts[key] += code in UNKNOWN_CODES

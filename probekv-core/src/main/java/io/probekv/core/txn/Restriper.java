@@ -149,6 +149,9 @@ final class Restriper {
             runningKeys.remove(key);
             if (reply instanceof Reply.Ok && !writes.isEmpty()) {
               stepCounter.increment();
+              if (targetCount < currentCount) {
+                mergeCounter.increment();
+              }
               startNext();
             }
           });
@@ -158,6 +161,7 @@ final class Restriper {
   private final Loop loop;
   private final ClientSession session;
   private final Counter stepCounter;
+  private final Counter mergeCounter;
   private final Map<Key, CoordinatorMessage.Restripe> requestsByKey = new LinkedHashMap<>();
   private final Set<Key> runningKeys = new HashSet<>();
   private long lastHandle;
@@ -167,6 +171,7 @@ final class Restriper {
     this.loop = loop;
     this.session = session;
     stepCounter = loop.getMeters().counter("probekv.counters.restripes");
+    mergeCounter = loop.getMeters().counter("probekv.counters.merges");
   }
 
   void handleRequest(CoordinatorMessage.Restripe request) {
