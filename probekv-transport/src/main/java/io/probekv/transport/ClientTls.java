@@ -4,11 +4,11 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 
 /** Mutual TLS for the side that opens a connection. */
@@ -26,13 +26,14 @@ public final class ClientTls {
           SslContextBuilder.forClient()
               .sslProvider(SslProvider.JDK)
               .protocols(PROTOCOL)
-              .trustManager(directory.resolve("ca.crt").toFile())
+              .trustManager(PemFiles.openStream(directory.resolve("ca.crt")))
               .keyManager(
-                  directory.resolve("tls.crt").toFile(), directory.resolve("tls.key").toFile())
+                  PemFiles.openStream(directory.resolve("tls.crt")),
+                  PemFiles.openStream(directory.resolve("tls.key")))
               .build();
-    } catch (SSLException e) {
+    } catch (IOException | IllegalArgumentException e) {
       throw new IllegalArgumentException(
-          "cannot load the credentials in " + directory + ": " + e.getMessage(), e);
+          "cannot load the credentials in " + directory + ": " + e, e);
     }
   }
 

@@ -42,6 +42,11 @@ import org.jspecify.annotations.Nullable;
 public final class Node {
   private static final long HANDOVER_POLL_MS = 20;
 
+  /**
+   * How long a shutdown waits for earlier lock holders. The rest of its 5 s is for the transfers.
+   */
+  private static final long HOLDER_TIMEOUT_MS = 3_500;
+
   private final Loop loop;
   private final Store store;
   private final ServerContext context;
@@ -259,12 +264,26 @@ public final class Node {
   }
 
   /**
-   * Prepares a shutdown: refuses new transactions and transfers leaderships. {@code onDone} runs
-   * when none of either remain, which may be never, so the caller applies a timeout.
+   * Prepares a shutdown: refuses new transactions, lets lock holders finish, and transfers
+   * leaderships. {@code onDone} runs when none of either remain, which may be never, so the caller
+   * applies a timeout.
    */
   public void handOver(Runnable onDone) {
-    placement.markStopping();
     coordinator.startDraining("is shutting down");
+    awaitLockHolders(loop.getMonotonicMs(), onDone);
+  }
+
+  /**
+   * A transfer drops the locks of unprepared transactions, so it starts after those of {@code
+   * startMs} have ended.
+   */
+  private void awaitLockHolders(long startMs, Runnable onDone) {
+    if (loop.getMonotonicMs() - startMs < HOLDER_TIMEOUT_MS
+        && shardHost.getShards().stream().anyMatch(shard -> shard.hasEarlierLockHolder(startMs))) {
+      loop.schedule(HANDOVER_POLL_MS, () -> awaitLockHolders(startMs, onDone));
+      return;
+    }
+    placement.markStopping();
     replicaHost.startHandover();
     pollHandover(onDone);
   }

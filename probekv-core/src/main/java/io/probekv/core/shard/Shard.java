@@ -116,6 +116,22 @@ public final class Shard implements StateMachine {
     return leader == null ? null : leader.getLocks().getTable();
   }
 
+  /**
+   * Returns whether an unprepared transaction holds a lock here, and arrived by {@code timeMs} or
+   * is coordinated by this server.
+   */
+  public boolean hasEarlierLockHolder(long timeMs) {
+    return leader != null
+        && leader.getLocks().getRegistry().getTransactions().stream()
+            .anyMatch(
+                transaction ->
+                    transaction.getPrepare() == null
+                        && transaction.hasHolds()
+                        && (transaction.getCreatedMs() <= timeMs
+                            || transaction.getTxnId().serverId()
+                                == environment.loop.getServerId()));
+  }
+
   public ShardStats getStats() {
     return new ShardStats(
         state.getCommitCount(),

@@ -1,5 +1,6 @@
 package io.probekv.server.security;
 
+import io.probekv.transport.PemFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,11 +21,11 @@ public final class CredentialDirectory {
 
   private CredentialDirectory(Path root) throws IOException {
     this.root = root;
-    authorityCertificate = Files.readString(root.resolve("authority/ca.crt"));
+    authorityCertificate = PemFiles.readText(root.resolve("authority/ca.crt"));
     authority =
         new CertificateAuthority(
             new CertificateAuthority.Credential(
-                authorityCertificate, Files.readString(root.resolve("authority/ca.key"))));
+                authorityCertificate, PemFiles.readText(root.resolve("authority/ca.key"))));
   }
 
   /** Creates an authority and a server credential that is valid for {@code hosts}. */
@@ -39,6 +40,7 @@ public final class CredentialDirectory {
     CredentialDirectory directory = open(root);
     directory.writeCredential(
         directory.getServerDirectory(), directory.authority.issueServer(hostNames));
+    writePrivateFile(directory.getServerDirectory().resolve(UserFile.NAME), "");
     return directory;
   }
 
@@ -79,8 +81,9 @@ public final class CredentialDirectory {
     String password = HexFormat.of().formatHex(randomBytes);
     writeCredential(directory, authority.issueUser(name));
     writePrivateFile(directory.resolve("password"), password + "\n");
+    String content = UserFile.readContent(userFile);
     String previousUsers =
-        Files.exists(userFile) ? Files.readString(userFile).stripTrailing() + "\n" : "";
+        content == null || content.isBlank() ? "" : content.stripTrailing() + "\n";
     writePrivateFile(userFile, previousUsers + UserFile.formatLine(name, role, password));
     return directory;
   }

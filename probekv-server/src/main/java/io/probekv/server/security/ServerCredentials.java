@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.probekv.transport.ClientTls;
+import io.probekv.transport.PemFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -52,14 +53,16 @@ record ServerCredentials(
                 .getNotAfter()
                 .toInstant()
                 .toEpochMilli());
+    JdkSslContext dialContext = ClientTls.loadContext(directory);
     requireMatchingKey(certificateFile, keyFile);
     return new ServerCredentials(
-        SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
-            .trustManager(authorityFile.toFile())
+        SslContextBuilder.forServer(
+                PemFiles.openStream(certificateFile), PemFiles.openStream(keyFile))
+            .trustManager(PemFiles.openStream(authorityFile))
             .clientAuth(ClientAuth.OPTIONAL)
             .protocols("TLSv1.3")
             .build(),
-        ClientTls.loadContext(directory),
+        dialContext,
         chain,
         authorities,
         expiryMs / 1000);
@@ -144,7 +147,7 @@ record ServerCredentials(
   }
 
   private static List<X509Certificate> readCertificates(Path file) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
+    try (InputStream input = PemFiles.openStream(file)) {
       List<X509Certificate> certificates =
           CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
               .map(X509Certificate.class::cast)
@@ -163,10 +166,11 @@ record ServerCredentials(
     String failure =
         TrialHandshake.findFailure(
             SslContextBuilder.forClient()
-                .keyManager(certificateFile.toFile(), keyFile.toFile())
+                .keyManager(PemFiles.openStream(certificateFile), PemFiles.openStream(keyFile))
                 .trustManager(InsecureTrustManagerFactory.INSTANCE)
                 .build(),
-            SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+            SslContextBuilder.forServer(
+                    PemFiles.openStream(certificateFile), PemFiles.openStream(keyFile))
                 .trustManager(InsecureTrustManagerFactory.INSTANCE)
                 .build(),
             null);

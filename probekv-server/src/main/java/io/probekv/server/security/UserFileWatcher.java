@@ -32,7 +32,7 @@ final class UserFileWatcher {
     this.hasForeignCertificate = hasForeignCertificate;
     loadedContent = UserFile.readContent(file);
     polledContent = loadedContent;
-    users = UserFile.parseContent(file, Objects.requireNonNullElse(loadedContent, ""));
+    users = parseContent(loadedContent);
   }
 
   UserFile getUsers() {
@@ -63,11 +63,15 @@ final class UserFileWatcher {
     }
   }
 
-  private void adoptContent(@Nullable String content) throws IOException {
+  private UserFile parseContent(@Nullable String content) throws IOException {
     if (content == null) {
       throw new IOException(file + " is missing; to revoke every user, leave it empty");
     }
-    UserFile candidate = UserFile.parseContent(file, content);
+    return UserFile.parseContent(file, content);
+  }
+
+  private void adoptContent(@Nullable String content) throws IOException {
+    UserFile candidate = parseContent(content);
     if (!candidate.isEmpty()
         && !candidate.sharesPasswordWith(users)
         && hasForeignCertificate.getAsBoolean()) {

@@ -174,6 +174,38 @@ final class AuthenticatorTest {
     assertThatThrownBy(this::loadAsMember).hasMessageContaining("is not the key of tls.crt");
   }
 
+  @Test
+  void missingUserFileStopsTheStart() throws Exception {
+    applyMistake(Mistake.MISSING_USER_FILE);
+
+    assertThatThrownBy(this::loadAsMember).hasMessageContaining("users.txt is missing");
+  }
+
+  @Test
+  void filesWorkAsEditorsSaveThem() throws IOException {
+    for (String name :
+        List.of(
+            "authority/ca.crt",
+            "authority/ca.key",
+            "server/ca.crt",
+            "server/tls.crt",
+            "server/tls.key")) {
+      Files.writeString(
+          root.resolve(name),
+          "\uFEFF" + Files.readString(root.resolve(name)).replace("\n", " \r\n"));
+    }
+    Files.writeString(
+        directory.resolve("users.txt"),
+        "# caf\u00E9\n",
+        StandardCharsets.ISO_8859_1,
+        StandardOpenOption.APPEND);
+    CredentialDirectory.open(root).addUser("eve", Role.READ_ONLY);
+    Authenticator authenticator = loadAsMember();
+
+    assertThat(authenticator.findProblem()).isNull();
+    assertThat(authenticator.authenticate("ann", password)).returns(Role.ADMIN, Grant::role);
+  }
+
   private Authenticator loadAsMember() throws IOException {
     Authenticator authenticator = Authenticator.loadFrom(directory, "db1", meters);
     authenticator.markMember();

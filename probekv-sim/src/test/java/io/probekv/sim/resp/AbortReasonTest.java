@@ -2,6 +2,7 @@ package io.probekv.sim.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.txn.Coordinator;
 import io.probekv.sim.NetworkConditions;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.List;
@@ -79,6 +80,24 @@ class AbortReasonTest {
     other.runCommand("TXN.ROLLBACK " + holder);
 
     assertThat(resp.awaitReply(reply)).startsWith("-LOCK_TIMEOUT");
+  }
+
+  @Test
+  void killedBatchDoesNotRunAgain() {
+    String holder = other.beginTransaction("GETFORUPDATE a");
+    List<CompletableFuture<String>> replies = shared.sendPipeline("INCR a", "INCR b");
+    resp.simulator.runForMs(50);
+    Coordinator coordinator = resp.cluster.getServer(1).getNode(0).getCoordinator();
+    resp.cluster
+        .getServer(1)
+        .getProcess()
+        .getLoop(0)
+        .submitTask(
+            () ->
+                coordinator.killTransaction(coordinator.listOldestTransactions(1).get(0).txnId()));
+    other.runCommand("TXN.ROLLBACK " + holder);
+
+    assertThat(replies).map(resp::awaitReply).allMatch(reply -> reply.startsWith("-KILLED"));
   }
 
   @Test

@@ -202,7 +202,9 @@ public final class AutocommitExecutor {
             replies -> replies.forEach(output),
             failure -> {
               ErrorCode code = failure.code();
-              if (code == ErrorCode.OUTCOME_UNKNOWN || code == ErrorCode.TXN_TIMEOUT) {
+              if (code == ErrorCode.OUTCOME_UNKNOWN
+                  || code == ErrorCode.TXN_TIMEOUT
+                  || code == ErrorCode.KILLED) {
                 RespValue reply = RespValue.encodeReply(explainTimeout(failure, null));
                 batch.forEach(command -> output.accept(reply));
               } else if ((code == ErrorCode.DEADLOCK || code == ErrorCode.ABORTED)

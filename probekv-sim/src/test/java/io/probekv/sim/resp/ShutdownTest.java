@@ -1,0 +1,52 @@
+package io.probekv.sim.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.Key;
+import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.resp.SimRespCluster.Client;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** A server shuts down while a transaction holds a lock on a shard that it leads. */
+class ShutdownTest {
+  private final SimRespCluster resp = new SimRespCluster(1);
+  private final int leaderId =
+      resp.cluster.getLeaderId(resp.cluster.getMap().findShard(Key.of("a").getSlot()).id());
+  private final Client client = resp.connect(leaderId % SimRespCluster.SERVER_COUNT + 1, 0);
+  private final AtomicInteger finishedLoopCount = new AtomicInteger();
+
+  @Test
+  void openTransactionCommitsAndThenTheHandoverFinishes() {
+    String token = client.beginTransaction("GETFORUPDATE a");
+    startHandover();
+    resp.simulator.runForMs(1_000);
+    assertThat(client.runCommand("TXN.COMMIT " + token + " SET a 1")).isEqualTo("+OK");
+    resp.simulator.runForMs(500);
+
+    assertThat(finishedLoopCount).hasValue(SimRespCluster.LOOP_COUNT);
+  }
+
+  @Test
+  void abandonedLockLeavesTimeForTheHandover() {
+    client.beginTransaction("GETFORUPDATE a");
+    startHandover();
+    resp.simulator.runForMs(4_500);
+
+    assertThat(finishedLoopCount).hasValue(SimRespCluster.LOOP_COUNT);
+  }
+
+  private void startHandover() {
+    SimServer server = resp.cluster.getServer(leaderId);
+    server
+        .getProcess()
+        .getLoops()
+        .forEach(
+            loop ->
+                loop.submitTask(
+                    () ->
+                        server
+                            .getNode(loop.getLoopIndex())
+                            .handOver(finishedLoopCount::incrementAndGet)));
+  }
+}

@@ -1,0 +1,30 @@
+package io.probekv.transport;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+
+/** Reads PEM files without the byte order marks and spaces that editors add and parsers refuse. */
+public final class PemFiles {
+  private PemFiles() {}
+
+  public static String readText(Path file) throws IOException {
+    String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+    if (!text.contains("-----BEGIN")) {
+      throw new IOException(
+          file + " is not a PEM file in ASCII or UTF-8: it has no -----BEGIN line");
+    }
+    return text.replaceAll("[\\uFEFF\\h]", " ")
+        .lines()
+        .map(String::strip)
+        .collect(Collectors.joining("\n", "", "\n"));
+  }
+
+  public static InputStream openStream(Path file) throws IOException {
+    return new ByteArrayInputStream(readText(file).getBytes(StandardCharsets.UTF_8));
+  }
+}
