@@ -16,6 +16,9 @@ A model tester found two cases on server processes.
 - Beyond 6 MiB in a batch, values that are copied within the store are written separately, by checkpoints and by splits. They need no
   atomicity, because a replay copies the same values. Dropping the snapshot instead would have ended scans that can now continue.
 
+The first version wrote only uncached values separately. The script held, but with five scans instead of two the peak was 5.4 GiB: a
+third of the values were cached, and went to the heap and into the batch.
+
 ## Cost
 
 Each pin makes one more pass over the versions after its snapshot. A scan whose changed values exceed half of the unused budget needs

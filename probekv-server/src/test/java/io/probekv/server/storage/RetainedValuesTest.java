@@ -21,28 +21,36 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A small checkpoint can make a retained snapshot copy any amount of stored values. */
 class RetainedValuesTest {
   private static final byte[] VALUE =
       StoredValues.encodeValue(new byte[1 << 20], StoredValues.NO_EXPIRY, ValueKind.PLAIN);
 
-  @Test
-  void copiesAreWrittenBeforeTheirBatchEnds(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesAreWrittenBeforeTheirBatchEnds(boolean isCached, @TempDir Path directory)
+      throws Exception {
     try (StorageFixture fixture = new StorageFixture(directory.resolve("data"), directory)) {
       Store store = fixture.store;
       RetainedSnapshots snapshots = new RetainedSnapshots(store, 1, "scan");
       KeyLoader loader =
-          new KeyLoader(store, new VersionCache(1 << 20), new SimpleMeterRegistry(), () -> 0);
+          new KeyLoader(store, new VersionCache(64 << 20), new SimpleMeterRegistry(), () -> 0);
       ShardData data = new ShardData(loader, 0, ExpiryCutoff.INITIAL, snapshots);
       RetainedSnapshot snapshot =
           new RetainedSnapshot(1, 1, 0, Key.SLOT_COUNT, ExpiryCutoff.INITIAL, List.of());
       snapshots.startSnapshot(snapshot);
       List<Key> keys = IntStream.range(0, 40).mapToObj(i -> Key.of("key" + i)).toList();
       for (Key key : keys) {
-        store.write(writer -> writer.put(StoreKeys.encodeDataKey(key), VALUE), () -> {});
+        fixture.awaitCallback(
+            onWritten ->
+                store.write(writer -> writer.put(StoreKeys.encodeDataKey(key), VALUE), onWritten));
+        if (isCached) {
+          data.readLatest(key);
+        }
         data.putValue(key, null, 2, false);
       }
       StoreBatch checkpoint = data.takeCheckpoint();

@@ -148,7 +148,7 @@ public final class RetainedSnapshots {
     return true;
   }
 
-  /** Precedes a write of {@code key}. {@code newest} is null if only the store has the key. */
+  /** Precedes a write of {@code key}. {@code newest} may be null if the store has its value. */
   void recordWrite(Key key, @Nullable Version newest) {
     PendingValue value = null;
     for (Entry entry : entries) {
@@ -237,12 +237,8 @@ public final class RetainedSnapshots {
           && (pending.replacesStored() || store.get(source.encodeKey(storeKey)) == null)) {
         byte[] key = target.encodeKey(storeKey);
         byte[] value = pending.value() != null ? pending.value() : encodeValue(store.get(storeKey));
-        if (pending.value() == null) {
-          // No limit bounds these, and a replay of the log would copy the same value.
-          writer.putSeparately(key, value);
-        } else {
-          writer.put(key, value);
-        }
+        // No limit bounds these, and they stay right if a crash makes the replica replay its log.
+        writer.putSeparately(key, value);
         writtenBytes += key.length + value.length;
       }
     }

@@ -41,6 +41,11 @@ public final class ShardData {
   /** The objects that hold one earlier value of a snapshot, while it is read and then pinned. */
   private static final int EARLIER_VALUE_OVERHEAD_BYTES = 150;
 
+  /**
+   * Retained snapshots take larger values from the store: one commit can replace the whole cache.
+   */
+  private static final int MAX_COPIED_VERSION_BYTES = 256;
+
   private final KeyLoader loader;
   private final VersionCache cache;
   private final Store store;
@@ -473,7 +478,11 @@ public final class ShardData {
             ? cache.getVersion(superseded).getDirtyIndex()
             : Integer.MAX_VALUE;
     if (!retainedSnapshots.isEmpty()) {
-      retainedSnapshots.recordWrite(key, hasPrevious ? cache.getVersion(superseded) : null);
+      boolean copiesValue =
+          hasPrevious
+              && (dirtyIndex < dirtyPositions.size()
+                  || cache.getVersion(superseded).getSizeBytes() <= MAX_COPIED_VERSION_BYTES);
+      retainedSnapshots.recordWrite(key, copiesValue ? cache.getVersion(superseded) : null);
       dirtyBytes += hasPrevious ? cache.getVersion(superseded).getSizeBytes() : 0;
     }
     Version version = cache.appendVersion(key, stored, superseded, commitTimestamp);
