@@ -66,4 +66,7 @@ public interface ReplicatedLog {
    * removed from the end of each of the state machine's ranges.
    */
   void forkGroup(int childGroupId, StoreBatch childState);
+
+  /** Returns the last index that is durable on every member, or 0 unless this replica leads. */
+  long getIndexOnAllMembers();
 }

@@ -155,6 +155,7 @@ final class ShardLeader {
     locks.tick();
     participant.getVoter().abortStalledDependents();
     owners.checkOwners();
+    locks.getStripes().getConfirmer().tick();
     locks.getStripes().getPlanner().tick(context.getEndSlot());
     collector.tick();
     splitter.tick();

@@ -17,6 +17,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.disk.SimDisk;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,43 @@ final class AcceptLossTest extends TwoShardFixture {
 
     assertThat(commitCount).isPositive();
     assertThat(readBothKeys()).containsOnly(Long.toString(1 + commitCount));
+  }
+
+  @Test
+  void creditsAvoidStripesThatAReplicaOfTheHomeKeyHasNotLogged() {
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    restripeSecondKey(0, 1);
+    restripeSecondKey(1, 0);
+    observer.kill();
+    restripeSecondKey(0, 1);
+    assertThat(creditWithLease()).isEqualTo("0");
+
+    observer.start();
+    simulator.runForMs(2000);
+    assertThat(creditWithLease()).isEqualTo("1");
+
+    restartServers();
+    cluster.getServers().stream()
+        .filter(server -> server != coordinator && server.findShard(2) != null)
+        .findFirst()
+        .orElseThrow()
+        .kill();
+    simulator.runForMs(3000);
+    assertThat(creditWithLease()).isEqualTo("2");
+  }
+
+  /** Renews the coordinator's lease, commits a credit, and returns the first stripe's value. */
+  private String creditWithLease() {
+    network.deliverMessage(
+        new Envelope(
+            coordinator.getId(),
+            getLeader(2).getId(),
+            new ShardMessage.QueryStripes(2, 0, secondKey)));
+    simulator.runForMs(20);
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    simulator.runForMs(20);
+    return new String(
+        getLeader(1).getShard(1).readAppliedValue(secondKey.getStripe(1)), StandardCharsets.UTF_8);
   }
 
   @Test

@@ -38,6 +38,8 @@ public final class Applier implements ReplicatedLog {
     long appendCommand(byte[] command);
 
     void confirmLeadership(Runnable onConfirmed);
+
+    long getIndexOnAllMembers();
   }
 
   private final HostContext context;
@@ -294,6 +296,11 @@ public final class Applier implements ReplicatedLog {
     if (proposer != null) {
       proposer.confirmLeadership(onConfirmed);
     }
+  }
+
+  @Override
+  public long getIndexOnAllMembers() {
+    return proposer == null ? 0 : proposer.getIndexOnAllMembers();
   }
 
   @Override

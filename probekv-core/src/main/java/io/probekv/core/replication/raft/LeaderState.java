@@ -117,6 +117,14 @@ public final class LeaderState implements Applier.Proposer {
   }
 
   @Override
+  public long getIndexOnAllMembers() {
+    return replicator
+        .streamSenders()
+        .mapToLong(LogSender::getMatchIndex)
+        .reduce(log.getDurableIndex(), Math::min);
+  }
+
+  @Override
   public long appendCommand(byte[] command) {
     return replicator.appendEntry(EntryTypes.COMMAND, command);
   }

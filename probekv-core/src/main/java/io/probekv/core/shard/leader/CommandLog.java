@@ -62,6 +62,7 @@ public final class CommandLog {
   private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
   private Proposal open = new Proposal();
   private WireWriter output = new WireWriter(INITIAL_BUFFER_BYTES);
+  private long lastProposedIndex;
   private boolean flushScheduled;
   private boolean closed;
 
@@ -154,6 +155,7 @@ public final class CommandLog {
       output.truncate(0);
     }
     proposal.index = replica.propose(entry);
+    lastProposedIndex = proposal.index;
     proposal.proposedAtMicros = loop.getMonotonicMicros();
     unapplied.add(proposal);
   }
@@ -173,6 +175,10 @@ public final class CommandLog {
 
   public boolean isClosed() {
     return closed;
+  }
+
+  public long getLastProposedIndex() {
+    return lastProposedIndex;
   }
 
   public void close() {

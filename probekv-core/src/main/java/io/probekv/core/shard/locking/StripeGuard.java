@@ -4,6 +4,7 @@ import io.probekv.core.lock.LockTable;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.leader.StripeConfirmer;
 import io.probekv.core.stripe.StripePlanner;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Decimals;
@@ -35,6 +36,7 @@ public final class StripeGuard {
   private final Function<Key, OptionalLong> readCounter;
   private final Map<Key, Integer> stripeCounts;
   private final StripePlanner planner;
+  private final StripeConfirmer confirmer;
 
   /**
    * The undecided transactions that add stripes, by home key. Those stripes may have credits before
@@ -53,6 +55,7 @@ public final class StripeGuard {
     this.readCounter = readCounter;
     data = context.state.getData();
     stripeCounts = data.getStripeIndex().getStripeCounts();
+    confirmer = new StripeConfirmer(context);
     planner =
         new StripePlanner(
             context.loop,
@@ -65,6 +68,10 @@ public final class StripeGuard {
 
   public StripePlanner getPlanner() {
     return planner;
+  }
+
+  public StripeConfirmer getConfirmer() {
+    return confirmer;
   }
 
   /** Returns whether {@code key} may hold only a part of a counter. */
@@ -120,7 +127,7 @@ public final class StripeGuard {
    */
   private int countLeasableStripes(Key key) {
     pendingMerges.removeIf(merge -> merge.transaction.released);
-    int stripeCount = stripeCounts.getOrDefault(key, 0);
+    int stripeCount = confirmer.getUsableCount(key);
     for (PendingMerge merge : pendingMerges) {
       if (merge.key.equals(key)) {
         stripeCount = Math.min(stripeCount, merge.stripeCount);

@@ -202,6 +202,7 @@ final class Format1 {
         List.of(),
         metadata.prepares().stream().map(Prepare::upgrade).toList(),
         metadata.unloggedOutcomes().stream().map(Outcome::upgrade).toList(),
-        metadata.fences().stream().map(Fence::upgrade).toList());
+        metadata.fences().stream().map(Fence::upgrade).toList(),
+        List.of());
   }
 }

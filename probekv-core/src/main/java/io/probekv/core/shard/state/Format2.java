@@ -80,6 +80,7 @@ public final class Format2 {
         metadata.stripedKeys(),
         metadata.prepares(),
         metadata.unloggedOutcomes(),
-        metadata.fences());
+        metadata.fences(),
+        List.of());
   }
 }

@@ -3,6 +3,7 @@ package io.probekv.core.shard.state;
 import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.core.shard.data.RetainedSnapshot;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.LogicalWrites;
@@ -187,4 +188,11 @@ public sealed interface ShardCommand {
   @Tag(30)
   @Since(ClusterVersions.SECOND)
   record ClockReading(@Fixed long timestamp, long shardTime) implements ShardCommand {}
+
+  /**
+   * Records that every member has logged the listing of {@code stripes}, so credits may use them.
+   */
+  @Tag(40)
+  @Since(ClusterVersions.SECOND)
+  record ConfirmStripes(List<StripedKey> stripes) implements ShardCommand {}
 }

@@ -5,7 +5,9 @@ import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreWriter;
 import io.probekv.protocol.StripedKey;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.Since;
 import java.util.List;
 import java.util.Objects;
 
@@ -24,7 +26,8 @@ record ShardMetadata(
     List<StripedKey> stripedKeys,
     List<ShardCommand.Prepare> prepares,
     List<ShardCommand.Outcome> unloggedOutcomes,
-    List<ShardCommand.Fence> fences) {
+    List<ShardCommand.Fence> fences,
+    @Since(ClusterVersions.SECOND) List<StripedKey> confirmedStripes) {
   static final int FORMAT_VERSION = 3;
   static final String DIRECTORY = "shard";
 
@@ -50,7 +53,8 @@ record ShardMetadata(
       long shardTime,
       ExpiryCutoff cutoff,
       long earliestExpiry,
-      List<StripedKey> stripedKeys) {
+      List<StripedKey> stripedKeys,
+      List<StripedKey> confirmedStripes) {
     return new ShardMetadata(
         FORMAT_VERSION,
         firstSlot,
@@ -65,7 +69,8 @@ record ShardMetadata(
         stripedKeys,
         List.of(),
         List.of(),
-        List.of());
+        List.of(),
+        confirmedStripes);
   }
 
   static ShardMetadata readFrom(Store store, int shardId) {

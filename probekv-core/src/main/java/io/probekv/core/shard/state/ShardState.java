@@ -67,6 +67,7 @@ public final class ShardState {
             metadata.cutoff(),
             new RetainedSnapshots(store, shardId, ShardMetadata.DIRECTORY + "/scan"));
     data.getStripeIndex().addKeys(metadata.stripedKeys());
+    data.getStripeIndex().confirmStripes(metadata.confirmedStripes());
     sweeper =
         new ExpirySweeper(
             store,
@@ -91,6 +92,7 @@ public final class ShardState {
                 ShardClock.INITIAL_TIME,
                 ExpiryCutoff.INITIAL,
                 ExpirySweeper.NEVER,
+                List.of(),
                 List.of())
             .writeTo(writer, shardId);
   }
@@ -230,6 +232,8 @@ public final class ShardState {
     } else if (command instanceof ShardCommand.CompleteSnapshot completion) {
       data.getRetainedSnapshots()
           .completeSnapshot(completion.snapshot(), completion.keys(), completion.values());
+    } else if (command instanceof ShardCommand.ConfirmStripes confirmation) {
+      data.getStripeIndex().confirmStripes(confirmation.stripes());
     } else if (command instanceof ShardCommand.DropSnapshot drop) {
       data.getRetainedSnapshots().dropSnapshot(drop.id());
     } else {
@@ -253,7 +257,8 @@ public final class ShardState {
             readShardTime(),
             getCutoff(),
             applier.getEarliestExpiry(),
-            data.getStripeIndex().listKeys(split.splitSlot(), endSlot));
+            data.getStripeIndex().listKeys(split.splitSlot(), endSlot),
+            data.getStripeIndex().listConfirmed(split.splitSlot(), endSlot));
     endSlot = split.splitSlot();
     data.getStripeIndex().removeKeysFrom(endSlot);
     StoreBatch childFeed = feed.forkState(split.childShardId());
@@ -296,7 +301,8 @@ public final class ShardState {
             data.getStripeIndex().listKeys(firstSlot, endSlot),
             transactions.listPrepares(),
             transactions.listUnloggedOutcomes(),
-            transactions.listFences());
+            transactions.listFences(),
+            data.getStripeIndex().listConfirmed(firstSlot, endSlot));
     applier.onCheckpointTaken();
     StoreBatch outcomes = transactions.takeCheckpoint();
     StoreBatch changes = feed.takeCheckpoint();
