@@ -66,12 +66,15 @@ final class ChangeBuckets implements Closeable {
 
   /** Changes must be added in timestamp order. */
   void addChange(Change change) throws IOException {
-    WireWriter buffer = buffers[change.write().key().getSlot() / slotsPerBucket];
+    int index = change.write().key().getSlot() / slotsPerBucket;
+    WireWriter buffer = buffers[index];
     int previousSize = buffer.size();
     CODEC.write(buffer, change);
     bufferedBytes += buffer.size() - previousSize;
     if (bufferedBytes > maxBufferedBytes) {
-      spillBuffers();
+      spillBuffers(0, buffers.length);
+    } else if (buffer.size() > TARGET_BUCKET_BYTES) {
+      spillBuffers(index, index + 1);
     }
   }
 
@@ -120,11 +123,11 @@ final class ChangeBuckets implements Closeable {
     }
   }
 
-  private void spillBuffers() throws IOException {
+  private void spillBuffers(int firstIndex, int endIndex) throws IOException {
     if (directory == null) {
       directory = Files.createTempDirectory(parentDirectory, "probekv-restore-");
     }
-    for (int index = 0; index < buffers.length; index++) {
+    for (int index = firstIndex; index < endIndex; index++) {
       if (buffers[index].size() > 0) {
         try (DataOutputStream output =
             new DataOutputStream(
@@ -142,10 +145,10 @@ final class ChangeBuckets implements Closeable {
           spilled.maxChunkBytes = Math.max(spilled.maxChunkBytes, buffers[index].size());
           output.writeInt((int) spilled.checksum.getValue());
         }
+        bufferedBytes -= buffers[index].size();
         buffers[index] = new WireWriter(0);
       }
     }
-    bufferedBytes = 0;
   }
 
   private static Path getFile(Path directory, int index) {
