@@ -66,7 +66,8 @@ public final class Node {
             context.startMap,
             context.activeVersion,
             index -> context.getNode(index).placement,
-            context.mapListener);
+            context.mapListener,
+            logStore::isDiskFull);
     clock =
         new ClusterClock(
             loop, placement.getRouter(), context.clockStore, index -> context.getNode(index).clock);

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class Placement implements ReplicaListener {
   private final ActiveVersion activeVersion;
   private final IntFunction<Placement> placementsByLoop;
   private final Consumer<ClusterMap> mapListener;
+  private final BooleanSupplier isDiskFull;
   private final MapRouter router;
   private final LoopMeter meter;
   private @Nullable ServerPlacement server;
@@ -62,7 +64,9 @@ public final class Placement implements ReplicaListener {
       ClusterMap map,
       ActiveVersion activeVersion,
       IntFunction<Placement> placementsByLoop,
-      Consumer<ClusterMap> mapListener) {
+      Consumer<ClusterMap> mapListener,
+      BooleanSupplier isDiskFull) {
+    this.isDiskFull = isDiskFull;
     this.loop = loop;
     this.activeVersion = activeVersion;
     this.placementsByLoop = placementsByLoop;
@@ -250,7 +254,7 @@ public final class Placement implements ReplicaListener {
     }
     scanReplicas();
     if (loop.getLoopIndex() == 0) {
-      getServer().tick();
+      getServer().tick(isDiskFull.getAsBoolean());
     }
   }
 

@@ -40,6 +40,7 @@ final class PlacementClient {
   private List<SlowServer> slowServers = List.of();
   private boolean isReportRequested = true;
   private boolean isStopping;
+  private boolean isDiskFull;
 
   PlacementClient(Loop loop, MapRouter router, ServerMap serverMap, ActiveVersion activeVersion) {
     this.loop = loop;
@@ -79,7 +80,8 @@ final class PlacementClient {
     sendReport();
   }
 
-  void tick() {
+  void tick(boolean hasFullDisk) {
+    isDiskFull = hasFullDisk;
     if (loop.getMonotonicMs() >= nextReportMs || (isReportRequested && unansweredCount == 0)) {
       if (unansweredCount > 0) {
         router.suspectPlacementLeader(lastRecipientId);
@@ -98,7 +100,7 @@ final class PlacementClient {
             map.version(),
             activeVersion.getClusterVersion(),
             nowMs - startMs,
-            isStopping,
+            isStopping || isDiskFull,
             List.copyOf(loopReports)));
     isReportRequested = false;
     unansweredCount++;

@@ -60,8 +60,8 @@ final class ServerPlacement {
     client.setLoopReport(loopIndex, report);
   }
 
-  void tick() {
-    client.tick();
+  void tick(boolean isDiskFull) {
+    client.tick(isDiskFull);
     forwarder.tick();
     PlacementLeader leader = findLeader();
     if (group != null) {
