@@ -12,6 +12,10 @@ coordinator already knows that from the deadlock detector. A timeout alone was r
 abort uncontended holders. The condition reaches another loop's token in the ignorable component `isOnlyForBlocker`; an owner
 of 1.0.0 rolls back without it.
 
+Behind a full queue, the first fix aborted only the loop's own tokens, and a model tester kept a forwarded holder's commit
+unread. A connection now remembers its latest 32 forwarded holders. A holder that has never used the connection is unknown to
+it, so that commit waits for the reads, which each end by themselves.
+
 **Cost.** A contended holder is also aborted behind reads that are slow for another reason.
 
 **Tests.** `SnapshotReadStallTest`; checks/bugs/resp/snapshot-read-stalls-holder.py.

@@ -1,10 +1,12 @@
 package io.probekv.protocol;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -132,10 +134,26 @@ public final class WriteBuffer {
     for (Key key : keys) {
       writes.add(writesByKey.get(key));
       if (unmergedWrites.containsKey(key)) {
-        laterWrites.put(key, List.copyOf(unmergedWrites.get(key)));
+        laterWrites.put(key, createPrefixView(unmergedWrites.get(key)));
       }
     }
     return new View(keys, writes, laterWrites);
+  }
+
+  /** Returns the current elements of the append-only list {@code writes}, without a copy. */
+  private static List<Write> createPrefixView(List<Write> writes) {
+    int writeCount = writes.size();
+    return new AbstractList<>() {
+      @Override
+      public Write get(int index) {
+        return writes.get(Objects.checkIndex(index, writeCount));
+      }
+
+      @Override
+      public int size() {
+        return writeCount;
+      }
+    };
   }
 
   /**

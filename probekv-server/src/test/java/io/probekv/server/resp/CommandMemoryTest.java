@@ -3,7 +3,9 @@ package io.probekv.server.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.server.resp.codec.RespCommand;
 import io.probekv.server.resp.scheduling.RespService;
@@ -39,6 +41,26 @@ class CommandMemoryTest {
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - earlierBytes).isLessThan(50 << 20);
     assertThat(connection.replies).endsWith("*2\r\n+OK\r\n:100\r\n");
+  }
+
+  @Test
+  void blockAppliesEachUnmergedWriteOnceForAllReads() {
+    submitCommand(connection, "MULTI");
+    submitCommand(connection, "ADD k " + Long.MAX_VALUE);
+    for (int i = 0; i < 3_000; i++) {
+      submitCommand(connection, "ADD k 1");
+      submitCommand(connection, "EXISTS k k k k");
+    }
+    submitCommand(connection, "EXEC");
+    loop.advanceClock(0);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long earlierBytes = threads.getCurrentThreadAllocatedBytes();
+    coordinator.answerNextRequest(
+        new TxnReply.Values(List.of(Decimals.formatLong(-Long.MAX_VALUE)), 1));
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - earlierBytes).isLessThan(30 << 20);
+    coordinator.answerNextRequest(new Reply.Ok());
+    assertThat(connection.firstWords).endsWith("*6001");
   }
 
   @Test

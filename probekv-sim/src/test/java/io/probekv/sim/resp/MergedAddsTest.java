@@ -50,6 +50,19 @@ class MergedAddsTest {
   }
 
   @Test
+  void readsOfABlockSeeItsUnmergedWrites() {
+    client.runCommand("SET k -" + Long.MAX_VALUE);
+    String block =
+        "MULTI;ADD k %d;ADD k 500;GET k;INCR k;TTL k;SET k 777;GET k;EXPIRE k 1000;INCR k;TTL k;DEL k;EXISTS k;INCR k;TTL k;EXEC"
+            .formatted(Long.MAX_VALUE);
+
+    assertThat(client.sendPipeline(block.split(";", -1)))
+        .map(resp::awaitReply)
+        .endsWith("[+OK, +OK, 500, :501, :-1, +OK, 777, :1, :778, :1000, :1, :0, :1, :-1]");
+    assertThat(client.runCommand("GET k")).isEqualTo("1");
+  }
+
+  @Test
   void pipelinedAddsHaveTheirOwnResults() {
     client.runCommand("SET k " + Long.MAX_VALUE);
 

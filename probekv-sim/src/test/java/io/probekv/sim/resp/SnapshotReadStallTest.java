@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,9 +35,11 @@ class SnapshotReadStallTest {
     assertThat(resp.awaitReply(holderReply)).startsWith("-ABORTED");
   }
 
-  @Test
-  void cycleThroughAnUnreadCommitEndsWithinTwoSeconds() {
-    String token = shared.beginTransaction("GETFORUPDATE merchant");
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cycleThroughAnUnreadCommitEndsWithinTwoSeconds(boolean beginsHere) {
+    String token = (beginsHere ? shared : other).beginTransaction("");
+    shared.runCommand("TXN.GETFORUPDATE " + token + " merchant");
     CompletableFuture<String> payment = startPayment();
     sendReads("MGET a b c d", 15_000);
     shared.sendPipeline("TXN.COMMIT " + token);

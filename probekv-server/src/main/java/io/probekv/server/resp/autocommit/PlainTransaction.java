@@ -8,8 +8,6 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.RequestException;
-import io.probekv.protocol.ValueKind;
-import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteBuffer;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
@@ -219,24 +217,20 @@ final class PlainTransaction {
     List<RespValue> replies = new ArrayList<>(commands.size());
     int offset = 0;
     long copiedBytes = 0;
+    BufferedKeyStates keyStates = new BufferedKeyStates(stored);
     try {
       for (DataCommand command : commands) {
-        WriteBuffer.View view = buffer.createView(command.readKeys());
-        if (command.needsValues()) {
-          copiedBytes +=
-              countValueBytes(stored.values().subList(offset, offset + command.readKeys().size()));
-        }
-        // The coordinator bounds stored values, but a buffered value can be copied many times too.
-        for (Write write : view.writes()) {
-          copiedBytes +=
-              command.needsValues() && write instanceof Write.Put put ? put.value().length : 0;
+        List<KeyState> states = keyStates.listStates(buffer.createView(command.readKeys()), offset);
+        // The coordinator bounds stored values, but a reply can repeat them, and buffered ones too.
+        for (KeyState state : states) {
+          copiedBytes += command.needsValues() && state.value() != null ? state.value().length : 0;
         }
         if (copiedBytes > Limits.MAX_REPLY_BYTES) {
           throw new RequestException(
               ErrorCode.ERR,
               Limits.describeExcess("reply size in bytes", copiedBytes, Limits.MAX_REPLY_BYTES));
         }
-        replies.add(command.body().evaluate(listStates(view, stored, offset), buffer));
+        replies.add(command.body().evaluate(states, buffer));
         offset += command.readKeys().size();
       }
     } catch (RequestException e) {
@@ -252,29 +246,6 @@ final class PlainTransaction {
       sizeBytes += value == null ? 0 : value.length;
     }
     return sizeBytes;
-  }
-
-  /** Returns the keys of {@code view}, whose stored values start at {@code offset}. */
-  private static List<KeyState> listStates(
-      WriteBuffer.View view, TxnReply.Values stored, int offset) {
-    int keyCount = view.keys().size();
-    List<KeyState> states = new ArrayList<>(keyCount);
-    for (int i = 0; i < keyCount; i++) {
-      Write write = view.writes().isEmpty() ? null : view.writes().get(i);
-      if (write instanceof Write.Put put) {
-        // No command modifies the array, and a block can read it 100,000 times.
-        states.add(new KeyState(put.value(), put.ttlMs(), put.kind()));
-      } else {
-        byte[] storedValue = stored.values().get(offset + i);
-        byte[] value = write == null ? storedValue : WriteBuffer.applyWrite(write, storedValue);
-        states.add(
-            new KeyState(
-                value,
-                value == null ? 0 : stored.getTtlMs(offset + i),
-                write == null ? stored.getKind(offset + i) : ValueKind.PLAIN));
-      }
-    }
-    return states;
   }
 
   private void sendRequest(TxnRequest request, Consumer<Reply> callback) {

@@ -165,9 +165,10 @@ final class JobRunner {
 
   /**
    * Aborts this loop's locking transactions whose latest command was on this connection, and
-   * returns whether there was one.
+   * returns whether there was one. Other loops abort theirs later, if they block others.
    */
   boolean tryAbortLockHolders(TokenMessage.Rollback rollback) {
+    service.getTokenRouter().abortForwardedBlockers(connectionId, rollback.cause());
     return service.getTokenTable().tryAbortLockHolders(connectionId, rollback);
   }
 

@@ -3,6 +3,7 @@ package io.probekv.server.resp.token;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.protocol.peer.TxnToken;
 import io.probekv.server.resp.attempt.ClientIdentity;
@@ -39,6 +40,9 @@ public final class TokenRouter {
 
   /** Under 2 s, the shortest default timeout of stock clients. */
   private static final int TIMEOUT_TICKS = 7;
+
+  /** A token can end on another connection unnoticed, so only the latest ones are kept. */
+  private static final int MAX_HOLDERS_PER_CONNECTION = 32;
 
   /** A command waits for up to 10 s for this server's start. */
   private static final int START_TIMEOUT_TICKS = 40;
@@ -111,6 +115,13 @@ public final class TokenRouter {
 
   private boolean isLockWaitCheckScheduled;
   private final UnconfirmedRollbacks rollbacks = new UnconfirmedRollbacks();
+
+  /**
+   * Each connection's tokens, with their users, whose latest forwarded command was a successful
+   * locking read.
+   */
+  private final Map<Long, Map<TxnToken, String>> holdersByConnectionId = new HashMap<>();
+
   private long nextCallId;
   private long tickCount;
 
@@ -191,6 +202,18 @@ public final class TokenRouter {
           new TokenMessage.ConnectionState(owner.loopIndex(), connectionId, false));
     }
     ownersByConnectionId.remove(connectionId);
+    holdersByConnectionId.remove(connectionId);
+  }
+
+  /**
+   * Asks the owners of the connection's forwarded lock holders to roll back those that block
+   * others.
+   */
+  public void abortForwardedBlockers(long connectionId, Reply.Failure cause) {
+    TokenMessage.Step rollback = new TokenMessage.Rollback(cause, true);
+    holdersByConnectionId
+        .getOrDefault(connectionId, Map.of())
+        .forEach((token, user) -> executeStep(connectionId, user, token, rollback, reply -> {}));
   }
 
   public void handleMessage(int senderId, TokenMessage message) {
@@ -318,7 +341,25 @@ public final class TokenRouter {
     }
     if (response.reply() != null) {
       callsById.remove(response.callId());
+      recordHolder(call.request, response.reply());
       call.callback.accept(response.reply());
+    }
+  }
+
+  private void recordHolder(TokenMessage.Request request, Reply reply) {
+    if (request.token().isReadOnly() || !ownersByConnectionId.containsKey(request.connectionId())) {
+      return;
+    }
+    Map<TxnToken, String> holders =
+        holdersByConnectionId.computeIfAbsent(
+            request.connectionId(), unused -> new LinkedHashMap<>());
+    if (reply instanceof TxnReply.Values) {
+      holders.put(request.token(), request.user());
+      if (holders.size() > MAX_HOLDERS_PER_CONNECTION) {
+        holders.remove(holders.keySet().iterator().next());
+      }
+    } else if (reply instanceof Reply.Ok || !(request.step() instanceof TokenMessage.Rollback)) {
+      holders.remove(request.token());
     }
   }
 

@@ -75,6 +75,11 @@ public final class TokenTable {
     TokenTransaction transaction = transactions.get(token);
     if (transaction != null && transaction.user.equals(user)) {
       if (transaction.connectionId != connectionId) {
+        if (step instanceof TokenMessage.Rollback rollback && rollback.isOnlyForBlocker()) {
+          callback.accept(
+              Reply.Failure.of(ErrorCode.ERR, "the token has moved to another connection"));
+          return;
+        }
         detachTransaction(transaction);
         attachTransaction(transaction, connectionId);
       }
