@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterInitializer {
   private static final int MAX_CONCURRENT_CALLS = 32;
   private static final long RETRY_MS = 100;
+  private static final Duration SEED_TIMEOUT = Duration.ofSeconds(3);
 
   private final ExecutorService executor;
   private final ClientOptions options;
@@ -57,7 +58,8 @@ public final class ClusterInitializer {
   /**
    * Gives every server its identity and returns the cluster's first map.
    *
-   * @param addresses the servers, which get the ids 1, 2, ... in this order
+   * @param addresses the servers, which get the ids 1, 2, ... in this order; their empty seeds
+   *     follow
    * @param shardCount the number of shards, or 0 for the default; an existing cluster keeps its own
    * @param timeout how long to wait for servers that do not answer yet
    */
@@ -73,7 +75,9 @@ public final class ClusterInitializer {
     }
   }
 
-  private ClusterMap assignServers(List<String> addresses, int shardCount) throws IOException {
+  private ClusterMap assignServers(List<String> listedAddresses, int shardCount)
+      throws IOException {
+    List<String> addresses = new ArrayList<>(listedAddresses);
     List<ClusterReply> identities = awaitIdentities(addresses);
     BootstrapPlan plan = findExistingPlan(identities);
     int clusterVersion = chooseClusterVersion(addresses);
@@ -101,12 +105,20 @@ public final class ClusterInitializer {
   /**
    * Waits until a server has joined a cluster, or no seed of any server can belong to one.
    * Otherwise a server that has lost its disk would found a second cluster.
+   *
+   * <p>Empty seeds are appended to {@code addresses}, so that concurrent runs that list different
+   * servers have the same arbiter.
    */
   private List<ClusterReply> awaitIdentities(List<String> addresses) throws IOException {
     while (true) {
       List<ClusterReply> identities = callServers(addresses, new ClusterRequest.GetIdentity());
-      Set<String> seeds =
-          findExistingPlan(identities) == null ? listUnconfirmedSeeds(identities) : Set.of();
+      if (findExistingPlan(identities) != null) {
+        return identities;
+      }
+      Set<String> seeds = addEmptySeeds(addresses, identities);
+      if (addresses.size() > identities.size()) {
+        continue;
+      }
       if (seeds.isEmpty()) {
         return identities;
       }
@@ -119,6 +131,30 @@ public final class ClusterInitializer {
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MS));
     }
+  }
+
+  /**
+   * Adds the unlisted, empty seeds to {@code addresses}, and returns those that may not be empty.
+   */
+  private Set<String> addEmptySeeds(List<String> addresses, List<ClusterReply> identities) {
+    Set<Long> nonces = new HashSet<>();
+    identities.forEach(identity -> nonces.add(((ClusterReply.Unassigned) identity).nonce()));
+    List<String> seeds = List.copyOf(listUnconfirmedSeeds(identities));
+    List<Reply> replies =
+        ServerConnection.sendToAll(
+            seeds,
+            Conversions.toConnectionOptions(options),
+            new ClusterRequest.GetIdentity(),
+            SEED_TIMEOUT);
+    Set<String> unconfirmedSeeds = new TreeSet<>();
+    for (int i = 0; i < seeds.size(); i++) {
+      if (!(replies.get(i) instanceof ClusterReply.Unassigned seed)) {
+        unconfirmedSeeds.add(seeds.get(i));
+      } else if (nonces.add(seed.nonce())) {
+        addresses.add(seeds.get(i));
+      }
+    }
+    return unconfirmedSeeds;
   }
 
   /** The plan is as old as its cluster, so it may give an empty server the id of a removed one. */

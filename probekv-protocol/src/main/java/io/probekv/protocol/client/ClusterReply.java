@@ -16,8 +16,7 @@ public sealed interface ClusterReply extends Reply {
   /**
    * The server belongs to no cluster yet. See {@link BootstrapPlan} for {@code nonce}.
    *
-   * @param unconfirmedSeeds the server's seeds that have not answered that they belong to none
-   *     either
+   * @param unconfirmedSeeds the server's seeds, which may belong to a cluster
    */
   @Tag(33)
   record Unassigned(String zone, String address, @Fixed long nonce, List<String> unconfirmedSeeds)

@@ -139,7 +139,7 @@ public final class Bootstrapper implements AutoCloseable {
     }
     if (!isAssigned()) {
       return new ClusterReply.Unassigned(
-          settings.zone(), settings.address(), nonce, seedPoller.listUnconfirmedSeeds());
+          settings.zone(), settings.address(), nonce, settings.seeds());
     }
     return new ClusterReply.Assigned(membership.join().plan(), nonce);
   }

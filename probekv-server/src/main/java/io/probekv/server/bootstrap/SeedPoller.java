@@ -17,8 +17,6 @@ import io.probekv.transport.ServerConnection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +28,6 @@ final class SeedPoller {
   private final JoinSettings settings;
   private final long nonce;
   private final @Nullable ServerIdentity storedIdentity;
-  private final Set<String> unassignedSeeds = ConcurrentHashMap.newKeySet();
   private final Map<String, String> lastErrorsBySeed = new HashMap<>();
   private int nextSeedIndex;
 
@@ -38,11 +35,6 @@ final class SeedPoller {
     this.settings = settings;
     this.nonce = nonce;
     this.storedIdentity = storedIdentity;
-  }
-
-  /** Returns the seeds that may belong to a cluster. Any thread may call it. */
-  List<String> listUnconfirmedSeeds() {
-    return settings.seeds().stream().filter(seed -> !unassignedSeeds.contains(seed)).toList();
   }
 
   /** Returns why the data directory cannot be used in the cluster of {@code map}, or null. */
@@ -64,15 +56,12 @@ final class SeedPoller {
     try (ServerConnection connection = ServerConnection.open(seed, settings.options().get())) {
       if (connection.call(new ClusterRequest.GetIdentity(), ClusterReply.class)
           instanceof ClusterReply.Assigned assigned) {
-        unassignedSeeds.remove(seed);
         return joinCluster(seed, connection, assigned.plan());
       }
-      unassignedSeeds.add(seed);
     } catch (RequestFailedException e) {
       if (e.getCode() == ErrorCode.ERR) {
         throw e;
       }
-      unassignedSeeds.remove(seed);
       logFailure(seed, String.valueOf(e.getMessage()));
     }
     return null;

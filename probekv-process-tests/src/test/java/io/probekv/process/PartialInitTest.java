@@ -1,0 +1,54 @@
+package io.probekv.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.cli.admin.ClusterInitializer;
+import io.probekv.cli.cluster.LoopbackPorts;
+import io.probekv.client.ClientOptions;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerInfo;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code init} lists only some of the empty servers that have each other as seeds. */
+@Timeout(180)
+final class PartialInitTest {
+  @TempDir Path directory;
+
+  @TempDir(factory = SharedMemoryFactory.class)
+  Path counterDirectory;
+
+  @Test
+  void initOfEachServerAloneFoundsOneCluster() throws IOException {
+    int port = LoopbackPorts.findFreeRange(6);
+    String first = "127.0.0.1:" + port;
+    String second = "127.0.0.1:" + (port + 3);
+    try (ExtraServer firstServer = startServer("a", first, second);
+        ExtraServer secondServer = startServer("b", second, "localhost:" + port)) {
+      firstServer.awaitOutput("belongs to no cluster");
+      secondServer.awaitOutput("belongs to no cluster");
+      ClusterMap map = initializeServer(first);
+      assertThat(map.servers()).map(ServerInfo::address).containsExactly(first, second);
+      assertThat(initializeServer(second).clusterId()).isEqualTo(map.clusterId());
+    }
+  }
+
+  private ExtraServer startServer(String zone, String address, String seed) throws IOException {
+    return new ExtraServer(
+        directory.resolve(zone),
+        "--zone=" + zone,
+        "--listen=" + address,
+        "--seeds=" + seed,
+        "--sync-counter-dir=" + counterDirectory);
+  }
+
+  private static ClusterMap initializeServer(String address) throws IOException {
+    return ClusterInitializer.initializeCluster(
+        List.of(address), 1, Duration.ofMinutes(1), ClientOptions.DEFAULT);
+  }
+}
