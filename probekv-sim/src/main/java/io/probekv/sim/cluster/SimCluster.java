@@ -15,6 +15,7 @@ import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimNetwork;
+import io.probekv.sim.SimProcess;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ public final class SimCluster {
   private final RaftMessageInvariants raftInvariants = new RaftMessageInvariants();
   private final Settings settings;
   private final Map<Integer, SimServer> servers = new TreeMap<>();
+  private List<SimProcess> excusedProcesses = List.of();
   private boolean allowsDiscardedStates;
 
   /** Initializes a cluster. Its groups elect leaders once the simulator runs. */
@@ -127,9 +129,23 @@ public final class SimCluster {
     allowsDiscardedStates = true;
   }
 
+  /** Ends {@link #allowDiscardedStates}, except for the processes that have discarded one. */
+  public void forbidFurtherDiscardedStates() {
+    allowsDiscardedStates = false;
+    excusedProcesses =
+        servers.values().stream()
+            .filter(SimServer::isRunning)
+            .map(SimServer::getProcess)
+            .filter(SimProcess::hasDiscardedState)
+            .toList();
+  }
+
   private boolean requireNoDiscardedState(Envelope envelope) {
     SimServer sender = servers.get(envelope.from());
-    if (!allowsDiscardedStates && sender != null && sender.getProcess().hasDiscardedState()) {
+    if (!allowsDiscardedStates
+        && sender != null
+        && sender.getProcess().hasDiscardedState()
+        && !excusedProcesses.contains(sender.getProcess())) {
       throw new AssertionError("server " + envelope.from() + " applied two different outcomes");
     }
     return true;

@@ -51,14 +51,15 @@ public final class FaultSimulation {
         .forEach(server -> server.setClockSkewMs(simulator.getRandom().nextLong(maxSkewMs + 1)));
     cluster.waitUntilHealthy();
 
-    // An accepted loss of data loses votes.
-    if (!SeedRange.ACCEPTED_LOSS.containsSeed(simulator.getSeed())) {
-      cluster.getNetwork().addFilter(new VoteChecker());
-    }
+    VoteChecker voteChecker = new VoteChecker();
+    cluster.getNetwork().addFilter(voteChecker);
     Runnable checkTransfers =
         SeedRange.ACCEPTED_LOSS.containsSeed(simulator.getSeed())
             ? AcceptLossScenario.runScenario(cluster, coverage)
             : () -> {};
+    // An accepted loss of data loses earlier votes and outcomes.
+    voteChecker.startChecking();
+    cluster.forbidFurtherDiscardedStates();
     FeedLoad feed = SeedRange.FEED.containsSeed(simulator.getSeed()) ? new FeedLoad(cluster) : null;
     cluster.getNetwork().addFilter(new AttemptCoverage(coverage));
     SimLoad load = new SimLoad(cluster);

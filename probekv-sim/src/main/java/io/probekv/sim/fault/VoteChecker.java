@@ -27,11 +27,13 @@ final class VoteChecker implements Predicate<Envelope> {
   private static final class AttemptState {
     final AttemptId id;
     final IntList participants;
+    final boolean isChecked;
     final Map<Integer, Vote> firstVotesByShard = new HashMap<>();
     @Nullable Envelope abortEvidence;
     @Nullable Envelope commitEvidence;
 
-    AttemptState(AttemptId id, int[] participants) {
+    AttemptState(AttemptId id, int[] participants, boolean isChecked) {
+      this.isChecked = isChecked;
       this.id = id;
       this.participants = IntList.of(participants);
     }
@@ -47,6 +49,13 @@ final class VoteChecker implements Predicate<Envelope> {
   private final Map<AttemptId, AttemptState> attempts = new HashMap<>();
   private final Map<TxnId, AttemptId> committedAttemptIds = new HashMap<>();
 
+  private boolean isChecking;
+
+  /** Attempts whose first prepare precedes this call may contradict themselves. */
+  void startChecking() {
+    isChecking = true;
+  }
+
   @Override
   public boolean test(Envelope envelope) {
     if (envelope.message() instanceof ShardMessage.Prepare prepare) {
@@ -54,7 +63,7 @@ final class VoteChecker implements Predicate<Envelope> {
           prepare,
           attempts.computeIfAbsent(
               new AttemptId(prepare.txnId(), prepare.startTimestamp()),
-              id -> new AttemptState(id, prepare.participants())));
+              id -> new AttemptState(id, prepare.participants(), isChecking)));
     } else if (envelope.message() instanceof ShardMessage.Withdraw withdraw) {
       recordCall(withdraw, getAttempt(withdraw.txnId(), withdraw.startTimestamp()));
     } else if (envelope.message() instanceof CoordinatorMessage.Voted voted) {
@@ -102,7 +111,7 @@ final class VoteChecker implements Predicate<Envelope> {
     AttemptState attempt = voter.attempt();
     if (vote instanceof Vote.Prepared || isDependencyRefusal(vote)) {
       Vote first = attempt.firstVotesByShard.putIfAbsent(voter.shardId(), vote);
-      if (first != null && !first.equals(vote)) {
+      if (attempt.isChecked && first != null && !first.equals(vote)) {
         throw new AssertionError(
             "contradictory votes: shard %s cast %s and %s for %s"
                 .formatted(voter.shardId(), first, vote, attempt.id));
@@ -119,6 +128,9 @@ final class VoteChecker implements Predicate<Envelope> {
   }
 
   private void checkOutcome(AttemptState attempt, boolean isCommitted, Envelope evidence) {
+    if (!attempt.isChecked) {
+      return;
+    }
     if (isCommitted) {
       attempt.commitEvidence = evidence;
       AttemptId firstId = committedAttemptIds.putIfAbsent(attempt.id.txnId(), attempt.id);

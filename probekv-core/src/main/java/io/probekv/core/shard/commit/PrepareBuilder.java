@@ -1,6 +1,7 @@
 package io.probekv.core.shard.commit;
 
 import io.probekv.core.lock.LockTable;
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.ConditionChecker;
@@ -96,7 +97,8 @@ final class PrepareBuilder {
         writes,
         replacements,
         readKeys,
-        dependencyIds);
+        dependencyIds,
+        LossEpochs.getEpoch(context.replica.getTerm()));
   }
 
   private @Nullable String resolveAdd(Write.Add add, byte @Nullable [] stored) {

@@ -134,7 +134,8 @@ public final class Voter {
    * which a deposed leader had logged for a resent prepare.
    */
   private long raiseToVote(ShardTransaction transaction, long commitTimestamp) {
-    return transaction.getPrepare() != null && LossEpochs.isAfterLoss(context.replica.getTerm())
+    return transaction.getPrepare() != null
+            && transaction.getPrepare().lossEpoch() < LossEpochs.getEpoch(context.replica.getTerm())
         ? Math.max(commitTimestamp, transaction.getPrepare().timestamp())
         : commitTimestamp;
   }

@@ -66,7 +66,8 @@ final class Format1 {
           writes.stream().map(KeyWrite::upgrade).toList(),
           replacements.stream().map(Replacement::upgrade).toList(),
           readKeys,
-          dependencies);
+          dependencies,
+          0);
     }
   }
 

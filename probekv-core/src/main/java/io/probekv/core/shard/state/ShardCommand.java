@@ -51,6 +51,7 @@ public sealed interface ShardCommand {
    * @param readKeys keys that are locked and not written
    * @param dependencies earlier prepares whose writes it read or replaces; it commits only after
    *     them
+   * @param lossEpoch that of the leader that logged it; applying a command does not depend on it
    */
   @Tag(0)
   record Prepare(
@@ -63,7 +64,8 @@ public sealed interface ShardCommand {
       List<Write> writes,
       List<Replacement> replacements,
       List<Key> readKeys,
-      List<TxnId> dependencies)
+      List<TxnId> dependencies,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long lossEpoch)
       implements ShardCommand {
     public static final long NO_SHARD_TIME = 0;
 
@@ -88,7 +90,8 @@ public sealed interface ShardCommand {
           writes,
           replacements,
           readKeys,
-          remaining);
+          remaining,
+          lossEpoch);
     }
   }
 
