@@ -26,11 +26,16 @@ of the next second to the pause's start.
 | A deadline for each attempt | A cut-off server's attempts all fail definitely, while a resend commits elsewhere. |
 | A timestamp in every `Pong` | Clients from before 1.0.0 cannot read an added component, so the ping must ask for it. |
 
+A second model tester broke the first version four times, each with a repeat that waited 7 s for a lock. A shard of 1.0.0 ignored the deadline.
+A client of 1.0.0 sent none, and a cluster of version 1 dropped it. So the deadline now also limits the attempt's timeout, and a request without
+one gets it from its arrival. After a failed lock wait, the coordinator reads the record without a lock, because an old client's retry would be too late.
+Fourth, a function with its own record read that last. Only `runIdempotent` now exempts the reads after its first.
+
 **What no protocol can prevent.** A `TXN.EXEC` has no time of its own. If the network delivers a client's first copy after the record
 of its resend has expired, the server sees the same bytes and the same state as for a new request, which it must execute.
 
 **Cost.** A call with a TTL of 5 s gives up after 2 s, with `OUTCOME_UNKNOWN`. Requests and prepares with a deadline are 15 to 25 bytes
 longer. Their connection pings every 10 s, and after a minute without such a request, the next one waits for a ping. Servers drop a Java
-client's deadline until `upgrade finalize`; until then only its retries end in time.
+client's deadline until `upgrade finalize`; until then, a request that waits in a socket can still apply late, as can the retries of a 1.0.0 client.
 
-**Tests.** `ClientOutcomeTest` and `ExecOutcomeTest`.
+**Tests.** `ClientOutcomeTest`, `ExecutionTest` and `ExecOutcomeTest`.

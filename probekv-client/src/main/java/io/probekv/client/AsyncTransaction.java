@@ -10,7 +10,9 @@ import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteBuffer;
+import io.probekv.protocol.client.CommitWindow;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.retry.RetryPolicy;
@@ -273,15 +275,19 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     }
     commitSlot = key.getSlot();
     execution =
-        (handle, begin) ->
-            new TxnRequest.Execute(
-                handle,
-                Objects.requireNonNull(begin),
-                key,
-                options.recordTtl().toMillis(),
-                operations,
-                attempt.createCommitWindow(),
-                options.getRequestDigest());
+        (handle, begin) -> {
+          CommitWindow window = attempt.createCommitWindow();
+          TxnOptions attemptOptions = Objects.requireNonNull(begin);
+          // A server that ignores the window still ends the attempt at its timeout.
+          return new TxnRequest.Execute(
+              handle,
+              window == null ? attemptOptions : attemptOptions.limitTimeout(window.maxDelayMs()),
+              key,
+              options.recordTtl().toMillis(),
+              operations,
+              window,
+              options.getRequestDigest());
+        };
   }
 
   /**
@@ -296,7 +302,9 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
         reply -> decoder.apply((TxnReply.Values) reply));
   }
 
-  /** Locks {@code key} exclusively and decodes the reply, which ignores the buffered writes. */
+  /**
+   * Locks the idempotency key {@code key} and decodes the reply, which ignores the buffered writes.
+   */
   <T extends @Nullable Object> CompletableFuture<T> getStoredForUpdate(
       Key key, Function<TxnReply.Values, T> decoder) {
     List<Key> keys = List.of(key);
@@ -304,7 +312,10 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
         keys.get(0).getSlot(),
         keys,
         (handle, begin) -> new TxnRequest.Read(handle, begin, true, keys),
-        reply -> decoder.apply((TxnReply.Values) reply));
+        reply -> {
+          attempt.markRecordLocked();
+          return decoder.apply((TxnReply.Values) reply);
+        });
   }
 
   /** Parses a counter, or throws {@link RequestException}. */

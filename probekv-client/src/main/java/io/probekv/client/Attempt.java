@@ -74,6 +74,7 @@ final class Attempt implements ScanRecovery.Owner {
   private boolean awaitsBarrier;
   private boolean commitStarted;
   private boolean hasObservedValues;
+  private boolean isRecordLocked;
   private boolean hasReadUncommitted;
   private boolean validated;
 
@@ -117,6 +118,11 @@ final class Attempt implements ScanRecovery.Owner {
     CompletableFuture<@Nullable Void> copy = outcome.copy();
     ClientThreads.runOnCompletion(copy, (committed, error) -> stop(ROLLED_BACK));
     return copy;
+  }
+
+  /** Until this call, on the loop, any read may be that of the idempotency record. */
+  void markRecordLocked() {
+    isRecordLocked = true;
   }
 
   boolean isDisconnected() {
@@ -397,7 +403,7 @@ final class Attempt implements ScanRecovery.Owner {
         }
         return;
       }
-      if (!hasObservedValues && retries.isPastRecordDeadline(loop.getNowMicros())) {
+      if (!isRecordLocked && retries.isPastRecordDeadline(loop.getNowMicros())) {
         fail(Reply.Failure.of(ErrorCode.TXN_TIMEOUT, IdempotencyRecord.MAY_HAVE_EXPIRED));
         return;
       }

@@ -15,6 +15,7 @@ import io.probekv.protocol.client.StoredOutcomes;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.retry.RecordDeadline;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,8 +26,13 @@ import java.util.function.Consumer;
  * <p>It commits the operations together with their record, on condition that the idempotency key is
  * absent. If any condition fails, a second transaction locks that key, and returns the outcome that
  * it holds or stores the decline. Every reply is therefore the stored outcome.
+ *
+ * <p>If the record expires, the commit has a deadline. Shards of release 1.0.0 ignore it, so it
+ * also limits the commit's timeout.
  */
 final class Execution {
+  private static final int RECORD_READ_TIMEOUT_MS = 1_000;
+
   private final ClientSession session;
   private final Loop loop;
   private final long requestId;
@@ -56,6 +62,10 @@ final class Execution {
     recordAbsent = new Condition.Absent(request.idempotencyKey());
     startMs = loop.getMonotonicMs();
     CommitWindow window = request.window();
+    if (window == null && request.recordTtlMs() > 0) {
+      // A client of release 1.0.0 sends no window, and cluster version 1 drops it.
+      window = new CommitWindow(0, RecordDeadline.computeWindowMs(request.recordTtlMs()), 0);
+    }
     deadlineTimestamp = window == null ? 0 : computeDeadline(window, session.readClusterTime());
     minRecordTtlMs = window == null ? 0 : window.minRecordTtlMs();
   }
@@ -66,7 +76,55 @@ final class Execution {
   }
 
   void start() {
-    commitOperations(/* isRecordLocked= */ false);
+    if (getRemainingMs() > 0) {
+      commitOperations(/* isRecordLocked= */ false);
+    } else {
+      reportStoredOutcomeOr(createDeadlineFailure());
+    }
+  }
+
+  /** Returns the time until the commit's deadline. */
+  private long getRemainingMs() {
+    return deadlineTimestamp == 0
+        ? Long.MAX_VALUE
+        : (deadlineTimestamp - session.readClusterTime()) / 1000;
+  }
+
+  private Reply.Failure createDeadlineFailure() {
+    return new Reply.Failure(
+        ErrorCode.UNAVAILABLE, IdempotencyRecord.MAY_HAVE_EXPIRED, request.begin().age(), null);
+  }
+
+  /**
+   * Reads the record without a lock, while it cannot have expired yet. A retry would be too late.
+   */
+  private void reportStoredOutcomeOr(Reply.Failure failure) {
+    Key key = request.idempotencyKey();
+    TxnOptions options =
+        request
+            .begin()
+            .createFollowUp(0, loop.getMonotonicMs() - startMs)
+            .limitTimeout(RECORD_READ_TIMEOUT_MS);
+    submitStep(
+        new TxnRequest.Get(List.of(key), options.timeoutMs()),
+        reply -> {
+          if (reply instanceof TxnReply.Values stored
+              && outlivesEarlierAttempts(stored.getTtlMs(0))) {
+            byte[] value = stored.values().get(0);
+            sendReply(value == null ? failure : decodeOutcome(value, stored.getKind(0)));
+          } else {
+            sendReply(failure);
+          }
+        });
+  }
+
+  private boolean outlivesEarlierAttempts(long ttlMs) {
+    return ttlMs == 0 || ttlMs >= minRecordTtlMs - (loop.getMonotonicMs() - startMs);
+  }
+
+  private Reply decodeOutcome(byte[] value, ValueKind kind) {
+    return StoredOutcomes.decodeOutcome(
+        request.idempotencyKey(), value, kind, operationDigest, request.requestDigest());
   }
 
   private void commitOperations(boolean isRecordLocked) {
@@ -85,7 +143,11 @@ final class Execution {
     submitCommit(
         new TxnRequest.Commit(
             request.handle(),
-            isRecordLocked ? null : request.begin(),
+            isRecordLocked
+                ? null
+                : deadlineTimestamp == 0
+                    ? request.begin()
+                    : request.begin().limitTimeout(getRemainingMs()),
             buffer.getWrites(),
             buffer.getConditions()),
         reply -> onCommitReply(reply.restoreOperation(buffer)));
@@ -104,8 +166,15 @@ final class Execution {
               sendReply(read);
             }
           });
-    } else {
+    } else if (deadlineTimestamp == 0 || !(reply instanceof Reply.Failure failure)) {
       sendReply(reply);
+    } else if (failure.code() == ErrorCode.TXN_TIMEOUT && getRemainingMs() <= 0) {
+      reportStoredOutcomeOr(createDeadlineFailure());
+    } else {
+      switch (failure.code()) {
+        case LOCK_TIMEOUT, DEADLOCK, ABORTED -> reportStoredOutcomeOr(failure);
+        default -> sendReply(failure);
+      }
     }
   }
 
@@ -113,6 +182,8 @@ final class Execution {
     byte[] value = values.values().get(0);
     if (value != null) {
       reportStoredValue(value, values.getKind(0), values.getTtlMs(0));
+    } else if (getRemainingMs() <= 0) {
+      commitAndReply(List.of(), createDeadlineFailure());
     } else if (hasRecordCondition
         && decline.message().equals(recordAbsent.findViolation(new byte[0]))) {
       // Either the record has just been removed, or the key of a false condition prints like it.
@@ -131,9 +202,8 @@ final class Execution {
   /** The reply stays true only if the value outlives every attempt that can still commit. */
   private void reportStoredValue(byte[] value, ValueKind kind, long ttlMs) {
     Key key = request.idempotencyKey();
-    Reply outcome =
-        StoredOutcomes.decodeOutcome(key, value, kind, operationDigest, request.requestDigest());
-    if (ttlMs == 0 || ttlMs >= minRecordTtlMs - (loop.getMonotonicMs() - startMs)) {
+    Reply outcome = decodeOutcome(value, kind);
+    if (outlivesEarlierAttempts(ttlMs)) {
       commitAndReply(List.of(), outcome);
     } else if (outcome instanceof Reply.Failure failure
         && failure.code() != ErrorCode.CONDITION_FAILED) {

@@ -55,4 +55,15 @@ public record TxnOptions(
       boolean readsUncommitted) {
     this(readOnly, age, lockTimeoutMs, label, idempotent, readsUncommitted, 0);
   }
+
+  /**
+   * Returns these options with a deadline that is at most {@code maxMs}, and at least 1 ms, away.
+   */
+  public TxnOptions limitTimeout(long maxMs) {
+    long limitMs = Math.max(1, Math.min(maxMs, timeoutMs == 0 ? Integer.MAX_VALUE : timeoutMs));
+    return timeoutMs < 0
+        ? this
+        : new TxnOptions(
+            readOnly, age, lockTimeoutMs, label, idempotent, readsUncommitted, (int) limitMs);
+  }
 }

@@ -9,7 +9,7 @@ import io.probekv.protocol.client.CommitWindow;
  * <p>It is half of the record's TTL after the call's start, which leaves the other half for the
  * caller's own repeats. Times are in microseconds of the caller's monotonic clock.
  */
-final class RecordDeadline {
+public final class RecordDeadline {
   /** Lets a call with a very short TTL commit at all. */
   private static final long MIN_WINDOW_MS = 2_000;
 
@@ -23,7 +23,12 @@ final class RecordDeadline {
   RecordDeadline(long startMicros, long recordTtlMs) {
     this.startMicros = startMicros;
     this.recordTtlMs = recordTtlMs;
-    initialWindowMs = Math.max(MIN_WINDOW_MS, recordTtlMs / 2 - CLOCK_MARGIN_MS);
+    initialWindowMs = computeWindowMs(recordTtlMs);
+  }
+
+  /** Returns the time from a call's start to its deadline. */
+  public static long computeWindowMs(long recordTtlMs) {
+    return Math.max(MIN_WINDOW_MS, recordTtlMs / 2 - CLOCK_MARGIN_MS);
   }
 
   /** {@code hasUnknownAttempt} is whether an earlier attempt may have stored the record. */

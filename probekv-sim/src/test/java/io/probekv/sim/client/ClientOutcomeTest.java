@@ -8,6 +8,7 @@ import io.probekv.client.ProbeKvException;
 import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
@@ -128,6 +129,36 @@ class ClientOutcomeTest extends SimClientFixture {
                 defaults.withRetryTimeout(Duration.ofSeconds(1))))
         .map(options -> awaitOutcome(startDebit(method, options)))
         .containsOnly(UNKNOWN);
+  }
+
+  @Test
+  void ownRecordInALaterReadIsNotTrustedAfterItsDeadline() {
+    AsyncTransaction holder = client.beginAsyncTransaction();
+    awaitResult(startDebitWithOwnRecord());
+    awaitResult(holder.getForUpdate("merchant"));
+    CompletableFuture<?> repeat = startDebitWithOwnRecord();
+    simulator.runForMs(7_000);
+    holder.close();
+
+    assertThat(awaitOutcome(repeat)).isEqualTo(UNKNOWN);
+    assertThat(readDebitCount()).isEqualTo(1);
+  }
+
+  private CompletableFuture<?> startDebitWithOwnRecord() {
+    return client.runTransactionAsync(
+        withTtl(6_000).withIdempotent(true),
+        transaction ->
+            transaction
+                .getForUpdate(BALANCE)
+                .thenCompose(balance -> transaction.getForUpdate("merchant"))
+                .thenCompose(merchant -> transaction.getForUpdate(PAYMENT_ID))
+                .thenAccept(
+                    record -> {
+                      if (record == null) {
+                        transaction.write(new Write.Put(Key.of(PAYMENT_ID), new byte[0], 6_000));
+                        transaction.add(BALANCE, -1);
+                      }
+                    }));
   }
 
   @Test

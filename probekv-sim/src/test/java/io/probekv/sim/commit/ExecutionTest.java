@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A one-request transaction applies once, and every repeat gets its first outcome. */
 final class ExecutionTest extends TwoShardFixture {
@@ -36,6 +38,26 @@ final class ExecutionTest extends TwoShardFixture {
     replaceLeader(1);
     assertThat(cluster.awaitReply(execute(observer, transfer))).isEqualTo(OK);
     assertThat(readBothKeys()).containsExactly("5", "0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void blockedRepeatWithoutAWindowGetsItsOutcomeBeforeTheRecordExpires(int lockTimeoutMs) {
+    TxnRequest request =
+        new TxnRequest.Execute(
+            1,
+            new TxnOptions(false, 0, lockTimeoutMs, ""),
+            recordKey,
+            6_000,
+            List.of(createAdd(firstKey, 1)));
+    assertThat(cluster.awaitReply(coordinator.openConnection(0).sendRequest(request)))
+        .isEqualTo(OK);
+    awaitValues(beginTransaction(observer).readForUpdate(firstKey));
+
+    CompletableFuture<Reply> repeat = coordinator.openConnection(0).sendRequest(request);
+    simulator.runForMs(3_000);
+
+    assertThat(repeat).isCompletedWithValue(OK);
   }
 
   @Test
