@@ -4,6 +4,7 @@
 
 **Cause.** A refusal after arrival was encoded like any other command's.
 
-**Fix.** It is encoded like a refusal on arrival. There is no cost.
+**Fix.** It is encoded like a refusal on arrival. So is the abort of a delayed holder, where a model tester
+found the same mistake afterwards. There is no cost.
 
 **Tests.** `AbortReasonTest.everyAbortedBeginEndsWithItsToken`; checks/bugs/resp/begin-error-without-token.py.

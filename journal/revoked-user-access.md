@@ -11,6 +11,9 @@ After a second `AUTH`, the earlier user stays registered until its commands are 
 with a locking token checks its connection's role, and rolls the token back if that is `read-only`. The files are polled
 every 500 ms, since two polls of 1 s could miss the promised 2 s. The RESP port now logs a revoked certificate.
 
+The first fix answered a demoted user's resend of a successful commit with `ERR`, as a model tester found. A denied commit now
+rolls back, and then gets the transaction's outcome.
+
 **Cost.** None beyond the polls.
 
 **Tests.** `ConnectionAuthenticationTest`, `TokenFaultTest.lockingTokenOfADemotedUserIsRolledBack`;

@@ -2,6 +2,7 @@ package io.probekv.protocol;
 
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,7 +49,10 @@ public final class WriteBuffer {
       MergedAdd adds = mergedAdds.getOrDefault(write.key(), MergedAdd.of(first));
       if (unmergedWrites.containsKey(write.key())
           || (write instanceof Write.Add add && !adds.canAppend(add))) {
-        unmergedWrites.computeIfAbsent(write.key(), unused -> new ArrayList<>()).add(write);
+        // Another thread may read a view of the list.
+        unmergedWrites
+            .computeIfAbsent(write.key(), unused -> Collections.synchronizedList(new ArrayList<>()))
+            .add(write);
         countExtraOperations(List.of(write), 1);
         return;
       }

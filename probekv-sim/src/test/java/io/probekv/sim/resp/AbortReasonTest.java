@@ -3,6 +3,7 @@ package io.probekv.sim.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.txn.Coordinator;
+import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.sim.NetworkConditions;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.List;
@@ -98,6 +99,18 @@ class AbortReasonTest {
     other.runCommand("TXN.ROLLBACK " + holder);
 
     assertThat(replies).map(resp::awaitReply).allMatch(reply -> reply.startsWith("-KILLED"));
+  }
+
+  @Test
+  void beginThatIsAbortedAsADelayedHolderEndsWithItsToken() {
+    String token = other.beginTransaction("READONLY");
+    resp.cluster.getNetwork().addFilter(envelope -> !(envelope.message() instanceof TokenMessage));
+    CompletableFuture<String> begin =
+        shared.sendPipeline("TXN.GET " + token + " b", "TXN.BEGIN GETFORUPDATE a").get(1);
+    resp.simulator.runForMs(50);
+
+    assertThat(other.runCommand("INCR a")).isEqualTo(":1");
+    assertThat(resp.awaitReply(begin)).matches("-ABORTED .* RETRY \\p{XDigit}{60}");
   }
 
   @Test

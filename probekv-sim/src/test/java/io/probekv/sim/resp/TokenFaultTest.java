@@ -188,6 +188,15 @@ class TokenFaultTest {
   }
 
   @Test
+  void demotedUserLearnsTheOutcomeOfItsEarlierCommit() {
+    String commit = "TXN.COMMIT " + owner.beginTransaction("") + " ADD a 1";
+    assertThat(owner.runCommand(commit)).isEqualTo("+OK");
+
+    assertThat(resp.connect(2, 0, Role.READ_ONLY).runCommand(commit)).isEqualTo("+OK");
+    assertThat(observer.runCommand("GET a")).isEqualTo("1");
+  }
+
+  @Test
   void abandonedTokensEndAtTheirTimeouts() {
     String idle = owner.beginTransaction("GETFORUPDATE a");
     String limited = owner.beginTransaction("TIMEOUT 500 GETFORUPDATE b");

@@ -45,7 +45,8 @@ public sealed interface Job {
   /**
    * A command with a token.
    *
-   * @param syntaxError if present, the reply; {@code step} is then a rollback
+   * @param syntaxError if present, the reply; {@code step} is then a rollback. With a commit, it is
+   *     the cause of a rollback that precedes the commit.
    */
   record Step(
       ClientIdentity client,

@@ -124,6 +124,13 @@ public final class TransactionCommandParser {
     // The owner knows only the role that the user had at TXN.BEGIN.
     String denial = client.role().checkIncludes(Role.READ_WRITE);
     if (denial != null && !token.isReadOnly() && !step.equals(ROLLBACK)) {
+      if (step instanceof TokenMessage.Commit commit) {
+        return new Job.Step(
+            client,
+            token,
+            new TokenMessage.Commit(List.of(), commit.checksum()),
+            Reply.Failure.of(ErrorCode.ERR, denial));
+      }
       throw new RequestException(ErrorCode.ERR, denial);
     }
     return new Job.Step(client, token, step, null);

@@ -25,6 +25,7 @@ final class JobRunner {
   private final long connectionId;
   private final BiConsumer<JobEntry, RespValue> onReply;
   private final Consumer<List<JobEntry>> onBatchFailure;
+  private boolean isClosed;
 
   /** {@code onBatchFailure} receives the entries that must be started again, one at a time. */
   JobRunner(
@@ -108,15 +109,33 @@ final class JobRunner {
       entry.retries = call.start();
       entry.cancelTask = entry.retries::cancel;
     } else {
-      Job.Step step = (Job.Step) entry.job;
+      startStep((Job.Step) entry.job, callback);
+    }
+  }
+
+  private void startStep(Job.Step job, Consumer<Reply> callback) {
+    if (job.syntaxError() != null && job.step() instanceof TokenMessage.Commit) {
+      // A denied commit may be a resend. Once the transaction has ended, it only reads the outcome.
+      executeStep(
+          job,
+          new TokenMessage.Rollback(job.syntaxError()),
+          reply -> {
+            if (reply instanceof Reply.Ok) {
+              executeStep(job, job.step(), callback);
+            } else {
+              callback.accept(reply);
+            }
+          });
+    } else {
+      executeStep(job, job.step(), reply -> callback.accept(selectReply(job, reply)));
+    }
+  }
+
+  private void executeStep(Job.Step job, TokenMessage.Step step, Consumer<Reply> callback) {
+    if (!isClosed) {
       service
           .getTokenRouter()
-          .executeStep(
-              connectionId,
-              step.client().user(),
-              step.token(),
-              step.step(),
-              reply -> callback.accept(selectReply(step, reply)));
+          .executeStep(connectionId, job.client().user(), job.token(), step, callback);
     }
   }
 
@@ -140,7 +159,10 @@ final class JobRunner {
         rollback,
         reply -> {
           if (reply instanceof Reply.Ok) {
-            holder.reply = RespValue.encodeReply(rollback.cause());
+            holder.reply =
+                holder.job instanceof Job.Begin
+                    ? encodeBeginReply(Objects.requireNonNull(holder.token), rollback.cause())
+                    : RespValue.encodeReply(rollback.cause());
           } else if (rollback.isOnlyForBlocker()) {
             holder.refusal = null;
           }
@@ -173,6 +195,7 @@ final class JobRunner {
   }
 
   void closeConnection() {
+    isClosed = true;
     service.getTokenRouter().closeConnection(connectionId);
   }
 
