@@ -86,13 +86,18 @@ public final class TransactionsCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Returns how many requests wait for each transaction's locks. */
+  /** Returns how many requests of others wait for each transaction's locks. */
   private static Map<TxnId, Integer> countBlockedRequests(ServerReplies<InspectReply.Locks> locks) {
     Map<TxnId, Integer> counts = new HashMap<>();
     for (InspectReply.Locks reply : locks.replies().values()) {
       for (LockReport lock : reply.locks()) {
-        lock.holders()
-            .forEach(holder -> counts.merge(holder.txnId(), lock.waiterCount(), Integer::sum));
+        for (LockReport.Entry holder : lock.holders()) {
+          long ownCount =
+              lock.waiters().stream()
+                  .filter(waiter -> waiter.txnId().equals(holder.txnId()))
+                  .count();
+          counts.merge(holder.txnId(), lock.waiterCount() - (int) ownCount, Integer::sum);
+        }
       }
     }
     return counts;

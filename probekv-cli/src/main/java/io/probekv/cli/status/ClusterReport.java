@@ -286,8 +286,10 @@ public record ClusterReport(
   private static List<BlockerRow> findLongBlockers(List<InspectReply.Replica> replicas) {
     Map<Map.Entry<String, Key>, BlockerRow> rowsByIdAndKey = new LinkedHashMap<>();
     for (InspectReply.Replica replica : replicas) {
-      ShardStats.Blocker blocker = replica.findOldestBlocker();
-      if (blocker != null) {
+      if (replica.stats() == null) {
+        continue;
+      }
+      for (ShardStats.Blocker blocker : replica.stats().listBlockers()) {
         String id = blocker.txnId().toString();
         rowsByIdAndKey.merge(
             Map.entry(id, blocker.key()),

@@ -135,7 +135,8 @@ final class ClusterReportTest {
   void stripedKeyIsListedOnceWithTheSumOfItsRates() {
     Key fees = Key.of("fees");
     ShardStats stats =
-        new ShardStats(0, 0, 0, 0, 0, 0, List.of(new ShardStats.HotKey(fees, 310)), null);
+        new ShardStats(
+            0, 0, 0, 0, 0, 0, List.of(new ShardStats.HotKey(fees, 310)), null, List.of());
     Map<Integer, InspectReply.Status> replies =
         Map.of(
             1, createStatus(1, ReplicaStatus.Role.LEADER, List.of(), false, stats),
@@ -166,7 +167,7 @@ final class ClusterReportTest {
     Map<Integer, InspectReply.Status> replies = new TreeMap<>();
     for (ShardStats.Blocker blocker : blockers) {
       int serverId = replies.size() + 1;
-      ShardStats stats = new ShardStats(0, 0, 0, 0, 0, 0, List.of(), blocker);
+      ShardStats stats = new ShardStats(0, 0, 0, 0, 0, 0, List.of(), blocker, List.of());
       replies.put(
           serverId, createStatus(serverId, ReplicaStatus.Role.LEADER, List.of(), false, stats));
     }

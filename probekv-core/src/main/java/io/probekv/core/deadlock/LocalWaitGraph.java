@@ -67,16 +67,6 @@ final class LocalWaitGraph {
         serverId, shardId, table.getEpoch(), vertex.serial(), vertex.hasManyHolders());
   }
 
-  /** Returns the locks that have waiters or intents, in an order that is constant while they do. */
-  List<Lock> listAwaitedLocks() {
-    List<Lock> locks = new ArrayList<>(table.getContendedLocks());
-    table.getIntents().getLocks().stream()
-        .filter(lock -> lock.getWaiterCount() == 0)
-        .forEach(locks::add);
-    locks.sort(Comparator.comparingLong(lock -> lock.getVertex().serial()));
-    return locks;
-  }
-
   /**
    * Returns the cycles of each upgrade of {@code lock} with the oldest, which is no victim itself,
    * and with a random older one, so that no unreachable coordinator delays all of their

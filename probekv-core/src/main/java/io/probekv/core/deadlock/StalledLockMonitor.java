@@ -75,7 +75,7 @@ final class StalledLockMonitor {
       table.expireInheritedAges(DetectorLimits.SHORTCUT_TTL_MS);
       sendStalledHolds(
           redundantLocks.selectLocks(
-              graph.listAwaitedLocks(), stalledSerial, table.getLastSerial()));
+              table.listAwaitedLocks(), stalledSerial, table.getLastSerial()));
     }
   }
 

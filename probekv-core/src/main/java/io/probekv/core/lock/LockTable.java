@@ -6,8 +6,11 @@ import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.InheritedAge;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -190,6 +193,14 @@ public final class LockTable<O extends LockOwner> {
 
   public int getWaitingOwnerCount() {
     return scheduler.waitingOwners.size();
+  }
+
+  /** Returns the locks that have waiters or intents, in an order that is constant while they do. */
+  public List<Lock> listAwaitedLocks() {
+    List<Lock> locks = new ArrayList<>(getContendedLocks());
+    getIntents().getLocks().stream().filter(lock -> lock.getWaiterCount() == 0).forEach(locks::add);
+    locks.sort(Comparator.comparingLong(lock -> lock.getVertex().serial()));
+    return locks;
   }
 
   /** Returns a view of every lock. */

@@ -133,6 +133,11 @@ public final class Shard implements StateMachine {
   }
 
   public ShardStats getStats() {
+    List<ShardStats.Blocker> blockers =
+        leader == null
+            ? List.of()
+            : ContentionSampler.listOldestBlockers(
+                leader.getLocks(), environment.loop.getMonotonicMs());
     return new ShardStats(
         state.getCommitCount(),
         state.getWrittenBytes(),
@@ -141,10 +146,8 @@ public final class Shard implements StateMachine {
         leader == null ? 0 : leader.getLocks().getRegistry().getTransactions().size(),
         state.getTransactions().countRetainedOutcomes(),
         leader == null ? List.of() : leader.getLocks().getHotKeys(),
-        leader == null
-            ? null
-            : ContentionSampler.findOldestBlocker(
-                leader.getLocks(), environment.loop.getMonotonicMs()));
+        blockers.isEmpty() ? null : blockers.get(0),
+        blockers.stream().skip(1).toList());
   }
 
   @Override

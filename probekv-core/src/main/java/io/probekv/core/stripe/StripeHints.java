@@ -48,13 +48,13 @@ public final class StripeHints {
 
   private final Loop loop;
   private final ShardRouter router;
-  private final IntPredicate isShardSuspected;
+  private final IntPredicate isShardResponsive;
   private final Map<Key, Hint> hintsByKey = new FilteredKeyMap<>();
 
-  public StripeHints(Loop loop, ShardRouter router, IntPredicate isShardSuspected) {
+  public StripeHints(Loop loop, ShardRouter router, IntPredicate isShardResponsive) {
     this.loop = loop;
     this.router = router;
-    this.isShardSuspected = isShardSuspected;
+    this.isShardResponsive = isShardResponsive;
   }
 
   /** Returns for how long a coordinator uses stripes after their home leader has confirmed them. */
@@ -157,7 +157,7 @@ public final class StripeHints {
     }
     for (int i = 0; i < MAX_RANDOM_CANDIDATES; i++) {
       Key part = key.getStripe(loop.getRandom().nextInt(stripeCount + 1));
-      if (!isShardSuspected.test(findShard(part).id())) {
+      if (isShardResponsive.test(findShard(part).id())) {
         return part;
       }
     }

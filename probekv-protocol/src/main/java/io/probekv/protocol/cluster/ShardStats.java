@@ -2,7 +2,10 @@ package io.probekv.protocol.cluster;
 
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Since;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The load of one replica. Counts of commits and bytes start at 0 when the replica opens. */
@@ -14,7 +17,13 @@ public record ShardStats(
     int lockOwnerCount,
     long retainedOutcomeCount,
     List<HotKey> hotKeys,
-    @Nullable Blocker oldestBlocker) {
+    @Nullable Blocker oldestBlocker,
+    @Since(value = ClusterVersions.SECOND, ignorable = true) List<Blocker> youngerBlockers) {
+  /** Returns the reported blockers, oldest first. */
+  public List<Blocker> listBlockers() {
+    return Stream.concat(Stream.ofNullable(oldestBlocker), youngerBlockers.stream()).toList();
+  }
+
   /**
    * A transaction that came to the shard {@code ageMs} ago, and holds a key that others wait for.
    */

@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,15 +41,7 @@ final class ClusterObserver {
   }
 
   /** A lock table. It is deposed if its shard has a leader with a higher term. */
-  record Table(int serverId, int shardId, boolean isDeposed, LockTable<?> locks) {
-    /** Returns the locks that have waiters or intents. */
-    List<Lock> listAwaitedLocks() {
-      return Stream.concat(
-              locks.getContendedLocks().stream(), locks.getIntents().getLocks().stream())
-          .distinct()
-          .toList();
-    }
-  }
+  record Table(int serverId, int shardId, boolean isDeposed, LockTable<?> locks) {}
 
   /** A request whose answer its coordinator awaits, and an active holder that conflicts with it. */
   record Conflict(TxnId waiter, TxnId holder, Key key, int shardId) {}
@@ -142,7 +133,7 @@ final class ClusterObserver {
   WaitForGraph captureConflicts() {
     WaitForGraph graph = new WaitForGraph();
     for (Table table : listTables()) {
-      for (Lock lock : table.listAwaitedLocks()) {
+      for (Lock lock : table.locks().listAwaitedLocks()) {
         List<Hold> holds = lock.listHolds();
         graph.addLock(
             lock,

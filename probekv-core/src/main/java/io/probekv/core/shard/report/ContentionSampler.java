@@ -8,12 +8,15 @@ import io.probekv.core.shard.locking.LockService;
 import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.protocol.ContentionReport;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.cluster.ShardStats;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ContentionSampler {
   private static final int MAX_KEYS_PER_SHARD = 16;
+  private static final int MAX_BLOCKERS_PER_SHARD = 16;
 
   /** After a longer pause of the loop, the waiters need not have waited for their locks. */
   private static final long MAX_INTERVAL_MS = 100;
@@ -59,26 +63,36 @@ public final class ContentionSampler {
   }
 
   /**
-   * Returns the oldest holder of a lock that has waiters at the monotonic {@code nowMs}, or null.
+   * Returns the oldest transactions whose locks others wait for at the monotonic {@code nowMs}, in
+   * a queue or outside, each with one such key.
    */
-  public static ShardStats.@Nullable Blocker findOldestBlocker(LockService locks, long nowMs) {
-    ShardStats.Blocker oldest = null;
-    for (Lock lock : locks.getTable().getContendedLocks()) {
+  public static List<ShardStats.Blocker> listOldestBlockers(LockService locks, long nowMs) {
+    Map<TxnId, ShardStats.Blocker> blockers = new LinkedHashMap<>();
+    for (Lock lock : locks.getTable().listAwaitedLocks()) {
+      Set<TxnId> waiterIds =
+          lock.getWaitersAndIntents().stream()
+              .map(waiter -> waiter.getOwner().getTxnId())
+              .collect(Collectors.toSet());
       for (Hold hold : lock.listHolds()) {
         ShardTransaction holder = (ShardTransaction) hold.getOwner();
-        long ageMs = nowMs - holder.getCreatedMs();
-        if (oldest == null || ageMs > oldest.ageMs()) {
-          oldest =
-              new ShardStats.Blocker(
-                  holder.getTxnId(),
-                  holder.getLabel(),
-                  lock.getKey().getHomeKey(),
-                  ageMs,
-                  lock.getWaiterCount());
+        int waiterCount = waiterIds.size() - (waiterIds.contains(holder.getTxnId()) ? 1 : 0);
+        if (waiterCount > 0) {
+          blockers.computeIfAbsent(
+              holder.getTxnId(),
+              txnId ->
+                  new ShardStats.Blocker(
+                      txnId,
+                      holder.getLabel(),
+                      lock.getKey().getHomeKey(),
+                      nowMs - holder.getCreatedMs(),
+                      waiterCount));
         }
       }
     }
-    return oldest;
+    return blockers.values().stream()
+        .sorted(Comparator.comparingLong(ShardStats.Blocker::ageMs).reversed())
+        .limit(MAX_BLOCKERS_PER_SHARD)
+        .toList();
   }
 
   private static List<Backlog> listLongestBacklogs(LockService locks) {

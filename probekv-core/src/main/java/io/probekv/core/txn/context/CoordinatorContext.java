@@ -40,7 +40,7 @@ public record CoordinatorContext(
         new BulkQueue(loop),
         new LabelLimits(flow),
         new TxnMetrics(loop.getMeters()),
-        new StripeHints(loop, router, shardId -> links.getLink(shardId).isSuspected()),
+        new StripeHints(loop, router, shardId -> links.getLink(shardId).checkResponsive()),
         detector);
   }
 

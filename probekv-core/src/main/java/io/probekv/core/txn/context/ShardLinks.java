@@ -27,6 +27,8 @@ public final class ShardLinks {
   /** Well below the age of a shard's floor, which a start timestamp must not fall behind. */
   private static final long MAX_CLOCK_AGE_MS = 5000;
 
+  private static final long MAX_RESPONSIVE_SILENCE_MS = 275;
+  private static final long LIVENESS_CHECK_PERIOD_MS = 25;
   private static final long DISK_FULL_RETRY_MS = 1000;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -129,6 +131,21 @@ public final class ShardLinks {
       sendDueSearch();
     }
 
+    /**
+     * Returns whether the shard has answered too recently to have been silent for long. If not, it
+     * may ask the leader, so that a later call returns true.
+     */
+    public boolean checkResponsive() {
+      if (runningMs - answeredMs <= MAX_RESPONSIVE_SILENCE_MS) {
+        return true;
+      }
+      int leaderId = router.getLeader(shardId);
+      if (leaderId != 0 && !isSuspected() && livenessCheckInterval.tryStart(runningMs)) {
+        loop.send(leaderId, new ShardMessage.FindLeader(shardId, loop.getLoopIndex()));
+      }
+      return false;
+    }
+
     public boolean isDiskFull() {
       return runningMs < diskFullUntilMs;
     }
@@ -171,6 +188,7 @@ public final class ShardLinks {
   private final Int2ObjectOpenHashMap<Link> linksByShard = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<DelayReport> reportsByServer = new Int2ObjectOpenHashMap<>();
   private final Interval answerInterval = new Interval(ANSWER_PERIOD_MS);
+  private final Interval livenessCheckInterval = new Interval(LIVENESS_CHECK_PERIOD_MS);
   private boolean mayBePartitioned = true;
   private long runningMs;
   private long failoverUntilMs;
