@@ -15,7 +15,11 @@ The commit timestamp is the largest vote, and the blocked shard has not voted. `
 A read that chooses its snapshot accepts only the answer to a query sent after the read arrived, which proves that the writer
 had not been acknowledged.
 
-A feed that is turned on during such a wait lacked the prepare's description, and could start only after it. The leader now logs that late.
+A feed that is turned on during such a wait lacked the prepare's description, and could start only after it. The leader now asks the
+coordinator for it, and logs it late.
+
+The first version still waited for prepares that a new leader had restored, which a model tester showed. Their old leader may apply the
+outcome before it starts to retain a scan's snapshot, so the record that completes the snapshot now has their keys' values.
 
 | Rejected on paper | Why |
 |---|---|
@@ -27,10 +31,8 @@ A feed that is turned on during such a wait lacked the prepare's description, an
 
 - While a reader is behind such a commit, each pair of shards exchanges two messages per 50 ms, and the blocked shard logs one record.
 - The messages need cluster version 2.
-- A prepare that a new leader has restored still delays the start of a feed, and the retention of a long scan, until its outcome.
-  The new leader lacks its description, and the old one may apply its outcome ahead of the log.
 
 ## Tests
 
-The five cases of `QueuedCommitTest` fail without the fix. `checks/bugs/backup/lock-wait-stalls-backup.py` and
+The cases of `QueuedCommitTest` fail without the fix. `checks/bugs/backup/lock-wait-stalls-backup.py` and
 `history/scan-unavailable-behind-lock-wait.py` show it on processes.

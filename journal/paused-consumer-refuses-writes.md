@@ -10,12 +10,14 @@ one whole transaction, and was buffered whatever the connection held.
 
 ## Fix
 
-A page of over 16 KiB is replaced by `OVERLOADED` if its connection is not writable, or if the loop's connections buffer a quarter of
+A page of over 16 KiB is replaced by `OVERLOADED` if its connection is not writable, or if it has unsent bytes and the loop's connections buffer a quarter of
 the budget. Clients of release 1.0.0 retry that too.
 
 ## Cost
 
-A refused page is read again after 50 ms. Many paused consumers can delay a running one's large pages until their connections time out.
+A refused page is read again after 50 ms. Each paused consumer can still hold one page until its connection times out.
+
+The first version also refused pages on an empty connection. A model tester stopped every feed with four slow readers of large replies.
 
 ## Tests
 

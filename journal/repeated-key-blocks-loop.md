@@ -14,6 +14,9 @@ call to each new leader. The list of prepared writers, and the copy of a value f
 - A loop may visit a million versions per tick. Beyond that, reads with long histories wait, and others are served.
 - A read that needs only the start of a value copies only that, with or without locks.
 
+A later model tester blocked the loops for 7 s with twelve scans of an old snapshot: each pin examines every later version of its loop.
+Pins now share the same budget, so such scans take longer instead.
+
 One read can still visit every cached version once, which `--cache-mb` bounds.
 
 ## Tests

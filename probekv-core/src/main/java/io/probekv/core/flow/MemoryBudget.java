@@ -1,6 +1,9 @@
 package io.probekv.core.flow;
 
+import io.probekv.protocol.TxnId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,16 @@ public final class MemoryBudget {
 
   private static final class Total {
     volatile long bytes;
+    private final Map<TxnId, Long> bulkBytesByTransaction = new HashMap<>();
+
+    synchronized void addBulkBytes(TxnId txnId, long delta) {
+      bulkBytesByTransaction.merge(txnId, delta, Long::sum);
+      bulkBytesByTransaction.remove(txnId, 0L);
+    }
+
+    synchronized long getBulkBytes(TxnId txnId) {
+      return bulkBytesByTransaction.getOrDefault(txnId, 0L);
+    }
 
     synchronized void addBytes(long delta) {
       bytes += delta;
@@ -100,5 +113,25 @@ public final class MemoryBudget {
             + " of its budget of "
             + limitBytes
             + " are in use";
+  }
+
+  /**
+   * Like {@link #findRefusal(long, long)}, but accepts {@code txnId} if the server is nearly idle
+   * apart from that transaction's own charges, at its coordinator and all shards.
+   */
+  public @Nullable String findRefusal(TxnId txnId, long heldBytes, long addedBytes) {
+    String refusal = findRefusal(heldBytes, addedBytes);
+    return refusal == null || getUsedBytes() - total.getBulkBytes(txnId) < limitBytes / 4
+        ? null
+        : refusal;
+  }
+
+  /** Records that one charge of {@code txnId} changes from {@code oldBytes} to {@code newBytes}. */
+  void recordTransactionCharge(TxnId txnId, long oldBytes, long newBytes) {
+    long delta =
+        (newBytes < Costs.BULK_BYTES ? 0 : newBytes) - (oldBytes < Costs.BULK_BYTES ? 0 : oldBytes);
+    if (delta != 0 && limitBytes != Long.MAX_VALUE) {
+      total.addBulkBytes(txnId, delta);
+    }
   }
 }

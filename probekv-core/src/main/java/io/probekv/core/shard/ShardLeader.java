@@ -8,6 +8,7 @@ import io.probekv.core.shard.leader.FeedService;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.DirectLocker;
 import io.probekv.core.shard.locking.LockService;
+import io.probekv.core.shard.read.HistoryReadQueue;
 import io.probekv.core.shard.read.QueuedPrepareReporter;
 import io.probekv.core.shard.read.QueuedPrepareTracker;
 import io.probekv.core.shard.read.ReadBarrier;
@@ -28,6 +29,7 @@ final class ShardLeader {
   private final LockService locks;
   private final ReadBarrier barrier;
   private final SnapshotReader snapshots;
+  private final HistoryReadQueue historyReads;
   private final ScanService scans;
   private final QueuedPrepareTracker queuedPrepareTracker;
   private final QueuedPrepareReporter queuedPrepareReporter;
@@ -45,8 +47,9 @@ final class ShardLeader {
     participant = new Participant(context);
     locks = participant.getLocks();
     barrier = new ReadBarrier(context, locks);
-    snapshots = new SnapshotReader(context, locks, participant.getVoter(), barrier);
-    scans = new ScanService(context, barrier, pins);
+    historyReads = new HistoryReadQueue(context);
+    snapshots = new SnapshotReader(context, locks, participant.getVoter(), barrier, historyReads);
+    scans = new ScanService(context, barrier, historyReads, pins);
     queuedPrepareTracker = new QueuedPrepareTracker(context, locks.getRegistry(), barrier);
     queuedPrepareReporter = new QueuedPrepareReporter(context, locks.getRegistry());
     resolver = new InDoubtResolver(context, participant);
@@ -144,6 +147,8 @@ final class ShardLeader {
       queuedPrepareReporter.addQuery(senderId, query);
     } else if (message instanceof ShardMessage.QueuedPreparesReport report) {
       queuedPrepareTracker.handleReport(report);
+    } else if (message instanceof ShardMessage.PreparedWrites writes) {
+      queuedPrepareTracker.handleWrites(writes);
     } else if (message instanceof ShardMessage.QueryUnresolved query) {
       reporter.answerQuery(senderId, query);
     } else {
@@ -162,7 +167,7 @@ final class ShardLeader {
     barrier.expireReads();
     queuedPrepareTracker.tick();
     queuedPrepareReporter.tick();
-    snapshots.resumeDeferredReads();
+    historyReads.resumeReads();
     scans.tick();
     context.expiry.tick();
     context.feed.tick();

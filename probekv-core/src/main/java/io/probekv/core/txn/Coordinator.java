@@ -127,6 +127,8 @@ public final class Coordinator {
       }
     } else if (message instanceof CoordinatorMessage.CheckOwners check) {
       responseHandler.reportOwners(senderId, check);
+    } else if (message instanceof CoordinatorMessage.QueryWrites query) {
+      responseHandler.resendWrites(senderId, query);
     } else if (message instanceof CoordinatorMessage.StripeHint hint) {
       context.stripeHints().handleHint(hint);
     } else if (message instanceof CoordinatorMessage.Restripe restripe) {

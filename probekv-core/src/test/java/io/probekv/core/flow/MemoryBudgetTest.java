@@ -38,6 +38,19 @@ final class MemoryBudgetTest {
   }
 
   @Test
+  void transactionIsNotRefusedForItsOwnChargesOnOtherLoops() {
+    TxnId txnId = new TxnId(1, 0, 1, 1);
+    MemoryCharge charge = new MemoryCharge(views.get(1), txnId);
+    charge.setBytes(LIMIT_BYTES * 3 / 4);
+    assertThat(memory.findRefusal(txnId, 0, 1 << 20)).isNull();
+    assertThat(memory.findRefusal(new TxnId(1, 0, 1, 2), 0, 1 << 20)).startsWith("has no memory");
+
+    charge.setBytes(0);
+    memory.chargeBytes(LIMIT_BYTES * 3 / 4);
+    assertThat(memory.findRefusal(txnId, 0, 1 << 20)).startsWith("has no memory");
+  }
+
+  @Test
   void fullQueueDropsCallsBeforeRaftAndAbortMessages() {
     TxnId txnId = new TxnId(1, 0, 1, 1);
     PeerMessage call = new ShardMessage.AwaitDependencies(1, txnId, 1, 1);

@@ -5,7 +5,9 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -198,4 +200,14 @@ public sealed interface CoordinatorMessage extends PeerMessage {
   @Tag(90)
   record DirectWait(TxnId txnId, int shardId, int waitId, boolean isQueued, boolean blocksOthers)
       implements ChainMessage {}
+
+  /** Asks for {@link ShardMessage.PreparedWrites}, which a new leader's change feed needs. */
+  @Tag(95)
+  @Since(ClusterVersions.SECOND)
+  record QueryWrites(TxnId txnId, int shardId) implements CoordinatorMessage {
+    @Override
+    public int getRoutingKey() {
+      return txnId.loopIndex();
+    }
+  }
 }

@@ -351,6 +351,19 @@ public sealed interface ShardMessage extends PeerMessage {
       implements ShardMessage {}
 
   /**
+   * Answers {@link CoordinatorMessage.QueryWrites} with these components of the {@link Prepare}.
+   */
+  @Tag(115)
+  @Since(ClusterVersions.SECOND)
+  record PreparedWrites(
+      int shardId,
+      TxnId txnId,
+      @Fixed long startTimestamp,
+      List<Write> writes,
+      LogicalWrites logicalWrites)
+      implements ShardMessage {}
+
+  /**
    * Admission of a transaction to congested keys, between its first shard and the shard that has
    * their permits.
    */

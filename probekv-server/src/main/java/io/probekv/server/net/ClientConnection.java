@@ -237,7 +237,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return false;
     }
     flushReplies();
-    return !channel.isWritable() || !context.getBufferBudget().hasRoomForPage();
+    // Other connections' buffers must not stop a consumer that has read everything.
+    return countUnsentBytes(channel) > 0
+        && !(channel.isWritable() && context.getBufferBudget().hasRoomForPage());
   }
 
   /** Logs a request that changes the cluster or ends another client's transaction. */

@@ -3,12 +3,17 @@ package io.probekv.sim.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.sim.cluster.SimConnection;
 import io.probekv.sim.cluster.SimTransaction;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +39,33 @@ class OldSnapshotReadTest extends TwoShardFixture {
 
     assertThat(cluster.sumCounters(VISITED_VERSIONS)).isLessThan(250L * ADD_COUNT);
     reads.forEach(read -> assertThat(awaitValues(read)).containsExactly("5"));
+  }
+
+  @Test
+  void simultaneousScansAreSpreadOverTime() {
+    List<SimConnection> connections =
+        Stream.generate(() -> observer.openConnection(0)).limit(20).toList();
+    for (SimConnection connection : connections) {
+      awaitValues(
+          connection.sendRequest(
+              new TxnRequest.Read(1, TxnOptions.READ_ONLY, false, List.of(firstKey))));
+    }
+    Write[] adds =
+        IntStream.range(0, 1000)
+            .mapToObj(i -> createAdd(Key.of("{" + firstKey + "}" + i), 1))
+            .toArray(Write[]::new);
+    for (int i = 0; i < 200; i++) {
+      assertThat(cluster.awaitReply(beginTransaction(coordinator).commit(adds))).isEqualTo(OK);
+    }
+    TxnRequest scan =
+        new TxnRequest.Scan(1, null, Key.of("{" + firstKey + "}absent"), new byte[0], 1);
+
+    List<CompletableFuture<Reply>> pages =
+        connections.stream().map(connection -> connection.sendRequest(scan)).toList();
+    simulator.runForMs(50);
+
+    assertThat(pages).filteredOn(CompletableFuture::isDone).hasSizeLessThan(10);
+    pages.forEach(page -> assertThat(cluster.awaitReply(page)).isInstanceOf(TxnReply.Page.class));
   }
 
   private List<SimTransaction> beginOldReaders(int readerCount) {

@@ -15,6 +15,8 @@ import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit is prepared on shard 1, and waits for a lock on shard 2. */
 final class QueuedCommitTest extends FeedFixture {
@@ -53,9 +55,21 @@ final class QueuedCommitTest extends FeedFixture {
   }
 
   @Test
-  void scanPrecedesTheCommit() {
+  void feedStartsDuringTheWaitAfterALeaderChange() {
+    queueCommit();
+    killFirstLeader();
+
+    assertFeedPassesQueuedCommit(startFeed());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void scanPrecedesTheCommit(boolean changesLeader) {
     commitWrites(createPut(otherKey, "1"));
     queueCommit();
+    if (changesLeader) {
+      killFirstLeader();
+    }
     long startMs = simulator.getNowMs();
 
     ScanPage page =
@@ -95,6 +109,11 @@ final class QueuedCommitTest extends FeedFixture {
             .beginTransaction()
             .commit(createPut(firstKey, "1"), createPut(secondKey, "1"));
     simulator.runForMs(200);
+  }
+
+  private void killFirstLeader() {
+    getLeader(1).kill();
+    simulator.runForMs(3000);
   }
 
   private void finishCommit() {

@@ -250,7 +250,7 @@ public final class Participant implements CallLocker.Listener {
     // A transaction with locks on another shard is not new.
     long heldBytes =
         transaction != null ? transaction.getChargedBytes() : call.options().first() ? 0 : 1;
-    return context.loop.getMemory().findRefusal(heldBytes, costBytes);
+    return context.loop.getMemory().findRefusal(call.txnId(), heldBytes, costBytes);
   }
 
   private @Nullable String findPrepareRefusalReason(

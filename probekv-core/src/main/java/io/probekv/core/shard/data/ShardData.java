@@ -352,26 +352,32 @@ public final class ShardData {
     return new PinnedSnapshot(store.openView(), new EarlierValues.InMemory(earlierValues), cutoff);
   }
 
+  /** Returns whether finding the keys that changed after {@code timestamp} is expensive. */
+  public boolean hasManyVersionsAfter(long timestamp) {
+    return cache.hasManyVersionsAfter(timestamp);
+  }
+
   /** Returns about the heap that {@link #readEarlierValues} needs, without copying anything. */
   public long estimateEarlierBytes(long timestamp, int firstSlot, int endSlot)
       throws SnapshotTooOldException {
     requireHistory(timestamp);
     long[] sizeBytes = {0};
-    cache.forEachVersionAfter(
-        timestamp,
-        version -> {
-          if (version.getSlot() < firstSlot || version.getSlot() >= endSlot) {
-            return;
-          }
-          Version previous =
-              cache.isRetained(version.getPrevious())
-                  ? cache.getVersion(version.getPrevious())
-                  : null;
-          if (previous == null || previous.getMaxTimestamp() <= timestamp) {
-            sizeBytes[0] +=
-                EARLIER_VALUE_OVERHEAD_BYTES + (previous == null ? 0 : previous.getSizeBytes());
-          }
-        });
+    visitedVersionCount +=
+        cache.forEachVersionAfter(
+            timestamp,
+            version -> {
+              if (version.getSlot() < firstSlot || version.getSlot() >= endSlot) {
+                return;
+              }
+              Version previous =
+                  cache.isRetained(version.getPrevious())
+                      ? cache.getVersion(version.getPrevious())
+                      : null;
+              if (previous == null || previous.getMaxTimestamp() <= timestamp) {
+                sizeBytes[0] +=
+                    EARLIER_VALUE_OVERHEAD_BYTES + (previous == null ? 0 : previous.getSizeBytes());
+              }
+            });
     return sizeBytes[0];
   }
 
@@ -408,13 +414,14 @@ public final class ShardData {
 
   private Set<Key> listChangedKeys(long timestamp, int firstSlot, int endSlot) {
     Set<Key> changedKeys = new LinkedHashSet<>();
-    cache.forEachVersionAfter(
-        timestamp,
-        version -> {
-          if (version.getSlot() >= firstSlot && version.getSlot() < endSlot) {
-            changedKeys.add(version.copyKey());
-          }
-        });
+    visitedVersionCount +=
+        cache.forEachVersionAfter(
+            timestamp,
+            version -> {
+              if (version.getSlot() >= firstSlot && version.getSlot() < endSlot) {
+                changedKeys.add(version.copyKey());
+              }
+            });
     return changedKeys;
   }
 

@@ -184,9 +184,10 @@ public final class VersionCache {
 
   /**
    * Visits each retained version that committed after {@code timestamp}. The visitor must not
-   * append.
+   * append. Returns the number of versions examined.
    */
-  void forEachVersionAfter(long timestamp, Consumer<Version> visitor) {
+  long forEachVersionAfter(long timestamp, Consumer<Version> visitor) {
+    long versionCount = 0;
     for (int i = 0; i < segments.size(); i++) {
       Segment segment = segments.get(i);
       int offset = segment.maxTimestamp > timestamp ? 0 : segment.usedBytes;
@@ -196,8 +197,19 @@ public final class VersionCache {
           visitor.accept(version);
         }
         offset += version.getSizeBytes();
+        versionCount++;
       }
     }
+    return versionCount;
+  }
+
+  /** Returns whether {@link #forEachVersionAfter} would examine more than two full segments. */
+  boolean hasManyVersionsAfter(long timestamp) {
+    return segments.stream()
+            .filter(segment -> segment.maxTimestamp > timestamp)
+            .mapToLong(segment -> segment.usedBytes)
+            .sum()
+        > 2L * MAX_SEGMENT_BYTES;
   }
 
   KeyPrefetcher getPrefetcher() {

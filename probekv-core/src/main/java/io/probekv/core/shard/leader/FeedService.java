@@ -87,7 +87,7 @@ public final class FeedService {
     if (!feed.isRecording() && unappliedSettingCount == 0) {
       return;
     }
-    LogicalWrites writes = addReplacements(request, prepare);
+    LogicalWrites writes = addReplacements(request.writes(), request.logicalWrites(), prepare);
     if (!writes.isUnchanged()) {
       log.appendLazily(new ShardCommand.DescribePrepare(prepare.txnId(), writes));
     }
@@ -96,10 +96,12 @@ public final class FeedService {
   /**
    * Describes {@code prepare} if it precedes the recording, whose start would otherwise await it.
    */
-  public void describeEarlierPrepare(ShardMessage.Prepare request, ShardCommand.Prepare prepare) {
+  public void describeEarlierPrepare(
+      ShardMessage.PreparedWrites request, ShardCommand.Prepare prepare) {
     if (feed.isEarlierPrepare(prepare.txnId()) && describedEarlierPrepares.add(prepare.txnId())) {
       log.appendCommand(
-          new ShardCommand.DescribePrepare(prepare.txnId(), addReplacements(request, prepare)),
+          new ShardCommand.DescribePrepare(
+              prepare.txnId(), addReplacements(request.writes(), request.logicalWrites(), prepare)),
           () -> describedEarlierPrepares.remove(prepare.txnId()));
     }
   }
@@ -111,16 +113,15 @@ public final class FeedService {
 
   /** An add that keeps an expiry time appears as a put, so that every add ends a TTL. */
   private LogicalWrites addReplacements(
-      ShardMessage.Prepare request, ShardCommand.Prepare prepare) {
+      List<Write> physicalWrites, LogicalWrites logical, ShardCommand.Prepare prepare) {
     if (prepare.replacements().isEmpty()) {
-      return request.logicalWrites();
+      return logical;
     }
     Map<Key, ShardCommand.Replacement> replacementsByKey = new HashMap<>();
     prepare.replacements().forEach(entry -> replacementsByKey.put(entry.key(), entry));
-    LogicalWrites logical = request.logicalWrites();
     Set<Key> hiddenKeys = new HashSet<>(logical.hiddenKeys());
     List<Write> writes = new ArrayList<>(logical.addedWrites());
-    for (Write write : request.writes()) {
+    for (Write write : physicalWrites) {
       ShardCommand.Replacement replacement = replacementsByKey.get(write.key());
       if (replacement == null || hiddenKeys.contains(write.key().getHomeKey())) {
         continue;

@@ -55,7 +55,7 @@ public final class TransactionRegistry {
             label,
             nextLockToken++,
             context.loop.getMonotonicMs(),
-            new MemoryCharge(context.loop.getMemory()));
+            new MemoryCharge(context.loop.getMemory(), txnId));
     transactions.put(txnId, transaction);
     return transaction;
   }

@@ -1,13 +1,17 @@
 package io.probekv.core.shard.read;
 
+import io.probekv.core.runtime.Interval;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.locking.TransactionRegistry;
 import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.ClusterVersions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,6 +35,7 @@ public final class QueuedPrepareTracker {
   private final TransactionRegistry registry;
   private final ReadBarrier barrier;
   private final Map<Integer, Long> nextQueryMsByShard = new TreeMap<>();
+  private final Interval writesQueryInterval = new Interval(1000);
   private long nextRoundMs;
   private long previousRoundTimestamp;
 
@@ -57,15 +62,22 @@ public final class QueuedPrepareTracker {
 
   private void updateParticipants(long nowMs) {
     IntOpenHashSet shardIds = new IntOpenHashSet();
+    List<TxnId> undescribedIds = new ArrayList<>(0);
     for (ShardTransaction transaction : registry.getTransactions()) {
       ShardCommand.Prepare prepare = transaction.getPrepare();
       if (prepare != null
           && !transaction.isVotePending()
           && prepare.timestamp() <= previousRoundTimestamp) {
         shardIds.addAll(IntArrayList.wrap(prepare.participants()));
-        if (transaction.getRequest() != null) {
-          context.feed.describeEarlierPrepare(transaction.getRequest(), prepare);
+        if (context.state.getFeed().isEarlierPrepare(prepare.txnId())) {
+          undescribedIds.add(prepare.txnId());
         }
+      }
+    }
+    if (!undescribedIds.isEmpty() && writesQueryInterval.tryStart(nowMs)) {
+      for (TxnId txnId : undescribedIds) {
+        context.loop.send(
+            txnId.serverId(), new CoordinatorMessage.QueryWrites(txnId, context.shardId));
       }
     }
     shardIds.remove(context.shardId);
@@ -105,6 +117,18 @@ public final class QueuedPrepareTracker {
       }
       nextQueryMsByShard.replace(report.senderShardId(), context.loop.getMonotonicMs());
       barrier.resumeReads();
+    }
+  }
+
+  /**
+   * Describes a prepare that precedes the feed's recording, whose start would otherwise await it.
+   */
+  public void handleWrites(ShardMessage.PreparedWrites message) {
+    ShardTransaction transaction = registry.findTransaction(message.txnId());
+    ShardCommand.Prepare prepare =
+        transaction == null || transaction.isVotePending() ? null : transaction.getPrepare();
+    if (prepare != null && prepare.startTimestamp() == message.startTimestamp()) {
+      context.feed.describeEarlierPrepare(message, prepare);
     }
   }
 }

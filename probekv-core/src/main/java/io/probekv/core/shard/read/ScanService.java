@@ -10,6 +10,7 @@ import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.leader.CommandLog;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.leader.ShardEnvironment;
+import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
@@ -41,6 +42,7 @@ public final class ScanService {
   private final LeaderContext context;
   private final ShardEnvironment environment;
   private final ReadBarrier barrier;
+  private final HistoryReadQueue historyReads;
   private final SnapshotPins pins;
   private final ShardData data;
   private final RetainedSnapshots retainedSnapshots;
@@ -53,7 +55,12 @@ public final class ScanService {
   /** A new leader grants each snapshot a whole lease. */
   private final Map<Long, Long> leaseEndsMsBySnapshot = new HashMap<>();
 
-  public ScanService(LeaderContext context, ReadBarrier barrier, SnapshotPins pins) {
+  public ScanService(
+      LeaderContext context,
+      ReadBarrier barrier,
+      HistoryReadQueue historyReads,
+      SnapshotPins pins) {
+    this.historyReads = historyReads;
     this.context = context;
     this.barrier = barrier;
     this.pins = pins;
@@ -71,7 +78,13 @@ public final class ScanService {
     RetainedSnapshot retained =
         retainedSnapshots.findSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
     Runnable pinAfterCheckpoint =
-        () -> context.replica.requestCheckpoint(() -> addPin(pin, retained));
+        () ->
+            context.replica.requestCheckpoint(
+                () ->
+                    readHistory(
+                        pin,
+                        retained == null ? pin.timestamp() : Long.MAX_VALUE,
+                        () -> addPin(pin, retained)));
     if (retained != null) {
       pinAfterCheckpoint.run();
     } else if (!pin.isResumed()) {
@@ -79,6 +92,15 @@ public final class ScanService {
     } else if (context.checkSlot(pin, pin.endSlot() - 1)) {
       context.replica.confirmLeadership(() -> rejectUnretainedSnapshot(pin));
     }
+  }
+
+  /** Runs {@code read}, which examines every version of the loop after {@code timestamp}. */
+  private void readHistory(ShardMessage.Call call, long timestamp, Runnable read) {
+    historyReads.runOrDefer(
+        call,
+        () -> data.hasManyVersionsAfter(timestamp),
+        read,
+        () -> readHistory(call, timestamp, read));
   }
 
   private void addPin(ShardMessage.PinSnapshot pin, @Nullable RetainedSnapshot retained) {
@@ -143,13 +165,34 @@ public final class ScanService {
 
   /** Beyond a limit it completes {@code call} too, because the scan still has its pins. */
   public void retainSnapshot(ShardMessage.RetainSnapshot call) {
-    // An earlier leader may apply the outcomes of its prepares ahead of the log.
-    barrier.awaitOutcomes(
+    awaitCommits(
         call,
-        barrier.listWriters(List.of(), leadershipTimestamp),
-        () ->
-            awaitCommits(
-                call, Math.max(call.timestamp(), leadershipTimestamp), () -> startSnapshot(call)));
+        Math.max(call.timestamp(), leadershipTimestamp),
+        () -> {
+          List<Key> keys = data.findUncachedKeys(listRestoredKeys(call));
+          if (keys.isEmpty()) {
+            startSnapshot(call);
+          } else {
+            data.loadKeys(keys, isComplete -> startSnapshot(call));
+          }
+        });
+  }
+
+  /**
+   * Lists the keys of {@code call} that earlier leaders' undecided prepares write. Such a leader
+   * may apply their outcome ahead of the log, and so before it retains the snapshot.
+   */
+  private List<Key> listRestoredKeys(ShardMessage.RetainSnapshot call) {
+    List<Key> keys = new ArrayList<>(0);
+    for (ShardTransaction writer : barrier.listWriters(List.of(), Long.MAX_VALUE)) {
+      if (writer.getRequest() == null) {
+        ShardCommand.Prepare prepare = Objects.requireNonNull(writer.getPrepare());
+        prepare.writes().forEach(write -> keys.add(write.key()));
+        prepare.replacements().forEach(replacement -> keys.add(replacement.key()));
+      }
+    }
+    keys.removeIf(key -> key.getSlot() < call.firstSlot() || key.getSlot() >= call.endSlot());
+    return keys;
   }
 
   private void startSnapshot(ShardMessage.RetainSnapshot call) {
@@ -181,7 +224,12 @@ public final class ScanService {
     renewLease(snapshot);
     context.log.appendCommand(
         new ShardCommand.StartSnapshot(snapshot),
-        () -> context.log.appendCommand(createCompletion(call, snapshot.id()), finishCall));
+        () ->
+            readHistory(
+                call,
+                call.timestamp(),
+                () ->
+                    context.log.appendCommand(createCompletion(call, snapshot.id()), finishCall)));
   }
 
   /** Returns the command that completes the started snapshot {@code id}, or else drops it. */
@@ -209,8 +257,13 @@ public final class ScanService {
       }
       long sizeBytes = 0;
       for (Key key : valuesByKey.keySet()) {
-        byte[] value = valuesByKey.get(key);
-        sizeBytes += key.getBytes().length + (value == null ? 0 : value.length);
+        sizeBytes += computeSize(key, valuesByKey.get(key));
+      }
+      for (Key key : listRestoredKeys(call)) {
+        if (sizeBytes <= MAX_EARLIER_BYTES && !valuesByKey.containsKey(key)) {
+          valuesByKey.put(key, data.readAt(key, timestamp));
+          sizeBytes += computeSize(key, valuesByKey.get(key));
+        }
       }
       if (sizeBytes > MAX_EARLIER_BYTES) {
         return new ShardCommand.DropSnapshot(id);
@@ -232,6 +285,10 @@ public final class ScanService {
     } catch (SnapshotTooOldException e) {
       return new ShardCommand.DropSnapshot(id);
     }
+  }
+
+  private static long computeSize(Key key, byte @Nullable [] value) {
+    return key.getBytes().length + (value == null ? 0L : value.length);
   }
 
   public void setLease(ShardMessage.SetSnapshotLease lease) {

@@ -1,6 +1,5 @@
 package io.probekv.core.shard.read;
 
-import io.micrometer.core.instrument.Counter;
 import io.probekv.core.shard.commit.Voter;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.SnapshotTooOldException;
@@ -18,10 +17,8 @@ import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotReader {
   /** Visiting this many versions of a key costs about as much as the rest of its read. */
   private static final int FREE_VERSIONS_PER_KEY = 32;
-
-  private static final int MAX_DEFERRED_READS = 1024;
 
   private final LeaderContext context;
   private final ShardEnvironment environment;
@@ -43,16 +38,17 @@ public final class SnapshotReader {
   /** A coordinator resends a slow read, which must not be loaded twice. */
   private final Set<CallId> loadingReads = new HashSet<>();
 
-  /** Reads that wait for the loop's budget of versions. */
-  private final Map<CallId, Runnable> deferredReads = new LinkedHashMap<>();
-
   /** The confirmations that have released their locks and are not answered yet. */
   private final Set<CallId> pendingConfirmations = new HashSet<>();
 
-  private final Counter visitedVersionCounter;
+  private final HistoryReadQueue historyReads;
 
   public SnapshotReader(
-      LeaderContext context, LockService locks, Voter voter, ReadBarrier barrier) {
+      LeaderContext context,
+      LockService locks,
+      Voter voter,
+      ReadBarrier barrier,
+      HistoryReadQueue historyReads) {
     this.context = context;
     this.environment = context.environment;
     this.locks = locks;
@@ -60,7 +56,7 @@ public final class SnapshotReader {
     this.voter = voter;
     this.barrier = barrier;
     this.loader = new CallLoader(context);
-    visitedVersionCounter = context.loop.getMeters().counter("probekv.cache.versions.visited");
+    this.historyReads = historyReads;
   }
 
   public void readSnapshot(ShardMessage.ReadSnapshot read) {
@@ -156,30 +152,12 @@ public final class SnapshotReader {
   }
 
   private void sendOrDeferValues(ShardMessage.ReadSnapshot read, long timestamp) {
-    ShardData data = context.state.getData();
-    if (environment.readBudget.canVisitVersions()
-        || !data.exceedsVersionCount(
-            read.keys(), timestamp, (long) FREE_VERSIONS_PER_KEY * read.keys().size())) {
-      long startCount = data.getVisitedVersionCount();
-      sendValues(read, timestamp);
-      long versionCount = data.getVisitedVersionCount() - startCount;
-      environment.readBudget.chargeVersions(versionCount);
-      visitedVersionCounter.increment((double) versionCount);
-    } else if (deferredReads.size() < MAX_DEFERRED_READS) {
-      deferredReads.putIfAbsent(
-          new CallId(read.txnId(), read.waitId()), () -> loadAndSendValues(read, timestamp));
-    } else {
-      environment.rejectCall(
-          read,
-          ErrorCode.OVERLOADED,
-          "has the limit of " + MAX_DEFERRED_READS + " waiting reads of old snapshots");
-    }
-  }
-
-  public void resumeDeferredReads() {
-    while (!deferredReads.isEmpty() && environment.readBudget.canVisitVersions()) {
-      Objects.requireNonNull(deferredReads.remove(deferredReads.keySet().iterator().next())).run();
-    }
+    long freeCount = (long) FREE_VERSIONS_PER_KEY * read.keys().size();
+    historyReads.runOrDefer(
+        read,
+        () -> context.state.getData().exceedsVersionCount(read.keys(), timestamp, freeCount),
+        () -> sendValues(read, timestamp),
+        () -> loadAndSendValues(read, timestamp));
   }
 
   /** Uses and extends {@code valuesByKey}, so that a call visits a long history only once. */

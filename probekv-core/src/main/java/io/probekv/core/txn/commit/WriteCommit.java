@@ -340,7 +340,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
               participants,
               writesByShard.get(shardId),
               conditionsByShard.getOrDefault(shardId, List.of()),
-              shardId == participants[0] ? logicalWrites : logicalWrites.withoutAddedWrites(),
+              getLogicalWrites(shardId),
               sequence.deadlineTimestamp,
               sequence.omitsRangeChecks());
       if (maxAddWaitMs > 0) {
@@ -359,6 +359,26 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
             && (shardWrites.size() != 1
                 || shardWrites.get(0).asAdd() == null
                 || conditionsByShard.containsKey(shardId)));
+  }
+
+  @Override
+  public void resendWrites(int serverId, int shardId) {
+    if (writesByShard.containsKey(shardId)) {
+      context
+          .loop()
+          .send(
+              serverId,
+              new ShardMessage.PreparedWrites(
+                  shardId,
+                  transaction.getTxnId(),
+                  startTimestamp,
+                  writesByShard.get(shardId),
+                  getLogicalWrites(shardId)));
+    }
+  }
+
+  private LogicalWrites getLogicalWrites(int shardId) {
+    return shardId == participants[0] ? logicalWrites : logicalWrites.withoutAddedWrites();
   }
 
   private static int countAdds(List<Write> writes) {

@@ -108,4 +108,11 @@ public final class ResponseHandler {
     }
     return null;
   }
+
+  public void resendWrites(int senderId, CoordinatorMessage.QueryWrites query) {
+    Transaction transaction = table.findTransaction(query.txnId());
+    if (transaction != null && transaction.getPreparedCommit() != null) {
+      transaction.getPreparedCommit().resendWrites(senderId, query.shardId());
+    }
+  }
 }

@@ -88,7 +88,7 @@ public final class Transaction extends TrackedTransaction {
     this.sink = sink;
     this.options = options;
     quotaUse = session.getQuota().beginUse();
-    charge = new MemoryCharge(context.loop().getMemory());
+    charge = new MemoryCharge(context.loop().getMemory(), txnId);
     this.startMicros = context.loop().getMonotonicMicros();
   }
 
@@ -236,7 +236,8 @@ public final class Transaction extends TrackedTransaction {
 
   /** Charges {@code byteCount} for {@code request}, or aborts with {@code OVERLOADED}. */
   public boolean tryChargeMemory(PendingRequest request, long byteCount) {
-    String refusal = context.loop().getMemory().findRefusal(charge.getBytes(), byteCount);
+    String refusal =
+        context.loop().getMemory().findRefusal(getTxnId(), charge.getBytes(), byteCount);
     if (refusal != null) {
       abort(ErrorCode.OVERLOADED, "server " + context.loop().getServerId() + " " + refusal);
       return false;

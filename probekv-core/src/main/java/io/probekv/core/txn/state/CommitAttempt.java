@@ -15,4 +15,7 @@ public interface CommitAttempt {
 
   /** Tells the participants the {@code commitTimestamp}, or {@link ShardMessage#ABORTED}. */
   void sendDecision(long commitTimestamp);
+
+  /** Repeats the writes of {@code shardId} to {@code serverId}, if that shard is a participant. */
+  void resendWrites(int serverId, int shardId);
 }
