@@ -25,6 +25,21 @@ class ResendWorkload:
             await random.choice([self._resend_commit, self._resend_exec])(request_id)
             await asyncio.sleep(0.05)
 
+    async def run_expiring_requests(self) -> None:
+        """Sends one copy with a short record TTL, or copies with short timeouts behind a lock."""
+        while self._recorder.is_running():
+            request_id = self._recorder.allocate_id()
+            self._request_ids.append(request_id)
+            execute = ["TXN.EXEC", f"{self._recorder.prefix}resend:{request_id}"]
+            adds = self._list_adds(request_id)
+            if random.random() < 0.7:
+                ttl_ms = random.choice(["1", "1000", "3000"])
+                await self._send_copy(request_id, [*execute, "PX", ttl_ms, *adds])
+            else:
+                commands = [[*execute, "EX", "600", "TIMEOUT", ms, *adds] for ms in ("50", "5000")]
+                await self._send_behind_lock(request_id, commands)
+            await asyncio.sleep(0.05)
+
     async def read_final_state(self) -> None:
         """Also locks the gate keys, so that a lock that a TXN.EXEC has leaked fails the check."""
         deadline_s = self._recorder.get_time_s() + FINAL_READ_TIMEOUT_S
@@ -79,6 +94,14 @@ class ResendWorkload:
             async with self._recorder.open_session("mismatch") as session:
                 await session.send_commands([*execute[:-1], "2"])
 
+    async def _send_behind_lock(self, request_id: int, commands: list[list[str]]) -> None:
+        async with self._recorder.open_session("resend_holder") as session:
+            await session.begin_transaction("GETFORUPDATE", self._list_keys(request_id)[0])
+            copies = asyncio.gather(*(self._send_copy(request_id, command) for command in commands))
+            await asyncio.sleep(0.4)
+            await session.send_with_token("TXN.COMMIT")
+        await copies
+
     async def _send_copy(self, request_id: int, command: list[str]) -> Step:
         await asyncio.sleep(random.uniform(0, 0.005))
         timeout_s = random.uniform(0, 0.01) if random.random() < 0.3 else REPLY_TIMEOUT_S
@@ -89,12 +112,11 @@ class ResendWorkload:
 
 def list_claimed_values(step: Step) -> set[str | None]:
     """Returns the final values of the request's keys that the reply of `step` allows."""
-    if step.name not in ("TXN.COMMIT", "TXN.EXEC") or step.code in UNKNOWN_CODES:
+    # Unlike step.code, the reply's first word describes every copy.
+    is_unknown = step.error.partition(" ")[0] in UNKNOWN_CODES
+    if step.name not in ("TXN.COMMIT", "TXN.EXEC") or is_unknown:
         return {None, "1"}
-    if not step.error:
-        return {"1"}
-    # An abort of TXN.EXEC says nothing about its other copies.
-    return {None} if step.name == "TXN.COMMIT" or step.code == "CONDITION_FAILED" else {None, "1"}
+    return {None} if step.error else {"1"}
 
 
 def check_resends(history: list[Attempt], report: Report) -> None:
