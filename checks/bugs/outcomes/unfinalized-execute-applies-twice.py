@@ -1,7 +1,7 @@
-"""Copies of an execute that start within half of the record's TTL apply at most once, also before `upgrade finalize`.
+"""Before `upgrade finalize`, copies of an execute that start within half of the record's TTL apply at most once.
 
 OLD_LAUNCHER (release 1.0.0) creates the cluster, which restarts with LAUNCHER. A payment with a record TTL of 6 s commits, and is
-repeated at once while its account is locked for 7.5 s. A key is also reused with another digest. --control finalizes first.
+repeated at once while its account is locked for 7.5 s. --control finalizes first.
 """
 from common import *
 
@@ -15,10 +15,7 @@ def check_promise():
             cluster.run_command("upgrade", "finalize", "--connect", cluster.addresses)
         first, second, start_ms, balance = cluster.start_java("RepeatBehindLock.java", cluster.addresses).communicate(timeout=90)[0].split()
         assert first == "OK" and int(start_ms) < 2500, (first, start_ms)
-        digest_outcome = cluster.start_java("ExecuteDigest.java", cluster.addresses, "execute").communicate(timeout=90)[0].split()[0]
-        return balance != "10" or digest_outcome == "OK", (
-            f"the second copy of a payment of 10 started after {start_ms} ms and got {second}; the merchant has {balance}; "
-            f"a payment with another digest got {digest_outcome}")
+        return balance != "10", f"the second copy of a payment of 10 started after {start_ms} ms and got {second}; the merchant has {balance}"
 
 
 run_script(check_promise)

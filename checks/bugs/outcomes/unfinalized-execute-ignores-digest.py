@@ -1,0 +1,19 @@
+"""Before `upgrade finalize`, an execute that reuses a key with another request digest does not succeed.
+
+OLD_LAUNCHER (release 1.0.0) creates the cluster, which restarts with LAUNCHER. --control finalizes first.
+"""
+from common import *
+
+
+def check_promise():
+    with Cluster("--servers", 1, launcher=os.environ["OLD_LAUNCHER"]) as cluster:
+        cluster.run_command("cluster", "stop", "--dir", cluster.directory)
+        cluster.launcher = sys.argv[1]
+        cluster.start_servers()
+        if IS_CONTROL:
+            cluster.run_command("upgrade", "finalize", "--connect", cluster.addresses)
+        digest_outcome = cluster.start_java("ExecuteDigest.java", cluster.addresses, "execute").communicate(timeout=90)[0].split()[0]
+        return digest_outcome == "OK", f"a payment with another digest got {digest_outcome}"
+
+
+run_script(check_promise)
