@@ -12,3 +12,10 @@ one, because not waiting would let the key live for ever.
 **Cost.** Each such cycle prolongs the key's life by one transaction.
 
 **Test.** `OverdueKeyTest`.
+
+## A crash that this fix caused
+
+A model tester had one transaction request such a key in both modes. Once a cycle had granted the shared request, the
+exclusive one became an upgrade that still waited for a free lock, which its own transaction held. A later reorder then
+stopped the server with a `NullPointerException`. An upgrade now never waits for a free lock.
+`LockTableInvariantTest.requestForAFreeLockNeverWaitsForItsOwnHold` shows it.

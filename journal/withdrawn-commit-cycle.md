@@ -34,3 +34,6 @@ The new check found these in `--large` seeds. Each has a case in `UnqueuedWaitTe
 | Upgrades were paired in queue order, and with intents of ended transactions. A random partner was often a victim itself. | They are sorted by age, and each is also paired with the oldest. |
 
 The check itself was wrong twice: it counted a lock that a split had taken away as held, and a granted key as still requested.
+
+A model tester found one more: a withdrawn debit had to wait for another pending debit, but its intent counted as compatible
+with that add. An intent now carries its delta and floor, and escrow decides its mode.

@@ -162,7 +162,7 @@ final class GrantScheduler {
   }
 
   /** Returns the mode that a request needs at this moment, or null if it is an add that fails. */
-  private @Nullable LockMode applyEscrow(Lock lock, LockMode mode, long delta, long floor) {
+  @Nullable LockMode applyEscrow(Lock lock, LockMode mode, long delta, long floor) {
     if (mode != LockMode.ADD || !lock.isCompatible(mode, null)) {
       return mode;
     }
@@ -258,6 +258,7 @@ final class GrantScheduler {
     for (Waiter other :
         hold.lock.listWaiters(next -> next.owner == hold.owner, Integer.MAX_VALUE)) {
       hold.lock.requireQueue().changeTier(other, QueueTier.UPGRADE);
+      other.awaitsFreeLock = false;
       if (hold.coversMode(other.mode)) {
         endWait(other, AcquireResult.GRANTED);
       } else {

@@ -51,7 +51,7 @@ public final class IntentTable {
       }
       Hold ownHold = holder == null ? null : lock.findHold(holder);
       boolean isUpgrade = ownHold != null && ownHold.mode != intent.mode();
-      LockMode mode = isUpgrade ? LockMode.EXCLUSIVE : intent.mode();
+      LockMode mode = isUpgrade ? LockMode.EXCLUSIVE : computeMode(lock, intent);
       if (!lock.isCompatible(mode, ownHold)) {
         // A renewed intent keeps its serial, which names its edges.
         Waiter waiter = previous == null ? null : previous.waitersByLock().get(lock);
@@ -99,6 +99,15 @@ public final class IntentTable {
         removeWaiters(entry);
       }
     }
+  }
+
+  /** An add that only the outcomes of the pending adds can decide waits for their holders. */
+  private LockMode computeMode(Lock lock, LockIntent intent) {
+    // A request would first load an uncached counter, so a missing value shows no conflict.
+    return intent.mode() == LockMode.ADD && scheduler.hasCounter(lock)
+        ? Objects.requireNonNullElse(
+            scheduler.applyEscrow(lock, LockMode.ADD, intent.delta(), intent.floor()), LockMode.ADD)
+        : intent.mode();
   }
 
   private Waiter addWaiter(

@@ -6,8 +6,16 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.wire.Fixed;
 import java.util.List;
 
-/** A lock that a client has requested, but for which its transaction is not queued yet. */
-public record LockIntent(Key key, LockMode mode) {
+/**
+ * A lock that a client has requested, but for which its transaction is not queued yet.
+ *
+ * @param delta with {@code floor}, the add of an intent in {@code ADD} mode
+ */
+public record LockIntent(Key key, LockMode mode, long delta, long floor) {
+  public LockIntent(Key key, LockMode mode) {
+    this(key, mode, 0, 0);
+  }
+
   public static List<LockIntent> createForKeys(List<Key> keys, LockMode mode) {
     return keys.stream().map(key -> new LockIntent(key, mode)).toList();
   }

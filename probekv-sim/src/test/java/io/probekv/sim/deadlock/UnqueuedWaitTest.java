@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -247,6 +248,31 @@ class UnqueuedWaitTest {
     pauseServer();
     refund.lockExclusive(customer);
     assertOnlyVictim(refund, payment);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FAST_LINKS, -60", "SLOW_LINKS_AND_PAUSED_SERVER, -60", "FAST_LINKS, -40"})
+  void withdrawnDebitWaitsForAPendingDebitOnlyNearItsFloor(Environment environment, long delta) {
+    startCluster(environment);
+    ScriptedTransaction writer = beginTransaction();
+    Key balance = fixture.cluster.findKey(4, "balance");
+    writer.commitWrites(SimTransaction.createPut(balance, "100"));
+    fixture.awaitErrorCodes(List.of(writer));
+    beginHolder(fee);
+    ScriptedTransaction payout = beginHolder(merchant);
+    ScriptedTransaction refund = beginHolder(customer);
+    // The payout blocks a lock holder, so it keeps its add while it waits.
+    beginHolder(fixture.cluster.findKey(2, "order")).lockExclusive(merchant);
+    refund.commitWrites(new Write.Add(balance, delta, 0), createAdd(fee));
+    fixture.simulator.runForMs(1000);
+    pauseServer();
+    payout.commitWrites(new Write.Add(balance, -60, 0), createAdd(customer));
+    if (delta < -40) {
+      assertOnlyVictim(refund, payout);
+    } else {
+      fixture.simulator.runForMs(3000);
+      assertThat(List.of(refund, payout)).noneMatch(ScriptedTransaction::hasEnded);
+    }
   }
 
   private Key findStripableKey() {

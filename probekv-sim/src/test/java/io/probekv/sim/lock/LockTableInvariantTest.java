@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +52,38 @@ class LockTableInvariantTest {
       assertThat(fixture.table.getLocks()).isEmpty();
       assertThat(fixture.table.getContendedLocks()).isEmpty();
       assertThat(fixture.table.getWaitingOwnerCount()).isZero();
+    }
+  }
+
+  @Test
+  void requestForAFreeLockNeverWaitsForItsOwnHold() {
+    for (int seed = 0; seed < 300; seed++) {
+      LockTableFixture fixture = new LockTableFixture(seed);
+      Simulator simulator = fixture.simulator;
+      List<LockOwner> owners =
+          IntStream.range(0, 5).mapToObj(i -> fixture.createOwner("owner" + i)).toList();
+      for (int step = 0; step < 500; step++) {
+        if (simulator.drawBoolean(0.25)) {
+          fixture.table.acquireWhenFree(
+              simulator.drawElement(owners),
+              step,
+              Key.of("key0"),
+              simulator.drawBoolean(0.7) ? LockMode.SHARED : LockMode.EXCLUSIVE);
+        } else {
+          runRandomStep(fixture, owners, step);
+        }
+        InheritedAge age = new InheritedAge(simulator.getRandom().nextInt(-8, 8), List.of());
+        simulator
+            .drawElement(owners)
+            .listWaiters()
+            .forEach(waiter -> fixture.table.inheritAge(waiter, age));
+        for (Lock lock : fixture.table.getContendedLocks()) {
+          assertThat(lock.listHolds())
+              .anyMatch(hold -> hold.getOwner() != lock.getHead().getOwner());
+        }
+      }
+      owners.forEach(fixture.table::releaseAll);
+      assertThat(fixture.table.getLocks()).isEmpty();
     }
   }
 

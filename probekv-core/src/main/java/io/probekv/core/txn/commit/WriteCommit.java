@@ -20,11 +20,9 @@ import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,24 +104,25 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
    * merged at any time, so its home key stands for it. Whoever reads a stripe holds that too.
    */
   List<LockIntent> listLocksExcept(List<Key> requestedKeys) {
-    Map<Key, LockMode> modesByKey = new LinkedHashMap<>();
+    Map<Key, LockIntent> intents = new LinkedHashMap<>();
     for (Write write : writes) {
-      if (!locks.coversWrites(List.of(write))) {
-        modesByKey.put(
-            write.key().getHomeKey(), write.asAdd() == null ? LockMode.EXCLUSIVE : LockMode.ADD);
+      Key key = write.key().getHomeKey();
+      Write.Add add = write.asAdd();
+      if (add != null) {
+        intents.put(key, new LockIntent(key, LockMode.ADD, add.delta(), add.floor()));
+      } else if (!locks.coversWrites(List.of(write))) {
+        intents.put(key, new LockIntent(key, LockMode.EXCLUSIVE));
       }
     }
     for (Condition condition : conditions) {
-      modesByKey.merge(
+      intents.merge(
           condition.key(),
-          LockMode.SHARED,
-          (first, second) -> first == second ? first : LockMode.EXCLUSIVE);
+          new LockIntent(condition.key(), LockMode.SHARED),
+          (first, second) ->
+              first.equals(second) ? first : new LockIntent(first.key(), LockMode.EXCLUSIVE));
     }
-    Set<Key> excludedKeys = new HashSet<>(requestedKeys);
-    return modesByKey.entrySet().stream()
-        .filter(entry -> !excludedKeys.contains(entry.getKey()))
-        .map(entry -> new LockIntent(entry.getKey(), entry.getValue()))
-        .toList();
+    requestedKeys.forEach(intents::remove);
+    return List.copyOf(intents.values());
   }
 
   @Override
