@@ -617,7 +617,7 @@ class Checker:
             totals[event["kind"]] += event["increase"]
         self.notes.update(totals)
         # Only a striped counter can merge.
-        self.require("COVERAGE", totals["counters_merges"], "no striped counter was merged")
+        self.require("COVERAGE", totals["probekv_counters_merges_total"], "no striped counter was merged")
         if any(count is None for count, _ in self.direct_lock_counts):
             self.notes["direct locks were not counted; update Recorder.countDirectLocks"] += 1
         elif has_registers:
