@@ -1,0 +1,19 @@
+"""A getForUpdate of an overdue key must be granted once its transaction is the key's only holder.
+
+--control gives the key a TTL that does not pass during the run.
+"""
+from common import *
+
+
+def check():
+    with Cluster("--servers", 3, "--shards", 6, "--zone-rtt-ms", 4) as cluster, \
+            JavaProgram("OverdueUpgrade.java", cluster.addresses, 600_000 if IS_CONTROL else 1000) as program:
+        blocked_count = int(program.read_until("RESULT"))
+        stopped_indexes = [index for index in range(3) if not cluster.is_running(index)]
+        for index in range(3):
+            print("".join(re.findall(r".*NullPointerException.*\n(?:.*\n){0,6}", cluster.read_log(index))[:1]), end="")
+        return blocked_count > 0 or bool(stopped_indexes), (
+            f"{blocked_count} of 6 requests still waited 2.5 s after the other holder's end; {len(stopped_indexes)} servers exited")
+
+
+run_main(check)
