@@ -1,12 +1,17 @@
 package io.probekv.server.storage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** File operations that survive a power loss once they return. */
 public final class DurableFiles {
@@ -53,6 +58,24 @@ public final class DurableFiles {
   public static void syncPath(Path fileOrDirectory) throws IOException {
     try (FileChannel channel = FileChannel.open(fileOrDirectory, StandardOpenOption.READ)) {
       channel.force(true);
+    }
+  }
+
+  /** Returns the names of the files in {@code directory}, and none if it is missing. */
+  static List<String> listNames(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.map(file -> file.getFileName().toString()).toList();
+    } catch (NoSuchFileException | NotDirectoryException e) {
+      return List.of();
+    }
+  }
+
+  /** Like {@link #syncPath}. A failed fsync is never repeated, even if the disk is full. */
+  static void syncDirectory(Path directory) {
+    try {
+      syncPath(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("fsync of " + directory + " failed", e);
     }
   }
 

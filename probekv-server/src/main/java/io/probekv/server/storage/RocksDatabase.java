@@ -94,8 +94,8 @@ final class RocksDatabase implements AutoCloseable {
     Files.delete(directory);
   }
 
-  static boolean existsIn(Path directory) {
-    return Files.exists(directory.resolve("CURRENT"));
+  static boolean existsIn(Path directory) throws IOException {
+    return DurableFiles.listNames(directory).contains("CURRENT");
   }
 
   WriteBatchEncoder createEncoder(WriteBatchEncoder.KeyListener onPut) {
@@ -209,18 +209,23 @@ final class RocksDatabase implements AutoCloseable {
   }
 
   /**
-   * Compacts {@code range}, unless its files are small, the disk is full or {@code compaction} is
-   * cancelled.
+   * Compacts {@code range}, unless its files are small or {@code compaction} is cancelled. Returns
+   * false if the disk has too little space.
    */
-  void compactDataRange(KeyRange range, CompactRangeOptions compaction) {
+  boolean compactDataRange(KeyRange range, CompactRangeOptions compaction) {
     try {
       if (estimateFileBytes(range) >= MIN_RECLAIMED_BYTES) {
         database.compactRange(dataFamily, range.start(), range.end(), compaction);
       }
+      return true;
     } catch (RocksDBException e) {
-      if (!compaction.canceled()) {
+      // The Java API has no code for CompactionTooLarge, which follows an earlier lack of space.
+      boolean isTooLarge =
+          e.getStatus() != null && e.getStatus().getCode() == Status.Code.Undefined;
+      if (!compaction.canceled() && !isTooLarge) {
         rethrowUnlessFull(e);
       }
+      return false;
     }
   }
 

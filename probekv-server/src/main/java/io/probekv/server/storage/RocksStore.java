@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.WriteBatch;
@@ -46,7 +46,7 @@ final class RocksStore implements AutoCloseable {
   RocksStore(
       RocksDatabase database,
       DiskSpace diskSpace,
-      LongConsumer onSequenceDurable,
+      LongPredicate saveDurableSequence,
       MeterRegistry meters,
       Consumer<Throwable> onFailure) {
     this.database = database;
@@ -54,7 +54,7 @@ final class RocksStore implements AutoCloseable {
     reader = new FilteredReader(database, onFailure);
     filterAdder = reader.createAdder();
     encoder = database.createEncoder(filterAdder::addKey);
-    flusher = new StoreFlusher(database, onSequenceDurable, onFailure);
+    flusher = new StoreFlusher(database, saveDurableSequence, onFailure);
     reclaimer = new RangeReclaimer(database, onFailure);
     readThreads = new ReadThreads(onFailure);
     metrics = new StoreMetrics(database, meters);

@@ -1,5 +1,6 @@
 package io.probekv.server.storage;
 
+import io.probekv.core.storage.DamagedStorageException;
 import io.probekv.core.storage.log.LogFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -9,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +21,33 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
   private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
   private final Path directory;
   private final DiskSpace diskSpace;
+  private final int segmentBytes;
+  private final FileNameCounter lastSegment;
   private final SpareSegments spares;
   private @Nullable FileChannel channel;
   private int channelSegment;
 
-  SegmentFiles(Path directory, int segmentBytes, DiskSpace diskSpace) {
+  SegmentFiles(Path directory, int segmentBytes, DiskSpace diskSpace) throws IOException {
     this.directory = directory;
     this.diskSpace = diskSpace;
+    this.segmentBytes = segmentBytes;
+    this.lastSegment = new FileNameCounter(directory, "last-segment-");
     this.spares = new SpareSegments(directory, segmentBytes, diskSpace);
+  }
+
+  /** Throws if the last segment is missing or truncated, which no later frame could reveal. */
+  void checkLastSegment() throws IOException {
+    int segment = Arrays.stream(listSegments()).max().orElse(0);
+    if (segment < lastSegment.getValue()) {
+      throw new DamagedStorageException("log segment " + lastSegment.getValue() + " is missing");
+    }
+    if (segment > 0 && Files.size(getSegmentPath(segment)) < segmentBytes) {
+      throw new DamagedStorageException(
+          "log segment " + segment + " is shorter than its " + segmentBytes + " allocated bytes");
+    }
+    if (!lastSegment.raiseValue(segment, diskSpace)) {
+      throw new IOException("no space to record log segment " + segment + " in " + directory);
+    }
   }
 
   @Override
@@ -53,8 +74,8 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
       diskSpace.rethrowUnlessFull(e);
       return false;
     }
-    syncDirectory();
-    return true;
+    DurableFiles.syncDirectory(directory);
+    return lastSegment.raiseValue(segment, diskSpace);
   }
 
   @Override
@@ -111,7 +132,7 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    syncDirectory();
+    DurableFiles.syncDirectory(directory);
   }
 
   @Override
@@ -132,14 +153,6 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
   private void closeChannel() throws IOException {
     if (channel != null) {
       channel.close();
-    }
-  }
-
-  private void syncDirectory() {
-    try {
-      DurableFiles.syncPath(directory);
-    } catch (IOException e) {
-      throw new UncheckedIOException("fsync of " + directory + " failed", e);
     }
   }
 

@@ -24,6 +24,7 @@ public final class ServerStorage implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerStorage.class);
   private final ArrayDeque<Closeable> resources = new ArrayDeque<>();
   private final StateDirectory state;
+  private final FileNameCounter storeSequence;
   private final MappedSyncCounter counter;
   private final Consumer<Throwable> onFatalError;
   private final SharedLog log;
@@ -46,12 +47,14 @@ public final class ServerStorage implements Closeable {
     counter = MappedSyncCounter.open(settings.syncCounterDirectory(), identity);
     DiskSpace diskSpace = new DiskSpace(directory.getPath());
     state.prepareDirectories(identity);
+    storeSequence = state.readStoreSequence();
     RocksDatabase database;
     try {
       resources.push(MappedSyncCounter.lockIdentity(settings.syncCounterDirectory(), identity));
       SegmentFiles files =
           new SegmentFiles(state.getLogPath(), settings.log().segmentBytes(), diskSpace);
       resources.push(files::close);
+      files.checkLastSegment();
       boolean logExists = files.listSegments().length > 0;
       StoreScrubber scrubber =
           new StoreScrubber(
@@ -82,7 +85,12 @@ public final class ServerStorage implements Closeable {
             log, diskSpace, settings.minSyncIntervalMicros(), meters, this::reportFailure);
     resources.push(driver::close);
     store =
-        new RocksStore(database, diskSpace, state::saveStoreSequence, meters, this::reportFailure);
+        new RocksStore(
+            database,
+            diskSpace,
+            sequence -> storeSequence.raiseValue(sequence, diskSpace),
+            meters,
+            this::reportFailure);
     resources.push(store::close);
     shardSizes = new ShardSizeMonitor(database, this::reportFailure);
     resources.push(shardSizes::close);
@@ -176,7 +184,15 @@ public final class ServerStorage implements Closeable {
     if (!logExists && manifest.sequence() > 0) {
       throw new DamagedStorageException("the store has data but the log is missing");
     }
-    state.checkStoreSequence(manifest.sequence());
+    // RocksDB itself accepts a truncated manifest.
+    if (manifest.sequence() < storeSequence.getValue()) {
+      throw new DamagedStorageException(
+          "the store is at sequence "
+              + manifest.sequence()
+              + ", but was durable up to "
+              + storeSequence.getValue());
+    }
+    storeSequence.createFileIfMissing();
     return manifest;
   }
 

@@ -46,12 +46,12 @@ final class SpareSegments implements AutoCloseable {
    * Renames a spare file to {@code target}. Returns false if the disk is too full to allocate one.
    */
   boolean moveSpare(Path target) throws IOException {
-    Spare spare = spares.remove();
+    Spare spare = spares.getFirst();
     boolean allocated = spare.allocated.join();
     if (allocated) {
       Files.move(spare.path, target, StandardCopyOption.ATOMIC_MOVE);
     }
-    unusedPaths.addFirst(spare.path);
+    unusedPaths.addFirst(spares.remove().path);
     if (spares.isEmpty()) {
       addSpare();
     }
@@ -60,12 +60,16 @@ final class SpareSegments implements AutoCloseable {
 
   /** Keeps {@code file} as a spare, or deletes it if there are enough. */
   void recycleFile(Path file) throws IOException {
-    if (unusedPaths.isEmpty()) {
-      Files.delete(file);
-    } else {
-      Files.move(file, unusedPaths.getFirst(), StandardCopyOption.ATOMIC_MOVE);
-      addSpare();
+    if (!unusedPaths.isEmpty()) {
+      try {
+        Files.move(file, unusedPaths.getFirst(), StandardCopyOption.ATOMIC_MOVE);
+        addSpare();
+        return;
+      } catch (IOException e) {
+        diskSpace.rethrowUnlessFull(e);
+      }
     }
+    Files.delete(file);
   }
 
   private void addSpare() {
@@ -83,6 +87,8 @@ final class SpareSegments implements AutoCloseable {
                 zeros.slice(0, (int) Math.min(FILL_CHUNK_BYTES, segmentBytes - size)), size);
         channel.force(false);
       }
+      // An earlier process may have written the full size without syncing it.
+      channel.force(false);
       return true;
     } catch (IOException e) {
       diskSpace.rethrowUnlessFull(e);

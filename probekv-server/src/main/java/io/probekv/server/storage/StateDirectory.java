@@ -3,10 +3,10 @@ package io.probekv.server.storage;
 import io.probekv.core.storage.DamagedStorageException;
 import io.probekv.protocol.cluster.ClusterMap;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateDirectory {
   private static final String SEQUENCE_PREFIX = "store-sequence-";
-  private static final String SEQUENCE_PATTERN = SEQUENCE_PREFIX + "[0-9]{1,18}";
+  private static final String SEQUENCE_PATTERN = FileNameCounter.getPattern(SEQUENCE_PREFIX);
+  private static final String STATE_ID_PREFIX = "state-id-";
 
   /** The owner is in a file's name, which survives the loss of every file's contents. */
   private static final Pattern OWNER_NAME =
       Pattern.compile("owner-v1-([0-9a-f]{1,16})-([0-9]{1,9})");
 
   private final Path path;
-  private long storeSequence;
 
   StateDirectory(DataDirectory directory) {
     path = directory.getStatePath();
@@ -51,20 +51,53 @@ final class StateDirectory {
     // The data directory may be a mount point that others can read, and RocksDB follows the umask.
     DataDirectory.restrictToOwner(path);
     if (readOwner() == null) {
-      Files.createFile(
-          path.resolve(
-              "owner-v1-"
-                  + ClusterMap.formatClusterId(owner.clusterId())
-                  + "-"
-                  + owner.serverId()));
-      DurableFiles.syncPath(path);
+      createMarker(path, "owner-v1-" + formatOwner(owner));
     }
+    bindLogToStore(owner);
+  }
+
+  /**
+   * Gives the log and the store one marker with their owner and a random id, and throws if they
+   * have different ones. Those of release 1.0.0 have none.
+   */
+  private void bindLogToStore(ServerIdentity owner) throws IOException {
+    List<String> storeIds = listStateIds(getStorePath());
+    List<String> logIds = listStateIds(getLogPath());
+    List<String> ids = Stream.concat(storeIds.stream(), logIds.stream()).distinct().toList();
+    String prefix = STATE_ID_PREFIX + formatOwner(owner) + "-";
+    String id = ids.isEmpty() ? prefix + UUID.randomUUID() : ids.get(0);
+    if (ids.size() > 1 || !id.startsWith(prefix)) {
+      throw new IOException(
+          "%s belongs to %s, but has files of another data directory: the store has %s and the log has %s"
+              .formatted(path, owner, storeIds, logIds));
+    }
+    if (storeIds.isEmpty() && !logIds.isEmpty()) {
+      throw new DamagedStorageException("the store lacks the log's marker " + id);
+    }
+    createMarker(getStorePath(), id);
+    // This also syncs a segment's rename that preceded a process crash.
+    createMarker(getLogPath(), id);
+  }
+
+  private static List<String> listStateIds(Path directory) throws IOException {
+    return DurableFiles.listNames(directory).stream()
+        .filter(name -> name.startsWith(STATE_ID_PREFIX))
+        .toList();
+  }
+
+  private static String formatOwner(ServerIdentity owner) {
+    return ClusterMap.formatClusterId(owner.clusterId()) + "-" + owner.serverId();
+  }
+
+  private static void createMarker(Path directory, String name) throws IOException {
+    Files.write(directory.resolve(name), new byte[0]);
+    DurableFiles.syncPath(directory);
   }
 
   /** Returns the server that wrote this state, or null if its marker is missing. */
   @Nullable ServerIdentity readOwner() throws IOException {
     List<ServerIdentity> owners =
-        listNames().stream()
+        DurableFiles.listNames(path).stream()
             .map(OWNER_NAME::matcher)
             .filter(Matcher::matches)
             .map(name -> ServerIdentity.parseIds(name.group(1), name.group(2)))
@@ -78,42 +111,16 @@ final class StateDirectory {
   /** Returns whether a directory without an owner marker has the layout of this format version. */
   boolean hasOnlyKnownFiles() throws IOException {
     return Files.isDirectory(path)
-        && listNames().stream()
+        && DurableFiles.listNames(path).stream()
             .allMatch(name -> name.matches("log|store|DAMAGED|" + SEQUENCE_PATTERN));
   }
 
   /**
-   * Records that the store is durable up to {@code sequence}, before the log releases any entry
-   * that it covers. The number is a file's name, so that a full disk can still record it.
+   * Returns the sequence up to which the store is durable, which is raised before the log releases
+   * any entry that it covers.
    */
-  void saveStoreSequence(long sequence) {
-    if (sequence > storeSequence) {
-      try {
-        DurableFiles.moveAtomically(
-            path.resolve(SEQUENCE_PREFIX + storeSequence),
-            path.resolve(SEQUENCE_PREFIX + sequence));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      storeSequence = sequence;
-    }
-  }
-
-  /**
-   * Throws if the store is older than it was saved as. RocksDB itself accepts a truncated manifest.
-   */
-  void checkStoreSequence(long sequence) throws IOException {
-    storeSequence =
-        listNames().stream()
-            .filter(name -> name.matches(SEQUENCE_PATTERN))
-            .mapToLong(name -> Long.parseLong(name.substring(SEQUENCE_PREFIX.length())))
-            .max()
-            .orElse(0);
-    if (sequence < storeSequence) {
-      throw new DamagedStorageException(
-          "the store is at sequence " + sequence + ", but was durable up to " + storeSequence);
-    }
-    Files.write(path.resolve(SEQUENCE_PREFIX + storeSequence), new byte[0]);
+  FileNameCounter readStoreSequence() throws IOException {
+    return new FileNameCounter(path, SEQUENCE_PREFIX);
   }
 
   void markDamaged() throws IOException {
@@ -126,15 +133,6 @@ final class StateDirectory {
    */
   Path quarantineDirectory() throws IOException {
     return DurableFiles.quarantinePath(path);
-  }
-
-  private List<String> listNames() throws IOException {
-    if (!Files.isDirectory(path)) {
-      return List.of();
-    }
-    try (Stream<Path> files = Files.list(path)) {
-      return files.map(file -> file.getFileName().toString()).toList();
-    }
   }
 
   private Path getMarkerPath() {

@@ -2,6 +2,10 @@ package io.probekv.server.storage;
 
 import io.probekv.core.storage.DamagedStorageException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +27,12 @@ final class StoreFiles {
   /** With a limit, RocksDB opens only a few table files at its start. */
   private static final int MAX_OPEN_FILES = 20;
 
+  // RocksDB's log format: blocks of records, each after a checksum (4), a length (2) and a type
+  // (1).
+  private static final int BLOCK_BYTES = 32 << 10;
+  private static final int RECORD_HEADER_BYTES = 7;
+  private static final int MAX_RECORD_TYPE = 4;
+
   /** The sequence number and the table files with which a store would open. */
   record Manifest(long sequence, List<LiveFileMetaData> tableFiles) {}
 
@@ -41,6 +51,7 @@ final class StoreFiles {
       }
       return new Manifest(0, List.of());
     }
+    checkRecordTypes(directory);
     try (Options options = new Options();
         DBOptions databaseOptions = new DBOptions();
         ColumnFamilyOptions familyOptions = new ColumnFamilyOptions()) {
@@ -62,6 +73,38 @@ final class StoreFiles {
       }
     } catch (RocksDBException e) {
       throw RocksDatabase.convertError(e);
+    }
+  }
+
+  /**
+   * Rejects a record type that this store never writes to its manifest or its empty write-ahead
+   * logs. RocksDB 11.8.1 loops on a recyclable type before it verifies the record's checksum.
+   */
+  private static void checkRecordTypes(Path directory) throws IOException {
+    String manifestName =
+        Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1).strip();
+    for (String name : DurableFiles.listNames(directory)) {
+      if (name.equals(manifestName) || name.matches("[0-9]+\\.log")) {
+        try (InputStream input = Files.newInputStream(directory.resolve(name))) {
+          for (byte[] block = input.readNBytes(BLOCK_BYTES);
+              block.length > 0;
+              block = input.readNBytes(BLOCK_BYTES)) {
+            checkBlock(name, ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN));
+          }
+        }
+      }
+    }
+  }
+
+  private static void checkBlock(String fileName, ByteBuffer block) {
+    while (block.remaining() >= RECORD_HEADER_BYTES) {
+      int length = Short.toUnsignedInt(block.position(block.position() + Integer.BYTES).getShort());
+      int type = Byte.toUnsignedInt(block.get());
+      if (type > MAX_RECORD_TYPE) {
+        throw new DamagedStorageException(
+            "the store's " + fileName + " has a record of type " + type);
+      }
+      block.position(Math.min(block.limit(), block.position() + length));
     }
   }
 

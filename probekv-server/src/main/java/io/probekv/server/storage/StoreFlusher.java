@@ -3,7 +3,7 @@ package io.probekv.server.storage;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 
 /**
  * Tells callers when their batches are durable, and forces a flush for those that cannot wait for
@@ -20,15 +20,18 @@ final class StoreFlusher implements AutoCloseable {
 
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final RocksDatabase database;
-  private final LongConsumer onSequenceDurable;
+
+  /** Returns false if the disk is full. */
+  private final LongPredicate saveDurableSequence;
+
   private final StorageThread thread;
   private long durableSequence;
   private long earliestFlushNanos = System.nanoTime();
 
   StoreFlusher(
-      RocksDatabase database, LongConsumer onSequenceDurable, Consumer<Throwable> onFailure) {
+      RocksDatabase database, LongPredicate saveDurableSequence, Consumer<Throwable> onFailure) {
     this.database = database;
-    this.onSequenceDurable = onSequenceDurable;
+    this.saveDurableSequence = saveDurableSequence;
     durableSequence = database.getLatestSequence();
     thread = new StorageThread("store-flush", onFailure);
     thread.start(this::runCycle);
@@ -67,7 +70,9 @@ final class StoreFlusher implements AutoCloseable {
         earliestFlushNanos = System.nanoTime() + FULL_DISK_RETRY_NANOS;
       }
     }
-    onSequenceDurable.accept(durableSequence);
+    if (!saveDurableSequence.test(durableSequence)) {
+      return false;
+    }
     while (!waiters.isEmpty() && waiters.getFirst().sequence <= durableSequence) {
       waiters.remove().onDurable.run();
     }

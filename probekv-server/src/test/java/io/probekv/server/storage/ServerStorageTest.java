@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -223,6 +225,89 @@ class ServerStorageTest {
       Files.write(file.getKey(), file.getValue());
     }
     assertStartsEmpty(continuityId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void missingOrTruncatedLastSegmentIsQuarantined(boolean isTruncated) throws Exception {
+    long continuityId;
+    try (StorageFixture fixture = openFixture()) {
+      continuityId = fixture.log.getContinuityId();
+      fillThreeSegments(fixture);
+    }
+    Path segment = Collections.max(findFiles("log/.*\\.log"));
+    if (isTruncated) {
+      Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), 4096));
+    } else {
+      Files.delete(segment);
+    }
+    assertStartsEmpty(continuityId);
+  }
+
+  @Test
+  void readOfAMissingSegmentIsFatal() throws Exception {
+    try (StorageFixture fixture = openFixture()) {
+      fillThreeSegments(fixture);
+      Files.delete(Collections.min(findFiles("log/.*\\.log")));
+      fixture.log.readEntries(1, 1, 1, 1, entries -> {});
+      for (int i = 0; i < 600 && fixture.fatalErrors.isEmpty(); i++) {
+        Thread.sleep(50);
+      }
+      assertThat(fixture.fatalErrors).singleElement().isInstanceOf(DamagedStorageException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "store"})
+  void partOfAnotherStateIsRefused(String name) throws Exception {
+    writeSampleData();
+    Path state = root.resolve("data/state");
+    Path otherState = Files.move(state, root.resolve("other"));
+    writeSampleData();
+    Files.move(state.resolve(name), root.resolve("replaced"));
+    Files.move(otherState.resolve(name), state.resolve(name));
+
+    assertThatThrownBy(this::openFixture).hasMessageContaining("of another data directory");
+    assertThat(root.resolve("data/damaged-1")).doesNotExist();
+  }
+
+  @Test
+  void stateOfThePreviousReleaseOpensWithoutItsMarkers() throws Exception {
+    writeSampleData();
+    for (Path file : findFiles(".*/(state-id|last-segment)-.*")) {
+      Files.delete(file);
+    }
+    try (StorageFixture fixture = openFixture()) {
+      assertThat(fixture.store.get(DATA_KEY)).hasSize(100);
+      assertThat(fixture.readEntries(1, 1)).hasSize(1);
+    }
+  }
+
+  @Test
+  void unmarkedStoreBesideAMarkedLogIsQuarantined() throws Exception {
+    long continuityId = writeSampleData();
+    for (Path file : findFiles("store/state-id-.*")) {
+      Files.delete(file);
+    }
+    assertStartsEmpty(continuityId);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void recyclableRecordTypeInTheManifestIsQuarantined() throws Exception {
+    long continuityId = writeSampleData();
+    Path file = Collections.max(findFiles("store/MANIFEST.*"));
+    ByteBuffer manifest = ByteBuffer.wrap(Files.readAllBytes(file));
+    int secondRecordOffset = 7 + Short.reverseBytes(manifest.getShort(4));
+    Files.write(file, manifest.put(secondRecordOffset + 6, (byte) 5).array());
+    assertStartsEmpty(continuityId);
+  }
+
+  private static void fillThreeSegments(StorageFixture fixture) throws InterruptedException {
+    for (int index = 1; index <= 3; index++) {
+      fixture.log.appendEntry(1, index, new LogEntry(1, 0, new byte[40_000]));
+      fixture.awaitCallback(fixture.log::sync);
+    }
   }
 
   @Test

@@ -55,6 +55,14 @@ public final class EntryReader {
     return positions.length > 0;
   }
 
+  /** Throws if {@code failedReader} found no segment at the position that the log still lists. */
+  void requireRelocation(EntryReader failedReader) {
+    if (hasPositions() && positions[0] == failedReader.positions[0]) {
+      throw new DamagedStorageException(
+          "log segment " + LogPositions.getSegment(positions[0]) + " is missing or empty");
+    }
+  }
+
   private @Nullable LogRecord readRecord(long position) {
     if (position - bufferPosition > buffer.length - LogFrame.RECORD_HEADER_BYTES) {
       fillBuffer(position, READ_AHEAD_BYTES);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One loop's handle on the {@link SharedLog}. It hands over the changes of a turn as one batch. */
 final class LoopLogStore implements LogStore {
@@ -122,16 +123,29 @@ final class LoopLogStore implements LogStore {
   @Override
   public void readEntries(
       int groupId, long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
+    readEntries(groupId, firstIndex, lastIndex, maxBytes, null, onRead);
+  }
+
+  private void readEntries(
+      int groupId,
+      long firstIndex,
+      long lastIndex,
+      int maxBytes,
+      @Nullable EntryReader failedReader,
+      Consumer<List<LogEntry>> onRead) {
     driver.submitTask(
         log -> {
           EntryReader reader = log.locateEntries(groupId, firstIndex, lastIndex);
+          if (failedReader != null) {
+            reader.requireRelocation(failedReader);
+          }
           driver.submitRead(
               () -> {
                 List<LogEntry> entries = reader.readEntries(maxBytes);
                 if (entries.isEmpty() && reader.hasPositions()) {
                   // The segment was deleted after the lookup, but the entries may have been
                   // relocated.
-                  readEntries(groupId, firstIndex, lastIndex, maxBytes, onRead);
+                  readEntries(groupId, firstIndex, lastIndex, maxBytes, reader, onRead);
                 } else {
                   executor.execute(() -> onRead.accept(entries));
                 }
