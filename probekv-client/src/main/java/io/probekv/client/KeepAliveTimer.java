@@ -33,6 +33,10 @@ final class KeepAliveTimer {
     }
   }
 
+  boolean hasScans() {
+    return scanCount > 0;
+  }
+
   void recordRequest() {
     hasSentRequest = true;
   }

@@ -6,6 +6,7 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.retry.RetryPolicy;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,8 @@ final class ScanRecovery {
   /** The request that made shards retain the slots of the latest long scan. */
   private TxnRequest.@Nullable Scan retainingScan;
 
+  private final BitSet retainedSlots = new BitSet();
+  private final long leaseId;
   private long snapshotTimestamp;
 
   /** Null unless there was a failure since the last page. */
@@ -52,6 +55,7 @@ final class ScanRecovery {
     this.loop = loop;
     this.options = options;
     this.owner = owner;
+    leaseId = loop.getRuntime().getRandom().nextLong(1, Long.MAX_VALUE);
     keepAlive = new KeepAliveTimer(loop, this::sendKeepAlive);
   }
 
@@ -76,7 +80,7 @@ final class ScanRecovery {
         !scan.prefix().hasHashTag()
             || scan.limit() >= MIN_LONG_PAGE_KEYS
             || (snapshotTimestamp != 0 && scan.cursor().length > 0);
-    return isLong ? new TxnRequest.LongScan(scan, 0) : scan;
+    return isLong ? new TxnRequest.LongScan(scan, 0, leaseId) : scan;
   }
 
   /** Takes the successful reply to a read. {@code sentScan} is null unless it is a scan. */
@@ -97,6 +101,7 @@ final class ScanRecovery {
         && page.nextCursor() != null
         && !isRetained(longScan.scan())) {
       retainingScan = longScan.scan();
+      retainedSlots.set(retainingScan.getFirstSlot(), retainingScan.getEndSlot());
     }
   }
 
@@ -117,7 +122,13 @@ final class ScanRecovery {
         read == resumption
             || !isCoordinatorResponsive
             || (sentScan instanceof TxnRequest.LongScan longScan && isRetained(longScan.scan()));
-    if (mayResume && tryResumeSnapshot(failure)) {
+    // During a scan, the idle timeout means that the keep-alives did not reach the coordinator.
+    boolean hasLostContact = failure.code() == ErrorCode.TXN_TIMEOUT && keepAlive.hasScans();
+    if (mayResume
+        && tryResumeSnapshot(
+            hasLostContact
+                ? Reply.Failure.of(ErrorCode.UNAVAILABLE, failure.message())
+                : failure)) {
       return null;
     }
     return read == resumption && failure.code() == ErrorCode.ABORTED
@@ -157,13 +168,12 @@ final class ScanRecovery {
     TxnRequest.Scan scan = Objects.requireNonNull(retainingScan);
     return new TxnRequest.LongScan(
         new TxnRequest.Scan(handle, begin, scan.prefix(), scan.cursor(), 1, scan.bounds()),
-        snapshotTimestamp);
+        snapshotTimestamp,
+        leaseId);
   }
 
   /** Returns whether the shards retain every slot that {@code scan} has left. */
   private boolean isRetained(TxnRequest.Scan scan) {
-    return retainingScan != null
-        && retainingScan.getFirstSlot() <= scan.getFirstSlot()
-        && retainingScan.getEndSlot() >= scan.getEndSlot();
+    return retainedSlots.nextClearBit(scan.getFirstSlot()) >= scan.getEndSlot();
   }
 }

@@ -71,9 +71,9 @@ public final class ClientSession extends Session {
             .start(accessesStripes() ? null : Limits.checkKeys(get.keys()));
       }
     } else if (request instanceof TxnRequest.Scan scan) {
-      startScan(requestId, scan, false, 0, sink);
+      startScan(requestId, scan, null, sink);
     } else if (request instanceof TxnRequest.LongScan longScan) {
-      startScan(requestId, longScan.scan(), true, longScan.resumedTimestamp(), sink);
+      startScan(requestId, longScan.scan(), longScan, sink);
     } else if (request instanceof TxnRequest.TryLock tryLock) {
       lockDirectly(requestId, tryLock);
     } else if (request instanceof TxnRequest.KeepAlive keepAlive) {
@@ -152,10 +152,13 @@ public final class ClientSession extends Session {
   }
 
   private void startScan(
-      long requestId, TxnRequest.Scan scan, boolean isLong, long resumedTimestamp, ReplySink sink) {
+      long requestId,
+      TxnRequest.Scan scan,
+      TxnRequest.@Nullable LongScan longScan,
+      ReplySink sink) {
     Transaction transaction = resolveTransaction(requestId, scan.handle(), scan.begin(), sink);
     if (transaction != null && admitScan(transaction, requestId, scan.prefix())) {
-      new ScanRead(transaction, requestId, scan, isLong, resumedTimestamp)
+      new ScanRead(transaction, requestId, scan, longScan)
           .start(RequestChecks.checkScan(transaction, scan));
     }
   }

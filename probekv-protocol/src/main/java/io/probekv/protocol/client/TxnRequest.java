@@ -205,9 +205,18 @@ public sealed interface TxnRequest extends Request {
    * @param resumedTimestamp 0, or in an attempt's first request the {@link
    *     TxnReply.Page#snapshotTimestamp()} of a failed attempt. It fails with {@code ABORTED} if
    *     that snapshot is not retained.
+   * @param leaseId random and equal for all resumptions, because timestamps are not unique; or 0
    */
   @Tag(9)
-  record LongScan(Scan scan, long resumedTimestamp) implements TxnRequest {}
+  record LongScan(
+      Scan scan,
+      long resumedTimestamp,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long leaseId)
+      implements TxnRequest {
+    public LongScan(Scan scan, long resumedTimestamp) {
+      this(scan, resumedTimestamp, 0);
+    }
+  }
 
   /**
    * Restarts the idle timeout of a read-only attempt. The reply is {@link Reply.Ok}, whether or not

@@ -210,6 +210,7 @@ public sealed interface ShardMessage extends PeerMessage {
    *
    * @param isResumed a client chose {@code timestamp}, so only a retained snapshot may serve it.
    *     Without one, the call fails with {@code ABORTED}.
+   * @param connectionPinCount the estimated pins of the client's connection on one loop
    */
   @Tag(47)
   record PinSnapshot(
@@ -219,8 +220,20 @@ public sealed interface ShardMessage extends PeerMessage {
       @Fixed long timestamp,
       int firstSlot,
       int endSlot,
-      boolean isResumed)
-      implements Call {}
+      boolean isResumed,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) int connectionPinCount)
+      implements Call {
+    public PinSnapshot(
+        int shardId,
+        TxnId txnId,
+        int waitId,
+        long timestamp,
+        int firstSlot,
+        int endSlot,
+        boolean isResumed) {
+      this(shardId, txnId, waitId, timestamp, firstSlot, endSlot, isResumed, 0);
+    }
+  }
 
   /**
    * Makes all replicas keep those slots at {@code timestamp} on disk, if their limits allow it.
@@ -236,12 +249,23 @@ public sealed interface ShardMessage extends PeerMessage {
       int firstSlot,
       int endSlot,
       List<Key> counters,
-      List<byte @Nullable []> counterValues)
+      List<byte @Nullable []> counterValues,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long leaseId)
       implements Call {}
 
-  /** Renews or ends the lease of the retained snapshots at {@code timestamp}. */
+  /**
+   * Renews or ends the lease {@code leaseId} of the retained snapshots at {@code timestamp}.
+   *
+   * @param isSuspended whether its transaction has ended, and only a resumption would renew it
+   *     again
+   */
   @Tag(111)
-  record SetSnapshotLease(int shardId, @Fixed long timestamp, boolean isHeld)
+  record SetSnapshotLease(
+      int shardId,
+      @Fixed long timestamp,
+      boolean isHeld,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long leaseId,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isSuspended)
       implements ShardMessage {
     public static final long DURATION_MS = 120_000;
   }

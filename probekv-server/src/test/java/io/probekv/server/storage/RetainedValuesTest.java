@@ -41,7 +41,7 @@ class RetainedValuesTest {
           new KeyLoader(store, new VersionCache(64 << 20), new SimpleMeterRegistry(), () -> 0);
       ShardData data = new ShardData(loader, 0, ExpiryCutoff.INITIAL, snapshots);
       RetainedSnapshot snapshot =
-          new RetainedSnapshot(1, 1, 0, Key.SLOT_COUNT, ExpiryCutoff.INITIAL, List.of());
+          new RetainedSnapshot(1, 1, 0, Key.SLOT_COUNT, ExpiryCutoff.INITIAL, List.of(), 0);
       snapshots.startSnapshot(snapshot);
       List<Key> keys = IntStream.range(0, 40).mapToObj(i -> Key.of("key" + i)).toList();
       for (Key key : keys) {

@@ -10,10 +10,12 @@ import io.probekv.client.ScanPage;
 import io.probekv.client.TransactionOptions;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.shard.Shard;
+import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanBounds;
+import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
@@ -21,10 +23,12 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.Envelope;
 import io.probekv.sim.client.SimClusterClients;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +122,46 @@ final class ScanRestartTest extends StripeFixture {
   }
 
   @Test
+  void parallelRangesSurviveARollingRestart() {
+    AsyncTransaction transaction = client.beginAsyncTransaction(TransactionOptions.READ_ONLY);
+    int expectedCount = new Scan("key:", false).readAllPages().size();
+    int rangeSlots = Key.SLOT_COUNT / 4;
+    ArrayDeque<byte[]> cursors = new ArrayDeque<>();
+    for (int slot = 0; slot < Key.SLOT_COUNT; slot += rangeSlots) {
+      cursors.add(SlotCursor.ofRange(slot, slot + rangeSlots));
+    }
+    int keyCount = 0;
+    for (int pageCount = 0; !cursors.isEmpty(); pageCount++) {
+      if (pageCount == 8 || pageCount == 16 || pageCount == 24) {
+        cluster.getServer(pageCount / 8).kill();
+        cluster.getServer(pageCount / 8).start();
+        cluster.waitUntilHealthy();
+      }
+      ScanPage page =
+          clients.awaitResult(transaction.scanPage(Key.of("key:"), cursors.remove(), 10));
+      keyCount += page.entries().size();
+      if (page.nextCursor() != null) {
+        cursors.add(page.nextCursor());
+      }
+    }
+
+    assertThat(keyCount).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void snapshotsOfTimedOutScansYieldToANewOne() {
+    for (int i = 0; i < RetainedSnapshots.MAX_COUNT; i++) {
+      var unused = new Scan("key:", false);
+    }
+    simulator.runForMs(33_000);
+    Scan scan = new Scan("key:", false);
+
+    restartServers();
+
+    assertThat(scan.readAllPages()).hasSizeGreaterThan(KEY_COUNT / 2);
+  }
+
+  @Test
   void commitSucceedsWithoutTheCoordinator() {
     Scan scan = new Scan("", false);
     cluster.getServers().forEach(SimServer::kill);
@@ -151,6 +195,27 @@ final class ScanRestartTest extends StripeFixture {
             ProbeKvException.class,
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
     assertThat(simulator.getNowMs() - startMs).isLessThan(2000);
+  }
+
+  @Test
+  void pageWithoutACounterReadsNoStripe() {
+    List<Envelope> reads =
+        cluster
+            .getNetwork()
+            .recordMessages(
+                envelope ->
+                    envelope.message() instanceof ShardMessage.ReadSnapshot read
+                        && !read.keys().isEmpty());
+
+    Reply page =
+        cluster.awaitReply(
+            cluster
+                .openConnection(1)
+                .sendRequest(
+                    new TxnRequest.Scan(1, TxnOptions.READ_ONLY, Key.of(""), new byte[0], 1)));
+
+    assertThat(((TxnReply.Page) page).entries()).hasSize(1);
+    assertThat(reads).isEmpty();
   }
 
   @Test
@@ -193,6 +258,11 @@ final class ScanRestartTest extends StripeFixture {
               writes.forEach(transaction::write);
               return CompletableFuture.completedFuture(true);
             }));
+  }
+
+  private void restartServers() {
+    cluster.getServers().forEach(SimServer::kill);
+    cluster.getServers().forEach(SimServer::start);
   }
 
   private int countRetainedSnapshots() {

@@ -68,7 +68,7 @@ final class SnapshotPinTest extends StripeFixture {
     retainSnapshot();
     CoordinatorMessage.Pinned first = (CoordinatorMessage.Pinned) callLeader(createPin(1, true));
 
-    sendToLeader(new ShardMessage.SetSnapshotLease(shardId, timestamp, false));
+    sendToLeader(new ShardMessage.SetSnapshotLease(shardId, timestamp, false, 0, false));
     simulator.runForMs(500);
 
     assertRejected(createPin(2, true), ErrorCode.ABORTED);
@@ -114,16 +114,47 @@ final class SnapshotPinTest extends StripeFixture {
     assertThat(callLeader(excess)).isInstanceOf(CoordinatorMessage.Pinned.class);
   }
 
+  @Test
+  void scanThatEndsLeavesTheSnapshotOfAnotherWithItsTimestamp() {
+    retainSnapshot(1);
+    retainSnapshot(2);
+
+    sendToLeader(new ShardMessage.SetSnapshotLease(shardId, timestamp, false, 1, false));
+    simulator.runForMs(500);
+
+    assertThat(callLeader(createPin(1, true))).isInstanceOf(CoordinatorMessage.Pinned.class);
+  }
+
+  @Test
+  void lastQuarterOfThePinsIsForConnectionsWithFew() {
+    int pinCount = MAX_PIN_COUNT * 3 / 4 + 1;
+    for (int waitId = 1; waitId <= pinCount; waitId++) {
+      sendToLeader(createPin(waitId, false));
+    }
+    simulator.runForMs(1000);
+
+    assertRejected(
+        new ShardMessage.PinSnapshot(
+            shardId, SCANNER, pinCount + 1, timestamp, slot, slot + 1, false, 1500),
+        ErrorCode.OVERLOADED);
+    assertThat(callLeader(createPin(pinCount + 2, false)))
+        .isInstanceOf(CoordinatorMessage.Pinned.class);
+  }
+
   private ShardMessage.PinSnapshot createPin(int waitId, boolean isResumed) {
     return new ShardMessage.PinSnapshot(
         shardId, SCANNER, waitId, timestamp, slot, slot + 1, isResumed);
   }
 
   private void retainSnapshot() {
+    retainSnapshot(0);
+  }
+
+  private void retainSnapshot(long leaseId) {
     List<byte[]> sums = List.of("10".getBytes(StandardCharsets.UTF_8));
     ShardMessage.Call retention =
         new ShardMessage.RetainSnapshot(
-            shardId, OTHER_SCANNER, 1, timestamp, slot, slot + 1, List.of(counter), sums);
+            shardId, OTHER_SCANNER, 1, timestamp, slot, slot + 1, List.of(counter), sums, leaseId);
     assertThat(callLeader(retention)).isInstanceOf(CoordinatorMessage.Completed.class);
   }
 

@@ -1,7 +1,9 @@
 package io.probekv.core.shard.data;
 
 import io.probekv.protocol.StripedKey;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id unique within the shard
  * @param cutoff the one in force at {@code timestamp}; null until the snapshot is complete
+ * @param leaseId that of the scan, or 0 if its client sent none
  */
 public record RetainedSnapshot(
     @Fixed long id,
@@ -17,9 +20,18 @@ public record RetainedSnapshot(
     int firstSlot,
     int endSlot,
     @Nullable ExpiryCutoff cutoff,
-    List<StripedKey> stripedKeys) {
+    List<StripedKey> stripedKeys,
+    @Since(value = ClusterVersions.SECOND, ignorable = true) long leaseId) {
   boolean hasSlot(int slot) {
     return firstSlot <= slot && slot < endSlot;
+  }
+
+  /** Returns whether it is complete, and has those slots at {@code readTimestamp}. */
+  boolean canServe(long readTimestamp, int minSlot, int maxEndSlot) {
+    return timestamp == readTimestamp
+        && cutoff != null
+        && hasSlot(minSlot)
+        && hasSlot(maxEndSlot - 1);
   }
 
   /** Returns the part from {@code minSlot} up to {@code maxEndSlot}, which may be empty. */
@@ -34,6 +46,7 @@ public record RetainedSnapshot(
             .filter(
                 striped ->
                     striped.key().getSlot() >= minSlot && striped.key().getSlot() < maxEndSlot)
-            .toList());
+            .toList(),
+        leaseId);
   }
 }

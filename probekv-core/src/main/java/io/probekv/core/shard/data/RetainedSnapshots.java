@@ -88,14 +88,20 @@ public final class RetainedSnapshots {
   public @Nullable RetainedSnapshot findSnapshot(long timestamp, int firstSlot, int endSlot) {
     for (Entry entry : entries) {
       RetainedSnapshot snapshot = entry.snapshot;
-      if (snapshot.timestamp() == timestamp
-          && snapshot.cutoff() != null
-          && snapshot.hasSlot(firstSlot)
-          && snapshot.hasSlot(endSlot - 1)) {
+      if (snapshot.canServe(timestamp, firstSlot, endSlot)) {
         return snapshot.limitSlots(firstSlot, endSlot);
       }
     }
     return null;
+  }
+
+  /** Returns whether {@link #findSnapshot} could return a snapshot of the lease {@code leaseId}. */
+  public boolean hasSnapshot(long leaseId, long timestamp, int firstSlot, int endSlot) {
+    return entries.stream()
+        .anyMatch(
+            entry ->
+                entry.snapshot.leaseId() == leaseId
+                    && entry.snapshot.canServe(timestamp, firstSlot, endSlot));
   }
 
   /**

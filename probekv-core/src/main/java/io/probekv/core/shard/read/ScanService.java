@@ -1,5 +1,6 @@
 package io.probekv.core.shard.read;
 
+import io.probekv.core.flow.FairShare;
 import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.shard.data.PinnedSnapshot;
 import io.probekv.core.shard.data.RetainedSnapshot;
@@ -19,11 +20,13 @@ import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,12 @@ public final class ScanService {
   /** Bounds the second log record. */
   private static final int MAX_EARLIER_BYTES = 4 << 20;
 
+  /** A lease that has missed two renewals probably has no coordinator. */
+  private static final long SUSPENSION_DELAY_MS = 25_000;
+
+  /** From {@code suspendedMs} on, a new snapshot may replace the leased one. */
+  private record Lease(long suspendedMs, long endMs) {}
+
   private final LeaderContext context;
   private final ShardEnvironment environment;
   private final ReadBarrier barrier;
@@ -53,7 +62,7 @@ public final class ScanService {
   private final Set<CallId> startingCalls = new HashSet<>();
 
   /** A new leader grants each snapshot a whole lease. */
-  private final Map<Long, Long> leaseEndsMsBySnapshot = new HashMap<>();
+  private final Map<Long, Lease> leasesBySnapshot = new HashMap<>();
 
   public ScanService(
       LeaderContext context,
@@ -109,11 +118,15 @@ public final class ScanService {
         || !context.checkSlot(pin, pin.endSlot() - 1)) {
       return;
     }
-    if (pins.size() >= SnapshotPins.MAX_PIN_COUNT) {
+    if (pins.size() >= SnapshotPins.MAX_PIN_COUNT
+        || FairShare.exceedsShare(
+            pin.connectionPinCount(), pins.size(), SnapshotPins.MAX_PIN_COUNT)) {
       environment.rejectCall(
           pin,
           ErrorCode.OVERLOADED,
-          "already serves the limit of " + SnapshotPins.MAX_PIN_COUNT + " scans");
+          "already serves this connection's share of the limit of "
+              + SnapshotPins.MAX_PIN_COUNT
+              + " scans");
       return;
     }
     try {
@@ -137,7 +150,8 @@ public final class ScanService {
               ? retainedSnapshots.pinSnapshot(retained)
               : data.pinSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
       if (snapshot == null) {
-        rejectUnretainedSnapshot(pin);
+        // It was dropped meanwhile, but it may have been another scan's.
+        pinSnapshot(pin);
         return;
       }
       CoordinatorMessage.Pinned response =
@@ -200,8 +214,9 @@ public final class ScanService {
     if (startingCalls.contains(callId) || !context.checkSlot(call, call.endSlot() - 1)) {
       return;
     }
-    if (retainedSnapshots.findSnapshot(call.timestamp(), call.firstSlot(), call.endSlot()) != null
-        || retainedSnapshots.listSnapshots().size() == RetainedSnapshots.MAX_COUNT) {
+    if (retainedSnapshots.hasSnapshot(
+            call.leaseId(), call.timestamp(), call.firstSlot(), call.endSlot())
+        || !tryMakeRoom()) {
       environment.completeCall(call, call.timestamp());
       return;
     }
@@ -212,7 +227,8 @@ public final class ScanService {
             call.firstSlot(),
             call.endSlot(),
             null,
-            List.of());
+            List.of(),
+            call.leaseId());
     Runnable finishCall =
         () -> {
           startingCalls.remove(callId);
@@ -230,6 +246,25 @@ public final class ScanService {
                 call.timestamp(),
                 () ->
                     context.log.appendCommand(createCompletion(call, snapshot.id()), finishCall)));
+  }
+
+  /**
+   * At the limit, drops the snapshot that has been suspended longest. Returns false without one.
+   */
+  private boolean tryMakeRoom() {
+    List<Long> ids = retainedSnapshots.listSnapshots().stream().map(RetainedSnapshot::id).toList();
+    List<Map.Entry<Long, Lease>> leases =
+        leasesBySnapshot.entrySet().stream().filter(lease -> ids.contains(lease.getKey())).toList();
+    if (leases.size() + startingCalls.size() < RetainedSnapshots.MAX_COUNT) {
+      return true;
+    }
+    Optional<Long> suspendedId =
+        leases.stream()
+            .filter(lease -> lease.getValue().suspendedMs() <= context.loop.getMonotonicMs())
+            .min(Comparator.comparingLong(lease -> lease.getValue().suspendedMs()))
+            .map(Map.Entry::getKey);
+    suspendedId.ifPresent(this::dropSnapshot);
+    return suspendedId.isPresent() || leases.size() < RetainedSnapshots.MAX_COUNT;
   }
 
   /** Returns the command that completes the started snapshot {@code id}, or else drops it. */
@@ -279,7 +314,8 @@ public final class ScanService {
               call.firstSlot(),
               call.endSlot(),
               data.getExpiryHistory().getCutoffAt(timestamp),
-              stripedKeys),
+              stripedKeys,
+              call.leaseId()),
           List.copyOf(valuesByKey.keySet()),
           new ArrayList<>(valuesByKey.values()));
     } catch (SnapshotTooOldException e) {
@@ -293,9 +329,10 @@ public final class ScanService {
 
   public void setLease(ShardMessage.SetSnapshotLease lease) {
     for (RetainedSnapshot snapshot : retainedSnapshots.listSnapshots()) {
-      if (snapshot.timestamp() == lease.timestamp()) {
+      if (snapshot.timestamp() == lease.timestamp()
+          && (snapshot.leaseId() == lease.leaseId() || snapshot.leaseId() == 0)) {
         if (lease.isHeld()) {
-          renewLease(snapshot);
+          renewLease(snapshot, lease.isSuspended() ? 0 : SUSPENSION_DELAY_MS);
         } else {
           dropSnapshot(snapshot.id());
         }
@@ -304,9 +341,9 @@ public final class ScanService {
   }
 
   public void tick() {
-    if (!leaseEndsMsBySnapshot.isEmpty()) {
-      leaseEndsMsBySnapshot.entrySet().stream()
-          .filter(lease -> lease.getValue() <= context.loop.getMonotonicMs())
+    if (!leasesBySnapshot.isEmpty()) {
+      leasesBySnapshot.entrySet().stream()
+          .filter(lease -> lease.getValue().endMs() <= context.loop.getMonotonicMs())
           .map(Map.Entry::getKey)
           .toList()
           .forEach(this::dropSnapshot);
@@ -314,12 +351,18 @@ public final class ScanService {
   }
 
   private void renewLease(RetainedSnapshot snapshot) {
-    leaseEndsMsBySnapshot.put(
-        snapshot.id(), context.loop.getMonotonicMs() + ShardMessage.SetSnapshotLease.DURATION_MS);
+    renewLease(snapshot, SUSPENSION_DELAY_MS);
+  }
+
+  private void renewLease(RetainedSnapshot snapshot, long suspensionDelayMs) {
+    long nowMs = context.loop.getMonotonicMs();
+    leasesBySnapshot.put(
+        snapshot.id(),
+        new Lease(nowMs + suspensionDelayMs, nowMs + ShardMessage.SetSnapshotLease.DURATION_MS));
   }
 
   private void dropSnapshot(long id) {
-    if (leaseEndsMsBySnapshot.remove(id) != null) {
+    if (leasesBySnapshot.remove(id) != null) {
       context.log.appendCommand(new ShardCommand.DropSnapshot(id), CommandLog.NO_CALLBACK);
     }
   }

@@ -1,5 +1,6 @@
 package io.probekv.core.txn.lifecycle;
 
+import io.probekv.core.flow.FairShare;
 import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.protocol.client.Reply;
@@ -10,10 +11,6 @@ import org.jspecify.annotations.Nullable;
  * A connection may use three quarters of a limit. The rest is kept for those that use little.
  */
 public final class ClientQuota {
-  /**
-   * Once a quarter of a limit is left, a connection may hold this fraction of what is still free.
-   */
-  private static final int FREE_SHARE_DIVISOR = 16;
 
   /** Half of the snapshots that a loop can pin. */
   private static final int MAX_PIN_COUNT = 2048;
@@ -55,6 +52,10 @@ public final class ClientQuota {
       return null;
     }
 
+    public int getConnectionPinCount() {
+      return pinCount;
+    }
+
     void release() {
       if (!isReleased) {
         isReleased = true;
@@ -77,19 +78,14 @@ public final class ClientQuota {
     int maxOpenCount = context.settings().maxOpenTransactions();
     MemoryBudget memory = context.loop().getMemory();
     String excess;
-    if (exceedsShare(openCount, totalOpenCount, maxOpenCount)) {
+    if (FairShare.exceedsShare(openCount, totalOpenCount, maxOpenCount)) {
       excess = openCount + " open transactions, its share of maxOpenTransactions " + maxOpenCount;
-    } else if (exceedsShare(heldBytes, memory.getUsedBytes(), memory.getLimitBytes())) {
+    } else if (FairShare.exceedsShare(heldBytes, memory.getUsedBytes(), memory.getLimitBytes())) {
       excess = heldBytes + " bytes in open transactions, its share of the memory budget";
     } else {
       return null;
     }
     return Reply.Failure.ofOverload(
         "this connection has " + excess, 0, context.flow().retryDelayMs());
-  }
-
-  private static boolean exceedsShare(long own, long total, long limit) {
-    long free = limit - total;
-    return free < limit / 4 && own > Math.max(0, free / FREE_SHARE_DIVISOR);
   }
 }

@@ -34,6 +34,11 @@ public final class ScanRead extends CoordinatorOperation {
   /** Most transactions end sooner, and never visit the stripes of a counter that they skip. */
   private static final long PREFETCH_DELAY_MS = 100;
 
+  /** These bound the memory of one scan: a counter can have hundreds of stripes. */
+  private static final int MAX_COUNTERS_PER_ROUND = 32;
+
+  private static final int MAX_LISTED_STRIPES = 4096;
+
   /** The scan's slots on one shard, from {@code firstSlot} up to {@code endSlot}. */
   private record ShardRange(int shardId, int firstSlot, int endSlot) {}
 
@@ -43,6 +48,7 @@ public final class ScanRead extends CoordinatorOperation {
   // See TxnRequest.LongScan.
   private final boolean isLong;
   private final long resumedTimestamp;
+  private final long leaseId;
 
   /** The request's cursor without its limit; see {@link SlotCursor}. */
   private final byte[] cursor;
@@ -68,12 +74,12 @@ public final class ScanRead extends CoordinatorOperation {
       Transaction transaction,
       long requestId,
       TxnRequest.Scan scan,
-      boolean isLong,
-      long resumedTimestamp) {
+      TxnRequest.@Nullable LongScan longScan) {
     super(transaction, requestId);
     this.scan = scan;
-    this.isLong = isLong;
-    this.resumedTimestamp = resumedTimestamp;
+    isLong = longScan != null;
+    resumedTimestamp = longScan == null ? 0 : longScan.resumedTimestamp();
+    leaseId = longScan == null ? 0 : longScan.leaseId();
     cursor = SlotCursor.removeLimit(scan.cursor());
     this.map = context.router().getClusterMap();
     this.snapshot = transaction.getSnapshot();
@@ -122,7 +128,10 @@ public final class ScanRead extends CoordinatorOperation {
           new Snapshot.Pin(pin.shardId(), senderId, pin.waitId(), pin.firstSlot(), pin.endSlot()));
       for (StripedKey striped : pinned.stripedKeys()) {
         snapshot.addUnreadCounter(striped.key());
-        if (choosesTimestamp && !coversAllSlots() && striped.key().startsWith(scan.prefix())) {
+        if (choosesTimestamp
+            && !coversAllSlots()
+            && stripes.size() < MAX_LISTED_STRIPES
+            && striped.key().startsWith(scan.prefix())) {
           stripes.addAll(striped.listStripes());
         }
       }
@@ -141,11 +150,15 @@ public final class ScanRead extends CoordinatorOperation {
       if (!isLong
           || (page.nextCursor() == null && pageEndSlot == scan.getEndSlot())
           || !sendMissingRetentions()) {
-        sendPage(page);
+        readCountersAndSendPage(page);
       }
     } else if (!stripes.isEmpty() && !hasChosenWithStripes) {
       hasChosenWithStripes = true;
       snapshot.discardPins();
+      if (stripes.size() >= MAX_LISTED_STRIPES) {
+        map.shards().forEach(shard -> requestTimestamp(shard.id(), List.of()));
+        return;
+      }
       stripes.stream()
           .collect(
               Collectors.groupingBy(
@@ -166,26 +179,45 @@ public final class ScanRead extends CoordinatorOperation {
     }
     if (!snapshot.hasTimestamp()) {
       if (resumedTimestamp != 0) {
-        leaseSlots().markKnownToClient();
+        leaseSlots().markResumed();
       }
       snapshot.setTimestamp(timestamp);
     }
+    // Unless every slot stays pinned, the stripes' history may be gone by the page of their
+    // counter.
     List<Key> counters = snapshot.listUnreadCounters(key -> key.startsWith(scan.prefix()));
+    boolean canReadLater = !isLong && !counters.isEmpty() && !snapshot.mapAllSlots().isEmpty();
+    readCounters(canReadLater ? List.of() : counters, () -> readPage(Objects.requireNonNull(pin)));
+  }
+
+  private void readCounters(List<Key> counters, Runnable continuation) {
     if (counters.isEmpty()) {
-      readPage(Objects.requireNonNull(pin));
+      continuation.run();
       return;
     }
-    // Unless every slot is pinned, the stripes' history may be gone by the page of their counter.
+    List<Key> round =
+        List.copyOf(counters.subList(0, Math.min(counters.size(), MAX_COUNTERS_PER_ROUND)));
     new SnapshotRead(
             transaction,
             requestId,
-            counters,
+            round,
             snapshot.mapAllSlots(),
             (read, reply) -> {
-              snapshot.recordCounters(counters, (TxnReply.Values) reply);
-              continueScan();
+              transaction.removeRequest(read);
+              snapshot.recordCounters(round, (TxnReply.Values) reply);
+              readCounters(counters.subList(round.size(), counters.size()), continuation);
             })
         .run();
+  }
+
+  private void readCountersAndSendPage(CoordinatorMessage.PageRead read) {
+    List<Key> counters =
+        read.entries().stream()
+            .filter(entry -> entry.kind() == ValueKind.STRIPED)
+            .map(ScanEntry::key)
+            .filter(key -> !snapshot.getCounterValues().containsKey(key))
+            .toList();
+    readCounters(counters, () -> sendPage(read));
   }
 
   /**
@@ -259,7 +291,8 @@ public final class ScanRead extends CoordinatorOperation {
                 timestamp,
                 range.firstSlot(),
                 range.endSlot(),
-                resumedTimestamp != 0);
+                resumedTimestamp != 0,
+                transaction.getQuotaUse().getConnectionPinCount());
         pinCallsByWaitId.put(pin.waitId(), pin);
         sendCall(pin);
       }
@@ -290,7 +323,8 @@ public final class ScanRead extends CoordinatorOperation {
               range.firstSlot(),
               range.endSlot(),
               counters,
-              values));
+              values,
+              leaseId));
     }
     return true;
   }
@@ -298,7 +332,7 @@ public final class ScanRead extends CoordinatorOperation {
   private SnapshotLease leaseSlots() {
     SnapshotLease lease = snapshot.getLease();
     if (lease == null) {
-      lease = new SnapshotLease(context, transaction::hasEnded, timestamp);
+      lease = new SnapshotLease(context, transaction::hasEnded, timestamp, leaseId);
       snapshot.setLease(lease);
     }
     lease.addSlots(scan.getFirstSlot(), scan.getEndSlot());

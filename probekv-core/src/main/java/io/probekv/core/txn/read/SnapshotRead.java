@@ -1,5 +1,6 @@
 package io.probekv.core.txn.read;
 
+import io.probekv.core.flow.Costs;
 import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.core.txn.state.ShardCall;
@@ -86,6 +87,9 @@ public final class SnapshotRead extends KeyRead {
       sumStripes();
       finishRead();
     } else if (trySelectStripes()) {
+      if (!hasChosenWithStripes && !transaction.tryChargeMemory(this, Costs.estimateKeys(keys))) {
+        return;
+      }
       sendReads(
           choosesTimestamp && !hasChosenWithStripes
               ? ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP

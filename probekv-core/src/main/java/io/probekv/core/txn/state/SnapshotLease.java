@@ -16,11 +16,17 @@ public final class SnapshotLease {
   private final CoordinatorContext context;
   private final BooleanSupplier hasTransactionEnded;
   private final long timestamp;
+  private final long leaseId;
   private final BitSet slots = new BitSet();
   private boolean isKnownToClient;
+  private boolean isResumed;
 
   public SnapshotLease(
-      CoordinatorContext context, BooleanSupplier hasTransactionEnded, long timestamp) {
+      CoordinatorContext context,
+      BooleanSupplier hasTransactionEnded,
+      long timestamp,
+      long leaseId) {
+    this.leaseId = leaseId;
     this.context = context;
     this.hasTransactionEnded = hasTransactionEnded;
     this.timestamp = timestamp;
@@ -33,6 +39,12 @@ public final class SnapshotLease {
 
   public void markKnownToClient() {
     isKnownToClient = true;
+  }
+
+  /** Extends the lease to every shard, since a resumption names only one of the retained ranges. */
+  public void markResumed() {
+    isKnownToClient = true;
+    isResumed = true;
   }
 
   public boolean hasSlots(int firstSlot, int endSlot) {
@@ -48,26 +60,24 @@ public final class SnapshotLease {
             && (failure.code().isRetryable()
                 || failure.code() == ErrorCode.TXN_TIMEOUT
                 || isSessionClosed);
-    if (!mayResume) {
-      sendToShards(false);
-    }
+    sendToShards(mayResume, mayResume);
   }
 
   private void renewLease() {
     if (!hasTransactionEnded.getAsBoolean()) {
       context.loop().schedule(RENEWAL_PERIOD_MS, this::renewLease);
-      sendToShards(true);
+      sendToShards(true, false);
     }
   }
 
-  private void sendToShards(boolean isHeld) {
+  private void sendToShards(boolean isHeld, boolean isSuspended) {
     for (ShardInfo shard : context.router().getClusterMap().shards()) {
       int slot = slots.nextSetBit(shard.firstSlot());
-      if (slot >= 0 && slot < shard.endSlot()) {
+      if (isResumed || (slot >= 0 && slot < shard.endSlot())) {
         ShardBroadcast.sendToReplicas(
             context.loop(),
             context.router(),
-            new ShardMessage.SetSnapshotLease(shard.id(), timestamp, isHeld));
+            new ShardMessage.SetSnapshotLease(shard.id(), timestamp, isHeld, leaseId, isSuspended));
       }
     }
   }
