@@ -5,10 +5,12 @@ A model tester found three causes on server processes.
 | Trigger | Cause | Fix |
 |---|---|---|
 | A shard has no quorum | The feed marked every gap between logged timestamps as idle, although shard time stops only for a restart. | The first entry after a gap starts with the leader's two clocks. Only the part that shard time skipped is idle. |
-| A commit waits for a lock on another shard | The store counts a TTL from the prepare, and a restore from the commit. | The feed subtracts the shard time between them. |
+| A commit waits for a lock on another shard | The store counts a TTL from the prepare, and a restore from the commit. | The feed subtracts the time between them. |
 | A shard gets its first key with a TTL | A scan computes TTLs from the last cutoff, and a shard without such keys logged none. | A cutoff precedes the first prepare with a TTL, and more follow while it is undecided. |
 
-Subtracting the timestamps of the prepare and the commit would be wrong: a restart with later wall clocks between them would drop a live key.
+The timestamps of the prepare and the commit alone would be wrong: a restart with later wall clocks between them would drop a live key.
+Cutoffs alone, the first version, gave replicas different values, which a model tester saw in replays. So cutoffs only bound the difference of
+the timestamps. Replicas can still differ after an outage during the wait, or if one runs release 1.0.0.
 
 A restore's safety margin was the whole documented second, so the age of a cutoff could exceed that. It is now 750 ms.
 

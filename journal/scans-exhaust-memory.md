@@ -21,8 +21,9 @@ third of the values were cached, and went to the heap and into the batch.
 
 ## Cost
 
-Each pin makes one more pass over the versions after its snapshot. A scan whose changed values exceed half of the unused budget needs
-a new snapshot, even on an idle server.
+Each pin makes one more pass over the versions after its snapshot. A scan whose changed values would take the use above 40% of the budget
+needs a new snapshot, even on an idle server. The first version ranked each pin by its own size, and a model tester filled the budget with
+1,900 small ones, so that every write was refused.
 
 ## Tests
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
@@ -97,6 +98,7 @@ class RetainedMemoryTest extends TwoShardFixture {
     assertThat(connections.stream().skip(1).map(this::scanHashTag))
         .startsWith(null, null)
         .endsWith(ErrorCode.OVERLOADED);
+    commitWrite(observer, new Write.Put(firstKey, new byte[Limits.MAX_VALUE_BYTES], 0));
 
     connections.stream().skip(1).forEach(SimConnection::close);
     simulator.runForMs(100);

@@ -48,6 +48,10 @@ public final class ScanService {
   /** From {@code suspendedMs} on, a new snapshot may replace the leased one. */
   private record Lease(long suspendedMs, long endMs) {}
 
+  // Small pins, and a small total, are admitted on a busy server too.
+  private static final int SMALL_PIN_BYTES = 512;
+  private static final int SMALL_TOTAL_BYTES = 1 << 20;
+
   private final LeaderContext context;
   private final ShardEnvironment environment;
   private final ReadBarrier barrier;
@@ -163,11 +167,14 @@ public final class ScanService {
     }
   }
 
-  /** One copy may take half of the unused budget. */
+  /** Pins can stay for long, so they stop below the use at which any transaction is refused. */
   private boolean hasMemoryFor(long sizeBytes) {
     MemoryBudget memory = context.loop.getMemory();
-    return memory.hasRoomFor(sizeBytes)
-        && sizeBytes <= (memory.getLimitBytes() - memory.getUsedBytes()) / 2;
+    boolean isSmall =
+        sizeBytes <= SMALL_PIN_BYTES || pins.getPinnedBytes() + sizeBytes <= SMALL_TOTAL_BYTES;
+    return isSmall
+        ? memory.hasRoomFor(sizeBytes)
+        : memory.getUsedBytes() + sizeBytes <= memory.getLimitBytes() / 5 * 2;
   }
 
   private void rejectUnretainedSnapshot(ShardMessage.PinSnapshot pin) {

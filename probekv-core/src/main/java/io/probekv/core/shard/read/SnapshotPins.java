@@ -69,11 +69,16 @@ public final class SnapshotPins {
   private final ArrayDeque<Runnable> queuedReads = new ArrayDeque<>();
   private int activeReadCount;
   private int pinCount;
+  private long pinnedBytes;
 
   public SnapshotPins(Loop loop, Store store, ReadBudget readBudget) {
     this.store = store;
     this.readBudget = readBudget;
     this.loop = loop;
+  }
+
+  long getPinnedBytes() {
+    return pinnedBytes;
   }
 
   public int size() {
@@ -102,6 +107,7 @@ public final class SnapshotPins {
       CoordinatorMessage.Pinned response,
       long sizeBytes) {
     loop.getMemory().chargeBytes(sizeBytes);
+    pinnedBytes += sizeBytes;
     Owner owner = owners.computeIfAbsent(call.txnId(), unused -> new Owner(call.shardId()));
     owner.pinsByWaitId.put(call.waitId(), new Pin(call, snapshot, response, sizeBytes));
     pinCount++;
@@ -238,6 +244,7 @@ public final class SnapshotPins {
       for (Pin pin : owner.pinsByWaitId.values()) {
         pin.snapshot().close();
         loop.getMemory().releaseBytes(pin.sizeBytes());
+        pinnedBytes -= pin.sizeBytes();
       }
     }
   }

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * changes no key.
  */
 public final class ShardState {
-  /** The feed shows the client's own TTL unless this much of it has passed by the commit. */
-  private static final long MIN_TTL_REDUCTION_MS = 100;
+  /** The usual bound on the age of a replica's last cutoff. */
+  private static final long MAX_CUTOFF_AGE_MICROS = 300_000;
 
   private final int shardId;
   private final HybridClock clock;
@@ -372,12 +372,16 @@ public final class ShardState {
     if (prepare.shardTime() == ShardCommand.Prepare.NO_SHARD_TIME || !feed.isRecording()) {
       return UnaryOperator.identity();
     }
-    // Timestamps can jump, so only cutoffs prove that shard time has passed.
+    // Timestamps are equal on all replicas, but can jump. Cutoffs bound the time that has passed.
     ExpiryCutoff cutoff = data.getExpiryHistory().findNearest(commitTimestamp);
     long commitTime = cutoff.shardTime() - Math.max(0, cutoff.timestamp() - commitTimestamp);
-    long elapsedMs = (commitTime - prepare.shardTime()) / 1000;
+    long elapsedMs =
+        Math.min(
+                commitTimestamp - prepare.timestamp() - HybridClock.MAX_LEAD_MICROS,
+                commitTime - prepare.shardTime() + MAX_CUTOFF_AGE_MICROS)
+            / 1000;
     return write ->
-        elapsedMs >= MIN_TTL_REDUCTION_MS
+        elapsedMs > 0
                 && write instanceof Write.Put put
                 && put.ttlMs() != 0
                 && put.key().getSlot() >= firstSlot
