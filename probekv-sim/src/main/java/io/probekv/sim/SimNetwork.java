@@ -1,5 +1,7 @@
 package io.probekv.sim;
 
+import io.probekv.core.flow.Costs;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.wire.Codec;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -169,6 +171,7 @@ public final class SimNetwork {
       deliverMessage(envelope);
       return;
     }
+    checkFrameLimit(envelope.message());
     Envelope sent =
         ++remoteMessageCount % CODEC_SAMPLE_INTERVAL != 0
             ? envelope
@@ -192,6 +195,18 @@ public final class SimNetwork {
       delayMicros = link.lastArrivalMicros - simulator.getNowMicros();
     }
     simulator.scheduleMicros(delayMicros, () -> deliverMessage(sent));
+  }
+
+  /** A real receiver would close the connection at each attempt. */
+  private static void checkFrameLimit(PeerMessage message) {
+    if (Costs.estimateMessage(message) > Limits.MAX_FRAME_BYTES / 2) {
+      int length = CODEC.encode(message).length;
+      if (length > Limits.MAX_FRAME_BYTES) {
+        throw new AssertionError(
+            Limits.describeExcess(
+                message.getClass().getSimpleName() + " length", length, Limits.MAX_FRAME_BYTES));
+      }
+    }
   }
 
   /** Draws log-uniformly, so that short and long reorderings are both common. */

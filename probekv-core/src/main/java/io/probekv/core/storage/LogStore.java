@@ -87,4 +87,9 @@ public interface LogStore {
 
   /** Returns whether the disk is so nearly full that new writes must be refused. */
   boolean isDiskFull();
+
+  /** Returns whether the disk is full and unreleased entries keep the log from shrinking. */
+  default boolean isWaitingForRelease() {
+    return false;
+  }
 }

@@ -101,10 +101,19 @@ public sealed interface RaftMessage extends PeerMessage {
       List<Incarnation> incarnations)
       implements RaftMessage, FromIncarnation, ToMember, StreamMessage {}
 
-  /** The receiver's log durably matches the sender's up to {@code matchIndex}. */
+  /**
+   * The receiver's log durably matches the sender's up to {@code matchIndex}.
+   *
+   * @param isRefusingEntries the receiver has dropped entries, and still has no room for them
+   */
   @Tag(2)
   record AppendAccepted(
-      int groupId, Incarnation sender, Header header, long matchIndex, Condition condition)
+      int groupId,
+      Incarnation sender,
+      Header header,
+      long matchIndex,
+      Condition condition,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isRefusingEntries)
       implements RaftMessage, FromIncarnation, StreamReply {}
 
   /** No entry after {@code hint} can match. An empty hint asks for a snapshot. */
@@ -195,7 +204,12 @@ public sealed interface RaftMessage extends PeerMessage {
       List<Incarnation> incarnations)
       implements RaftMessage, StreamMessage {}
 
-  /** Carries length-prefixed keys and values. Its header equals the offer's. */
+  /**
+   * Carries length-prefixed keys and values. Its header equals the offer's.
+   *
+   * @param chunkIndex negative in a probe, which has no data and only asks for a reply
+   * @param isContinued {@code data} can be parsed only together with the next chunk's
+   */
   @Tag(10)
   record SnapshotChunk(
       int groupId,
@@ -203,12 +217,16 @@ public sealed interface RaftMessage extends PeerMessage {
       long chunkIndex,
       @Fixed long installationId,
       byte[] data,
-      boolean isLast)
+      boolean isLast,
+      @Since(ClusterVersions.SECOND) boolean isContinued)
       implements RaftMessage, StreamMessage {}
 
   /**
    * Acknowledges an offer or chunks. A replayed offer gets a new {@code installationId}, which the
    * earlier chunks lack. {@code hasEnded} means that the snapshot is installed, refused or unknown.
+   *
+   * @param probeIndex the {@code chunkIndex} of the probe that this answers, or 0
+   * @param receivedChunkCount the consecutive chunks that have arrived, written or not
    */
   @Tag(11)
   record SnapshotReply(
@@ -216,7 +234,9 @@ public sealed interface RaftMessage extends PeerMessage {
       Header header,
       @Fixed long installationId,
       long writtenChunkCount,
-      boolean hasEnded)
+      boolean hasEnded,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long probeIndex,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long receivedChunkCount)
       implements RaftMessage, StreamReply {}
 
   /**

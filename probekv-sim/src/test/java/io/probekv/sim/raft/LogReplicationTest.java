@@ -144,7 +144,8 @@ class LogReplicationTest {
                 cluster.getServer(2).getInitialIncarnation(),
                 header,
                 leader.findStatus().lastIndex(),
-                RaftMessage.Condition.HEALTHY)));
+                RaftMessage.Condition.HEALTHY,
+                false)));
     assertThat(commitsWithinMs(value, 3000)).isFalse();
   }
 

@@ -34,6 +34,7 @@ public final class HostContext {
   private long campaignBackoffUntilMs;
   private int lastTransferTargetId;
   private int outgoingSnapshotCount;
+  private long unsyncedBytes;
   private boolean isHandingOver;
 
   public HostContext(
@@ -134,6 +135,19 @@ public final class HostContext {
 
   public boolean isHandingOver() {
     return isHandingOver;
+  }
+
+  public void addUnsyncedBytes(long byteCount) {
+    unsyncedBytes += byteCount;
+  }
+
+  /**
+   * Entries stay on the heap until they are synced. While memory is short, those of all loops get a
+   * quarter of the budget.
+   */
+  public boolean hasRoomForUnsyncedEntries() {
+    return unsyncedBytes <= loop.getMemory().getLimitBytes() / 4 / loop.getLoopCount()
+        || loop.getMemory().hasRoomFor(unsyncedBytes);
   }
 
   public void addOutgoingSnapshots(int count) {

@@ -162,6 +162,7 @@ public final class RaftLog {
   public void tick() {
     if (context.isHeartbeatTick()) {
       pacer.endPeriod(commitIndex);
+      pacer.removeLimitIfLoopIsIdle(context.loop.getBusyMs());
     }
     pacer.startPermittedReads();
   }
@@ -210,6 +211,7 @@ public final class RaftLog {
     pacer.recordAppend(sync.bytes);
     cacheCharge.addBytes(sync.bytes);
     unsyncedBytes += sync.bytes;
+    context.addUnsyncedBytes(sync.bytes);
     sync.lastIndex = getLastIndex();
     sync.requestedAtMs = context.getNowMs();
     pendingSyncs.addLast(sync);
@@ -219,6 +221,7 @@ public final class RaftLog {
   private void finishSync() {
     PendingSync sync = pendingSyncs.removeFirst();
     unsyncedBytes -= sync.bytes;
+    context.addUnsyncedBytes(-sync.bytes);
     lastSyncEndMs = context.getNowMs();
     durableIndex = Math.max(durableIndex, sync.lastIndex);
     onDurable.run();

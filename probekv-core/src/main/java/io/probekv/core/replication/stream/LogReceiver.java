@@ -42,6 +42,8 @@ public final class LogReceiver {
 
   private boolean hasReachedSenderCommitIndex;
   private boolean isAcknowledgementScheduled;
+  private boolean isRefusingEntries;
+  private long senderCommitIndex;
   private @Nullable SnapshotReceiver snapshot;
 
   public LogReceiver(
@@ -83,8 +85,12 @@ public final class LogReceiver {
         && snapshot.installationId == chunk.installationId()) {
       snapshot.handleChunk(chunk);
     } else {
-      loop.send(from, new RaftMessage.SnapshotReply(groupId, header, 0, 0, true));
+      refuseSnapshot(header);
     }
+  }
+
+  private void refuseSnapshot(Header header) {
+    loop.send(senderId, new RaftMessage.SnapshotReply(groupId, header, 0, 0, true, 0, 0));
   }
 
   private void handleAppend(RaftMessage.Append append) {
@@ -98,16 +104,22 @@ public final class LogReceiver {
               groupId, fencing.getOwnIncarnation(), append.header(), hint, health.getCondition()));
       return;
     }
+    senderCommitIndex = append.commitIndex();
     List<LogEntry> entries = append.entries();
     int knownCount = 0;
     while (knownCount < entries.size()
         && isMatching(previous.index() + 1 + knownCount, entries.get(knownCount).term())) {
       knownCount++;
     }
+    boolean isRefused = knownCount < entries.size() && !hasRoomAfter(previous.index() + knownCount);
+    if (isRefused) {
+      isRefusingEntries = true;
+      entries = entries.subList(0, knownCount);
+    }
     if (knownCount < entries.size()) {
       long firstNewIndex = previous.index() + 1 + knownCount;
       // A checkpoint can outlive the term that committed it, so a deposed sender may contradict it.
-      if (firstNewIndex <= log.getCommitIndex() || log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES) {
+      if (firstNewIndex <= log.getCommitIndex()) {
         return;
       }
       if (firstNewIndex <= log.getLastIndex()) {
@@ -123,10 +135,24 @@ public final class LogReceiver {
     }
     hasReachedSenderCommitIndex |= verifiedIndex >= append.commitIndex();
     log.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
-    if (knownCount == entries.size()) {
+    if (isRefused) {
+      // It must precede the rejection of the next append, which would cause a retransmission.
+      sendAcknowledgement();
+    } else if (knownCount == entries.size()) {
       scheduleAcknowledgement();
     }
     applier.applyEntriesIfDue();
+  }
+
+  /**
+   * Returns whether the heap and the disk have room for the sender's entries after {@code index}.
+   */
+  private boolean hasRoomAfter(long index) {
+    // A backlog would take the space that the store needs before the log can shrink.
+    boolean isBacklog = index >= log.getLastIndex() && index < senderCommitIndex;
+    return log.getUnsyncedBytes() <= MAX_UNSYNCED_BYTES
+        && state.context().hasRoomForUnsyncedEntries()
+        && !(isBacklog && state.context().logStore.isWaitingForRelease());
   }
 
   /** Compacted entries are committed. The first entry whose term is known verifies them. */
@@ -144,6 +170,7 @@ public final class LogReceiver {
 
   private void sendAcknowledgement() {
     isAcknowledgementScheduled = false;
+    isRefusingEntries = isRefusingEntries && !hasRoomAfter(verifiedIndex);
     if (acceptedHeader.sequence() != 0 && isCurrentStream.test(acceptedHeader)) {
       loop.send(
           senderId,
@@ -152,7 +179,8 @@ public final class LogReceiver {
               fencing.getOwnIncarnation(),
               acceptedHeader,
               Math.min(verifiedIndex, log.getDurableIndex()),
-              health.getCondition()));
+              health.getCondition(),
+              isRefusingEntries));
     }
   }
 
@@ -162,6 +190,10 @@ public final class LogReceiver {
       return;
     }
     fencing.mergeLeaderIncarnations(senderId, offer.incarnations());
+    if (snapshot != null && snapshot.hasPendingWrites()) {
+      refuseSnapshot(offer.header());
+      return;
+    }
     SnapshotReceiver offered = new SnapshotReceiver(state, appliedState, senderId, offer);
     if (offered.tryStart()) {
       close();

@@ -15,6 +15,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Streams the local log to one peer, for a leader or for {@link CatchUpStreams}.
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * then probes again.
  */
 public final class LogSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogSender.class);
   private static final int BATCH_BYTES = 256 << 10;
   private static final long WINDOW_BYTES = 8 << 20;
   private static final int WINDOW_APPENDS = 4096;
@@ -153,6 +156,11 @@ public final class LogSender {
 
   public void tick() {
     if (snapshot != null && snapshot.isStalled()) {
+      LOGGER.warn(
+          "Server {} abandons a snapshot of group {} because server {} makes no progress",
+          context.serverId,
+          groupId,
+          peerId);
       closeSnapshot();
     }
     if (snapshot != null) {
@@ -309,6 +317,10 @@ public final class LogSender {
     }
     if (reply instanceof RaftMessage.AppendAccepted accepted) {
       recordContact(sequence, accepted.condition());
+      if (accepted.isRefusingEntries() && sequence > rewindSequence && snapshot == null) {
+        // Heartbeats continue as probes until the peer has room.
+        rewindTo(accepted.matchIndex() + 1);
+      }
       handleAcceptance(sequence, accepted.matchIndex());
     } else if (reply instanceof RaftMessage.AppendRejected rejected) {
       recordContact(sequence, rejected.condition());
@@ -318,6 +330,10 @@ public final class LogSender {
     } else if (reply instanceof RaftMessage.SnapshotReply progress
         && snapshot != null
         && snapshot.header.equals(progress.header())) {
+      if (catchUpId != 0) {
+        // On a slow link, the heartbeats that keep this stream open wait behind the chunks.
+        lastReplyAtMs = context.getNowMs();
+      }
       if (progress.hasEnded()) {
         closeSnapshot();
         probeFrom(log.getLastIndex() + 1);

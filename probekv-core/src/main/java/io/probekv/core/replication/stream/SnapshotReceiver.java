@@ -1,5 +1,6 @@
 package io.probekv.core.replication.stream;
 
+import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.context.HostContext;
@@ -13,6 +14,8 @@ import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.wire.WireReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -37,6 +40,11 @@ final class SnapshotReceiver {
   private final Long2ObjectOpenHashMap<RaftMessage.SnapshotChunk> earlyChunks =
       new Long2ObjectOpenHashMap<>();
 
+  /** The data of the chunks that the next one continues. */
+  private final List<byte[]> parts = new ArrayList<>();
+
+  private final MemoryCharge partsCharge;
+  private int pendingWriteCount;
   private long nextChunkIndex;
   private long writtenChunkCount;
   private boolean hasEnded;
@@ -55,6 +63,7 @@ final class SnapshotReceiver {
     this.senderId = senderId;
     this.offer = offer;
     installationId = context.generateNonce();
+    partsCharge = new MemoryCharge(context.loop.getMemory());
   }
 
   /**
@@ -70,12 +79,19 @@ final class SnapshotReceiver {
             || !appliedState.tryClearForSnapshot(
                 ranges,
                 () -> {
+                  pendingWriteCount--;
                   if (!hasEnded) {
                     storedState.claimRanges(ranges);
                   }
                 });
+    pendingWriteCount += hasEnded ? 0 : 1;
     sendReply();
     return !hasEnded;
+  }
+
+  /** Returns whether the store has yet to write a batch, or to flush the last one. */
+  boolean hasPendingWrites() {
+    return pendingWriteCount > 0;
   }
 
   private boolean isNeeded() {
@@ -93,7 +109,9 @@ final class SnapshotReceiver {
 
   void handleChunk(RaftMessage.SnapshotChunk chunk) {
     if (hasEnded || chunk.chunkIndex() < nextChunkIndex) {
-      sendReply();
+      // A store that waits for space answers no probe, so that the sender turns to other peers.
+      boolean isBlocked = hasPendingWrites() && context.logStore.isDiskFull();
+      sendReply(isBlocked ? 0 : Math.min(0, chunk.chunkIndex()));
       return;
     }
     earlyChunks.put(chunk.chunkIndex(), chunk);
@@ -103,28 +121,57 @@ final class SnapshotReceiver {
   }
 
   private void writeChunk(RaftMessage.SnapshotChunk chunk) {
+    parts.add(chunk.data());
+    partsCharge.addBytes(chunk.data().length);
+    // A continued chunk writes an empty batch, which keeps the acknowledgements in order.
+    byte[] data = chunk.isContinued() ? new byte[0] : joinParts();
     if (!chunk.isLast()) {
+      Runnable endWrite = startWrite(data.length);
       context.store.write(
-          writer -> writePairs(chunk.data(), writer),
+          writer -> writePairs(data, writer),
           () -> {
+            endWrite.run();
             writtenChunkCount++;
             sendReply();
           });
       return;
     }
     // The snapshot replaces entries whose incarnations are durable no later than the entries.
-    fencing.runWhenDurable(() -> writeLastChunk(chunk));
+    fencing.runWhenDurable(() -> writeLastChunk(data));
   }
 
-  private void writeLastChunk(RaftMessage.SnapshotChunk chunk) {
+  private byte[] joinParts() {
+    ByteBuffer data = ByteBuffer.allocate(Math.toIntExact(partsCharge.getBytes()));
+    parts.forEach(data::put);
+    discardParts();
+    return data.array();
+  }
+
+  private void discardParts() {
+    parts.clear();
+    partsCharge.setBytes(0);
+  }
+
+  /** Counts and charges a write of {@code byteCount} until the returned task runs. */
+  private Runnable startWrite(int byteCount) {
+    pendingWriteCount++;
+    context.loop.getMemory().chargeBytes(byteCount);
+    return () -> {
+      pendingWriteCount--;
+      context.loop.getMemory().releaseBytes(byteCount);
+    };
+  }
+
+  private void writeLastChunk(byte[] data) {
     if (hasEnded) {
       return;
     }
     appliedState.completeSnapshot(
-        writer -> writePairs(chunk.data(), writer),
+        writer -> writePairs(data, writer),
         offer.position(),
         offer.membership(),
         this::finishInstallation);
+    context.store.flush(startWrite(data.length));
   }
 
   private static void writePairs(byte[] data, StoreWriter writer) {
@@ -141,14 +188,25 @@ final class SnapshotReceiver {
   }
 
   void sendReply() {
+    sendReply(0);
+  }
+
+  private void sendReply(long probeIndex) {
     context.loop.send(
         senderId,
         new RaftMessage.SnapshotReply(
-            groupId, offer.header(), installationId, writtenChunkCount, hasEnded));
+            groupId,
+            offer.header(),
+            installationId,
+            writtenChunkCount,
+            hasEnded,
+            probeIndex,
+            nextChunkIndex));
   }
 
   void close() {
     hasEnded = true;
     earlyChunks.clear();
+    discardParts();
   }
 }

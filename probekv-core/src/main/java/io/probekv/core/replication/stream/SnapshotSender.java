@@ -9,12 +9,21 @@ import io.probekv.core.replication.state.StoredState;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Streams a view of a fresh checkpoint to one peer, in small, paced and acknowledged chunks. */
+/**
+ * Streams a view of a fresh checkpoint to one peer, in small, paced and acknowledged chunks.
+ *
+ * <p>A late acknowledgement causes a probe. Only chunks that a later probe has overtaken are sent
+ * again, so a slow link or disk gets no duplicates.
+ */
 final class SnapshotSender {
   /** Further peers wait for their turn, since a slow snapshot risks being outdated when it ends. */
   static final int MAX_PER_LOOP = 2;
@@ -28,11 +37,17 @@ final class SnapshotSender {
   private static final int RESEND_MS = 400;
   private static final int STALL_TIMEOUT_MS = 10_000;
 
+  /** A peer that answers probes, but writes nothing, keeps its turn and the view for this long. */
+  private static final int WRITE_TIMEOUT_MS = 300_000;
+
   /**
    * If the log outran a snapshot, the next has chunks twice as large. Otherwise they could repeat
    * indefinitely.
    */
   private static final int MAX_CHUNK_DOUBLINGS = 3;
+
+  /** {@code probeCount} probes preceded the last transmission of {@code chunk}. */
+  private record SentChunk(RaftMessage.SnapshotChunk chunk, long probeCount) {}
 
   final RaftMessage.Header header;
   private final HostContext context;
@@ -43,13 +58,19 @@ final class SnapshotSender {
   private final int peerId;
   private final int chunkBytes;
   private final ArrayDeque<KeyRange> unreadRanges = new ArrayDeque<>();
-  private final ArrayDeque<RaftMessage.SnapshotChunk> unacknowledged = new ArrayDeque<>();
+  private final List<SentChunk> unacknowledged = new ArrayList<>();
+
+  /** The rest of the last read, if that exceeds one chunk. */
+  private ByteBuffer unsentData = ByteBuffer.allocate(0);
+
   private RaftMessage.@Nullable SnapshotOffer unacknowledgedOffer;
   private @Nullable StoreView view;
   private long installationId;
   private long nextChunkIndex;
   private long resendAtMs;
   private long progressAtMs;
+  private long probeCount;
+  private long probeAnsweredAtMs;
   private boolean isChunkScheduled;
   private boolean isReading;
   private boolean isClosed;
@@ -72,11 +93,12 @@ final class SnapshotSender {
   }
 
   boolean isStalled() {
-    return context.getNowMs() - progressAtMs > STALL_TIMEOUT_MS;
+    return context.getNowMs() - Math.max(progressAtMs, probeAnsweredAtMs) > STALL_TIMEOUT_MS
+        || context.getNowMs() - progressAtMs > WRITE_TIMEOUT_MS;
   }
 
   boolean isFullySent() {
-    return nextChunkIndex > 0 && unreadRanges.isEmpty();
+    return nextChunkIndex > 0 && unreadRanges.isEmpty() && !unsentData.hasRemaining();
   }
 
   void start() {
@@ -114,8 +136,13 @@ final class SnapshotSender {
     resendAtMs = context.getNowMs() + RESEND_MS;
     if (unacknowledgedOffer != null) {
       context.loop.send(peerId, unacknowledgedOffer);
+    } else if (!unacknowledged.isEmpty()) {
+      probeCount++;
+      context.loop.send(
+          peerId,
+          new RaftMessage.SnapshotChunk(
+              groupId, header, -probeCount, installationId, new byte[0], false, false));
     }
-    unacknowledged.forEach(chunk -> context.loop.send(peerId, chunk));
   }
 
   void handleProgress(RaftMessage.SnapshotReply reply) {
@@ -123,13 +150,27 @@ final class SnapshotSender {
       unacknowledgedOffer = null;
       installationId = reply.installationId();
     }
-    while (!unacknowledged.isEmpty()
-        && unacknowledged.getFirst().chunkIndex() < reply.writtenChunkCount()) {
-      unacknowledged.removeFirst();
+    if (reply.installationId() != installationId) {
+      return;
+    }
+    if (reply.probeIndex() < 0) {
+      probeAnsweredAtMs = context.getNowMs();
+      unacknowledged.replaceAll(sent -> resendIfLost(sent, reply));
+    }
+    if (unacknowledged.removeIf(sent -> sent.chunk().chunkIndex() < reply.writtenChunkCount())) {
       progressAtMs = context.getNowMs();
       resendAtMs = context.getNowMs() + RESEND_MS;
     }
     scheduleChunk();
+  }
+
+  private SentChunk resendIfLost(SentChunk sent, RaftMessage.SnapshotReply reply) {
+    if (sent.chunk().chunkIndex() < reply.receivedChunkCount()
+        || sent.probeCount() >= -reply.probeIndex()) {
+      return sent;
+    }
+    context.loop.send(peerId, sent.chunk());
+    return new SentChunk(sent.chunk(), probeCount);
   }
 
   private void scheduleChunk() {
@@ -142,29 +183,47 @@ final class SnapshotSender {
 
   private void startChunk() {
     StoreView source = view;
-    if (source != null) {
+    if (unsentData.hasRemaining()) {
+      sendChunk();
+    } else if (source != null) {
       isReading = true;
       ArrayDeque<KeyRange> ranges = new ArrayDeque<>(unreadRanges);
-      context.store.read(() -> readChunk(source, ranges), data -> sendChunk(data, ranges));
+      context.store.read(
+          () -> readChunk(source, ranges),
+          data -> {
+            isReading = false;
+            unreadRanges.clear();
+            unreadRanges.addAll(ranges);
+            unsentData = ByteBuffer.wrap(data);
+            sendChunk();
+          });
     }
   }
 
-  private void sendChunk(byte[] data, ArrayDeque<KeyRange> remainingRanges) {
-    isReading = false;
+  private void sendChunk() {
     isChunkScheduled = false;
     if (isClosed) {
       closeView();
       return;
     }
-    unreadRanges.clear();
-    unreadRanges.addAll(remainingRanges);
+    boolean isContinued =
+        unsentData.remaining() > 2 * chunkBytes
+            && context.getClusterVersion() >= ClusterVersions.SECOND;
+    byte[] data = new byte[isContinued ? chunkBytes : unsentData.remaining()];
+    unsentData.get(data);
     RaftMessage.SnapshotChunk chunk =
         new RaftMessage.SnapshotChunk(
-            groupId, header, nextChunkIndex++, installationId, data, unreadRanges.isEmpty());
+            groupId,
+            header,
+            nextChunkIndex++,
+            installationId,
+            data,
+            !isContinued && unreadRanges.isEmpty(),
+            isContinued);
     if (chunk.isLast()) {
       closeView();
     }
-    unacknowledged.addLast(chunk);
+    unacknowledged.add(new SentChunk(chunk, probeCount));
     context.metrics.sentSnapshotBytes.increment(data.length);
     context.loop.send(peerId, chunk);
     scheduleChunk();

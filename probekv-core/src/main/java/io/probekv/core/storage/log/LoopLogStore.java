@@ -35,6 +35,7 @@ final class LoopLogStore implements LogStore {
   private List<LogRecord> records = new ArrayList<>();
   private List<Runnable> callbacks = new ArrayList<>();
   private boolean submitScheduled;
+  private boolean isAnyReleaseNeeded;
 
   LoopLogStore(
       Loop loop,
@@ -174,10 +175,16 @@ final class LoopLogStore implements LogStore {
     return driver.isDiskFull();
   }
 
+  @Override
+  public boolean isWaitingForRelease() {
+    return isAnyReleaseNeeded && isDiskFull();
+  }
+
   /** Called on the log's thread. A report that precedes a group's reset is obsolete. */
   void publishRetention(List<GroupRetention> groups) {
     executor.execute(
         () -> {
+          isAnyReleaseNeeded = groups.stream().anyMatch(GroupRetention::releaseNeeded);
           for (GroupRetention group : groups) {
             GroupRange range = ranges.get(group.groupId());
             if (range != null && range.pendingResetCount == 0) {
