@@ -226,6 +226,7 @@ public final class Server {
                     loop, network, () -> getNode(context).getRouter().getClusterMap());
             loop.attachNetwork(
                 assignment.serverId(), transport::sendMessage, transport::checkUnreachable);
+            loop.attachSlowSenders(transport::isReceivingSlowMessage);
             Node node =
                 new Node(
                     loop,

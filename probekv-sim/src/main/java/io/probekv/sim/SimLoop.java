@@ -72,6 +72,11 @@ public final class SimLoop implements Loop {
   }
 
   @Override
+  public boolean isReceivingSlowMessage(int serverId) {
+    return network.isLinkOccupied(serverId, getServerId());
+  }
+
+  @Override
   public boolean isUnreachable(int serverId) {
     return network.isRefusingConnections(getServerId(), serverId);
   }

@@ -23,6 +23,7 @@ public final class SimNetwork {
   private static final class Link {
     long lastArrivalMicros;
     int blockCount;
+    long busyUntilMicros;
     @Nullable SimProcess receiver;
   }
 
@@ -95,6 +96,20 @@ public final class SimNetwork {
   /** Drops what {@code from} sends to {@code to}, until a matching {@link #unblockLink}. */
   public void blockLink(int from, int to) {
     getLink(from, to).blockCount++;
+  }
+
+  /**
+   * Delays what {@code from} sends to {@code to}, as behind a message that takes {@code
+   * durationMs}.
+   */
+  public void occupyLink(int from, int to, long durationMs) {
+    Link link = getLink(from, to);
+    link.busyUntilMicros = simulator.getNowMicros() + 1000 * durationMs;
+    link.lastArrivalMicros = Math.max(link.lastArrivalMicros, link.busyUntilMicros);
+  }
+
+  boolean isLinkOccupied(int from, int to) {
+    return simulator.getNowMicros() < getLink(from, to).busyUntilMicros;
   }
 
   public void unblockLink(int from, int to) {

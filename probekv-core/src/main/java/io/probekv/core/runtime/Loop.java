@@ -112,6 +112,14 @@ public interface Loop {
   }
 
   /**
+   * Returns whether bytes of one large message are still arriving from {@code serverId}. Its later
+   * messages wait behind that one. It is a hint that lengthens timeouts.
+   */
+  default boolean isReceivingSlowMessage(int serverId) {
+    return false;
+  }
+
+  /**
    * Runs {@code task} once after {@code delayMs}. Meant for periodic ticks, not for each request.
    */
   void schedule(long delayMs, Runnable task);

@@ -80,6 +80,8 @@ public final class ServerLoop implements Loop, Executor {
   private MessageHandler network = (targetId, message) -> {};
   private Consumer<List<?>> prefetcher = items -> {};
   private IntPredicate unreachablePeers = peerId -> false;
+  private IntPredicate slowSenders = peerId -> false;
+  private volatile Consumer<RuntimeException> failureHandler = FatalErrors::haltProcess;
   private int serverId;
   private int serverCount;
   private boolean isTurnOpen;
@@ -133,6 +135,18 @@ public final class ServerLoop implements Loop, Executor {
     this.unreachablePeers = unreachablePeers;
     this.serverId = serverId;
     this.network = network;
+  }
+
+  /** Sets the source of {@link #isReceivingSlowMessage}. */
+  public void attachSlowSenders(IntPredicate slowSenders) {
+    this.slowSenders = slowSenders;
+  }
+
+  /**
+   * Passes exceptions to {@code handler} instead of halting. Only for a loop without real state.
+   */
+  public void setFailureHandler(Consumer<RuntimeException> handler) {
+    failureHandler = handler;
   }
 
   /** Sets the destination of messages to this loop. Earlier messages are dropped. */
@@ -262,6 +276,11 @@ public final class ServerLoop implements Loop, Executor {
   }
 
   @Override
+  public boolean isReceivingSlowMessage(int peerId) {
+    return slowSenders.test(peerId);
+  }
+
+  @Override
   public void schedule(long delayMs, Runnable task) {
     var unused = scheduleNanos(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
   }
@@ -337,7 +356,13 @@ public final class ServerLoop implements Loop, Executor {
 
   private void runTask(Runnable task) {
     beginTurn();
-    FatalErrors.runOrHalt(task);
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      failureHandler.accept(e);
+    } catch (Error e) {
+      FatalErrors.haltProcess(e);
+    }
   }
 
   private void runTurns() {
@@ -347,7 +372,7 @@ public final class ServerLoop implements Loop, Executor {
       } else {
         eventLoop.runNow();
       }
-      finishTurn();
+      runTask(this::finishTurn);
     }
     while (!eventLoop.isTerminated()) {
       eventLoop.runNow();

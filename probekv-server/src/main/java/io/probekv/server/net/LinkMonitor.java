@@ -21,6 +21,7 @@ public final class LinkMonitor {
   private volatile long firstPingMs = NOT_WAITING;
   private long nextPingMs;
   private volatile long lastInputMs;
+  private volatile long slowReadExpiryMs;
 
   /** Returns whether a ping must accompany {@code message}, and if so records it as sent. */
   public boolean tryStartPing(PeerMessage message, long nowMs) {
@@ -45,6 +46,15 @@ public final class LinkMonitor {
     if (nowMs != lastInputMs) {
       lastInputMs = nowMs;
     }
+  }
+
+  void recordSlowRead(long nowMs) {
+    recordInput(nowMs);
+    slowReadExpiryMs = nowMs + REPLY_TIMEOUT_MS;
+  }
+
+  boolean isReceivingSlowMessage(long nowMs) {
+    return nowMs < slowReadExpiryMs;
   }
 
   long getLastInputMs() {

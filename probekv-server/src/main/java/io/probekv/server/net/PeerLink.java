@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * acknowledgements then travel with replies, and a restarted peer replaces its dead connection at
  * once.
  *
- * <p>Other loops may call {@link #isOpen}, {@link #isUnresponsive}, {@link #hasDialFailed} and
- * {@link #findVersionMismatch}.
+ * <p>Other loops may call {@link #isOpen}, {@link #isUnresponsive}, {@link
+ * #isReceivingSlowMessage}, {@link #hasDialFailed} and {@link #findVersionMismatch}.
  */
 final class PeerLink {
   private static final long REDIAL_DELAY_MS = 100;
@@ -128,6 +128,10 @@ final class PeerLink {
     return monitor.isUnresponsive(nowMs);
   }
 
+  boolean isReceivingSlowMessage(long nowMs) {
+    return monitor.isReceivingSlowMessage(nowMs);
+  }
+
   boolean isOpen() {
     return connection != null && connection.isOpen();
   }
@@ -166,7 +170,9 @@ final class PeerLink {
             peerZone.equals(settings.zone()) ? 0 : settings.zoneDelayNanos(),
             this::receiveMessage);
     monitor.recordReply();
-    channel.pipeline().addLast(attached);
+    channel
+        .pipeline()
+        .addLast(new SlowFrameDetector(loop::getMonotonicMs, monitor::recordSlowRead), attached);
     openConnections.add(attached);
     channel.closeFuture().addListener(closed -> openConnections.remove(attached));
     // Two servers that dial at once must choose the same connection.

@@ -68,6 +68,11 @@ public final class PeerTransport {
     return link != null && link.hasDialFailed();
   }
 
+  public boolean isReceivingSlowMessage(int serverId) {
+    PeerLink link = findLink(serverId);
+    return link != null && link.isReceivingSlowMessage(loop.getMonotonicMs());
+  }
+
   /** Describes the refusal of this protocol version by {@code serverId}, or returns null. */
   public @Nullable String findVersionMismatch(int serverId) {
     PeerLink link = findLink(serverId);

@@ -4,6 +4,7 @@ import io.probekv.core.node.Node;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.shard.Shard;
 import io.probekv.core.shard.ShardHost;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,6 +75,8 @@ public final class WarmUp {
       LOG.info(
           "The warm-up {}",
           isComplete ? "is complete" : "reached its timeout of " + TIMEOUT_MS + " ms");
+    } catch (ExecutionException | RuntimeException e) {
+      LOG.warn("The warm-up failed; the server continues without it", e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -14,8 +14,12 @@ import io.probekv.protocol.wire.Codec;
 import io.probekv.server.loop.ServerLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -30,19 +34,36 @@ final class WarmUpCluster {
   private static final long STOP_TIMEOUT_MS = 5000;
 
   private final List<ServerLoop> loops = new ArrayList<>();
+  private final CompletableFuture<Boolean> result = new CompletableFuture<>();
 
   private WarmUpCluster() {}
 
   /**
    * Runs a new cluster until it has committed {@code commitCount} transactions. Returns false after
    * {@code timeoutMs}.
+   *
+   * @throws ExecutionException if a node has thrown an exception
    */
-  static boolean runTransactions(int commitCount, long timeoutMs) throws InterruptedException {
+  static boolean runTransactions(int commitCount, long timeoutMs)
+      throws InterruptedException, ExecutionException {
+    AtomicInteger remainingCount = new AtomicInteger(commitCount);
+    return runUntil(() -> remainingCount.decrementAndGet() <= 0, timeoutMs);
+  }
+
+  /** Like {@link #runTransactions}. A node's loop calls {@code isComplete} after each commit. */
+  static boolean runUntil(BooleanSupplier isComplete, long timeoutMs)
+      throws InterruptedException, ExecutionException {
     WarmUpCluster cluster = new WarmUpCluster();
-    CountDownLatch remainingCommits = new CountDownLatch(commitCount);
     try {
-      cluster.startNodes(remainingCommits::countDown);
-      return remainingCommits.await(timeoutMs, TimeUnit.MILLISECONDS);
+      cluster.startNodes(
+          () -> {
+            if (isComplete.getAsBoolean()) {
+              cluster.result.complete(true);
+            }
+          });
+      return cluster.result.get(timeoutMs, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      return false;
     } finally {
       cluster.loops.forEach(loop -> loop.stopLoop(STOP_TIMEOUT_MS));
     }
@@ -60,6 +81,7 @@ final class WarmUpCluster {
     }
     for (ServerInfo server : servers) {
       ServerLoop loop = loops.get(server.id() - 1);
+      loop.setFailureHandler(result::completeExceptionally);
       loop.execute(() -> startNode(loop, server.id(), map, onCommitted));
     }
   }

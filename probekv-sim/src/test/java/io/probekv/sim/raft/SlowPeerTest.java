@@ -11,7 +11,10 @@ import io.probekv.sim.Envelope;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams to a follower whose link, store or disk is slow or full. */
 class SlowPeerTest {
@@ -75,6 +78,32 @@ class SlowPeerTest {
     cluster.awaitConvergence();
 
     assertThat(countSentBytes()).isLessThan(351 * 2100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeMessagesDeposeNoLeaderAndConfirmNoRead(boolean isFromLeader) {
+    RaftServer leader = cluster.getServer(1);
+    long term = leader.getOwnerStatus(0).term();
+    for (int id : List.of(2, 3)) {
+      cluster.network.occupyLink(isFromLeader ? 1 : id, isFromLeader ? id : 1, 3000);
+    }
+    CompletableFuture<Integer> read = leader.readLength(0);
+    cluster.runForMs(2900);
+    assertThat(read).isNotDone();
+
+    cluster.runForMs(2000);
+
+    assertThat(read).isDone();
+    assertThat(leader.getOwnerStatus(0).term()).isEqualTo(term);
+  }
+
+  @Test
+  void endlessMessagePostponesAnElectionOnlyForALimitedTime() {
+    cluster.network.occupyLink(1, 2, 100_000);
+    cluster.network.occupyLink(1, 3, 100_000);
+
+    assertThat(cluster.awaitSuccessor(cluster.getServer(1)).id).isIn(2, 3);
   }
 
   @Test

@@ -69,6 +69,16 @@ public final class HostContext {
     return nowMs % Timeouts.HEARTBEAT_MS == 0;
   }
 
+  /**
+   * Returns whether a large message explains why a group has had no message from {@code peerId} for
+   * {@code contactAgeMs}.
+   */
+  public boolean isDelayedBySlowMessage(int peerId, long contactAgeMs) {
+    return contactAgeMs > Timeouts.HEARTBEAT_MS
+        && contactAgeMs < Timeouts.SLOW_MESSAGE_MS
+        && loop.isReceivingSlowMessage(peerId);
+  }
+
   /** Returns a positive random identifier. */
   public long generateNonce() {
     return loop.getRandom().nextLong(1, Long.MAX_VALUE);

@@ -29,6 +29,9 @@ public final class Timeouts {
    */
   public static final int UNRESPONSIVE_MS = 1000;
 
+  /** A large message that is still arriving replaces a peer's heartbeats for at most this long. */
+  public static final int SLOW_MESSAGE_MS = 10_000;
+
   /** A replica whose fsync takes this long hands over its leadership. */
   public static final int STALLED_SYNC_MS = 1000;
 

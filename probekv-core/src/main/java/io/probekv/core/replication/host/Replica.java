@@ -171,6 +171,13 @@ final class Replica
   void tick() {
     log.tick();
     if (leader == null) {
+      if (context.isHeartbeatTick()
+          && context.isDelayedBySlowMessage(
+              leaderTracker.getLeaderId(), leaderTracker.getContactAgeMs())) {
+        elector.postponeTimeout();
+        // The repeat has an old sequence number, so it confirms no read.
+        receiver.scheduleAcknowledgement();
+      }
       elector.tick();
     } else if (leader.mustStepDown()) {
       becomeFollower();

@@ -112,6 +112,12 @@ public final class Elector {
     restartTimer();
   }
 
+  public void postponeTimeout() {
+    if (phase == Phase.IDLE) {
+      restartTimer();
+    }
+  }
+
   public void setRoundTripMs(int measuredMs) {
     roundTripMs = measuredMs;
   }

@@ -63,7 +63,11 @@ public final class LogSender {
 
   private long lastSentSequence;
   private long acknowledgedSequence;
+
+  /** Also advances while a large message from the peer delays its replies. */
   private long lastReplyAtMs;
+
+  private long lastDeliveredReplyAtMs;
   private long snapshotAllowedAtMs;
 
   /** Snapshots that were sent in full since the peer last kept up with the log. */
@@ -98,6 +102,7 @@ public final class LogSender {
     nextIndex = log.getLastIndex() + 1;
     firstValidSequence = source.allocateSequence();
     lastReplyAtMs = context.getNowMs();
+    lastDeliveredReplyAtMs = lastReplyAtMs;
   }
 
   public boolean isRecovering() {
@@ -165,6 +170,9 @@ public final class LogSender {
     }
     if (snapshot != null) {
       snapshot.tick();
+    }
+    if (context.isDelayedBySlowMessage(peerId, context.getNowMs() - lastDeliveredReplyAtMs)) {
+      lastReplyAtMs = context.getNowMs();
     }
     if (!isProbing && getReplyAgeMs() > Timeouts.UNRESPONSIVE_MS) {
       rewindTo(nextIndex);
@@ -345,6 +353,7 @@ public final class LogSender {
 
   private void recordContact(long sequence, Condition reported) {
     lastReplyAtMs = context.getNowMs();
+    lastDeliveredReplyAtMs = lastReplyAtMs;
     roundTrip.onReplyReceived(sequence);
     if (sequence >= acknowledgedSequence) {
       acknowledgedSequence = sequence;

@@ -1,6 +1,7 @@
 package io.probekv.core.txn.state;
 
 import io.probekv.core.deadlock.TrackedTransaction;
+import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.PeerHealth;
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.core.txn.context.ShardLinks;
@@ -14,6 +15,11 @@ public final class ShardCall {
    * A shard reports each queued call every 250 ms, so this long without a report suggests a loss.
    */
   private static final long RESEND_AFTER_MS = 600;
+
+  /** A large call also gets the time to cross a link at 2 MiB/s, since a copy would delay it. */
+  private static final long TRANSFER_MS_PER_BULK_BYTES = 32;
+
+  private static final long MAX_TRANSFER_MS = 3000;
 
   /** Replicas may name each other during an election; further redirects wait for the search. */
   private static final int MAX_IMMEDIATE_REDIRECTS = 2;
@@ -101,7 +107,12 @@ public final class ShardCall {
 
   public void sendMessage() {
     serverId = fixedServerId != 0 ? fixedServerId : context.router().getLeader(shardId);
-    resendAtMs = links.getRunningMs() + RESEND_AFTER_MS;
+    resendAtMs =
+        links.getRunningMs()
+            + RESEND_AFTER_MS
+            + Math.min(
+                MAX_TRANSFER_MS,
+                Costs.estimateMessage(message) / Costs.BULK_BYTES * TRANSFER_MS_PER_BULK_BYTES);
     sequence = link.allocateSequence();
     if (fixedServerId == 0) {
       link.recordCall();
