@@ -12,4 +12,4 @@ membership is appended, for up to 40 s. Servers crash during snapshots and start
 | The kept tombstone | 0 at first; 1 once snapshots to the absent server's peers nearly always crashed |
 | The successors' quorums | 4, before that change |
 
-Runs with erased disks check only safety, because their groups may rightly stop.
+Runs with erased disks check only safety, because their groups may rightly stop. The first version restored the disk of a sole voter in 2 of 400 seeds, which no protocol survives.

@@ -217,15 +217,24 @@ final class MoveSimulation {
   private void copyDisk() {
     RaftServer server = cluster.getServer(1 + random.nextInt(3));
     SimDisk.Image image = server.disk.copyImage();
-    simulator.scheduleMs(
-        drawDurationMs(MAX_ABSENCE_MS),
-        () -> {
-          coverage.addCount("old disks", 1);
-          restoredServerId = server.id;
-          crashServer(server, drawDurationMs(1000));
-          server.losePower();
-          server.disk.restoreImage(image);
-        });
+    simulator.scheduleMs(drawDurationMs(MAX_ABSENCE_MS), () -> restoreDisk(server, image));
+  }
+
+  /** Waits until each group has two voters, because a sole voter's disk has the only copy. */
+  private void restoreDisk(RaftServer server, SimDisk.Image image) {
+    boolean isReplicated =
+        IntStream.range(0, ListModel.SLOT_COUNT)
+            .mapToObj(cluster::findLeaderStatus)
+            .allMatch(status -> status != null && status.committedMembership().voters().size() > 1);
+    if (isReplicated) {
+      coverage.addCount("old disks", 1);
+      restoredServerId = server.id;
+      crashServer(server, drawDurationMs(1000));
+      server.losePower();
+      server.disk.restoreImage(image);
+    } else if (areFaultsEnabled) {
+      simulator.scheduleMs(STEP_MS, () -> restoreDisk(server, image));
+    }
   }
 
   private void scheduleStart(RaftServer server, long delayMs) {
