@@ -2,6 +2,7 @@ package io.probekv.sim.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.sim.disk.SimDisk;
 import java.util.List;
@@ -101,6 +102,20 @@ class MissedForkTest {
     cluster.runForMs(5000);
     assertThat(List.of(first, second))
         .allMatch(server -> server.findStatus(CHILD_ID).possibleLoss() != null);
+  }
+
+  @Test
+  void tombstoneFromBeforeAnAcceptedLossDoesNotDeleteTheRepeatedFork() {
+    lagging.getHost(CHILD_ID).createReplica(CHILD_ID, List.of());
+    lagging.deliverRemoval(CHILD_ID, new Membership(9, List.of(4, 5, 6), List.of()));
+    first.restartWithEmptyDisk();
+    second.restartWithEmptyDisk();
+    cluster.runForMs(3000);
+    assertThat(first.acceptLoss().groupIds()).containsExactly(1);
+    cluster.awaitConvergence();
+    cluster.network.addFilter(sent -> sent.to() != 3 || sent.message().getRoutingKey() != CHILD_ID);
+    splitGroup(CHILD_SLOT, CHILD_ID);
+    assertThat(lagging.getOwner(CHILD_SLOT).groupId).isEqualTo(CHILD_ID);
   }
 
   private void splitGroup(int slot, int childId) {

@@ -20,6 +20,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +90,11 @@ final class ReplicaTable {
     for (ReplicaRecord record : records) {
       if (record.groupId() % context.loop.getLoopCount() == context.loop.getLoopIndex()) {
         LogStore.RecoveredLog storedLog = storedLogs.remove(record.groupId());
-        Replica replica = openReplica(record, decodeHardState(storedLog), storedLog);
+        HardState hardState = decodeHardState(storedLog);
+        Replica replica =
+            discardTombstoneOfLostEpoch(record)
+                ? openReplica(record, hardState.toInitialState(), null)
+                : openReplica(record, hardState, storedLog);
         // A removal or a first snapshot was interrupted.
         if (tombstones.containsKey(record.groupId()) || record.isEmpty()) {
           deleteReplica(replica);
@@ -206,6 +211,7 @@ final class ReplicaTable {
     // A replica that a faster member's message created is still empty: the parent had claimed its
     // range.
     HardState hardState = createHardState(groupId);
+    discardTombstoneOfLostEpoch(record);
     Replica empty = replicas.get(groupId);
     if (empty != null) {
       empty.close();
@@ -219,6 +225,23 @@ final class ReplicaTable {
       context.notifyListener(listener -> listener.onGroupForked(parentGroupId, groupId));
     }
     context.loop.runOnLoop(parentGroupId % context.loop.getLoopCount(), onStarted);
+  }
+
+  /** Returns whether it did so, because {@code record} is a fork that a later loss has repeated. */
+  private boolean discardTombstoneOfLostEpoch(ReplicaRecord record) {
+    HardState tombstone = tombstones.get(record.groupId());
+    if (tombstone == null
+        || LossEpochs.getEpoch(record.applied().term()) <= getLossEpoch(tombstone)) {
+      return false;
+    }
+    tombstones.remove(record.groupId());
+    return true;
+  }
+
+  private static long getLossEpoch(HardState tombstone) {
+    return Math.max(
+        Objects.requireNonNull(tombstone.tombstone()).lossEpoch(),
+        LossEpochs.getEpoch(tombstone.term()));
   }
 
   void createReplica(int groupId, List<Integer> memberHints) {
@@ -331,9 +354,10 @@ final class ReplicaTable {
         !context.rangeClaims.canClaim(replica == null ? null : replica.storedState, ranges));
   }
 
-  /** Returns whether the group has accepted a loss between {@code removal} and {@code message}. */
-  private static boolean isFromLaterEpoch(
-      RaftMessage message, HardState tombstone, RaftMessage.Removed removal) {
+  /**
+   * Returns whether the group has accepted a loss between {@code tombstone} and {@code message}.
+   */
+  private static boolean isFromLaterEpoch(RaftMessage message, HardState tombstone) {
     long term = 0;
     if (message instanceof RaftMessage.Append append) {
       term = append.header().term();
@@ -342,8 +366,7 @@ final class ReplicaTable {
     } else if (message instanceof RaftMessage.RecoveryRequest request) {
       term = request.term();
     }
-    return LossEpochs.getEpoch(term)
-        > Math.max(removal.lossEpoch(), LossEpochs.getEpoch(tombstone.term()));
+    return LossEpochs.getEpoch(term) > getLossEpoch(tombstone);
   }
 
   private void handleMessageWithoutReplica(int from, RaftMessage message) {
@@ -352,7 +375,7 @@ final class ReplicaTable {
     if (message instanceof RaftMessage.ToMember request
         && (removal == null
             || request.membershipIndex()
-                > (isFromLaterEpoch(message, hardState, removal) ? 0 : removal.commitIndex()))) {
+                > (isFromLaterEpoch(message, hardState) ? 0 : removal.commitIndex()))) {
       openEmptyReplica(message.groupId()).handleMessage(from, message);
     } else if (removal != null) {
       if (message instanceof RaftMessage.RecoveryRequest request) {
