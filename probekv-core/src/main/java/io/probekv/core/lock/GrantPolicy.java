@@ -119,7 +119,10 @@ final class GrantPolicy {
     List<Waiter> readers = lock.listWaiters(next -> !next.isAdd(), 1);
     if (!readers.isEmpty()
         && (queue.window.isStarted()
-            ? queue.window.admitsReader(lock.getWaiterCount() - queue.getAddCount())
+            ? queue.window.admitsReader(
+                lock.getWaiterCount() - queue.getAddCount(),
+                readers.get(0).queuedAtMs,
+                loop.getMonotonicMs())
             : !head.isAdd())) {
       queue.window.recordReader(getState(head).sinceMs);
       scheduler.tryEndWait(readers.get(0));

@@ -12,18 +12,30 @@ final class ReaderWindow {
   /** A window serves one more reader for this many that wait, so that they cannot starve. */
   private static final int WAITERS_PER_READER = 32;
 
+  /**
+   * Readers that have waited this long share a window, so that their backlog ends with its cause.
+   */
+  private static final long BACKLOG_WAIT_MS = 2000;
+
+  /** Bounds a window and the open time after it. It is below a plain command's lock timeout. */
+  private static final long MAX_BACKLOG_WINDOW_MS = 1000;
+
   /** The readers that the current window has served, or 0 outside a window. */
   private int readerCount;
 
   private long startMs;
+  private boolean hasBacklog;
   private long openUntilMs = Long.MIN_VALUE;
 
   boolean isStarted() {
     return readerCount > 0;
   }
 
-  boolean admitsReader(int waitingReaderCount) {
-    return readerCount <= waitingReaderCount / WAITERS_PER_READER;
+  /** Returns whether the window serves another reader, which was queued at {@code queuedAtMs}. */
+  boolean admitsReader(int waitingReaderCount, long queuedAtMs, long nowMs) {
+    hasBacklog = nowMs - queuedAtMs >= BACKLOG_WAIT_MS;
+    return readerCount <= waitingReaderCount / WAITERS_PER_READER
+        || (hasBacklog && nowMs - startMs < MAX_BACKLOG_WINDOW_MS);
   }
 
   /** Records the grant to a reader that has blocked the adds since {@code blockingSinceMs}. */
@@ -41,7 +53,9 @@ final class ReaderWindow {
 
   void end(long nowMs) {
     if (isStarted()) {
-      openUntilMs = nowMs + Math.min(MAX_OPEN_MS, OPEN_FACTOR * (nowMs - startMs));
+      long maxOpenMs = hasBacklog ? MAX_BACKLOG_WINDOW_MS : MAX_OPEN_MS;
+      openUntilMs = nowMs + Math.min(maxOpenMs, OPEN_FACTOR * (nowMs - startMs));
+      hasBacklog = false;
       readerCount = 0;
     }
   }

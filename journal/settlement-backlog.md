@@ -1,0 +1,26 @@
+# A backlog of settlements outlasted its spike
+
+**Found by** model-run measurements; see [settlements.md](settlements.md). A hot merchant's settlements waited over 10 s, and
+got `LOCK_TIMEOUT` long after a spike.
+
+**Cause.** A counter served one reader per window, and then its adds for three times as long. That is about the normal
+arrival rate, so a queue never shrank.
+
+**Fix.** Readers that have waited 2 s share a window of up to 1 s, and the adds then pass for at most 1 s.
+
+The table is from the six-server command of settlements.md, with a further step `2500:15`. Cells are seeds 1 and 2, simulated.
+
+| Window and open time in a backlog | `LOCK_TIMEOUT` | Settlements' p99 in the last step, s | Payments' p99 in the 5 s after the spike, s |
+|---|---|---|---|
+| Before | 164, 95 | 23.7, 21.6 | 1.1, 1.0 |
+| 1 s and 3 s | 15, 42 | 14.5, 15.4 | 1.7, 1.7 |
+| 1.5 s and 3 s | 8, 0 | 14.5, 3.3 | 2.2, 2.1 |
+| 1 s and 2 s | 9, 12 | 9.6, 13.6 | 1.9, 1.9 |
+| **1 s and 1 s** | 2, 0 | 5.1, 2.8 | 1.8, 2.4 |
+
+A window of 1.5 s would also exceed the lock timeout of a plain `ADD`.
+
+**Cost.** Payments are slower until the backlog has ended. In the 5 s after the spike, 16 and 486 of them were refused,
+instead of 11 and 0. From 13 s on, their p99 is as before.
+
+**Test.** `ReaderBacklogTest`.

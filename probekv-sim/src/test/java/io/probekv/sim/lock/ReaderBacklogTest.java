@@ -1,0 +1,65 @@
+package io.probekv.sim.lock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.core.lock.Hold;
+import io.probekv.core.lock.LockOwner;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.Write;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A counter with a steady flow of credits, and a backlog of readers that hold it for 300 ms each.
+ */
+class ReaderBacklogTest {
+  private static final Key KEY = Key.of("merchant");
+  private static final long HOLD_MS = 300;
+  private static final long STEP_MS = 20;
+
+  private final LockTableFixture fixture = new LockTableFixture(1);
+  private final Map<LockOwner, Long> releaseTimesMs = new HashMap<>();
+
+  @Test
+  void burstOfReadersIsServedWithinTheLockTimeoutAndCreditsWithinThatOfPlainCommands() {
+    requestCredit();
+    List<LockOwner> readers =
+        IntStream.range(0, 9).mapToObj(i -> fixture.createOwner("reader" + i)).toList();
+    readers.forEach(reader -> fixture.table.acquire(reader, 1, KEY, LockMode.EXCLUSIVE));
+    long startMs = fixture.simulator.getNowMs();
+
+    while (readers.stream().anyMatch(LockOwner::hasWaiters)) {
+      assertThat(fixture.simulator.getNowMs() - startMs).isLessThan(10_000);
+      fixture.simulator.runForMs(STEP_MS);
+      requestCredit();
+      releaseDueHolds();
+      fixture.table.tick();
+      assertThat(
+              fixture
+                      .table
+                      .findLock(KEY)
+                      .listWaiters(waiter -> waiter.getMode() == LockMode.ADD, Integer.MAX_VALUE)
+                      .size()
+                  * STEP_MS)
+          .isLessThan(1300);
+    }
+  }
+
+  private void requestCredit() {
+    fixture.table.acquireAdd(fixture.createOwner("credit"), 1, KEY, 1, Write.NO_FLOOR);
+  }
+
+  private void releaseDueHolds() {
+    long nowMs = fixture.simulator.getNowMs();
+    for (Hold hold : fixture.table.findLock(KEY).listHolds()) {
+      long holdMs = hold.getMode() == LockMode.ADD ? 5 * STEP_MS : HOLD_MS;
+      if (nowMs >= releaseTimesMs.computeIfAbsent(hold.getOwner(), unused -> nowMs + holdMs)) {
+        fixture.table.releaseAll(hold.getOwner());
+      }
+    }
+  }
+}
