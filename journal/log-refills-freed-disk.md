@@ -7,4 +7,4 @@
   already committed. It still learns the commit index, replaces a divergent suffix and takes entries that await its acknowledgement,
   because it may need those to release its log.
 - **Cost.** On such a disk, a lagging follower catches up by about one segment for each flush. It waits for space if a group without a quorum pins the log.
-- **Test.** `checks/bugs/storage/log-refills-freed-disk.py`.
+- **Tests.** `SlowPeerTest.nearlyFullDiskTakesABacklogOnlyAsFastAsItsStoreFlushes`, `checks/bugs/storage/log-refills-freed-disk.py`.

@@ -44,6 +44,7 @@ public final class SimDisk {
   private long extraLatencyMicros;
   private long extraStoreReadMicros;
   private boolean full;
+  private boolean nearlyFull;
   private long freeBytes = Long.MAX_VALUE;
   private boolean storeStalled;
   private int damageCount;
@@ -164,6 +165,15 @@ public final class SimDisk {
   /** While full, the store writes nothing and the log only fills its current segment. */
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** While nearly full, the disk reports itself as full, but writes still succeed. */
+  public void setNearlyFull(boolean nearlyFull) {
+    this.nearlyFull = nearlyFull;
+  }
+
+  boolean isNearlyFull() {
+    return full || nearlyFull;
   }
 
   /** Sets the free space that the store reports. It refuses no write. */

@@ -32,7 +32,7 @@ final class SimLogDriver implements LogDriver {
 
   @Override
   public boolean isDiskFull() {
-    return disk.isFull();
+    return disk.isNearlyFull();
   }
 
   private void startCycle() {
@@ -52,7 +52,7 @@ final class SimLogDriver implements LogDriver {
 
   private void finishCycle() {
     log.syncBatches();
-    log.reclaimSpace(disk.isFull());
+    log.reclaimSpace(disk.isNearlyFull());
     startCycle();
   }
 }

@@ -107,6 +107,50 @@ class SlowPeerTest {
   }
 
   @Test
+  void snapshotThatTheLogAlwaysOutrunsStillEnds() {
+    restartFollowerBehindTheLog();
+    cluster.getServer(1).disk.setExtraStoreReadMicros(2_000_000);
+
+    for (int i = 0; i < 5000; i++) {
+      cluster.commitValues(0, 1, 2000);
+      cluster.runForMs(20);
+    }
+
+    assertThat(cluster.findLeaderStatus(0).followers())
+        .allSatisfy(status -> assertThat(status.lagEntries()).isLessThan(10));
+  }
+
+  @Test
+  void nearlyFullDiskTakesABacklogOnlyAsFastAsItsStoreFlushes() {
+    cluster = RaftCluster.startScenario(1L << 30);
+    RaftServer lagging = cluster.getServer(3);
+    lagging.killProcess();
+    cluster.commitValues(0, 40, 300_000);
+    lagging.disk.setNearlyFull(true);
+    lagging.disk.setStoreStalled(true);
+    lagging.startProcess();
+    cluster.runForMs(5000);
+
+    assertThat(lagging.findStatus().lastIndex()).isLessThan(10);
+    lagging.disk.setStoreStalled(false);
+    cluster.waitUntil("the whole backlog", () -> lagging.getOwner(0).getLength(0) == 41);
+  }
+
+  @Test
+  void transferTargetThatWasPausedBeyondTheTimeoutDeposesNoLeader() {
+    RaftServer leader = cluster.getServer(1);
+    long term = leader.getOwnerStatus(0).term();
+    follower.getProcess().pause();
+    assertThat(leader.getHost().transferLeadership(1, 3)).isTrue();
+    cluster.runForMs(2000);
+    cluster.commitValue();
+    follower.getProcess().resume();
+    cluster.runForMs(2000);
+
+    assertThat(leader.getOwnerStatus(0).term()).isEqualTo(term);
+  }
+
+  @Test
   void snapshotOutlastsAStalledStore() {
     restartFollowerBehindTheLog();
     follower.disk.setStoreStalled(true);

@@ -28,7 +28,6 @@ final class Checkpointer {
   private record Fork(ReplicaRecord record, StoreBatch state) {}
 
   private final HostContext context;
-  private final int groupId;
   private final RaftLog log;
   private final StoredState storedState;
   private final ApplyListener listener;
@@ -47,7 +46,6 @@ final class Checkpointer {
 
   Checkpointer(ReplicaState state, ApplyListener listener, Applier applier) {
     context = state.context();
-    groupId = state.groupId();
     log = state.log();
     storedState = state.storedState();
     this.listener = listener;
@@ -67,7 +65,7 @@ final class Checkpointer {
     if (context.isHeartbeatTick()
         && !isFlushing
         && storedIndex > flushedIndex
-        && context.logStore.isReleaseNeeded(groupId)) {
+        && log.isReleaseNeeded()) {
       flushStore(storedIndex);
     }
   }

@@ -241,7 +241,9 @@ final class Replica
     } else if (message instanceof RaftMessage.RangeOccupied report) {
       voterReplacer.handleRangeOccupied(from, report);
     } else if (message instanceof RaftMessage.TimeoutNow request
-        && request.term() == hardStateStore.getTerm()) {
+        && request.term() == hardStateStore.getTerm()
+        // A delayed request may have timed out. Otherwise the leader repeats it.
+        && !leaderTracker.isInputDelayed()) {
       leaderTracker.restartTransferTimer();
       elector.startElection();
     }

@@ -12,6 +12,12 @@ public final class LeaderTracker {
   private final HardStateStore hardStateStore;
   private int leaderId;
   private long contactAtMs;
+  private long contactTerm;
+
+  /** Unlike the ticks, this clock includes a pause of the process. */
+  private long contactAtMicros;
+
+  private long delayedInputUntilMs;
   private int transferTargetId;
   private long transferDeadlineMs;
 
@@ -48,6 +54,23 @@ public final class LeaderTracker {
 
   public void recordContact() {
     contactAtMs = context.getNowMs();
+    long nowMicros = context.loop.readMonotonicMicros();
+    if (hasContactGap(nowMicros)) {
+      delayedInputUntilMs = contactAtMs + Timeouts.HEARTBEAT_MS;
+    }
+    contactTerm = hardStateStore.getTerm();
+    contactAtMicros = nowMicros;
+  }
+
+  /** Returns whether the leader's messages may have been queued during a pause or a partition. */
+  public boolean isInputDelayed() {
+    return hasContactGap(context.loop.readMonotonicMicros())
+        || context.getNowMs() < delayedInputUntilMs;
+  }
+
+  private boolean hasContactGap(long nowMicros) {
+    return contactTerm == hardStateStore.getTerm()
+        && nowMicros - contactAtMicros > 1000L * Timeouts.LEADER_CONTACT_MS;
   }
 
   public long getContactAgeMs() {

@@ -12,7 +12,9 @@ import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.peer.LogPosition;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,11 @@ public final class RaftLog {
   private final Long2ObjectOpenHashMap<LogEntry> cache = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
   private final CatchUpPacer pacer = new CatchUpPacer();
+  private final Map<Object, Long> pinnedIndexes = new HashMap<>();
+
+  /** The release that a pin has limited, or 0. */
+  private long deferredReleaseIndex;
+
   private long lastSyncEndMs;
   private long firstCachedIndex;
   private final MemoryCharge cacheCharge;
@@ -327,9 +334,28 @@ public final class RaftLog {
     cacheCharge.setBytes(0);
   }
 
+  /** Keeps later entries from being released. {@code owner} must unpin before any truncation. */
+  public void pinEntriesAfter(Object owner, long index) {
+    pinnedIndexes.put(owner, index);
+  }
+
+  public void unpinEntries(Object owner) {
+    pinnedIndexes.remove(owner);
+    if (deferredReleaseIndex != 0) {
+      releaseEntries(deferredReleaseIndex);
+    }
+  }
+
+  /** Returns whether a flush of the store would let the log shrink to its size limit. */
+  public boolean isReleaseNeeded() {
+    return deferredReleaseIndex == 0 && context.logStore.isReleaseNeeded(groupId);
+  }
+
   /** Allows the deletion of entries up to {@code index}, whose effects are durable in the store. */
   public void releaseEntries(long index) {
-    context.logStore.releaseEntries(groupId, index);
+    long releasedIndex = pinnedIndexes.values().stream().reduce(index, Math::min);
+    deferredReleaseIndex = releasedIndex < index ? index : 0;
+    context.logStore.releaseEntries(groupId, releasedIndex);
     terms.discardRunsBefore(Math.min(index, context.logStore.getFirstIndex(groupId) - 1));
   }
 }

@@ -88,6 +88,7 @@ public final class LogSender {
   private boolean isReading;
   private boolean isClosed;
   private @Nullable SnapshotSender snapshot;
+  private @Nullable LogPin logPin;
 
   public LogSender(StreamSource source, int peerId, long catchUpId) {
     context = source.state.context();
@@ -170,6 +171,10 @@ public final class LogSender {
     }
     if (snapshot != null) {
       snapshot.tick();
+    }
+    if (logPin != null
+        && (outdatedSnapshotCount == 0 || !logPin.tryRenew(snapshot != null, matchIndex))) {
+      closeLogPin();
     }
     if (context.isDelayedBySlowMessage(peerId, context.getNowMs() - lastDeliveredReplyAtMs)) {
       lastReplyAtMs = context.getNowMs();
@@ -431,7 +436,18 @@ public final class LogSender {
       snapshot =
           new SnapshotSender(
               source.state, source.appliedState, peerId, createHeader(), outdatedSnapshotCount);
+      closeLogPin();
+      if (outdatedSnapshotCount >= SnapshotSender.MAX_CHUNK_DOUBLINGS) {
+        logPin = new LogPin(source.state);
+      }
       snapshot.start();
+    }
+  }
+
+  private void closeLogPin() {
+    if (logPin != null) {
+      logPin.close();
+      logPin = null;
     }
   }
 
@@ -449,6 +465,7 @@ public final class LogSender {
 
   public void close() {
     isClosed = true;
+    closeLogPin();
     closeSnapshot();
   }
 }

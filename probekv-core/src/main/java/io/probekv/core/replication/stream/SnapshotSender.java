@@ -41,10 +41,10 @@ final class SnapshotSender {
   private static final int WRITE_TIMEOUT_MS = 300_000;
 
   /**
-   * If the log outran a snapshot, the next has chunks twice as large. Otherwise they could repeat
-   * indefinitely.
+   * If the log outran a snapshot, the next has chunks twice as large. The largest ones also get a
+   * {@link LogPin}.
    */
-  private static final int MAX_CHUNK_DOUBLINGS = 3;
+  static final int MAX_CHUNK_DOUBLINGS = 3;
 
   /** {@code probeCount} probes preceded the last transmission of {@code chunk}. */
   private record SentChunk(RaftMessage.SnapshotChunk chunk, long probeCount) {}
