@@ -20,7 +20,9 @@ Making the cluster's time follow the wall clocks cannot work: it must never fall
 
 ## Limits
 
-Differences under 100 ms are ignored, so that printed times stay exact in the usual case. Blocks that release 1.0.0 wrote have no
+Differences under 1 s are ignored, so that printed times and those of the feed stay exact. With 100 ms, `PointInTimeProcessTest` failed
+on healthy clocks. That revealed a third cause, now fixed: a server set its time from a wall clock that it had cached at the start of its long first turn.
+Blocks that release 1.0.0 wrote have no
 sample, and use the nearest one, if any.
 
 ## Tests

@@ -17,6 +17,13 @@ class WallClockIndexTest {
   }
 
   @Test
+  void offsetBelowASecondKeepsTheFeedsTimesExact() {
+    index.addSample(new WallClockSample(1000 * SECOND_MICROS, 900_000));
+
+    assertThat(index.convertToTimestamp(1000 * SECOND_MICROS)).isEqualTo(1000 * SECOND_MICROS);
+  }
+
+  @Test
   void usesTheOffsetOfTheRequestedTime() {
     addSamples(1000, 1010, 6);
     addSamples(1620, 1640, -600);

@@ -36,6 +36,9 @@ final class ClusterClock {
   /** How far the time may have passed the saved one: an interval, a tick and a write. */
   private static final long MAX_UNSAVED_MICROS = 1_000_000;
 
+  /** A starting peer's wall clock may seem this far behind only because its reading was delayed. */
+  private static final long MAX_READING_AGE_MICROS = 1_000_000;
+
   private static final int MAX_DEFERRED_MESSAGES = 1024;
   private static final long NO_OFFSET = Long.MIN_VALUE / 2;
 
@@ -95,7 +98,9 @@ final class ClusterClock {
       publishTime(reading.timeMicros());
     } else if (!isSet() || senderId == wallClockPeerId) {
       // A time that is too high would stay. One that waited in a socket is raised by the next.
-      if (tryPublishWallClock(Math.min(reading.timeMicros(), loop.getWallClockMicros()))) {
+      boolean isConfirmed =
+          loop.getWallClockMicros() - reading.timeMicros() < MAX_READING_AGE_MICROS;
+      if (tryPublishWallClock(isConfirmed ? loop.getWallClockMicros() : reading.timeMicros())) {
         wallClockPeerId = senderId;
       }
     }
@@ -111,7 +116,8 @@ final class ClusterClock {
             || wallClockMicros >= savedMicros + MAX_UNSAVED_MICROS
             || loop.getMonotonicMicros() - startMonotonicMicros >= MAX_UNSAVED_MICROS;
     if (isAfterPreviousProcess) {
-      publishTime(wallClockMicros);
+      // The wall clock is cached for a turn, and a server's first turns are long.
+      publishTime(wallClockMicros + loop.readMonotonicMicros() - loop.getMonotonicMicros());
     }
     return isAfterPreviousProcess;
   }

@@ -254,7 +254,7 @@ public final class FeedService {
 
   private FeedStatus createStatus() {
     // Until the cluster's time is known, the physical time is negative.
-    long timestamp = environment.clock.getPhysicalMicros() + environment.measureTurnMicros();
+    long timestamp = environment.clock.getPhysicalMicros();
     return state.createFeedStatus(
         timestamp < 0
             ? null

@@ -60,7 +60,7 @@ public final class ShardEnvironment {
   }
 
   /** Returns how far {@link #clock}, which is cached for a turn, is behind after a pause. */
-  long measureTurnMicros() {
+  private long measureTurnMicros() {
     return loop.readMonotonicMicros() - loop.getMonotonicMicros();
   }
 
