@@ -1,0 +1,25 @@
+"""A dead server must be rebuilt although the link between a shard's leader and the zone's only other server is broken.
+
+--control leaves the link intact.
+"""
+from common import *
+
+
+def run_scenario():
+    with Cluster("abc", 3, "--no-balancing", "--rebuild-delay-ms", "5000") as cluster:
+        cluster.join_server("c")
+        write_keys(cluster[1], "committed")
+        shards = cluster.get_status()["shards"]
+        leader_id = require_setup(
+            next((shard["leader_id"] for shard in shards if shard["leader_id"] not in (3, shards[0]["leader_id"])), None),
+            "only server 3 and the placement leader lead shards")
+        if not IS_CONTROL:
+            cluster[leader_id].block_peers([4])
+            cluster[4].block_peers([leader_id])
+        cluster[3].stop()
+        if wait_until(lambda: cluster.run_command("status", "--check-shards")[0] == 0, 130, 5):
+            return False, "every replica of server 3 was rebuilt"
+        return True, f"not rebuilt after 130 s without the link {leader_id}-4: {cluster.list_unhealthy_shards()}"
+
+
+run_case(run_scenario)

@@ -1,0 +1,35 @@
+"""A last log segment whose blocks read as zeros is not noticed after a reboot, and a lone server serves without its commits.
+
+--control leaves the segment intact.
+"""
+from common import *
+
+KEY_COUNT = 24
+
+
+def main():
+    with Cluster(1) as cluster:
+        server = cluster.servers[0]
+        cluster.initialize("--shards", 1)
+        connection = server.connect()
+        keys = [f"document:{index}" for index in range(KEY_COUNT)]
+        for key in keys:
+            connection.call_until_success("SET", key, os.urandom(MIB))
+        server.stop()
+        for counter in server.counter_path.iterdir():
+            counter.unlink()
+        segments = sorted((server.data_path / "state" / "log").glob("*.log"))
+        if len(segments) < 2:
+            raise SetupError(f"the log has only {len(segments)} segments")
+        if not IS_CONTROL:
+            segments[-1].write_bytes(bytes(segments[-1].stat().st_size))
+        server.start()
+        if not wait_until(server.is_ready, 20):
+            return IS_CONTROL, "the server does not serve"
+        connection = server.connect()
+        missing_count = sum(connection.call_until_success("GET", key) is None for key in keys)
+        return missing_count > 0, (f"the server is ready, and {missing_count} of {KEY_COUNT} acknowledged keys are missing; "
+                                   f"quarantined: {[path.name for path in server.data_path.glob('damaged-*')]}")
+
+
+run_main(main)
