@@ -50,7 +50,8 @@ def check_errors(history: list[Attempt], report: Report) -> None:
             report.add_case(Rule.NO_FALSE_DEADLOCK, attempt.code != "DEADLOCK", attempt.label)
         for rollback in attempt.steps:
             if rollback.name == "TXN.ROLLBACK" and rollback.code != DISCONNECTED:
-                is_ok = is_unconfirmed(rollback) or (rollback.reply == "OK" and not rollback.error)
+                is_confirmed = rollback.reply == "OK" and not rollback.error
+                is_ok = is_confirmed or is_unconfirmed(attempt, rollback)
                 report.add_case(Rule.ERROR_CODE, is_ok, f"{attempt.label}: {rollback}")
         if "hot_key" in attempt.parameters or attempt.steps[0].name == "TXN.EXEC":
             # These commands fail independently, and their cycles name no attempt.
@@ -73,9 +74,11 @@ def check_errors(history: list[Attempt], report: Report) -> None:
             report.add_case(Rule.TRUE_CYCLE, is_true, describe_error(attempt, step))
 
 
-def is_unconfirmed(step: Step) -> bool:
-    """Returns whether the server of `step` could not reach the owner of its token."""
-    return step.code in ("OUTCOME_UNKNOWN", "UNAVAILABLE") and "which owns the token" in step.error
+def is_unconfirmed(attempt: Attempt, step: Step) -> bool:
+    """Returns whether `step` has the documented error for an unreachable owner of its token."""
+    is_read_only = "READONLY" in attempt.steps[0].command
+    expected_code = "UNAVAILABLE" if is_read_only else "OUTCOME_UNKNOWN"
+    return step.is_owner_unreachable and step.code == expected_code
 
 
 def describe_error(attempt: Attempt, step: Step) -> str:
@@ -90,7 +93,7 @@ def check_error(
     documented_codes = GENERAL_CODES + COMMAND_CODES.get(step.name, ())
     if "MIN" in step.command:
         documented_codes += ("CONDITION_FAILED",)
-    if is_unconfirmed(step):
+    if is_unconfirmed(attempt, step):
         documented_codes += ("OUTCOME_UNKNOWN",)
     # The token's owner repeats the code. A server that cannot reach the owner does not know it.
     unreachable_codes = ("UNAVAILABLE", *UNKNOWN_CODES)

@@ -33,7 +33,13 @@ class Step:
     @property
     def code(self) -> str:
         """The error code of this copy of the command, whatever its other copies did."""
-        return self.error.removeprefix(OTHER_COPY_PREFIX).partition(" ")[0]
+        prefix = OTHER_COPY_PREFIX if self.name == "TXN.EXEC" else ""
+        return self.error.removeprefix(prefix).partition(" ")[0]
+
+    @property
+    def is_owner_unreachable(self) -> bool:
+        """Whether the command failed because its server could not reach the owner of its token."""
+        return "which owns the token" in self.error
 
     def list_reads(self) -> list[tuple[str, str | None]]:
         """Returns the keys and values that the command read, if it succeeded."""
@@ -83,6 +89,10 @@ class Attempt:
 
     @property
     def may_have_committed(self) -> bool:
+        step = self.failed_step
+        if step and step.name != "TXN.COMMIT" and step.is_owner_unreachable:
+            # The server's rollback precedes a later commit on the same connection.
+            return False
         return self.steps[-1].name == "TXN.COMMIT" and self.code in ("", *UNKNOWN_CODES)
 
 

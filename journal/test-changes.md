@@ -4,6 +4,51 @@ A fault test may only be replaced by one as strict. The verdicts below are model
 of the changes under review, other than the restorations. Where a verdict was in doubt, the old assertion was run against the new code. Changes that
 only follow a signature are left out.
 
+## From `3923dc48` to `84995378`
+
+A model reviewer read the changed lines of the tests, `checks/`, `.ci`, the examples, the simulator and the benchmark, and compared
+`checks/bugs` with the testers' originals. No third model checked the restorations, which only reject more.
+
+### Weaker, and restored
+
+| Test | Was the old test wrong? | What was lost | Now |
+|---|---|---|---|
+| `SimCluster` starts at cluster version 2 | No | No fault seed ran at version 1, as a cluster does until `upgrade finalize`. | The earlier seed ranges and `failed-seeds.csv` run at both. At version 1, 253 of 254 cases pass. **Seed 500007013696 still leaves a shard down after `accept-loss`**, and is an expected failure. |
+| `ContentionTest`: the overloaded key | Only on other seeds, where the balancer moves the leader away from the load | The case with balancing | The old case passes, and runs beside the three with fixed leaders. |
+| `SharedConnectionTest` | Yes: a failed `TXN.EXEC` cannot say "not committed". | Any command could report its code either directly or inside `OUTCOME_UNKNOWN`. | One form for each command |
+| `RetryPolicyTest` | Yes, likewise | The code that the caller sees | Both codes are asserted. |
+| `checks/history.py`: `Step.code` | Yes, likewise | It removed the `OUTCOME_UNKNOWN` prefix from any command's error. | Only from that of `TXN.EXEC` |
+| `checks/history.py`: `may_have_committed` | No, and it was unchanged | A read's new `OUTCOME_UNKNOWN` excused a later commit on its connection. | That commit must not apply. |
+| `checks/error_rules.py`: unreachable owners | Yes: [a cut-off server cannot confirm a rollback](unconfirmed-token-rollback.md). | Both codes were accepted for both kinds of token. | `UNAVAILABLE` with `READONLY`, or else `OUTCOME_UNKNOWN` |
+| `replay_checker.py`: `ERROR_ENDS_TOKEN` | Only for a commit on another connection | The same connection was exempt too. | Only another connection is exempt. |
+
+Each of the last four has a planted history that the earlier rule accepts and the restored one rejects.
+
+### Weaker, and not restored
+
+| Test | Note |
+|---|---|
+| `checks/bugs/run` | `expected-failures.txt` still listed the scripts of fixed bugs at this commit, so their return would not fail the run. A script is skipped without a failure if the history lacks its old release. |
+| `ClusterObserver`, `WaitForGraph` | Intents are edges, since a cycle through them is real. They come from the servers' own tables. `RequestCycleChecker` requires that each reported key was requested, but not that the request was still unanswered. |
+
+### As strict or stricter
+
+| Test | Verdict | Note |
+|---|---|---|
+| `DeadlineTest`, `ClientFaultTest`, `StockClientScenarios` | As strict; the old test was wrong | They require `OUTCOME_UNKNOWN` and the old code as the call's own. |
+| `IdempotencyTest`, `RespIdempotencyTest` | As strict; the old test was wrong | They required that a format 1 value confirms a payment, and that a cut-off leader issues a token. The old schedule remains in a new case. |
+| `AuthenticatorTest` | As strict; the old test was wrong | It required that the last user cannot be revoked. |
+| `TokenFaultTest` | As strict; the old test was wrong | It required `LOCK_TIMEOUT` without a wait. The time limit is the same. |
+| `MembershipTest`: old disks | As strict, for a changed rule | A replica is now deleted only after a member's confirmation, so the partition heals first. It must stay `RECOVERING` until then, and still no vote may be requested. |
+| `ContinuousBackupTest`, `FatalErrorTest` | As strict | Exact values of changed constants: a TTL margin of 750 ms, and the revoked epoch |
+| `AdditionTest`, `UpgradeTest`, `CallQueueTest`, `FakeServer`, `SimRespCluster`, `ExecutionTest`, `SnapshotPinTest`, `RaftSimulation`, `SimDisk` | As strict | Explicit versions and extended fixtures |
+| `TargetErrors`, `JavaExecutor` | As strict | They record a call's own code, so no abort becomes an unknown outcome. |
+| `LedgerReconciler` | As strict | It still compares every key at one timestamp. |
+| `unfinalized-execute-applies-twice.py` | As strict | Its digest assertion moved unchanged to `unfinalized-execute-ignores-digest.py`, an open bug. |
+| `VoteChecker`, `SimCluster`, `SimNetwork`, `CycleAgeChecker` | Stricter | Votes and outcomes after an accepted loss, the frame limit, and queue order above 48 clients |
+| `checks/resends.py`, `rings.py`, the `LOCK_TIMEOUT` rule, `.ci` | Stricter | An error speaks for every copy, only a fault excuses a slow ring, and an unknown outcome excuses a lock for 10 s. |
+| `checker.py`, `LOCK_TIMEOUT_TRUE` | Stricter | Two exemptions are gone, and merges are counted instead of inferred. |
+
 ## The `LOCK_TIMEOUT` rule after `bffeb33`
 
 **Model-labelled verdict: weaker, because the old rule was wrong; approved after two gaps were closed.** The old rule

@@ -351,7 +351,9 @@ class ReplayChecker:
         for event in self.events["late_commit"]:
             # Only this reply does not claim the end: the token's server has not seen the failed read.
             is_unconfirmed = event["kind"] == "OUTCOME_UNKNOWN" and "which owns the token" in event["first_message"]
-            self.require("ERROR_ENDS_TOKEN", event["outcome"] != "OK" or is_unconfirmed, lambda: (self.list_faults(event["start"], event["end"]), event))
+            # The rollback precedes a commit on the same connection. A client has one connection per server.
+            may_commit = is_unconfirmed and event["servers"][-1] != event["servers"][-2]
+            self.require("ERROR_ENDS_TOKEN", event["outcome"] != "OK" or may_commit, lambda: (self.list_faults(event["start"], event["end"]), event))
             self.notes[f"token commands after an error, same error={event['outcome'] == event['kind']}"] += 1
 
     def check_causes(self):

@@ -119,7 +119,9 @@ class RetryPolicyTest {
   }
 
   private ErrorCode getFinalCode(RetryPolicy call, ErrorCode lastCode) {
-    return call.getFinalFailure(Reply.Failure.of(lastCode, ""), nowMicros).getOwnFailure().code();
+    Reply.Failure failure = call.getFinalFailure(Reply.Failure.of(lastCode, ""), nowMicros);
+    assertThat(failure.code()).as("an idempotent call's code").isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    return failure.getOwnFailure().code();
   }
 
   private long countOverloadRetries(String label, int callCount) {

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.probekv.bench.history.Attempt;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.PlacementSettings;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.NetworkConditions;
 import io.probekv.sim.SeedRange;
 import io.probekv.sim.Simulator;
@@ -31,11 +32,16 @@ public final class FaultSimulation {
 
   /** Throws if a check fails or production code throws. */
   public static void runSeed(Simulator simulator, Coverage coverage) {
+    runSeed(simulator, coverage, ClusterVersions.getNewestSupported());
+  }
+
+  static void runSeed(Simulator simulator, Coverage coverage, int clusterVersion) {
     OverloadProfile overload =
         SeedRange.OVERLOAD.containsSeed(simulator.getSeed())
             ? new OverloadProfile(simulator)
             : null;
-    SimCluster cluster = new SimCluster(simulator, drawSettings(simulator, overload));
+    SimCluster cluster =
+        new SimCluster(simulator, drawSettings(simulator, overload), clusterVersion);
     if (overload != null) {
       cluster.getServers().forEach(server -> server.setCpuModels(overload::drawCpu));
     }

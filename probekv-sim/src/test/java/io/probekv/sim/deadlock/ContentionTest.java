@@ -70,12 +70,19 @@ class ContentionTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 7, 13})
   void overloadedKeyRefusesEarlyAndKeepsItsGoodput(int seed) {
-    DeadlockFixture fixedLeaders = DeadlockFixture.createWithFixedLeaders(seed);
-    LockingLoad load =
-        new LockingLoad(fixedLeaders, () -> List.<Key[]>of(new Key[] {Key.of("hot")}));
-    long startMs = fixedLeaders.simulator.getNowMs();
+    assertEarlyRefusalsAndStableGoodput(DeadlockFixture.createWithFixedLeaders(seed));
+  }
+
+  @Test
+  void overloadedKeyKeepsItsGoodputWithBalancingEnabled() {
+    assertEarlyRefusalsAndStableGoodput(fixture);
+  }
+
+  private static void assertEarlyRefusalsAndStableGoodput(DeadlockFixture fixture) {
+    LockingLoad load = new LockingLoad(fixture, () -> List.<Key[]>of(new Key[] {Key.of("hot")}));
+    long startMs = fixture.simulator.getNowMs();
     load.scheduleArrivals(450, 25_000);
-    fixedLeaders.simulator.runForMs(25_000);
+    fixture.simulator.runForMs(25_000);
     assertThat(load.abortCounts).containsOnlyKeys(ErrorCode.OVERLOADED);
     assertThat(load.countCommits(startMs + 20_000, startMs + 25_000))
         .isGreaterThan(load.countCommits(startMs, startMs + 5000) * 95 / 100);

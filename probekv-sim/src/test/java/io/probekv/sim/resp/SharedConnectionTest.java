@@ -40,10 +40,18 @@ class SharedConnectionTest {
           reply.thenApply(
               text -> {
                 latencyMs = resp.simulator.getNowMs() - sentAtMs;
-                return text.startsWith("-OUTCOME_UNKNOWN")
-                    ? "-" + TargetErrors.parseRespError(text.substring(1)).code()
-                    : text.split(" ", -1)[0];
+                return parseCode(text);
               });
+    }
+
+    /** A TXN.EXEC without an outcome must report its own code inside OUTCOME_UNKNOWN. */
+    private String parseCode(String reply) {
+      String firstWord = reply.split(" ", -1)[0];
+      if (!command.startsWith("TXN.EXEC") || !reply.startsWith("-")) {
+        return firstWord;
+      }
+      assertThat(firstWord).as(reply).isIn("-OUTCOME_UNKNOWN", "-CONDITION_FAILED");
+      return "-" + TargetErrors.parseRespError(reply.substring(1)).code();
     }
   }
 
