@@ -218,7 +218,8 @@ public class RespFuzzTest {
         assertThat(pending).isFalse();
         pending = true;
         List<ErrorCode> codes = List.of(ErrorCode.values());
-        Reply success = executeRequest(request);
+        Reply success =
+            executeRequest(request instanceof TxnRequest.LongScan scan ? scan.scan() : request);
         Reply reply =
             random.nextInt(5) > 0
                 ? success
