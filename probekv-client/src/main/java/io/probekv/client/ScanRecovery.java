@@ -2,12 +2,10 @@ package io.probekv.client;
 
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.retry.RetryPolicy;
-import java.util.BitSet;
-import java.util.Objects;
+import io.probekv.protocol.retry.ScanRetention;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,21 +30,12 @@ final class ScanRecovery {
     void restartTransaction(ErrorCode cause, RequestFactory firstRequest, long delayMicros);
   }
 
-  /** A smaller first page within a hash tag is usually the only one that is read. */
-  private static final int MIN_LONG_PAGE_KEYS = 1000;
-
   private final ClientLoop loop;
   private final TransactionOptions options;
   private final Owner owner;
   private final KeepAliveTimer keepAlive;
-  private final RequestFactory resumption = this::createResumption;
-
-  /** The request that made shards retain the slots of the latest long scan. */
-  private TxnRequest.@Nullable Scan retainingScan;
-
-  private final BitSet retainedSlots = new BitSet();
-  private final long leaseId;
-  private long snapshotTimestamp;
+  private final ScanRetention retention;
+  private final RequestFactory resumption;
 
   /** Null unless there was a failure since the last page. */
   private @Nullable RetryPolicy retries;
@@ -55,7 +44,8 @@ final class ScanRecovery {
     this.loop = loop;
     this.options = options;
     this.owner = owner;
-    leaseId = loop.getRuntime().getRandom().nextLong(1, Long.MAX_VALUE);
+    retention = new ScanRetention(loop.getRuntime().getRandom());
+    resumption = retention::createResumption;
     keepAlive = new KeepAliveTimer(loop, this::sendKeepAlive);
   }
 
@@ -76,18 +66,14 @@ final class ScanRecovery {
   }
 
   TxnRequest createRequest(TxnRequest.Scan scan) {
-    boolean isLong =
-        !scan.prefix().hasHashTag()
-            || scan.limit() >= MIN_LONG_PAGE_KEYS
-            || (snapshotTimestamp != 0 && scan.cursor().length > 0);
-    return isLong ? new TxnRequest.LongScan(scan, 0, leaseId) : scan;
+    return retention.createRequest(scan);
   }
 
   /** Takes the successful reply to a read. {@code sentScan} is null unless it is a scan. */
   void recordReply(
       RequestFactory read, @Nullable TxnRequest sentScan, Reply reply, int pendingReadCount) {
     if (sentScan != null && reply instanceof TxnReply.Page page) {
-      recordPage(sentScan, page);
+      retention.recordPage(sentScan, page);
     }
     // A resumption does not end an outage while the read that failed is still pending.
     if (read != resumption || pendingReadCount == 1) {
@@ -95,20 +81,9 @@ final class ScanRecovery {
     }
   }
 
-  private void recordPage(TxnRequest request, TxnReply.Page page) {
-    snapshotTimestamp = page.snapshotTimestamp();
-    if (request instanceof TxnRequest.LongScan longScan
-        && page.nextCursor() != null
-        && !isRetained(longScan.scan())) {
-      retainingScan = longScan.scan();
-      retainedSlots.set(retainingScan.getFirstSlot(), retainingScan.getEndSlot());
-    }
-  }
-
   /** Returns whether the snapshot has outlived {@code failure}. */
   boolean survivesFailure(Reply.Failure failure) {
-    return retainingScan != null
-        && (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.OVERLOADED);
+    return retention.survivesFailure(failure);
   }
 
   /** Returns the failure that ends the attempt, or null if {@code read} will be repeated. */
@@ -121,7 +96,8 @@ final class ScanRecovery {
     boolean mayResume =
         read == resumption
             || !isCoordinatorResponsive
-            || (sentScan instanceof TxnRequest.LongScan longScan && isRetained(longScan.scan()));
+            || (sentScan instanceof TxnRequest.LongScan longScan
+                && retention.isRetained(longScan.scan()));
     // During a scan, the idle timeout means that the keep-alives did not reach the coordinator.
     boolean hasLostContact = failure.code() == ErrorCode.TXN_TIMEOUT && keepAlive.hasScans();
     if (mayResume
@@ -131,9 +107,7 @@ final class ScanRecovery {
                 : failure)) {
       return null;
     }
-    return read == resumption && failure.code() == ErrorCode.ABORTED
-        ? Reply.Failure.of(ErrorCode.UNAVAILABLE, failure.message())
-        : failure;
+    return read == resumption ? ScanRetention.convertResumptionFailure(failure) : failure;
   }
 
   private void sendKeepAlive() {
@@ -161,19 +135,5 @@ final class ScanRecovery {
     }
     owner.restartTransaction(failure.code(), resumption, delayMicros);
     return true;
-  }
-
-  /** Returns the request that pins the retained slots again. Its page is discarded. */
-  private TxnRequest createResumption(long handle, @Nullable TxnOptions begin) {
-    TxnRequest.Scan scan = Objects.requireNonNull(retainingScan);
-    return new TxnRequest.LongScan(
-        new TxnRequest.Scan(handle, begin, scan.prefix(), scan.cursor(), 1, scan.bounds()),
-        snapshotTimestamp,
-        leaseId);
-  }
-
-  /** Returns whether the shards retain every slot that {@code scan} has left. */
-  private boolean isRetained(TxnRequest.Scan scan) {
-    return retainedSlots.nextClearBit(scan.getFirstSlot()) >= scan.getEndSlot();
   }
 }

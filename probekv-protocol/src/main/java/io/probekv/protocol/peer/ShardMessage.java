@@ -251,7 +251,10 @@ public sealed interface ShardMessage extends PeerMessage {
       List<Key> counters,
       List<byte @Nullable []> counterValues,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long leaseId)
-      implements Call {}
+      implements Call {
+    /** The response's timestamp if only a later snapshot could be retained. */
+    public static final long TOO_OLD = 0;
+  }
 
   /**
    * Renews or ends the lease {@code leaseId} of the retained snapshots at {@code timestamp}.

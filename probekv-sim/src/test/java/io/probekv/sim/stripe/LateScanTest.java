@@ -10,6 +10,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.cluster.SimConnection;
 import io.probekv.sim.cluster.SimTransaction;
 import java.nio.charset.StandardCharsets;
@@ -62,6 +63,39 @@ final class LateScanTest extends StripeFixture {
       assertThat(scanValues(survivor, "{merchant}:order")).isEmpty();
       simulator.runForMs(1000);
     }
+  }
+
+  @Test
+  void secondScanNeedsNoCacheAfterTheFirstPage() {
+    assertThat(scanValues("{merchant}:order")).isEmpty();
+
+    dropCacheReads();
+
+    assertThat(scanValues("{merchant}:b")).containsExactly("110");
+  }
+
+  @Test
+  void secondScanSumsStripesThatWereUnavailableDuringTheFirst() {
+    Runnable removeFilter = dropCacheReads();
+    assertThat(scanValues("{merchant}:order")).isEmpty();
+    simulator.runForMs(12_000);
+    removeFilter.run();
+    simulator.runForMs(3000);
+
+    assertThat(commit(createPayment(2, 5))).isEqualTo(OK);
+    overwriteCaches();
+
+    assertThat(scanValues("{merchant}:b")).containsExactly("110");
+  }
+
+  private Runnable dropCacheReads() {
+    return cluster
+        .getNetwork()
+        .withholdMessages(
+            new ArrayList<>(),
+            sent ->
+                sent.message() instanceof ShardMessage.ReadSnapshot read
+                    && read.mode() == ShardMessage.SnapshotMode.READ_AT);
   }
 
   private void overwriteCaches() {

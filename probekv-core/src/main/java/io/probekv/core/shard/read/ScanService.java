@@ -236,13 +236,6 @@ public final class ScanService {
             null,
             List.of(),
             call.leaseId());
-    Runnable finishCall =
-        () -> {
-          startingCalls.remove(callId);
-          if (context.checkSlot(call, call.endSlot() - 1)) {
-            environment.completeCall(call, call.timestamp());
-          }
-        };
     startingCalls.add(callId);
     renewLease(snapshot);
     context.log.appendCommand(
@@ -251,8 +244,33 @@ public final class ScanService {
             readHistory(
                 call,
                 call.timestamp(),
-                () ->
-                    context.log.appendCommand(createCompletion(call, snapshot.id()), finishCall)));
+                () -> completeSnapshot(call, createCompletion(call, snapshot.id()))));
+  }
+
+  private void completeSnapshot(ShardMessage.RetainSnapshot call, ShardCommand completion) {
+    context.log.appendCommand(
+        completion,
+        () -> {
+          startingCalls.remove(new CallId(call.txnId(), call.waitId()));
+          boolean isTooOld =
+              !retainedSnapshots.hasSnapshot(
+                      call.leaseId(), call.timestamp(), call.firstSlot(), call.endSlot())
+                  && !exceedsSizeLimit(call);
+          if (context.checkSlot(call, call.endSlot() - 1)) {
+            environment.completeCall(
+                call, isTooOld ? ShardMessage.RetainSnapshot.TOO_OLD : call.timestamp());
+          }
+        });
+  }
+
+  /** Returns whether so much changes that a later snapshot would probably be dropped too. */
+  private boolean exceedsSizeLimit(ShardMessage.RetainSnapshot call) {
+    try {
+      return data.estimateEarlierBytes(call.timestamp(), call.firstSlot(), call.endSlot())
+          > MAX_EARLIER_BYTES;
+    } catch (SnapshotTooOldException e) {
+      return false;
+    }
   }
 
   /**

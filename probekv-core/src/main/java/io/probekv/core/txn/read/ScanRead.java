@@ -31,11 +31,11 @@ import org.jspecify.annotations.Nullable;
  * striped counters without having asked every shard, it chooses again with their stripes' shards.
  */
 public final class ScanRead extends CoordinatorOperation {
-  /** Most transactions end sooner, and never visit the stripes of a counter that they skip. */
-  private static final long PREFETCH_DELAY_MS = 100;
+  /** Bounds the pins that a scan discards while leaders keep changing. */
+  private static final int MAX_RESTART_COUNT = 8;
 
   /** These bound the memory of one scan: a counter can have hundreds of stripes. */
-  private static final int MAX_COUNTERS_PER_ROUND = 32;
+  static final int MAX_COUNTERS_PER_ROUND = 32;
 
   private static final int MAX_LISTED_STRIPES = 4096;
 
@@ -57,7 +57,7 @@ public final class ScanRead extends CoordinatorOperation {
    * Fixed, so that a split during the choice of the timestamp fails the pin instead of hiding a
    * shard.
    */
-  private final ClusterMap map;
+  private ClusterMap map;
 
   private final Map<Integer, ShardMessage.PinSnapshot> pinCallsByWaitId = new HashMap<>();
 
@@ -66,6 +66,9 @@ public final class ScanRead extends CoordinatorOperation {
 
   private boolean choosesTimestamp;
   private boolean hasChosenWithStripes;
+  private boolean needsPrefetch;
+  private boolean isTooOldToRetain;
+  private int restartCount;
   private long timestamp;
   private int pageEndSlot;
   private CoordinatorMessage.@Nullable PageRead page;
@@ -88,7 +91,7 @@ public final class ScanRead extends CoordinatorOperation {
   @Override
   public void run() {
     if (snapshot.hasTimestamp()) {
-      timestamp = snapshot.getTimestamp();
+      timestamp = snapshot.shareTimestamp();
       continueScan();
     } else if (snapshot.claimChoice(this)) {
       startSnapshot();
@@ -135,9 +138,11 @@ public final class ScanRead extends CoordinatorOperation {
           stripes.addAll(striped.listStripes());
         }
       }
-      if (scan.prefix().hasHashTag() && !pinned.stripedKeys().isEmpty()) {
-        context.loop().schedule(PREFETCH_DELAY_MS, this::prefetchCounters);
-      }
+      needsPrefetch |= scan.prefix().hasHashTag() && !pinned.stripedKeys().isEmpty();
+    } else if (page != null) {
+      isTooOldToRetain |=
+          ((CoordinatorMessage.Completed) response).timestamp()
+              == ShardMessage.RetainSnapshot.TOO_OLD;
     } else {
       timestamp = Math.max(timestamp, ((CoordinatorMessage.Completed) response).timestamp());
       context.links().observeShardClock(timestamp);
@@ -146,7 +151,12 @@ public final class ScanRead extends CoordinatorOperation {
 
   @Override
   protected void onRoundCompleted() {
-    if (page != null) {
+    if (isTooOldToRetain
+        && choosesTimestamp
+        && restartCount < MAX_RESTART_COUNT
+        && snapshot.tryResetTimestamp()) {
+      restartScan();
+    } else if (page != null) {
       if (!isLong
           || (page.nextCursor() == null && pageEndSlot == scan.getEndSlot())
           || !sendMissingRetentions()) {
@@ -171,10 +181,21 @@ public final class ScanRead extends CoordinatorOperation {
     }
   }
 
+  private void restartScan() {
+    restartCount++;
+    isTooOldToRetain = false;
+    hasChosenWithStripes = false;
+    stripes.clear();
+    page = null;
+    map = context.router().getClusterMap();
+    startSnapshot();
+  }
+
   /** Pins the shards, reads the striped counters, and then reads the page. */
   private void continueScan() {
     Snapshot.Pin pin = snapshot.findPin(scan.getFirstSlot());
-    if ((pin == null || cursor.length == 0) && sendMissingPins()) {
+    if ((pin == null || cursor.length == 0)
+        && sendMissingPins(listShardRanges(), resumedTimestamp != 0)) {
       return;
     }
     if (!snapshot.hasTimestamp()) {
@@ -183,11 +204,30 @@ public final class ScanRead extends CoordinatorOperation {
       }
       snapshot.setTimestamp(timestamp);
     }
-    // Unless every slot stays pinned, the stripes' history may be gone by the page of their
-    // counter.
     List<Key> counters = snapshot.listUnreadCounters(key -> key.startsWith(scan.prefix()));
-    boolean canReadLater = !isLong && !counters.isEmpty() && !snapshot.mapAllSlots().isEmpty();
-    readCounters(canReadLater ? List.of() : counters, () -> readPage(Objects.requireNonNull(pin)));
+    // A resumed scan of all slots needs the stripes in the slots that it has passed.
+    if (resumedTimestamp != 0
+        && !counters.isEmpty()
+        && !scan.prefix().hasHashTag()
+        && sendMissingPins(listShardRanges(0, Key.SLOT_COUNT), false)) {
+      return;
+    }
+    readCounters(
+        counters.isEmpty() || canReadCountersLater() ? List.of() : counters,
+        () -> prefetchCounters(() -> readPage(Objects.requireNonNull(pin))));
+  }
+
+  /**
+   * Returns whether every slot stays pinned. Otherwise the stripes' history may be gone by the page
+   * of their counter. Without a lease id, a server of the previous release might resume the scan,
+   * and pin only the remaining slots.
+   */
+  private boolean canReadCountersLater() {
+    SnapshotLease lease = snapshot.getLease();
+    boolean retainsAllSlots =
+        coversAllSlots()
+            || (lease != null && (lease.isResumed() || lease.hasSlots(0, Key.SLOT_COUNT)));
+    return (!isLong || (leaseId != 0 && retainsAllSlots)) && !snapshot.mapAllSlots().isEmpty();
   }
 
   private void readCounters(List<Key> counters, Runnable continuation) {
@@ -220,33 +260,13 @@ public final class ScanRead extends CoordinatorOperation {
     readCounters(counters, () -> sendPage(read));
   }
 
-  /**
-   * Reads the hash tag's other striped counters for later scans, while their stripes have history.
-   * It is a transaction of its own, because a shard that this scan does not need must not fail it.
-   */
-  private void prefetchCounters() {
-    if (transaction.hasEnded()) {
-      return;
+  private void prefetchCounters(Runnable continuation) {
+    if (needsPrefetch) {
+      needsPrefetch = false;
+      new CounterPrefetch(transaction, scan.prefix().getSlot(), continuation).readNextRound();
+    } else {
+      continuation.run();
     }
-    if (!snapshot.hasTimestamp()) {
-      context.loop().schedule(PREFETCH_DELAY_MS, this::prefetchCounters);
-      return;
-    }
-    List<Key> counters =
-        snapshot.listUnreadCounters(key -> key.getSlot() == scan.prefix().getSlot());
-    if (counters.isEmpty()) {
-      return;
-    }
-    Transaction prefetch = transaction.forkSnapshot();
-    new SnapshotRead(
-            prefetch,
-            requestId,
-            counters,
-            (read, reply) -> {
-              snapshot.recordCounters(counters, (TxnReply.Values) reply);
-              prefetch.end(reply);
-            })
-        .start(null);
   }
 
   private void sendPage(CoordinatorMessage.PageRead read) {
@@ -279,8 +299,8 @@ public final class ScanRead extends CoordinatorOperation {
   }
 
   /** Returns whether any pin was missing. */
-  private boolean sendMissingPins() {
-    for (ShardRange range : listShardRanges()) {
+  private boolean sendMissingPins(List<ShardRange> ranges, boolean isResumed) {
+    for (ShardRange range : ranges) {
       Snapshot.Pin existing = snapshot.findPin(range.firstSlot());
       if (existing == null || existing.endSlot() < range.endSlot()) {
         ShardMessage.PinSnapshot pin =
@@ -291,7 +311,7 @@ public final class ScanRead extends CoordinatorOperation {
                 timestamp,
                 range.firstSlot(),
                 range.endSlot(),
-                resumedTimestamp != 0,
+                isResumed,
                 transaction.getQuotaUse().getConnectionPinCount());
         pinCallsByWaitId.put(pin.waitId(), pin);
         sendCall(pin);
@@ -360,15 +380,18 @@ public final class ScanRead extends CoordinatorOperation {
   }
 
   private List<ShardRange> listShardRanges() {
+    return listShardRanges(scan.getFirstSlot(), scan.getEndSlot());
+  }
+
+  private List<ShardRange> listShardRanges(int firstSlot, int endSlot) {
     return map.shards().stream()
-        .filter(
-            shard -> shard.endSlot() > scan.getFirstSlot() && shard.firstSlot() < scan.getEndSlot())
+        .filter(shard -> shard.endSlot() > firstSlot && shard.firstSlot() < endSlot)
         .map(
             shard ->
                 new ShardRange(
                     shard.id(),
-                    Math.max(scan.getFirstSlot(), shard.firstSlot()),
-                    Math.min(scan.getEndSlot(), shard.endSlot())))
+                    Math.max(firstSlot, shard.firstSlot()),
+                    Math.min(endSlot, shard.endSlot())))
         .toList();
   }
 

@@ -22,6 +22,7 @@ import java.util.function.BiConsumer;
 public final class SnapshotRead extends KeyRead {
   private final BiConsumer<CoordinatorOperation, Reply> onValues;
   private ShardMessage.SnapshotMode mode = ShardMessage.SnapshotMode.READ_AT;
+  private boolean isPartOfScan = true;
   private boolean choosesTimestamp;
   private boolean hasChosenWithStripes;
   private long timestamp;
@@ -35,6 +36,7 @@ public final class SnapshotRead extends KeyRead {
       List<Key> keys,
       BiConsumer<CoordinatorOperation, Reply> onValues) {
     this(transaction, requestId, keys, Collections.emptyNavigableMap(), onValues);
+    isPartOfScan = false;
   }
 
   SnapshotRead(
@@ -54,7 +56,7 @@ public final class SnapshotRead extends KeyRead {
     if (keys.isEmpty()) {
       onRoundCompleted();
     } else if (snapshot.hasTimestamp()) {
-      timestamp = snapshot.getTimestamp();
+      timestamp = isPartOfScan ? snapshot.getTimestamp() : snapshot.shareTimestamp();
       sendReads(ShardMessage.SnapshotMode.READ_AT);
     } else if (snapshot.claimChoice(this)) {
       choosesTimestamp = true;

@@ -44,6 +44,7 @@ public final class Snapshot {
 
   private long timestamp;
   private boolean choosing;
+  private boolean isShared;
 
   /** Returns null unless shards retain this snapshot. */
   public @Nullable SnapshotLease getLease() {
@@ -91,6 +92,31 @@ public final class Snapshot {
     timestamp = chosenTimestamp;
     waitingOperations.forEach(Runnable::run);
     waitingOperations.clear();
+  }
+
+  /** Returns the timestamp to a request that did not choose it, and so makes it final. */
+  public long shareTimestamp() {
+    isShared = true;
+    return timestamp;
+  }
+
+  /**
+   * Discards the timestamp and all that depends on it, so that the request that chose it can choose
+   * again. Returns false if another request has used it.
+   */
+  public boolean tryResetTimestamp() {
+    if (isShared) {
+      return false;
+    }
+    timestamp = 0;
+    discardPins();
+    unreadCounters.clear();
+    counterValues.clear();
+    if (lease != null) {
+      lease.cancelLease();
+      lease = null;
+    }
+    return true;
   }
 
   public void addPin(Pin pin) {

@@ -20,6 +20,7 @@ public final class SnapshotLease {
   private final BitSet slots = new BitSet();
   private boolean isKnownToClient;
   private boolean isResumed;
+  private boolean isCancelled;
 
   public SnapshotLease(
       CoordinatorContext context,
@@ -47,6 +48,10 @@ public final class SnapshotLease {
     isResumed = true;
   }
 
+  public boolean isResumed() {
+    return isResumed;
+  }
+
   public boolean hasSlots(int firstSlot, int endSlot) {
     return slots.nextClearBit(firstSlot) >= endSlot;
   }
@@ -63,8 +68,14 @@ public final class SnapshotLease {
     sendToShards(mayResume, mayResume);
   }
 
+  /** Ends the lease while its transaction continues. */
+  void cancelLease() {
+    isCancelled = true;
+    sendToShards(false, false);
+  }
+
   private void renewLease() {
-    if (!hasTransactionEnded.getAsBoolean()) {
+    if (!isCancelled && !hasTransactionEnded.getAsBoolean()) {
       context.loop().schedule(RENEWAL_PERIOD_MS, this::renewLease);
       sendToShards(true, false);
     }

@@ -34,7 +34,7 @@ public final class RespService {
     metrics = new CommandMetrics(loop);
     replyBudget = new ReplyBudget(loop);
     commandPool = new CommandQuota.Pool(loop);
-    tokenTable = new TokenTable(attempts, loop.getMemory());
+    tokenTable = new TokenTable(attempts, loop);
     tokenRouter = new TokenRouter(loop, tokenTable, isMember, attempts::isStarted, secureRandom);
   }
 

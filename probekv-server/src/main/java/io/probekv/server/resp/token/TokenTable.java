@@ -1,6 +1,6 @@
 package io.probekv.server.resp.token;
 
-import io.probekv.core.flow.MemoryBudget;
+import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.TokenMessage;
@@ -34,7 +34,7 @@ public final class TokenTable {
                   + " was lost"));
 
   private final CoordinatorAccess.Factory attempts;
-  private final MemoryBudget memory;
+  private final Loop loop;
   private final Map<TxnToken, TokenTransaction> transactions = new LinkedHashMap<>();
   private final Long2ObjectOpenHashMap<Set<TokenTransaction>> transactionsByConnectionId =
       new Long2ObjectOpenHashMap<>();
@@ -42,8 +42,8 @@ public final class TokenTable {
       new Object2ObjectLinkedOpenHashMap<>();
   private long outcomeBytes;
 
-  public TokenTable(CoordinatorAccess.Factory attempts, MemoryBudget memory) {
-    this.memory = memory;
+  public TokenTable(CoordinatorAccess.Factory attempts, Loop loop) {
+    this.loop = loop;
     this.attempts = attempts;
   }
 
@@ -56,7 +56,7 @@ public final class TokenTable {
     TokenTransaction transaction =
         new TokenTransaction(
             attempts.createAttempt(client),
-            memory,
+            loop,
             client.user(),
             options,
             outcome -> recordOutcome(token, outcome));

@@ -4,6 +4,7 @@ import static io.probekv.server.resp.attempt.CoordinatorAccess.HANDLE;
 
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.MemoryBudget;
+import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
@@ -39,6 +40,8 @@ final class TokenTransaction {
   long connectionId;
 
   private final CoordinatorAccess coordinator;
+  private final Loop loop;
+  private final long beginMs;
   private final MemoryBudget memory;
   private final BeginOptions options;
   private final Consumer<TokenOutcome> onEnd;
@@ -48,16 +51,19 @@ final class TokenTransaction {
 
   private Reply.@Nullable Failure rollbackCause;
   private @Nullable WriteBuffer sentBuffer;
+  private @Nullable TokenScans scans;
 
   TokenTransaction(
       CoordinatorAccess coordinator,
-      MemoryBudget memory,
+      Loop loop,
       String user,
       BeginOptions options,
       Consumer<TokenOutcome> onEnd) {
     this.coordinator = coordinator;
     this.user = user;
-    this.memory = memory;
+    this.loop = loop;
+    beginMs = loop.getMonotonicMs();
+    memory = loop.getMemory();
     this.options = options.withoutFirstRead();
     this.onEnd = onEnd;
   }
@@ -115,7 +121,7 @@ final class TokenTransaction {
       if (isIdle) {
         fail(rollbackCause);
       } else {
-        coordinator.sendRollback();
+        interruptStep();
       }
     } else if (isIdle) {
       runStep(step);
@@ -145,8 +151,15 @@ final class TokenTransaction {
     }
     rollbackCause =
         rollbackCause == null ? Reply.Failure.of(ErrorCode.OVERLOADED, reason) : rollbackCause;
-    coordinator.sendRollback();
+    interruptStep();
     callback.accept(rollbackCause);
+  }
+
+  private void interruptStep() {
+    if (scans != null) {
+      scans.cancelRetries();
+    }
+    coordinator.sendRollback();
   }
 
   /** Returns 0 for a rollback, which is never refused. */
@@ -167,10 +180,7 @@ final class TokenTransaction {
     if (step instanceof TokenMessage.Read read) {
       sendRead(null, read);
     } else if (step instanceof TokenMessage.Scan scan) {
-      sendRequest(
-          new TxnRequest.Scan(
-              HANDLE, null, scan.prefix(), scan.cursor(), scan.limit(), scan.bounds()),
-          this::completeCall);
+      sendScan(scan);
     } else if (step instanceof TokenMessage.Commit commit) {
       sendCommit(commit);
     } else {
@@ -181,6 +191,16 @@ final class TokenTransaction {
   private void sendRead(@Nullable TxnOptions begin, TokenMessage.Read read) {
     sendRequest(
         new TxnRequest.Read(HANDLE, begin, read.exclusive(), read.keys()), this::completeCall);
+  }
+
+  private void sendScan(TokenMessage.Scan scan) {
+    if (scans == null) {
+      scans = new TokenScans(loop, coordinator, options.attemptOptions(), beginMs);
+    }
+    TxnRequest.Scan request =
+        new TxnRequest.Scan(
+            HANDLE, null, scan.prefix(), scan.cursor(), scan.limit(), scan.bounds());
+    scans.readPage(request, reply -> handleReply(request, reply, this::completeCall));
   }
 
   private void sendCommit(TokenMessage.Commit commit) {
@@ -212,19 +232,19 @@ final class TokenTransaction {
   }
 
   private void sendRequest(TxnRequest request, Consumer<Reply> onSuccess) {
-    coordinator.sendRequest(
-        request,
-        reply -> {
-          if ((sentBuffer == null ? reply : reply.restoreOperation(sentBuffer))
-              instanceof Reply.Failure failure) {
-            boolean isUnknown = failure.code() == ErrorCode.OUTCOME_UNKNOWN;
-            fail(rollbackCause == null || isUnknown ? failure : rollbackCause);
-          } else if (rollbackCause == null || request instanceof TxnRequest.Commit) {
-            onSuccess.accept(reply);
-          } else {
-            fail(rollbackCause);
-          }
-        });
+    coordinator.sendRequest(request, reply -> handleReply(request, reply, onSuccess));
+  }
+
+  private void handleReply(TxnRequest request, Reply reply, Consumer<Reply> onSuccess) {
+    if ((sentBuffer == null ? reply : reply.restoreOperation(sentBuffer))
+        instanceof Reply.Failure failure) {
+      boolean isUnknown = failure.code() == ErrorCode.OUTCOME_UNKNOWN;
+      fail(rollbackCause == null || isUnknown ? failure : rollbackCause);
+    } else if (rollbackCause == null || request instanceof TxnRequest.Commit) {
+      onSuccess.accept(reply);
+    } else {
+      fail(rollbackCause);
+    }
   }
 
   private void completeCall(Reply reply) {

@@ -1,0 +1,18 @@
+# `TXN.SCAN` failed when any server with one of its pins restarted
+
+A model reader found it in [scan-restarts.md](scan-restarts.md). Only the Java client asked shards to retain a snapshot, and resumed it.
+
+## Fix
+
+The token's server now does both, with the client's rules in `ScanRetention`.
+
+A long scan summed every striped counter before its first page, which would have made RESP's small pages slow again. A scan of all
+slots now sums each page's counters, and a resumption pins the slots that it has passed if it needs their stripes.
+
+A restart of the token's own server still ends the token. A cursor could carry the snapshot to a new token, but programs that
+continue a cursor in a new transaction expect a new snapshot. That was not tried.
+
+## Cost and tests
+
+A RESP scan of several pages now logs three records on each shard, and takes one of its 16 retained snapshots. A page can wait 30 s
+for an outage instead of failing after 2 s. `TokenScanTest` fails without the fix.
