@@ -60,7 +60,7 @@ final class RestorePoint implements Closeable {
     if (content instanceof IdlePeriod period) {
       idlePeriods.add(period);
     } else if (content instanceof FeedEntry.Writes part) {
-      addWrites(entry.timestamp(), part.writes());
+      addWrites(entry.timestamp(), part.listWritesAtCommit());
     }
   }
 

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Every {@link FeedBatch}. Backups copy its entries without decoding them. */
 public final class EntryBatch implements FeedBatch {
+  /** A consumer gets the client's own TTL unless this much of it had passed by the commit. */
+  private static final long MIN_TTL_REDUCTION_MS = 2000;
+
   private final List<FeedEntry> entries;
   private final FeedCursor cursor;
   private final @Nullable WallClockSample wallClock;
@@ -33,7 +36,13 @@ public final class EntryBatch implements FeedBatch {
           lastTxnId = entry.txnId();
           commits.add(new FeedCommit(lastTxnId.toString(), entry.timestamp(), new ArrayList<>()));
         }
-        commits.get(commits.size() - 1).writes().addAll(part.writes());
+        commits
+            .get(commits.size() - 1)
+            .writes()
+            .addAll(
+                part.elapsedTtlMs() < MIN_TTL_REDUCTION_MS
+                    ? part.writes()
+                    : part.listWritesAtCommit());
       }
     }
     return commits;

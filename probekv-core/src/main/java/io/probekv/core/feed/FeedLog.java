@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,12 +160,9 @@ public final class FeedLog {
     return earlierPrepares.contains(txnId);
   }
 
-  /** {@code reduceTtl} gives a write the TTL that it has left at {@code commitTimestamp}. */
+  /** {@code elapsedTtlMs} of the writes' TTLs had passed by {@code commitTimestamp}. */
   public void recordCommit(
-      TxnId txnId,
-      long commitTimestamp,
-      List<Write> physicalWrites,
-      UnaryOperator<Write> reduceTtl) {
+      TxnId txnId, long commitTimestamp, List<Write> physicalWrites, long elapsedTtlMs) {
     if (!isRecording()) {
       return;
     }
@@ -177,9 +173,8 @@ public final class FeedLog {
     List<Write> writes =
         Objects.requireNonNullElse(logicalWritesByPrepare.remove(txnId), LogicalWrites.UNCHANGED)
             .translateWrites(physicalWrites);
-    writes.replaceAll(reduceTtl);
     if (!writes.isEmpty()) {
-      addEntry(FeedEntry.ofWrites(commitTimestamp, txnId, writes), commitTimestamp);
+      addEntry(FeedEntry.ofWrites(commitTimestamp, txnId, writes, elapsedTtlMs), commitTimestamp);
     }
   }
 

@@ -2,8 +2,10 @@ package io.probekv.protocol.feed;
 
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import java.util.List;
 
 /**
@@ -25,11 +27,35 @@ public record FeedEntry(@Fixed long timestamp, TxnId txnId, byte[] encodedConten
   /** What an entry records. */
   public sealed interface Content permits Writes, IdlePeriod {}
 
-  /** The client's writes to the shard. */
-  public record Writes(List<Write> writes) implements Content {}
+  /**
+   * The client's writes to the shard.
+   *
+   * @param elapsedTtlMs how much of their TTLs had passed by the commit
+   */
+  public record Writes(
+      List<Write> writes,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long elapsedTtlMs)
+      implements Content {
+    /** Returns the writes with the TTLs that they have left at the commit. */
+    public List<Write> listWritesAtCommit() {
+      return elapsedTtlMs == 0 ? writes : writes.stream().map(this::reduceTtl).toList();
+    }
+
+    private Write reduceTtl(Write write) {
+      return write instanceof Write.Put put && put.ttlMs() != 0
+          ? new Write.Put(
+              put.key(), put.value(), Math.max(1, put.ttlMs() - elapsedTtlMs), put.kind())
+          : write;
+    }
+  }
 
   public static FeedEntry ofWrites(long timestamp, TxnId txnId, List<Write> writes) {
-    return new FeedEntry(timestamp, txnId, WRITES_CODEC.encode(new Writes(writes)));
+    return ofWrites(timestamp, txnId, writes, 0);
+  }
+
+  public static FeedEntry ofWrites(
+      long timestamp, TxnId txnId, List<Write> writes, long elapsedTtlMs) {
+    return new FeedEntry(timestamp, txnId, WRITES_CODEC.encode(new Writes(writes, elapsedTtlMs)));
   }
 
   /** The entry is at the period's start, so a reader has it before any timestamp within it. */

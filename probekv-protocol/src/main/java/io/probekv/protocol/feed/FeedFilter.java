@@ -38,6 +38,8 @@ public record FeedFilter(Key prefix, int partitionIndex, int partitionCount) {
     }
     List<Write> writes =
         content.writes().stream().filter(write -> write.key().startsWith(prefix)).toList();
-    return writes.isEmpty() ? null : FeedEntry.ofWrites(entry.timestamp(), txnId, writes);
+    return writes.isEmpty()
+        ? null
+        : FeedEntry.ofWrites(entry.timestamp(), txnId, writes, content.elapsedTtlMs());
   }
 }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * How a client's writes differ from the physical writes of a prepare, for the change feed. An add
@@ -53,9 +54,9 @@ public record LogicalWrites(List<Key> hiddenKeys, List<Write> addedWrites) {
     return hiddenKeys.isEmpty() && addedWrites.isEmpty();
   }
 
-  /** Returns the form for all participants but one, so that no added write is recorded twice. */
-  public LogicalWrites withoutAddedWrites() {
-    return addedWrites.isEmpty() ? this : new LogicalWrites(hiddenKeys, List.of());
+  /** Returns the form for one participant. Exactly one must record each added write. */
+  public LogicalWrites filterAddedWrites(Predicate<Write> isRecorded) {
+    return new LogicalWrites(hiddenKeys, addedWrites.stream().filter(isRecorded).toList());
   }
 
   /** Returns the client's writes of one participant, without floors. */

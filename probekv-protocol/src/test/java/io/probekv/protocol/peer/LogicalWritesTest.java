@@ -46,7 +46,7 @@ class LogicalWritesTest {
         LogicalWrites.compareWrites(List.of(debit, OTHER), List.of(home, stripe, OTHER));
 
     assertThat(logical.translateWrites(List.of(stripe))).containsExactly(debit);
-    assertThat(logical.withoutAddedWrites().translateWrites(List.of(home, OTHER)))
+    assertThat(logical.filterAddedWrites(write -> false).translateWrites(List.of(home, OTHER)))
         .containsExactly(OTHER);
   }
 

@@ -6,6 +6,7 @@ import io.probekv.client.ProbeKvClient;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.Subscription;
 import io.probekv.core.node.NodeSettings;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.sim.client.SimClusterClients;
 import io.probekv.sim.cluster.SimTransaction;
@@ -48,5 +49,37 @@ final class StripedFeedTest extends StripeFixture {
     assertThat(writes.subList(0, 3)).containsExactly(createAdd(1), createAdd(5), createAdd(-6));
     assertThat(((Write.Put) writes.get(3)).value()).asString().isEqualTo("40");
     assertThat(writes.get(4)).isEqualTo(new Write.Delete(counter));
+  }
+
+  @Test
+  void putThatReplacesACounterHasTheTtlLeftAfterItsLockWait() {
+    SimClusterClients clients = new SimClusterClients(cluster);
+    ProbeKvClient client = clients.createClient(cluster.getMap());
+    assertThat(commit(createAdd(1))).isEqualTo(OK);
+    restripe(3);
+    clients.awaitResult(client.getFeedAdmin().setRetentionAsync(Duration.ofHours(1), false));
+    Subscription subscription = clients.awaitResult(client.subscribeAsync(FeedOptions.DEFAULT));
+    Key lockedKey = cluster.findKey(getShardId(counter) % 4 + 1, "locked");
+    SimTransaction holder = beginTransaction();
+    cluster.awaitReply(holder.readForUpdate(lockedKey));
+    SimTransaction writer = beginTransaction();
+    cluster.awaitReply(writer.readForUpdate(counter));
+    var unused =
+        writer.commit(new Write.Put(counter, new byte[1], 60_000), new Write.Delete(lockedKey));
+    simulator.runForMs(5000);
+    cluster.awaitReply(holder.rollback());
+
+    List<Write> writes = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      clients
+          .awaitResult(subscription.pollAsync(Duration.ofSeconds(1)))
+          .listCommits()
+          .forEach(commit -> writes.addAll(commit.writes()));
+    }
+
+    assertThat(writes)
+        .filteredOn(Write.Put.class::isInstance)
+        .singleElement()
+        .satisfies(put -> assertThat(((Write.Put) put).ttlMs()).isBetween(54_900L, 55_200L));
   }
 }

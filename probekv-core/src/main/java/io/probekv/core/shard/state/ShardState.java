@@ -13,13 +13,11 @@ import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.Write;
 import io.probekv.protocol.feed.FeedStatus;
 import io.probekv.protocol.feed.WallClockSample;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -362,15 +360,14 @@ public final class ShardState {
         prepare.txnId(),
         commitTimestamp,
         prepare.writes(),
-        createTtlReduction(prepare, commitTimestamp));
+        computeElapsedTtlMs(prepare, commitTimestamp));
     commitCount++;
   }
 
   /** The store counts a TTL from the prepare, and the feed from the commit, which may be later. */
-  private UnaryOperator<Write> createTtlReduction(
-      ShardCommand.Prepare prepare, long commitTimestamp) {
+  private long computeElapsedTtlMs(ShardCommand.Prepare prepare, long commitTimestamp) {
     if (prepare.shardTime() == ShardCommand.Prepare.NO_SHARD_TIME || !feed.isRecording()) {
-      return UnaryOperator.identity();
+      return 0;
     }
     // Timestamps are equal on all replicas, but can jump. Cutoffs bound the time that has passed.
     ExpiryCutoff cutoff = data.getExpiryHistory().findNearest(commitTimestamp);
@@ -380,15 +377,7 @@ public final class ShardState {
                 commitTimestamp - prepare.timestamp() - HybridClock.MAX_LEAD_MICROS,
                 commitTime - prepare.shardTime() + MAX_CUTOFF_AGE_MICROS)
             / 1000;
-    return write ->
-        elapsedMs > 0
-                && write instanceof Write.Put put
-                && put.ttlMs() != 0
-                && put.key().getSlot() >= firstSlot
-                && put.key().getSlot() < endSlot
-            ? new Write.Put(
-                put.key(), put.value(), Math.max(1, put.ttlMs() - elapsedMs), put.kind())
-            : write;
+    return Math.max(0, elapsedMs);
   }
 
   /** Takes a logged reading of the leader's clock, which is the same on every replica. */

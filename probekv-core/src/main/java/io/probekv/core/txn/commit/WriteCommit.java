@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
   private final Int2ObjectOpenHashMap<List<Condition>> conditionsByShard =
       new Int2ObjectOpenHashMap<>(0);
   private int[] participants = {};
+  private @Nullable ClusterMap participantMap;
 
   /** The {@link Vote.Prepared} timestamps of the shards that served reads. */
   private final Int2LongOpenHashMap readShardTimestamps;
@@ -128,6 +130,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
   @Override
   public void run() {
     ClusterMap map = context.router().getClusterMap();
+    participantMap = map;
     locks
         .getTokens()
         .keySet()
@@ -377,7 +380,15 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
   }
 
   private LogicalWrites getLogicalWrites(int shardId) {
-    return shardId == participants[0] ? logicalWrites : logicalWrites.withoutAddedWrites();
+    return logicalWrites.isUnchanged()
+        ? logicalWrites
+        : logicalWrites.filterAddedWrites(write -> findRecordingShard(write) == shardId);
+  }
+
+  /** Prefers the key's own shard, which alone knows when its TTL started. */
+  private int findRecordingShard(Write write) {
+    int shardId = Objects.requireNonNull(participantMap).findShard(write.key().getSlot()).id();
+    return writesByShard.containsKey(shardId) ? shardId : participants[0];
   }
 
   private static int countAdds(List<Write> writes) {
