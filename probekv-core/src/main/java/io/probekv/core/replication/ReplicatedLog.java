@@ -69,4 +69,7 @@ public interface ReplicatedLog {
 
   /** Returns the last index that is durable on every member, or 0 unless this replica leads. */
   long getIndexOnAllMembers();
+
+  /** Returns whether this replica leads, and every voter is receiving its newest entries. */
+  boolean areAllVotersStreaming();
 }

@@ -11,6 +11,7 @@ import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
@@ -48,6 +49,7 @@ public final class StripePlanner {
   private final Map<Key, Integer> stripeCounts;
   private final ToIntFunction<Key> countLeasableStripes;
   private final Function<Key, OptionalLong> readHomeValue;
+  private final BooleanSupplier canMerge;
   private final Map<Key, CounterUsage> usageByKey = new FilteredKeyMap<>();
   private final Interval reviewInterval;
   private int addsUntilSample = SAMPLE_PERIOD;
@@ -57,6 +59,8 @@ public final class StripePlanner {
    *
    * @param countLeasableStripes returns the number of stripes that no prepared write removes
    * @param readHomeValue returns a counter's value without its stripes, if that is cached
+   * @param canMerge returns false while a voter would miss a merge. If only that voter survived, it
+   *     would lack the sum of the deleted stripes.
    */
   public StripePlanner(
       Loop loop,
@@ -64,13 +68,15 @@ public final class StripePlanner {
       StripeSettings settings,
       Map<Key, Integer> stripeCounts,
       ToIntFunction<Key> countLeasableStripes,
-      Function<Key, OptionalLong> readHomeValue) {
+      Function<Key, OptionalLong> readHomeValue,
+      BooleanSupplier canMerge) {
     this.loop = loop;
     this.router = router;
     this.settings = settings;
     this.stripeCounts = stripeCounts;
     this.countLeasableStripes = countLeasableStripes;
     this.readHomeValue = readHomeValue;
+    this.canMerge = canMerge;
     reviewInterval = new Interval(settings.periodMs());
   }
 
@@ -179,7 +185,9 @@ public final class StripePlanner {
     }
     if (needsFunds && usableCount > 0) {
       requestRestripe(key, stripeCount, stripeCount);
-    } else if (usage.targetCount != stripeCount && !isWithdrawing) {
+    } else if (usage.targetCount != stripeCount
+        && !isWithdrawing
+        && (usage.targetCount > stripeCount || canMerge.getAsBoolean())) {
       requestRestripe(key, stripeCount, usage.targetCount);
     }
     return true;

@@ -35,19 +35,23 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
     this.spares = new SpareSegments(directory, segmentBytes, diskSpace);
   }
 
-  /** Throws if the last segment is missing or truncated, which no later frame could reveal. */
+  /** Throws if the last segment is truncated, which no later frame could reveal. */
   void checkLastSegment() throws IOException {
     int segment = Arrays.stream(listSegments()).max().orElse(0);
-    if (segment < lastSegment.getValue()) {
-      throw new DamagedStorageException("log segment " + lastSegment.getValue() + " is missing");
-    }
     if (segment > 0 && Files.size(getSegmentPath(segment)) < segmentBytes) {
       throw new DamagedStorageException(
           "log segment " + segment + " is shorter than its " + segmentBytes + " allocated bytes");
     }
-    if (!lastSegment.raiseValue(segment, diskSpace)) {
-      throw new IOException("no space to record log segment " + segment + " in " + directory);
-    }
+  }
+
+  @Override
+  public boolean markSegmentWritten(int segment) {
+    return lastSegment.raiseValue(segment, diskSpace);
+  }
+
+  @Override
+  public int getLastWrittenSegment() {
+    return (int) Math.min(Integer.MAX_VALUE, lastSegment.getValue());
   }
 
   @Override
@@ -75,7 +79,7 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
       return false;
     }
     DurableFiles.syncDirectory(directory);
-    return lastSegment.raiseValue(segment, diskSpace);
+    return true;
   }
 
   @Override

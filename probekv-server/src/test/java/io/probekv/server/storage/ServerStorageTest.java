@@ -228,18 +228,18 @@ class ServerStorageTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void missingOrTruncatedLastSegmentIsQuarantined(boolean isTruncated) throws Exception {
+  @ValueSource(strings = {"missing", "truncated", "zeroed"})
+  void missingOrTruncatedLastSegmentIsQuarantined(String damage) throws Exception {
     long continuityId;
     try (StorageFixture fixture = openFixture()) {
       continuityId = fixture.log.getContinuityId();
       fillThreeSegments(fixture);
     }
     Path segment = Collections.max(findFiles("log/.*\\.log"));
-    if (isTruncated) {
-      Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), 4096));
-    } else {
-      Files.delete(segment);
+    switch (damage) {
+      case "truncated" -> Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), 4096));
+      case "zeroed" -> Files.write(segment, new byte[(int) Files.size(segment)]);
+      default -> Files.delete(segment);
     }
     assertStartsEmpty(continuityId);
   }

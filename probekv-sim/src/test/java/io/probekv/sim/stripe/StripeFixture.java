@@ -8,6 +8,7 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
@@ -26,8 +27,13 @@ abstract class StripeFixture {
   final Key counter = Key.of("{merchant}:balance");
 
   StripeFixture(int serverCount, int shardCount, NodeSettings settings) {
+    this(serverCount, shardCount, settings, ClusterVersions.getNewestSupported());
+  }
+
+  StripeFixture(int serverCount, int shardCount, NodeSettings settings, int clusterVersion) {
     cluster =
-        SimCluster.startCluster(1, new SimCluster.Settings(serverCount, shardCount, 1, settings));
+        SimCluster.startCluster(
+            1, new SimCluster.Settings(serverCount, shardCount, 1, settings), clusterVersion);
     simulator = cluster.getSimulator();
   }
 
@@ -37,6 +43,14 @@ abstract class StripeFixture {
 
   final SimServer getLeader(Key key) {
     return cluster.getLeader(getShardId(key));
+  }
+
+  /** Kills and returns a follower of the counter's home shard that coordinates no test's commit. */
+  final SimServer killHomeFollower() {
+    SimServer follower = cluster.getServer(getLeader(counter).getId() == 3 ? 2 : 3);
+    follower.kill();
+    simulator.runForMs(3000);
+    return follower;
   }
 
   /** Returns the bytes that the leader of {@code part}, a home key or a stripe, has applied. */

@@ -11,6 +11,7 @@ import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimConnection;
+import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,13 +40,30 @@ final class StripePlanningTest extends StripeFixture {
     runLoad(4000, false);
     simulator.runForMs(300_000);
     assertThat(countStripes()).isEqualTo(7);
-    for (int i = 0; i < 20; i++) {
+
+    lockRepeatedly(20);
+    assertThat(countStripes()).isZero();
+  }
+
+  @Test
+  void mergeWaitsForEveryReplicaOfTheHomeKey() {
+    runLoad(4000, false);
+    SimServer follower = killHomeFollower();
+    lockRepeatedly(60);
+    assertThat(countStripes()).isEqualTo(7);
+
+    follower.start();
+    lockRepeatedly(60);
+    assertThat(countStripes()).isZero();
+  }
+
+  private void lockRepeatedly(int count) {
+    for (int i = 0; i < count; i++) {
       SimTransaction settlement = beginTransaction();
       cluster.awaitReply(settlement.readForUpdate(counter));
       assertThat(cluster.awaitReply(settlement.commit())).isEqualTo(OK);
       simulator.runForMs(45);
     }
-    assertThat(countStripes()).isZero();
   }
 
   @Test

@@ -40,6 +40,8 @@ public final class Applier implements ReplicatedLog {
     void confirmLeadership(Runnable onConfirmed);
 
     long getIndexOnAllMembers();
+
+    boolean areAllVotersStreaming();
   }
 
   private final HostContext context;
@@ -301,6 +303,11 @@ public final class Applier implements ReplicatedLog {
   @Override
   public long getIndexOnAllMembers() {
     return proposer == null ? 0 : proposer.getIndexOnAllMembers();
+  }
+
+  @Override
+  public boolean areAllVotersStreaming() {
+    return proposer != null && proposer.areAllVotersStreaming();
   }
 
   @Override

@@ -125,6 +125,14 @@ public final class LeaderState implements Applier.Proposer {
   }
 
   @Override
+  public boolean areAllVotersStreaming() {
+    return replicator
+        .streamSenders()
+        .filter(sender -> log.getMembership().isVoter(sender.peerId))
+        .allMatch(LogSender::isStreaming);
+  }
+
+  @Override
   public long appendCommand(byte[] command) {
     return replicator.appendEntry(EntryTypes.COMMAND, command);
   }

@@ -150,6 +150,19 @@ public final class LogSender {
         && (inFlight.isEmpty() || context.getNowMs() - inFlight.getFirst().sentAtMs() <= limitMs);
   }
 
+  /**
+   * Returns whether new entries reach the peer. Unlike {@link #isCaughtUp}, it tolerates a busy
+   * one.
+   */
+  public boolean isStreaming() {
+    return !isProbing
+        && nextIndex > getLastDueIndex()
+        && getReplyAgeMs() <= Timeouts.LEADER_CONTACT_MS
+        && !context.loop.isUnreachable(peerId)
+        && (inFlight.isEmpty()
+            || context.getNowMs() - inFlight.getFirst().sentAtMs() <= Timeouts.UNRESPONSIVE_MS);
+  }
+
   public ReplicaStatus.Follower getStatus() {
     return new ReplicaStatus.Follower(
         peerId,

@@ -23,28 +23,34 @@ public final class StripeConfirmer {
   public StripeConfirmer(LeaderContext context) {
     this.context = context;
     index = context.state.getData().getStripeIndex();
+    // Otherwise each restart of a rolling upgrade would send all credits to their home keys.
+    index.confirmLocally(index.listKeys(0, Key.SLOT_COUNT));
   }
 
   /** Returns how many stripes of {@code key} may take credits. */
   public int getUsableCount(Key key) {
-    return isEnabled()
-        ? index.getConfirmedCount(key)
-        : index.getStripeCounts().getOrDefault(key, 0);
+    return isEnabled() ? index.getConfirmedCount(key) : index.getLocallyConfirmedCount(key);
   }
 
   public void tick() {
-    if (isLoggingConfirmation || !isEnabled()) {
+    if (isLoggingConfirmation) {
       return;
     }
     if (requiredIndex == 0) {
-      if (index.selectCandidates()) {
-        // This entry follows the outcomes that listed the candidates, even under an earlier leader.
-        context.log.appendLazily(new ShardCommand.ConfirmStripes(List.of()));
+      if (index.selectCandidates(this::getUsableCount)) {
+        if (isEnabled()) {
+          // This entry follows the candidates' outcomes, even those of an earlier leader.
+          context.log.appendLazily(new ShardCommand.ConfirmStripes(List.of()));
+        }
         context.log.flushCommands();
         requiredIndex = context.log.getLastProposedIndex();
       }
     } else if (context.replica.getIndexOnAllMembers() >= requiredIndex) {
       requiredIndex = 0;
+      if (!isEnabled()) {
+        index.confirmLocally(index.listCandidates());
+        return;
+      }
       isLoggingConfirmation = true;
       context.log.appendCommand(
           new ShardCommand.ConfirmStripes(index.listCandidates()),

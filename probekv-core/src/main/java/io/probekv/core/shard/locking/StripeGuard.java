@@ -63,7 +63,8 @@ public final class StripeGuard {
             context.environment.stripeSettings,
             stripeCounts,
             this::countLeasableStripes,
-            readCounter);
+            readCounter,
+            context.replica::areAllVotersStreaming);
   }
 
   public StripePlanner getPlanner() {

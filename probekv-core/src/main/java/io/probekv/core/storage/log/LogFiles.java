@@ -19,6 +19,16 @@ public interface LogFiles {
 
   void syncSegment(int segment);
 
+  /** Durably records that {@code segment} has a synced frame. Returns false if the disk is full. */
+  default boolean markSegmentWritten(int segment) {
+    return true;
+  }
+
+  /** Returns the highest segment that was marked as written, or 0 if there is no such record. */
+  default int getLastWrittenSegment() {
+    return 0;
+  }
+
   /**
    * Returns up to {@code maxLength} bytes, fewer at the end of the file and none if the segment is
    * deleted. Any thread may call it.

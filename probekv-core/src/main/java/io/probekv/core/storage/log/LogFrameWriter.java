@@ -106,7 +106,7 @@ final class LogFrameWriter {
    */
   boolean writeSummaryIfNeeded() {
     if (started && index.getEndOffset() > 0) {
-      return true;
+      return files.markSegmentWritten(index.getLastSegment());
     }
     if (index.getLastSegment() == 0 && !addSegment()) {
       return false;
@@ -119,7 +119,7 @@ final class LogFrameWriter {
     }
     syncFrame();
     started = true;
-    return true;
+    return files.markSegmentWritten(index.getLastSegment());
   }
 
   /**

@@ -42,6 +42,13 @@ final class LogRecovery {
       }
       replaySegment(segments[i], files.readBytes(segments[i], 0, Integer.MAX_VALUE));
     }
+    if (index.getLastSegment() - (index.getEndOffset() == 0 && segments.length > 0 ? 1 : 0)
+        < files.getLastWrittenSegment()) {
+      throw new DamagedStorageException(
+          "log segment "
+              + files.getLastWrittenSegment()
+              + " is missing or has lost all its frames");
+    }
     for (GroupIndex group : index.getGroups()) {
       if (group.getFirstUnreleasedIndex() < group.getFirstIndex()) {
         throw new DamagedStorageException(
