@@ -111,11 +111,15 @@ final class ReplicaAgent {
         group,
         meter.measureRate(nowMs, commitCount),
         listCurrentVoters(status),
-        status.followers().stream()
-            .filter(follower -> follower.replyAgeMs() >= LEARNER_TIMEOUT_MS)
-            .map(ReplicaStatus.Follower::serverId)
-            .filter(status.membership()::isLearner)
-            .toList());
+        listSilentLearners(status));
+  }
+
+  private static List<Integer> listSilentLearners(ReplicaStatus status) {
+    return status.followers().stream()
+        .filter(follower -> follower.replyAgeMs() >= LEARNER_TIMEOUT_MS)
+        .map(ReplicaStatus.Follower::serverId)
+        .filter(status.membership()::isLearner)
+        .toList();
   }
 
   private static List<Integer> listCurrentVoters(ReplicaStatus status) {
@@ -171,7 +175,11 @@ final class ReplicaAgent {
     int surplusLearnerId = findFirstNotIn(members.learners(), target.replicas());
     int missingVoterId = findFirstNotIn(target.replicas(), members.voters());
     List<Integer> jointSuccessor = chooseJointSuccessor(status, target.replicas());
-    if (surplusLearnerId != 0) {
+    int successorId = findFirstNotIn(listCurrentVoters(status), List.of(status.serverId()));
+    if (successorId != 0 && listSilentLearners(status).contains(surplusLearnerId)) {
+      // The successor removes the learner, and may reach it if the move is repeated.
+      replicas.transferLeadership(groupId, successorId);
+    } else if (surplusLearnerId != 0) {
       replicas.removeMember(groupId, surplusLearnerId);
     } else if (missingVoterId == 0) {
       removeSurplusVoter(status, target.replicas());

@@ -43,7 +43,7 @@ public final class ReportTable {
   private static final int SPARE_CAPACITY_PERCENT = 33;
 
   /** How long a server gets no replica after a leader could not reach it for one. */
-  private static final long RECEIVER_EXCLUSION_MS = 60_000;
+  private static final long RECEIVER_EXCLUSION_MS = 10_000;
 
   private static final class ServerEntry {
     long excludedUntilMs = Long.MIN_VALUE;
