@@ -13,6 +13,9 @@ key is never written twice, and its absence is a conflict unless its own TTL is 
 that a range's batches with TTLs no longer overlap. A marker key for each batch was rejected: two billion keys would
 need two million of them.
 
+**A creation hid a deletion.** A later test deleted one loaded key and created an unloaded one with the backup's value, so
+the count matched (`checks/bugs/backup/resume-recreates-deleted-key.py`). The marker now also sums 24-bit hashes of the keys.
+
 A key whose TTL is within the restore's age may have expired, so its deletion before the comparison is kept but fails nothing.
 
 Tests: `RestoreProcessTest.writeAfterTheComparisonFailsTheRestore`, `resumeDoesNotWriteALoadedKeyAgain`,

@@ -263,6 +263,18 @@ final class RestoreProcessTest {
   }
 
   @Test
+  void resumeNamesTheReleaseOfAMarkerWithoutARunId() throws Exception {
+    killRestoreAfterFirstBatch(backupFile);
+    client.write(
+        scanEntries().stream()
+            .map(ScanEntry::key)
+            .filter(key -> key.toString().endsWith(":run"))
+            .map(Write.Delete::new)
+            .toList());
+    assertThat(runRestore("--resume").assertExitCode(1).errors()).contains("release 1.0.0");
+  }
+
+  @Test
   void argumentThatTheLocaleCouldNotDecodeIsRefused() {
     assertThat(runRestore("--prefix", "m\uFFFD").assertExitCode(2).errors()).contains("locale");
   }

@@ -121,6 +121,7 @@ final class BackupLoader {
       List<byte @Nullable []> values,
       long endProgress) {
     long persistentKeyCount = 0;
+    long hashSum = 0;
     // The batches of a resumed restore can have other bounds, so only a suffix may be new.
     long unloadedCount =
         endProgress != 0
@@ -134,6 +135,7 @@ final class BackupLoader {
       if (entry.isPersistent() && values.get(i) == null) {
         transaction.write(entry.toWrite());
         persistentKeyCount++;
+        hashSum += RestoreMarker.hashKey(entry.key());
       } else if (!entry.isPersistent() && unloadedCount-- > 0) {
         if (values.get(i) != null) {
           throw RestoreAudit.createConflict("key " + entry.key() + " was written");
@@ -143,6 +145,7 @@ final class BackupLoader {
     }
     if (persistentKeyCount > 0) {
       transaction.add(marker.getCounterKey(), persistentKeyCount);
+      transaction.add(marker.getHashSumKey(), hashSum);
     }
     return persistentKeyCount;
   }

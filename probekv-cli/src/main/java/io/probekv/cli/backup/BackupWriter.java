@@ -11,9 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
 import java.util.Set;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends blocks to a backup file. Each block's checksum also covers all earlier blocks, so their
@@ -55,6 +58,20 @@ final class BackupWriter {
         file,
         Set.of(creation, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  /** Returns what identifies the file at the path {@code file}, or null if there is none. */
+  static @Nullable Object findFileKey(Path file) throws IOException {
+    return Files.exists(file)
+        ? Files.readAttributes(file, BasicFileAttributes.class).fileKey()
+        : null;
+  }
+
+  /** Blocks go to an open file, whereas a manifest and a rename use its path. */
+  static void requireUnmovedFile(Path file, @Nullable Object openFileKey) throws IOException {
+    if (!Objects.equals(findFileKey(file), openFileKey)) {
+      throw new IOException(file + " was moved or deleted; resume the backup at its new path");
+    }
   }
 
   /** Opens and locks {@code lockFile}, or throws if another backup to {@code target} holds it. */

@@ -6,7 +6,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -102,25 +101,10 @@ final class DirectoryDestination extends BackupDestination {
 
   private void syncFile(FileChannel file, Manifest manifest) throws IOException {
     file.force(true);
-    requireUnmovedFile();
+    Path path = Manifest.getDataFile(directory, fileCount);
+    BackupWriter.requireUnmovedFile(path, openFileKey);
     manifest.writeTo(directory);
-    requireUnmovedFile();
-  }
-
-  /**
-   * The manifest is written by path, so it describes the open file only while that has its path.
-   */
-  private void requireUnmovedFile() throws IOException {
-    Path file = Manifest.getDataFile(directory, fileCount);
-    if (!Files.exists(file) || !Objects.equals(readFileKey(), openFileKey)) {
-      throw new IOException(file + " was moved or deleted; resume the backup at its new path");
-    }
-  }
-
-  private @Nullable Object readFileKey() throws IOException {
-    return Files.readAttributes(
-            Manifest.getDataFile(directory, fileCount), BasicFileAttributes.class)
-        .fileKey();
+    BackupWriter.requireUnmovedFile(path, openFileKey);
   }
 
   @Override
@@ -134,7 +118,7 @@ final class DirectoryDestination extends BackupDestination {
   private void startFile(BackupState state) throws IOException {
     FileChannel next = BackupWriter.createPrivateFile(Manifest.getDataFile(directory, ++fileCount));
     channel = next;
-    openFileKey = readFileKey();
+    openFileKey = BackupWriter.findFileKey(Manifest.getDataFile(directory, fileCount));
     setOutput(state, BackupWriter.startFile(Channels.newOutputStream(next), state.header()));
   }
 

@@ -18,6 +18,7 @@ final class FileDestination extends BackupDestination {
   private final Path lockFile;
   private final FileChannel lock;
   private final FileChannel channel;
+  private final @Nullable Object partialFileKey;
 
   FileDestination(Path file) throws IOException {
     super(file.toString());
@@ -33,6 +34,7 @@ final class FileDestination extends BackupDestination {
     lock = BackupWriter.lockFile(lockFile, file);
     try {
       channel = openPartialFile(partialFile);
+      partialFileKey = BackupWriter.findFileKey(partialFile);
     } catch (IOException e) {
       lock.close();
       throw e;
@@ -120,6 +122,7 @@ final class FileDestination extends BackupDestination {
   void publishFile() throws IOException {
     // The rename would replace a file that was created during the backup.
     requireAbsentFile();
+    BackupWriter.requireUnmovedFile(partialFile, partialFileKey);
     DurableFiles.moveAtomically(partialFile, file);
   }
 

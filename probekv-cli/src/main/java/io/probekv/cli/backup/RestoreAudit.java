@@ -34,6 +34,7 @@ final class RestoreAudit {
   private final RangeReader reader;
   private final boolean isLoadComplete;
   private long persistentKeyCount;
+  private long hashSum;
 
   /**
    * The loaded keys with a TTL minus those read so far. It is negative at one that is not loaded.
@@ -105,7 +106,10 @@ final class RestoreAudit {
 
   /** What one range's comparison leaves to be checked against the marker. */
   private record Totals(
-      long persistentKeyCount, long maxTtlDifferenceMs, @Nullable Key maxTtlDifferenceKey) {}
+      long persistentKeyCount,
+      long hashSum,
+      long maxTtlDifferenceMs,
+      @Nullable Key maxTtlDifferenceKey) {}
 
   private static OptionalLong findCount(List<ScanEntry> markerEntries, Key key) {
     return markerEntries.stream()
@@ -131,7 +135,7 @@ final class RestoreAudit {
       progress.recordKeys(page.entries().size());
     }
     skipToKey(null);
-    return new Totals(persistentKeyCount, maxTtlDifferenceMs, maxTtlDifferenceKey);
+    return new Totals(persistentKeyCount, hashSum, maxTtlDifferenceMs, maxTtlDifferenceKey);
   }
 
   private void checkEntry(BackupEntry actual) throws IOException {
@@ -141,7 +145,10 @@ final class RestoreAudit {
         || (!expected.isPersistent() && unreadLoadedCount < 0)) {
       throw createConflict("key " + actual.key() + " was written");
     }
-    persistentKeyCount += expected.isPersistent() ? 1 : 0;
+    if (expected.isPersistent()) {
+      persistentKeyCount++;
+      hashSum += RestoreMarker.hashKey(expected.key());
+    }
     recordRemainingTtl(expected, actual.ttlMs());
   }
 
@@ -171,7 +178,9 @@ final class RestoreAudit {
       }
     }
     if (findCount(markerEntries, marker.getCounterKey()).orElse(-1)
-        != totals.stream().mapToLong(Totals::persistentKeyCount).sum()) {
+            != totals.stream().mapToLong(Totals::persistentKeyCount).sum()
+        || findCount(markerEntries, marker.getHashSumKey()).orElse(0)
+            != totals.stream().mapToLong(Totals::hashSum).sum()) {
       throw createConflict("keys were created or deleted");
     }
   }

@@ -113,8 +113,14 @@ public final class RestoreCommand implements Callable<Integer> {
     int threadCount = cluster.getThreadCount(client, ClusterAccess.RESTORE_THREADS_PER_SERVER);
     RestoreMarker marker = new RestoreMarker(point);
     if (isStarted) {
+      long earlierLeaseId = client.getLong(marker.getRunKey().toString());
+      if (earlierLeaseId == 0) {
+        throw new IllegalStateException(
+            "release 1.0.0 or earlier began this restore; resume it with that release's command");
+      }
       RestoreAudit.checkCluster(client, point, /* isLoadComplete= */ false, threadCount, messages);
       writeMarker(client, marker, Objects::nonNull, List.of(marker.createRunWrite()));
+      client.getFeedAdmin().setLease(earlierLeaseId, false);
     } else {
       requireNoKeys(client, point.prefix);
       writeMarker(

@@ -25,12 +25,14 @@ final class RestoreMarker {
   private final Key startTimeKey;
   private final Key progressPrefix;
   private final Key runKey;
-  private final byte[] runId = Decimals.formatLong(new SecureRandom().nextLong());
+  private final Key hashSumKey;
+  private final byte[] runId = Decimals.formatLong(new SecureRandom().nextLong() | 1);
 
   RestoreMarker(RestorePoint point) {
     String name = formatBackupName(point.index.getState().header(), point.prefix) + point.timestamp;
     counterKey = Key.of(name);
     startTimeKey = Key.of(name + ":start-time");
+    hashSumKey = Key.of(name + ":hash-sum");
     runKey = Key.of(name + ":run");
     progressPrefix = Key.of(name + ":range-");
   }
@@ -61,14 +63,26 @@ final class RestoreMarker {
   boolean isOwnKey(Key key) {
     return key.equals(counterKey)
         || key.equals(runKey)
+        || key.equals(hashSumKey)
         || key.equals(startTimeKey)
         || key.startsWith(progressPrefix);
   }
 
-  /** It is the same after a resume, which so releases the lease of an interrupted run. */
   long getLeaseId() {
-    // The ids of backups are odd.
-    return 2 * (Integer.toUnsignedLong(BlockReader.computeChecksum(counterKey.getBytes())) + 1);
+    return Decimals.parseLong(runId).orElseThrow();
+  }
+
+  /**
+   * Holds the sum of {@link #hashKey} over the persistent keys, in which a created and a deleted
+   * key do not cancel.
+   */
+  Key getHashSumKey() {
+    return hashSumKey;
+  }
+
+  /** Has 24 bits, so that no sum overflows. */
+  static long hashKey(Key key) {
+    return Integer.toUnsignedLong(BlockReader.computeChecksum(key.getBytes())) >>> Byte.SIZE;
   }
 
   /**
