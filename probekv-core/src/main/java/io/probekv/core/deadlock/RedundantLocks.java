@@ -6,7 +6,6 @@ import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.Waiter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,7 +58,12 @@ final class RedundantLocks {
   }
 
   private final Set<Waiter> requiredWaiters = new LinkedHashSet<>();
+  private final PairLimit limit;
   private long lastSerial;
+
+  RedundantLocks(PairLimit limit) {
+    this.limit = limit;
+  }
 
   /**
    * Returns those of {@code awaitedLocks} that are not redundant. Holds up to {@code stalledSerial}
@@ -69,13 +73,11 @@ final class RedundantLocks {
     this.lastSerial = lastSerial;
     requiredWaiters.clear();
     KnownPairs pairs = new KnownPairs(stalledSerial);
-    List<Lock> locks = new ArrayList<>();
-    for (Lock lock : awaitedLocks) {
-      if (selectWaiters(lock, pairs)) {
-        locks.add(lock);
-      }
-    }
-    return locks;
+    awaitedLocks.forEach(lock -> selectWaiters(lock, pairs));
+    limit.limitWaiters(requiredWaiters);
+    return awaitedLocks.stream()
+        .filter(lock -> lock.getWaitersAndIntents().stream().anyMatch(this::isRequired))
+        .toList();
   }
 
   /** Returns whether {@code waiter} arrived after the last selection. */
@@ -87,21 +89,18 @@ final class RedundantLocks {
     return waiter.isOnlyWaiterOfOwner() || requiredWaiters.contains(waiter);
   }
 
-  private boolean selectWaiters(Lock lock, KnownPairs pairs) {
+  private void selectWaiters(Lock lock, KnownPairs pairs) {
     Int2LongMap holders = null;
-    boolean isRequired = false;
+
     for (Waiter waiter : lock.getWaitersAndIntents()) {
       if (waiter.isOnlyWaiterOfOwner()) {
-        isRequired = true;
         continue;
       }
       holders = holders == null ? createHolderBitmap(lock, pairs) : holders;
       if (pairs.addPairs(waiter, holders)) {
         requiredWaiters.add(waiter);
-        isRequired = true;
       }
     }
-    return isRequired;
   }
 
   private static Int2LongMap createHolderBitmap(Lock lock, KnownPairs pairs) {

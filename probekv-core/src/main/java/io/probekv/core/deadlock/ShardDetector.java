@@ -55,6 +55,7 @@ public final class ShardDetector {
   private final ShortcutJoiner joiner;
   private final StalledLockMonitor monitor;
   private final ProbeBudget probeBudget;
+  private final PairLimit pairLimit = new PairLimit();
   private final Counter reorderCounter;
   private final List<LockOwner> newHolders = new ArrayList<>();
 
@@ -65,7 +66,7 @@ public final class ShardDetector {
     this.graph = new LocalWaitGraph(loop.getServerId(), shardId, table, host::findOwner);
     this.probeBudget = new ProbeBudget(loop);
     this.joiner = new ShortcutJoiner(loop, graph.getTableId());
-    this.monitor = new StalledLockMonitor(loop, table, graph, joiner);
+    this.monitor = new StalledLockMonitor(loop, table, graph, joiner, pairLimit);
     this.reorderCounter = loop.getMeters().counter("probekv.deadlock.reorders");
     table.setHandoverListener(this::recordHandover);
   }
@@ -280,6 +281,7 @@ public final class ShardDetector {
         return new DetectorMessage.CheckResult(check.checkId(), false);
       }
       members.add(member);
+      pairLimit.recordConfirmedEdge(waiter);
       waitedMs = Math.min(waitedMs, loop.getMonotonicMs() - waiter.getQueuedAtMs());
     }
     return new DetectorMessage.CheckResult(check.checkId(), true, members, waitedMs);

@@ -39,7 +39,7 @@ final class StalledLockMonitor {
   private final LocalWaitGraph graph;
   private final Counter shortcutCounter;
   private final ShortcutJoiner joiner;
-  private final RedundantLocks redundantLocks = new RedundantLocks();
+  private final RedundantLocks redundantLocks;
 
   // Holds up to stalledSerial are stalled, and those up to sampledSerial will be at nextSampleMs.
   private long stalledSerial;
@@ -48,12 +48,18 @@ final class StalledLockMonitor {
   private long nextRefreshMs;
   private long round;
 
-  StalledLockMonitor(Loop loop, LockTable<?> table, LocalWaitGraph graph, ShortcutJoiner joiner) {
+  StalledLockMonitor(
+      Loop loop,
+      LockTable<?> table,
+      LocalWaitGraph graph,
+      ShortcutJoiner joiner,
+      PairLimit pairLimit) {
     this.loop = loop;
     this.table = table;
     this.graph = graph;
     this.shortcutCounter = Shortcuts.getSentCounter(loop);
     this.joiner = joiner;
+    this.redundantLocks = new RedundantLocks(pairLimit);
   }
 
   void tick() {

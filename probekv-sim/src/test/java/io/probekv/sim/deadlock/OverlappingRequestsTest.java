@@ -6,6 +6,7 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +43,20 @@ class OverlappingRequestsTest {
     assertThat(fixture.cluster.sumCounters("probekv.deadlock.shortcuts")).isLessThan(maxCount);
     assertThat(fixture.getDetectorMessageCount()).isLessThan(maxCount);
     fixture.assertNoLeaks();
+  }
+
+  @Test
+  void burstOfManyRequestsCostsFewShortcutsPerLock() {
+    int requestKeyCount = 300;
+    List<ScriptedTransaction> burst =
+        Stream.generate(fixture::beginTransaction).limit(400).toList();
+    for (ScriptedTransaction transaction : burst) {
+      Key[] keys = LockingLoad.drawKeys(fixture.simulator.getRandom(), requestKeyCount, 20_000);
+      ScriptedTransaction.runOnGrant(transaction.lockExclusive(keys), transaction::commitWrites);
+    }
+    assertThat(fixture.awaitErrorCodes(burst).get(0)).isNull();
+    assertThat(fixture.cluster.sumCounters("probekv.deadlock.shortcuts"))
+        .isLessThan(2L * requestKeyCount * burst.size());
   }
 
   private Key[] drawKeys() {
