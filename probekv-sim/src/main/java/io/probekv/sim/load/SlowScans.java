@@ -21,7 +21,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Scans that last through several faults. Each must equal the feed's replay to its timestamp. */
+/**
+ * Scans that last through several faults. Each must equal the feed's replay to its timestamp. After
+ * its first page, it may fail only in an outage that outlasts its retry timeout.
+ */
 final class SlowScans {
   private static final int SCANNER_COUNT = 2;
   private static final int PAGE_KEYS = 4;
@@ -31,6 +34,7 @@ final class SlowScans {
   private final Simulator simulator;
   private final ProbeKvClient client;
   private final List<Scan> finishedScans = new ArrayList<>();
+  private final List<String> unexpectedFailures = new ArrayList<>();
   private int failedCount;
   private int runningCount = SCANNER_COUNT;
   private boolean isStopped;
@@ -42,21 +46,34 @@ final class SlowScans {
     int pageCount;
 
     void readPage(byte[] cursor) {
+      long startMs = simulator.getNowMs();
       var unused =
           transaction
               .scanPage(
                   Key.of(""),
                   cursor,
                   pageCount < PAUSE_COUNT ? PAGE_KEYS : Limits.MAX_SCAN_PAGE_KEYS)
-              .whenComplete((page, error) -> handlePage(page));
+              .whenComplete(
+                  (page, error) -> {
+                    if (error != null && pageCount > 0) {
+                      recordFailure(error, simulator.getNowMs() - startMs);
+                    }
+                    handlePage(page);
+                  });
+    }
+
+    void recordFailure(Throwable error, long elapsedMs) {
+      failedCount++;
+      if (elapsedMs < TransactionOptions.READ_ONLY.retryTimeout().toMillis()) {
+        unexpectedFailures.add(
+            "page " + (pageCount + 1) + " after " + elapsedMs + " ms: " + error.getMessage());
+      }
     }
 
     /** {@code page} is null after a failure. */
     void handlePage(ScanPage page) {
       long pauseMs = simulator.getRandom().nextLong(MAX_PAUSE_MS);
-      if (page == null) {
-        failedCount += pageCount > 0 ? 1 : 0;
-      } else {
+      if (page != null) {
         pageCount++;
         entries.addAll(page.entries());
         timestamps.add(page.snapshotTimestamp());
@@ -86,6 +103,7 @@ final class SlowScans {
   }
 
   void checkScans(List<FeedCommit> commits, Key prefix, Coverage coverage) {
+    assertThat(unexpectedFailures).as("scans that lost their snapshot").isEmpty();
     for (Scan scan : finishedScans) {
       assertThat(scan.timestamps).hasSize(1);
       long timestamp = scan.timestamps.iterator().next();

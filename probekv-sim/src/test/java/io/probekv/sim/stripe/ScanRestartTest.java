@@ -162,6 +162,24 @@ final class ScanRestartTest extends StripeFixture {
   }
 
   @Test
+  void resumedScanSumsStripesInTheSlotsThatItHasPassed() {
+    assertThat(List.of(1, 2, 3))
+        .anyMatch(index -> counter.getStripe(index).getSlot() < counter.getSlot());
+    List<String> expected = new Scan("", false).readAllPages();
+    Scan scan = new Scan("", false);
+    assertThat(scan.entries).noneMatch(entry -> entry.startsWith(counter + "="));
+
+    for (int round = 1; scan.cursor != null; round++) {
+      rewriteKeys(round);
+      cluster.getServers().forEach(SimServer::kill);
+      cluster.getServers().forEach(SimServer::start);
+      scan.readPage();
+    }
+
+    assertThat(scan.entries).isEqualTo(expected);
+  }
+
+  @Test
   void commitSucceedsWithoutTheCoordinator() {
     Scan scan = new Scan("", false);
     cluster.getServers().forEach(SimServer::kill);
