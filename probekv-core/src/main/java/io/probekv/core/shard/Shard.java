@@ -22,6 +22,7 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -320,7 +321,11 @@ public final class Shard implements StateMachine {
     }
   }
 
-  void tick() {
+  void tick(long periodMs) {
+    // Only a leader logs renewals, and only from this cluster version on.
+    if (getLeaderId() != 0 && environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND) {
+      state.getData().getRetainedSnapshots().advanceLeaseAges(periodMs);
+    }
     if (leader != null) {
       leader.tick();
     }

@@ -201,7 +201,7 @@ public final class ShardHost {
             .filter(Objects::nonNull)
             .map(ShardLeader::getLocks)
             .toList());
-    shards.values().forEach(Shard::tick);
+    shards.values().forEach(shard -> shard.tick(TICK_MS));
     long feedBytes =
         FeedLog.computeMaxBytes(
             environment.keyLoader.getStore().getFreeDiskBytes(),

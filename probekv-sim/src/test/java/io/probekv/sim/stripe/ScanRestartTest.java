@@ -237,6 +237,34 @@ final class ScanRestartTest extends StripeFixture {
   }
 
   @Test
+  void failoverDoesNotExtendAnAbandonedLease() {
+    new Scan("", false);
+    cluster.getServers().forEach(SimServer::kill);
+    cluster.getServers().forEach(SimServer::start);
+    simulator.runForMs(ShardMessage.SetSnapshotLease.DURATION_MS - 20_000);
+
+    getLeader(counter).kill();
+
+    simulator.runForMs(19_000);
+    assertThat(countRetainedSnapshots()).isEqualTo(8);
+    simulator.runForMs(6000);
+    assertThat(countRetainedSnapshots()).isZero();
+  }
+
+  @Test
+  void leaseDoesNotExpireWithoutALeader() {
+    new Scan("", false);
+    Runnable removeFilter = cluster.getNetwork().addFilter(sent -> sent.from() == sent.to());
+    simulator.runForMs(ShardMessage.SetSnapshotLease.DURATION_MS + 5000);
+
+    removeFilter.run();
+    cluster.waitUntilHealthy();
+    simulator.runForMs(5000);
+
+    assertThat(countRetainedSnapshots()).isEqualTo(12);
+  }
+
+  @Test
   void scanOfOnePageRetainsNothing() {
     AsyncTransaction transaction = client.beginAsyncTransaction(TransactionOptions.READ_ONLY);
     for (int limit : new int[] {PAGE_KEYS, Limits.MAX_SCAN_PAGE_KEYS}) {
@@ -285,6 +313,7 @@ final class ScanRestartTest extends StripeFixture {
 
   private int countRetainedSnapshots() {
     return cluster.getServers().stream()
+        .filter(SimServer::isRunning)
         .flatMap(server -> server.getNodes().stream())
         .flatMap(node -> node.getShardHost().getShards().stream())
         .mapToInt(Shard::countRetainedSnapshots)

@@ -47,6 +47,9 @@ public final class RetainedSnapshots {
     /** The store's writer adds to it. */
     final AtomicLong storedBytes = new AtomicLong();
 
+    /** At most the time since the last logged renewal. It is not stored. */
+    long leaseAgeMs;
+
     Entry(RetainedSnapshot snapshot) {
       this.snapshot = snapshot;
     }
@@ -134,6 +137,23 @@ public final class RetainedSnapshots {
         entry.pendingValues.put(keys.get(i), new PendingValue(encodeValue(values.get(i)), true));
       }
     }
+  }
+
+  public void advanceLeaseAges(long elapsedMs) {
+    for (Entry entry : entries) {
+      entry.leaseAgeMs += elapsedMs;
+    }
+  }
+
+  public void resetLeaseAge(long id) {
+    Entry entry = findEntry(id);
+    if (entry != null) {
+      entry.leaseAgeMs = 0;
+    }
+  }
+
+  public long getLeaseAgeMs(long id) {
+    return Objects.requireNonNull(findEntry(id)).leaseAgeMs;
   }
 
   public void dropSnapshot(long id) {

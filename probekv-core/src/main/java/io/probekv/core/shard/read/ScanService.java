@@ -19,6 +19,7 @@ import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -65,7 +66,6 @@ public final class ScanService {
 
   private final Set<CallId> startingCalls = new HashSet<>();
 
-  /** A new leader grants each snapshot a whole lease. */
   private final Map<Long, Lease> leasesBySnapshot = new HashMap<>();
 
   public ScanService(
@@ -81,7 +81,12 @@ public final class ScanService {
     data = context.state.getData();
     retainedSnapshots = data.getRetainedSnapshots();
     leadershipTimestamp = context.clock.getLatestTimestamp();
-    retainedSnapshots.listSnapshots().forEach(this::renewLease);
+    retainedSnapshots
+        .listSnapshots()
+        .forEach(
+            snapshot ->
+                grantLease(
+                    snapshot, SUSPENSION_DELAY_MS, retainedSnapshots.getLeaseAgeMs(snapshot.id())));
   }
 
   public void pinSnapshot(ShardMessage.PinSnapshot pin) {
@@ -237,7 +242,7 @@ public final class ScanService {
             List.of(),
             call.leaseId());
     startingCalls.add(callId);
-    renewLease(snapshot);
+    grantLease(snapshot, SUSPENSION_DELAY_MS, 0);
     context.log.appendCommand(
         new ShardCommand.StartSnapshot(snapshot),
         () ->
@@ -375,15 +380,20 @@ public final class ScanService {
     }
   }
 
-  private void renewLease(RetainedSnapshot snapshot) {
-    renewLease(snapshot, SUSPENSION_DELAY_MS);
+  private void renewLease(RetainedSnapshot snapshot, long suspensionDelayMs) {
+    grantLease(snapshot, suspensionDelayMs, 0);
+    if (environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND) {
+      context.log.appendCommand(
+          new ShardCommand.RenewSnapshotLease(snapshot.id()), CommandLog.NO_CALLBACK);
+    }
   }
 
-  private void renewLease(RetainedSnapshot snapshot, long suspensionDelayMs) {
+  private void grantLease(RetainedSnapshot snapshot, long suspensionDelayMs, long ageMs) {
     long nowMs = context.loop.getMonotonicMs();
     leasesBySnapshot.put(
         snapshot.id(),
-        new Lease(nowMs + suspensionDelayMs, nowMs + ShardMessage.SetSnapshotLease.DURATION_MS));
+        new Lease(
+            nowMs + suspensionDelayMs, nowMs + ShardMessage.SetSnapshotLease.DURATION_MS - ageMs));
   }
 
   private void dropSnapshot(long id) {

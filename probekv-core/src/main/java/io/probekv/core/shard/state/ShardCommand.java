@@ -184,6 +184,11 @@ public sealed interface ShardCommand {
   @Tag(21)
   record DropSnapshot(@Fixed long id) implements ShardCommand {}
 
+  /** Restarts the lease of the snapshot {@code id} for later leaders. */
+  @Tag(41)
+  @Since(ClusterVersions.SECOND)
+  record RenewSnapshotLease(@Fixed long id) implements ShardCommand {}
+
   /**
    * The leader's two clocks when it proposed this entry, which it starts. It tells the feed how
    * much of a gap between timestamps counted against TTLs.

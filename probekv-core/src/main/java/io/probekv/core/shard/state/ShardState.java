@@ -232,6 +232,8 @@ public final class ShardState {
           .completeSnapshot(completion.snapshot(), completion.keys(), completion.values());
     } else if (command instanceof ShardCommand.ConfirmStripes confirmation) {
       data.getStripeIndex().confirmStripes(confirmation.stripes());
+    } else if (command instanceof ShardCommand.RenewSnapshotLease renewal) {
+      data.getRetainedSnapshots().resetLeaseAge(renewal.id());
     } else if (command instanceof ShardCommand.DropSnapshot drop) {
       data.getRetainedSnapshots().dropSnapshot(drop.id());
     } else {
