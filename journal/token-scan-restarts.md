@@ -7,7 +7,7 @@ A model reader found it in [scan-restarts.md](scan-restarts.md). Only the Java c
 The token's server now does both, with the client's rules in `ScanRetention`.
 
 A long scan summed every striped counter before its first page, which would have made RESP's small pages slow again. A scan of all
-slots now sums each page's counters, and a resumption pins the slots that it has passed if it needs their stripes.
+slots now sums each page's counters, since its resumption pins all slots again.
 
 A restart of the token's own server still ends the token. A cursor could carry the snapshot to a new token, but programs that
 continue a cursor in a new transaction expect a new snapshot. That was not tried.

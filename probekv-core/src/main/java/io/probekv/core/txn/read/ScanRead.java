@@ -194,8 +194,7 @@ public final class ScanRead extends CoordinatorOperation {
   /** Pins the shards, reads the striped counters, and then reads the page. */
   private void continueScan() {
     Snapshot.Pin pin = snapshot.findPin(scan.getFirstSlot());
-    if ((pin == null || cursor.length == 0)
-        && sendMissingPins(listShardRanges(), resumedTimestamp != 0)) {
+    if ((pin == null || cursor.length == 0) && sendMissingPins()) {
       return;
     }
     if (!snapshot.hasTimestamp()) {
@@ -205,29 +204,19 @@ public final class ScanRead extends CoordinatorOperation {
       snapshot.setTimestamp(timestamp);
     }
     List<Key> counters = snapshot.listUnreadCounters(key -> key.startsWith(scan.prefix()));
-    // A resumed scan of all slots needs the stripes in the slots that it has passed.
-    if (resumedTimestamp != 0
-        && !counters.isEmpty()
-        && !scan.prefix().hasHashTag()
-        && sendMissingPins(listShardRanges(0, Key.SLOT_COUNT), false)) {
-      return;
-    }
     readCounters(
         counters.isEmpty() || canReadCountersLater() ? List.of() : counters,
         () -> prefetchCounters(() -> readPage(Objects.requireNonNull(pin))));
   }
 
   /**
-   * Returns whether every slot stays pinned. Otherwise the stripes' history may be gone by the page
-   * of their counter. Without a lease id, a server of the previous release might resume the scan,
-   * and pin only the remaining slots.
+   * Returns whether every slot stays pinned, after a resumption too. Otherwise the stripes' history
+   * may be gone by the page of their counter.
    */
   private boolean canReadCountersLater() {
     SnapshotLease lease = snapshot.getLease();
-    boolean retainsAllSlots =
-        coversAllSlots()
-            || (lease != null && (lease.isResumed() || lease.hasSlots(0, Key.SLOT_COUNT)));
-    return (!isLong || (leaseId != 0 && retainsAllSlots)) && !snapshot.mapAllSlots().isEmpty();
+    return (!isLong || coversAllSlots() || (lease != null && lease.hasSlots(0, Key.SLOT_COUNT)))
+        && !snapshot.mapAllSlots().isEmpty();
   }
 
   private void readCounters(List<Key> counters, Runnable continuation) {
@@ -299,8 +288,8 @@ public final class ScanRead extends CoordinatorOperation {
   }
 
   /** Returns whether any pin was missing. */
-  private boolean sendMissingPins(List<ShardRange> ranges, boolean isResumed) {
-    for (ShardRange range : ranges) {
+  private boolean sendMissingPins() {
+    for (ShardRange range : listShardRanges()) {
       Snapshot.Pin existing = snapshot.findPin(range.firstSlot());
       if (existing == null || existing.endSlot() < range.endSlot()) {
         ShardMessage.PinSnapshot pin =
@@ -311,7 +300,7 @@ public final class ScanRead extends CoordinatorOperation {
                 timestamp,
                 range.firstSlot(),
                 range.endSlot(),
-                isResumed,
+                resumedTimestamp != 0,
                 transaction.getQuotaUse().getConnectionPinCount());
         pinCallsByWaitId.put(pin.waitId(), pin);
         sendCall(pin);
@@ -380,18 +369,15 @@ public final class ScanRead extends CoordinatorOperation {
   }
 
   private List<ShardRange> listShardRanges() {
-    return listShardRanges(scan.getFirstSlot(), scan.getEndSlot());
-  }
-
-  private List<ShardRange> listShardRanges(int firstSlot, int endSlot) {
     return map.shards().stream()
-        .filter(shard -> shard.endSlot() > firstSlot && shard.firstSlot() < endSlot)
+        .filter(
+            shard -> shard.endSlot() > scan.getFirstSlot() && shard.firstSlot() < scan.getEndSlot())
         .map(
             shard ->
                 new ShardRange(
                     shard.id(),
-                    Math.max(firstSlot, shard.firstSlot()),
-                    Math.min(endSlot, shard.endSlot())))
+                    Math.max(scan.getFirstSlot(), shard.firstSlot()),
+                    Math.min(scan.getEndSlot(), shard.endSlot())))
         .toList();
   }
 

@@ -48,10 +48,6 @@ public final class SnapshotLease {
     isResumed = true;
   }
 
-  public boolean isResumed() {
-    return isResumed;
-  }
-
   public boolean hasSlots(int firstSlot, int endSlot) {
     return slots.nextClearBit(firstSlot) >= endSlot;
   }
