@@ -17,7 +17,7 @@ it while `accept-loss` offered it, and `--shards` then resumed the shard empty. 
 
 **Rejected.** If each accepting server appended the membership, different maps could give different entries at one position.
 
-**Cost.** A loss is listed 2 s later if any server is down. A removed copy stays until its group has a leader.
+**Cost.** A loss is listed 2 s later if a server is down. A removed copy stays until its group has a leader.
 
 **Limits.** `--shards` prints, but does not refuse, a partial loss that has grown since the listing. A parent that has a leader replaces or deletes its
 lagging copy without asking whether a child still has its own.

@@ -159,7 +159,8 @@ public sealed interface PlacementMessage extends PeerMessage {
   /** The member's state of the child ends at {@code endSlot}, which is 0 without a state. */
   @Tag(181)
   @Since(ClusterVersions.SECOND)
-  record ChildReport(ChildQuery query, int endSlot) implements PlacementMessage {
+  record ChildReport(ChildQuery query, int endSlot, long term, boolean hasFoundRemoteState)
+      implements PlacementMessage {
     @Override
     public int getRoutingKey() {
       return query.parentShardId();

@@ -7,14 +7,16 @@ import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.host.ReplicaHost;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage.ChildQuery;
 import io.probekv.protocol.peer.PlacementMessage.ChildReport;
 import io.probekv.protocol.wire.ClusterVersions;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +25,11 @@ import org.jspecify.annotations.Nullable;
  * of the child has a state, the parent forks it again.
  */
 final class LostSplitResolver {
-  /** The members of a child that have reported no state to one leader of its parent. */
-  private record Poll(long parentTerm, int childId, Set<Integer> emptyMemberIds) {}
+  /** The reports on a child to one leader of its parent. */
+  private record Poll(long parentTerm, int childId, Map<Integer, ChildReport> reportsByServer) {}
+
+  /** One poll in this many also asks the non-members, which may have missed their removal. */
+  private static final int FULL_POLL_RATIO = 8;
 
   private final Loop loop;
   private final ReplicaHost replicas;
@@ -32,6 +37,9 @@ final class LostSplitResolver {
   private final MapRouter router;
   private final ActiveVersion activeVersion;
   private final Map<Integer, Poll> pollsByParent = new HashMap<>();
+
+  /** Each local shard's last end slot in the map, by the loss epoch of its entry. */
+  private final Map<Integer, TreeMap<Long, Integer>> mappedEndSlotsByShard = new HashMap<>();
 
   LostSplitResolver(
       Loop loop,
@@ -53,6 +61,12 @@ final class LostSplitResolver {
   }
 
   void repeatLostSplit(ReplicaStatus parent) {
+    ShardInfo mapped = router.findGroup(parent.groupId());
+    if (mapped != null) {
+      mappedEndSlotsByShard
+          .computeIfAbsent(mapped.id(), id -> new TreeMap<>())
+          .put(LossEpochs.getEpoch(mapped.term()), mapped.endSlot());
+    }
     if (LossEpochs.isAwaitingSecondVoter(parent.term(), parent.membership())) {
       parent
           .membership()
@@ -66,7 +80,11 @@ final class LostSplitResolver {
       shards.requestSplit(parent.groupId(), child.firstSlot(), child.id());
     } else if (activeVersion.getClusterVersion() >= ClusterVersions.SECOND) {
       ChildQuery query = new ChildQuery(parent.groupId(), parent.term(), child.id());
-      child.listMembers().forEach(serverId -> loop.send(serverId, query));
+      List<Integer> serverIds =
+          loop.getRandom().nextInt(FULL_POLL_RATIO) == 0
+              ? router.getClusterMap().servers().stream().map(ServerInfo::id).toList()
+              : child.listMembers();
+      serverIds.forEach(serverId -> loop.send(serverId, query));
     }
   }
 
@@ -81,12 +99,17 @@ final class LostSplitResolver {
         && parent.membership().voters().containsAll(child.replicas());
   }
 
-  /** Sends no report while the child's state is only on another server. */
   void handleQuery(int from, ChildQuery query) {
-    LocalShards.SlotRange range = shards.findRange(query.childShardId());
-    if (range != null || !replicas.hasFoundRemoteState(query.childShardId())) {
-      loop.send(from, new ChildReport(query, range == null ? 0 : range.endSlot()));
-    }
+    int childId = query.childShardId();
+    LocalShards.SlotRange range = shards.findRange(childId);
+    ReplicaStatus status = replicas.findStatus(childId);
+    loop.send(
+        from,
+        new ChildReport(
+            query,
+            range == null ? 0 : range.endSlot(),
+            status == null ? 0 : status.term(),
+            replicas.hasFoundRemoteState(childId)));
   }
 
   void handleReport(int from, ChildReport report) {
@@ -95,30 +118,59 @@ final class LostSplitResolver {
     ShardInfo child =
         parent == null || parent.term() != query.parentTerm() ? null : findLostChild(parent);
     LocalShards.SlotRange parentRange = shards.findRange(query.parentShardId());
-    if (child == null || child.id() != query.childShardId() || parentRange == null) {
+    if (parent == null
+        || child == null
+        || child.id() != query.childShardId()
+        || parentRange == null) {
       return;
     }
-    if (report.endSlot() >= parentRange.endSlot()) {
-      shards.requestSplit(query.parentShardId(), child.firstSlot(), ReplicatedLog.NO_CHILD);
-    } else if (report.endSlot() != 0) {
+    Map<Integer, ChildReport> reports = addReport(from, report);
+    if (report.endSlot() != 0 && report.endSlot() < parentRange.endSlot()) {
       // The last slots belong to a descendant of the child that this map lacks.
       router.refreshShard(child.id(), from);
-    } else if (addEmptyMember(query, from).containsAll(child.listMembers())) {
+    } else if (report.endSlot() != 0
+        && getEndSlotAtResumption(parent).orElse(Integer.MAX_VALUE) <= child.firstSlot()) {
+      shards.requestSplit(query.parentShardId(), child.firstSlot(), ReplicatedLog.NO_CHILD);
+    } else if (reports.keySet().containsAll(child.listMembers())
+        && canForkAgain(parent, child, reports)) {
       shards.requestSplit(query.parentShardId(), child.firstSlot(), child.id());
     }
   }
 
-  /** Returns all members that have answered {@code query} without a state. */
-  private Set<Integer> addEmptyMember(ChildQuery query, int serverId) {
+  /**
+   * Returns whether no state of {@code child} is newer than the parent's. A single one from before
+   * the loss is not, if the parent has served its slots since: its commits were accepted as lost.
+   */
+  private boolean canForkAgain(
+      ReplicaStatus parent, ShardInfo child, Map<Integer, ChildReport> reports) {
+    List<ChildReport> states =
+        reports.values().stream().filter(report -> report.endSlot() != 0).toList();
+    return (states.isEmpty()
+            && reports.values().stream().noneMatch(ChildReport::hasFoundRemoteState))
+        || (states.size() == 1
+            && LossEpochs.getEpoch(states.get(0).term()) < LossEpochs.getEpoch(parent.term())
+            && getEndSlotAtResumption(parent).orElse(0) > child.firstSlot());
+  }
+
+  /** Returns the end of the slots that {@code parent} may have served since its loss, if known. */
+  private Optional<Integer> getEndSlotAtResumption(ReplicaStatus parent) {
+    return Optional.ofNullable(mappedEndSlotsByShard.get(parent.groupId()))
+        .map(endSlots -> endSlots.lowerEntry(LossEpochs.getEpoch(parent.term())))
+        .map(Map.Entry::getValue);
+  }
+
+  /** Returns the newest report of each server that has answered the same query. */
+  private Map<Integer, ChildReport> addReport(int serverId, ChildReport report) {
+    ChildQuery query = report.query();
     Poll poll = pollsByParent.get(query.parentShardId());
     if (poll == null
         || poll.parentTerm() != query.parentTerm()
         || poll.childId() != query.childShardId()) {
-      poll = new Poll(query.parentTerm(), query.childShardId(), new HashSet<>());
+      poll = new Poll(query.parentTerm(), query.childShardId(), new HashMap<>());
       pollsByParent.put(query.parentShardId(), poll);
     }
-    poll.emptyMemberIds().add(serverId);
-    return poll.emptyMemberIds();
+    poll.reportsByServer().put(serverId, report);
+    return poll.reportsByServer();
   }
 
   /** Returns the child with the highest slots, if {@code parent} leads and has lost its split. */

@@ -331,6 +331,10 @@ final class ReplicaTable {
       handleRemoval(removal);
     } else if (message instanceof RaftMessage.CopyQuery query) {
       context.loop.send(from, createCopyReply(query, replica));
+      if (replica != null) {
+        // A survivor must know the splits that it has missed before it leads.
+        context.notifyListener(listener -> listener.mergeMapOf(from));
+      }
     } else if (replica != null) {
       replica.handleMessage(from, message);
     } else if (isStarted && !busyGroups.contains(message.groupId())) {

@@ -53,8 +53,10 @@ final class CopySearch {
                 .map(range -> new RaftMessage.SnapshotRange(range.start(), range.end()))
                 .toList());
     getRecipientIds().forEach(serverId -> context.loop.send(serverId, query));
-    // The other replica may be a child that this server's map lacks.
-    for (int serverId : listServers(CopyReply::hasOverlap)) {
+    // These servers may know of a child that this server's map lacks.
+    Set<Integer> mapServerIds = new TreeSet<>(listServers(CopyReply::hasOverlap));
+    mapServerIds.addAll(context.listener.listKnownMembers(groupId));
+    for (int serverId : mapServerIds) {
       context.notifyListener(listener -> listener.mergeMapOf(serverId));
     }
   }
@@ -68,11 +70,21 @@ final class CopySearch {
     answers.put(from, new Answer(reply, context.getNowMs()));
   }
 
-  /** Returns whether every running server has answered. A group outside the map has no search. */
+  /**
+   * Returns whether every server has answered, or all but one that is down. Two could be a quorum
+   * of a membership that only the lost disks knew. A group outside the map has no search.
+   */
   boolean isComplete() {
     return context.listener.findKnownGroup(groupId) == null
-        || context.getNowMs() >= deadlineMs
-        || answers.keySet().containsAll(getRecipientIds());
+        || listSilentServers().size() <= (context.getNowMs() >= deadlineMs ? 1 : 0);
+  }
+
+  boolean isOverdue() {
+    return context.getNowMs() >= deadlineMs && !isComplete();
+  }
+
+  List<Integer> listSilentServers() {
+    return getRecipientIds().stream().filter(serverId -> !answers.containsKey(serverId)).toList();
   }
 
   List<Integer> listServers(Predicate<CopyReply> condition) {

@@ -419,6 +419,11 @@ public final class Recovery {
           + parentServerIds
           + " have its keys in a shard that missed the split, which must resume first";
     }
+    if (copySearch.isOverdue()) {
+      return "recovering: the disk is empty or old, and servers "
+          + copySearch.listSilentServers()
+          + " have not answered";
+    }
     if (poll.getRequiredMembers().isEmpty()) {
       return "recovering: no server that holds the group has answered";
     }

@@ -174,7 +174,11 @@ final class RecoveryPoll {
           .getMembers()
           .forEach(serverId -> members.merge(serverId, membership.index(), Math::max));
     }
-    if (isQuorumLost) {
+    boolean isLossAccepted =
+        LossEpochs.getEpoch(state.hardStateStore().getTerm())
+            > LossEpochs.getEpoch(
+                getLogTerm(log.getLastPosition(), state.hardStateStore().getTerm()));
+    if (isQuorumLost || isLossAccepted) {
       members.keySet().removeAll(deletedServerIds);
     }
     return members;

@@ -1,0 +1,16 @@
+# Copies that return after an accepted loss
+
+**Found by** a model tester of the fixes in [last-copy.md](last-copy.md) and [surviving-child.md](surviving-child.md). The scripts are in checks/bugs/recovery.
+
+| Script | Result and cause | Fix |
+|---|---|---|
+| returning-child-discards-new-commits | A regression. No map had the child, so the parent served its slots after the loss. A server returned with the child's old state, and the parent discarded the new commits. | A parent discards only a child that its map had before it resumed. Otherwise it forks again over a single state from before the loss. The members merge their maps before a loss is listed. |
+| accept-loss-beside-intact-quorum | Two stopped servers were a quorum of a membership that only the lost disks knew. On their return they reverted new commits. | No loss is listed while more than one server of the cluster is silent. |
+| child-copy-on-former-member-stays-down | The parent asked only the child's members, and the child waited for the parent. | The parent asks every server. |
+| rebooted-survivor-waits-for-removed-server | Only a lost disk stopped waiting for a deleted server. | So does a replica that has seen the new loss epoch. |
+
+**Failed attempt.** Only refusing the discard kept the commits, but left their slots unavailable.
+
+**Cost.** With two servers down anywhere, `accept-loss` waits until one runs, if only on an empty directory, or has been removed.
+
+**Limit.** A parent whose leader has restarted since it resumed does not know which slots it has served. If the child has a state too, both copies stay, and those slots may stay down.
