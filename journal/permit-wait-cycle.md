@@ -13,4 +13,5 @@ the permits.
 
 **Cost.** One table lookup per deferred key every 100 ms.
 
-**Test.** `UnqueuedWaitTest.twoPermitWaits`.
+**Tests.** `UnqueuedWaitTest.twoPermitWaits`, and `PermitCycleTest`, in which the oracle's graph of requests reports the cycle
+without the fix. 1,000 random seeds did not show it.
