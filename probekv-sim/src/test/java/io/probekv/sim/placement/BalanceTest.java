@@ -2,9 +2,11 @@ package io.probekv.sim.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.stripe.StripeSettings;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimConnection;
@@ -62,7 +64,10 @@ class BalanceTest {
 
   @Test
   void threeHotShardsEndOnNineServers() {
-    PlacementFixture fixture = new PlacementFixture(4, 9, 36);
+    // Stripes would spread the counters' commits, and leave no shard hot.
+    PlacementFixture fixture =
+        new PlacementFixture(
+            4, 9, 36, ClusterVersions.getNewestSupported(), StripeSettings.DISABLED);
     SimCluster cluster = fixture.cluster;
     for (int shardId = 1; shardId <= 3; shardId++) {
       addRepeatedly(fixture.simulator, cluster.openConnection(9), cluster.findKey(shardId, "hot"));

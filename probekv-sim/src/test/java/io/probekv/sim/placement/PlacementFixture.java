@@ -3,6 +3,7 @@ package io.probekv.sim.placement;
 import io.probekv.bench.driver.Accounts;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.placement.PlacementSettings;
+import io.probekv.core.stripe.StripeSettings;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
@@ -26,12 +27,20 @@ final class PlacementFixture {
   }
 
   PlacementFixture(long seed, int serverCount, int shardCount, int clusterVersion) {
+    this(seed, serverCount, shardCount, clusterVersion, StripeSettings.DEFAULT);
+  }
+
+  PlacementFixture(
+      long seed, int serverCount, int shardCount, int clusterVersion, StripeSettings stripes) {
     PlacementSettings placement = new PlacementSettings(REBUILD_DELAY_MS, 2_000, 1_000, true);
     cluster =
         SimCluster.startCluster(
             seed,
             new SimCluster.Settings(
-                serverCount, shardCount, 2, NodeSettings.DEFAULT.withPlacement(placement)),
+                serverCount,
+                shardCount,
+                2,
+                NodeSettings.DEFAULT.withPlacement(placement).withStripes(stripes)),
             clusterVersion);
     simulator = cluster.getSimulator();
     // As in the real transport, a sender needs the receiver's address from its own map.
