@@ -92,12 +92,14 @@ final class EvacuationPlanner {
     if (actions.hasAction(shard.id()) || !actions.canStartUrgentTransfer()) {
       return;
     }
-    reports.getCurrentVoters(shard).stream()
-        .filter(id -> id != leaderId && reports.canReceiveReplicas(id) && !detector.isSuspect(id))
-        .filter(isAcceptable::test)
-        .max(
-            Comparator.comparing(reports::isWarmedUp)
-                .thenComparingDouble(id -> load.computeTransferGain(shard, leaderId, id)))
+    List<Integer> receiverIds =
+        reports.getCurrentVoters(shard).stream()
+            .filter(
+                id -> id != leaderId && reports.canReceiveReplicas(id) && !detector.isSuspect(id))
+            .filter(isAcceptable::test)
+            .toList();
+    List<Integer> warmedUpIds = receiverIds.stream().filter(reports::isWarmedUp).toList();
+    load.selectUrgentReceiver(shard, warmedUpIds.isEmpty() ? receiverIds : warmedUpIds)
         .ifPresent(
             receiverId -> {
               starter.startTransfer(shard, receiverId, reason);

@@ -11,6 +11,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 
 /**
  * The load of each server and loop as it will be after the actions in progress, for one plan.
@@ -186,6 +188,32 @@ public final class LoadModel {
         - receiverFactor
             * computeEffectiveLoad(getServer(receiverId).totalWeights, shard, addedWeight)
             / (senderFactor * computeEffectiveLoad(getServer(senderId).totalWeights, shard, 0));
+  }
+
+  /**
+   * Selects the receiver of an urgent transfer among {@code receiverIds}. Just after a change of
+   * load, the rates depend on when each leader reported. So among the loads within the planner's
+   * margin of the lowest, the number of leaderships decides.
+   */
+  Optional<Integer> selectUrgentReceiver(ShardInfo shard, List<Integer> receiverIds) {
+    ToDoubleFunction<Integer> getRelativeLoad =
+        id -> 1 - computeTransferGain(shard, shard.leaderHint(), id);
+    double minLoad = receiverIds.stream().mapToDouble(getRelativeLoad).min().orElse(0);
+    return receiverIds.stream()
+        .min(
+            Comparator.comparing(
+                    (Integer id) ->
+                        getRelativeLoad.applyAsDouble(id) * (1 - settings.minGain()) > minLoad)
+                .thenComparingDouble(this::countLeadershipsPerLoop)
+                .thenComparingDouble(getRelativeLoad));
+  }
+
+  private double countLeadershipsPerLoop(int serverId) {
+    return (double)
+            getShards(serverId).stream()
+                .filter(shard -> actions.getPlannedLeader(shard) == serverId)
+                .count()
+        / reports.getLoopCount(serverId);
   }
 
   /**

@@ -265,9 +265,17 @@ public final class ReportTable {
 
   /** Returns how many times the median server's queue the server's utilization explains. */
   double estimateQueueFactor(int serverId) {
-    int busyPercent =
-        getLoopReports(serverId).stream().mapToInt(LoopReport::busyPercent).max().orElse(0);
-    return (100 + BASE_BUSY_PERCENT - medianPercent) / (100 + BASE_BUSY_PERCENT - busyPercent);
+    return (100 + BASE_BUSY_PERCENT - medianPercent)
+        / (100 + BASE_BUSY_PERCENT - getMaxBusyPercent(serverId));
+  }
+
+  /** Returns whether a loop's utilization is within the planner's margin of 100%. */
+  boolean isNearSaturation(int serverId) {
+    return getMaxBusyPercent(serverId) >= 100 * (1 - settings.balance().minGain());
+  }
+
+  private int getMaxBusyPercent(int serverId) {
+    return getLoopReports(serverId).stream().mapToInt(LoopReport::busyPercent).max().orElse(0);
   }
 
   /** Returns whether the server has recently gained or lost a leadership. */

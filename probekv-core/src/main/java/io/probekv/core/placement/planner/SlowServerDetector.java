@@ -37,6 +37,9 @@ final class SlowServerDetector {
     /** When its reports first exclude the leaderships that it shed, or {@link Long#MAX_VALUE}. */
     long reassessAtMs = Long.MAX_VALUE;
 
+    /** Whether it is settling after {@link #reassessAtMs}. */
+    boolean hasShedRecently;
+
     /** Rises while the server is an outlier, and otherwise falls by half of the elapsed time. */
     double suspicionMs;
 
@@ -126,9 +129,15 @@ final class SlowServerDetector {
       for (ResourceComparison resource : resources) {
         score = score.selectWorse(resource.compareServer(serverId, queueAllowance));
       }
+      boolean isReassessmentDue = loop.getMonotonicMs() >= server.reassessAtMs;
+      server.hasShedRecently =
+          isReassessmentDue || (server.hasShedRecently && reports.isSettling(serverId));
+      // Shedding that leaves a loop almost saturated shortens its queue only until the next burst.
+      boolean needsRecovery =
+          server.isSlow || (server.hasShedRecently && reports.isNearSaturation(serverId));
       double excess =
           score.excess()
-              * (server.isSlow ? settings.latencyFactor() / settings.recoveryLatencyFactor() : 1);
+              * (needsRecovery ? settings.latencyFactor() / settings.recoveryLatencyFactor() : 1);
       server.isOutlier = excess > 1;
       if (!server.isSlow) {
         server.evacuatedFromMs =
@@ -143,7 +152,7 @@ final class SlowServerDetector {
           new SlowServer(serverId, (long) score.latencyMicros(), (long) score.referenceMicros());
       // 1.5 times the limit counts in full, and a marginal excess must last much longer.
       double suspicionRate = server.isOutlier ? Math.min(1, 2 * (excess - 1)) : -0.5;
-      if (loop.getMonotonicMs() >= server.reassessAtMs) {
+      if (isReassessmentDue) {
         server.reassessAtMs = Long.MAX_VALUE;
         server.suspicionMs *= server.isSlow ? 1 : Math.max(0, suspicionRate);
       }

@@ -79,6 +79,34 @@ class SlowServerPlanningTest {
     assertThat(fixture.listSlowServerIds()).hasSize(1 - expectedLeadershipCount);
   }
 
+  /** 12 ms is below the limit of 12.5 ms, and above the recovery limit of 8.75 ms. */
+  @ParameterizedTest
+  @CsvSource({"85, 12, 0", "70, 12, 1", "85, 8, 1"})
+  void serverNearSaturationAfterSheddingMustMeetTheRecoveryLimit(
+      int remainingBusyPercent, int latencyMs, int expectedLeadershipCount) {
+    PlannerFixture fixture = new PlannerFixture(18);
+    fixture.busyPercentByLoop = (serverId, loopIndex) -> 30;
+    fixture.runForSeconds(15);
+    fixture.busyPercentByLoop =
+        (serverId, loopIndex) ->
+            serverId != 2 ? 30 : fixture.listLedShards(2).size() > 1 ? 100 : remainingBusyPercent;
+    fixture.latencyMsByLink =
+        (leaderId, followerId) -> followerId == 2 ? latencyMs : NORMAL_LATENCY_MS;
+    fixture.runForSeconds(10);
+    assertThat(fixture.listSlowServerIds()).hasSize(1 - expectedLeadershipCount);
+    assertThat(fixture.listLedShards(2)).hasSize(expectedLeadershipCount);
+  }
+
+  @Test
+  void shedLeadershipsSpreadOverReceiversWhoseLoadsAreWithinTheMargin() {
+    PlannerFixture fixture = new PlannerFixture(3);
+    fixture.listLedShards(3).forEach(shard -> fixture.ratesByShard.put(shard.id(), 80L));
+    fixture.busyPercentByLoop = (serverId, loopIndex) -> serverId == 2 ? 100 : 20;
+    fixture.runForSeconds(2);
+    assertThat(fixture.listLedShards(1)).hasSize(6);
+    assertThat(fixture.listLedShards(3)).hasSize(5);
+  }
+
   @Test
   void uniformOverloadEvacuatesNoServer() {
     PlannerFixture fixture = startFixture(18);
