@@ -9,8 +9,10 @@ import io.probekv.protocol.Limits;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Envelope;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,6 +150,39 @@ class SlowPeerTest {
     cluster.runForMs(2000);
 
     assertThat(leader.getOwnerStatus(0).term()).isEqualTo(term);
+  }
+
+  @Test
+  void lostChunkIsResentToAReceiverOfThePreviousRelease() {
+    restartFollowerBehindTheLog();
+    Set<Long> chunkIndexesToDrop = new HashSet<>(List.of(0L, 2L));
+    cluster.network.addFilter(
+        sent -> {
+          if (sent.message() instanceof RaftMessage.SnapshotReply reply) {
+            RaftMessage.SnapshotReply oldReply =
+                new RaftMessage.SnapshotReply(
+                    reply.groupId(),
+                    reply.header(),
+                    reply.installationId(),
+                    reply.writtenChunkCount(),
+                    reply.hasEnded(),
+                    0,
+                    0);
+            cluster.simulator.scheduleMicros(
+                100,
+                () ->
+                    cluster.network.deliverMessage(new Envelope(sent.from(), sent.to(), oldReply)));
+            return false;
+          }
+          return !(sent.message() instanceof RaftMessage.SnapshotChunk chunk
+              && chunkIndexesToDrop.remove(chunk.chunkIndex()));
+        });
+
+    cluster.awaitConvergence();
+
+    assertThat(chunkIndexesToDrop).isEmpty();
+    assertThat(countInstallations()).isEqualTo(1);
+    assertThat(countSentBytes()).isLessThan(2 * 351 * 2100);
   }
 
   @Test

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Streams a view of a fresh checkpoint to one peer, in small, paced and acknowledged chunks.
  *
  * <p>A late acknowledgement causes a probe. Only chunks that a later probe has overtaken are sent
- * again, so a slow link or disk gets no duplicates.
+ * again, so a slow link or disk gets no duplicates. A receiver of release 1.0.0 names neither the
+ * probe nor the chunks that have arrived, so it gets every unwritten chunk again, once per probe.
  */
 final class SnapshotSender {
   /** Further peers wait for their turn, since a slow snapshot risks being outdated when it ends. */
@@ -155,18 +156,22 @@ final class SnapshotSender {
     }
     if (reply.probeIndex() < 0) {
       probeAnsweredAtMs = context.getNowMs();
-      unacknowledged.replaceAll(sent -> resendIfLost(sent, reply));
+      unacknowledged.replaceAll(sent -> resendIfLost(sent, reply, -reply.probeIndex()));
     }
     if (unacknowledged.removeIf(sent -> sent.chunk().chunkIndex() < reply.writtenChunkCount())) {
       progressAtMs = context.getNowMs();
       resendAtMs = context.getNowMs() + RESEND_MS;
+    } else if (reply.probeIndex() == 0 && reply.receivedChunkCount() == 0) {
+      // Release 1.0.0 answers a probe by repeating its last acknowledgement.
+      unacknowledged.replaceAll(sent -> resendIfLost(sent, reply, probeCount));
     }
     scheduleChunk();
   }
 
-  private SentChunk resendIfLost(SentChunk sent, RaftMessage.SnapshotReply reply) {
+  private SentChunk resendIfLost(
+      SentChunk sent, RaftMessage.SnapshotReply reply, long answeredProbeNumber) {
     if (sent.chunk().chunkIndex() < reply.receivedChunkCount()
-        || sent.probeCount() >= -reply.probeIndex()) {
+        || sent.probeCount() >= answeredProbeNumber) {
       return sent;
     }
     context.loop.send(peerId, sent.chunk());
