@@ -7,5 +7,5 @@
 - **Rejected.** A key inside RocksDB would make an empty store look written to release 1.0.0. Comparing RocksDB's `IDENTITY` would turn
   harmless damage to that file into a quarantine.
 - **Not detected.** A mixture made before this release's first start, an unmarked log of release 1.0.0 that the sync counter does not
-  contradict, and data files that are copied without their marker.
+  contradict, and log segments that are copied without their marker. For store files, see [the later fix](foreign-store-copied-over.md).
 - **Tests.** `ServerStorageTest.partOfAnotherStateIsRefused` and `unmarkedStoreBesideAMarkedLogIsQuarantined`, `checks/bugs/storage/foreign-store-served.py`.

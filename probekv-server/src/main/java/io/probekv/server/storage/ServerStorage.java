@@ -73,6 +73,7 @@ public final class ServerStorage implements Closeable {
       if (files.listSegments().length == 0) {
         throw new IOException("no space for a log segment in " + state.getLogPath());
       }
+      state.recordStoreId();
       database = newDatabase != null ? newDatabase : openDatabase(settings);
       scrubber.start(database);
       resources.push(scrubber::close);
@@ -181,6 +182,7 @@ public final class ServerStorage implements Closeable {
       throw new DamagedStorageException("the log exists but the store is missing");
     }
     StoreFiles.Manifest manifest = StoreFiles.readManifest(state.getStorePath());
+    state.checkStoreId();
     if (!logExists && manifest.sequence() > 0) {
       throw new DamagedStorageException("the store has data but the log is missing");
     }

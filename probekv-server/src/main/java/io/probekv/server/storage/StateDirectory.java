@@ -19,6 +19,7 @@ final class StateDirectory {
   private static final String SEQUENCE_PREFIX = "store-sequence-";
   private static final String SEQUENCE_PATTERN = FileNameCounter.getPattern(SEQUENCE_PREFIX);
   private static final String STATE_ID_PREFIX = "state-id-";
+  private static final String STORE_ID_PREFIX = "store-id-";
 
   /** The owner is in a file's name, which survives the loss of every file's contents. */
   private static final Pattern OWNER_NAME =
@@ -79,9 +80,39 @@ final class StateDirectory {
     createMarker(getLogPath(), id);
   }
 
+  /**
+   * Throws if the log was written beside another store. Files that are copied over the store keep
+   * its marker, but replace its manifest, which the caller must have verified.
+   */
+  void checkStoreId() throws IOException {
+    String storeId = StoreFiles.readDatabaseId(getStorePath());
+    for (String marker : listMarkers(getLogPath(), STORE_ID_PREFIX)) {
+      if (storeId == null) {
+        throw new DamagedStorageException("the store has no id, but the log has " + marker);
+      }
+      if (!marker.equals(STORE_ID_PREFIX + storeId)) {
+        throw new IOException(
+            "%s has files of another data directory: the store's id is %s and the log has %s"
+                .formatted(path, storeId, marker));
+      }
+    }
+  }
+
+  /** Records the id of the verified or new store for {@link #checkStoreId}. */
+  void recordStoreId() throws IOException {
+    String storeId = StoreFiles.readDatabaseId(getStorePath());
+    if (storeId != null) {
+      createMarker(getLogPath(), STORE_ID_PREFIX + storeId);
+    }
+  }
+
   private static List<String> listStateIds(Path directory) throws IOException {
+    return listMarkers(directory, STATE_ID_PREFIX);
+  }
+
+  private static List<String> listMarkers(Path directory, String prefix) throws IOException {
     return DurableFiles.listNames(directory).stream()
-        .filter(name -> name.startsWith(STATE_ID_PREFIX))
+        .filter(name -> name.startsWith(prefix))
         .toList();
   }
 

@@ -10,7 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
@@ -32,6 +35,10 @@ final class StoreFiles {
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int RECORD_HEADER_BYTES = 7;
   private static final int MAX_RECORD_TYPE = 4;
+
+  /** The varint tag of a manifest's database id (8193), the id's length (36), and the id. */
+  private static final Pattern DATABASE_ID_FIELD =
+      Pattern.compile("\\x81\\x40\\x24([0-9a-f-]{36})");
 
   /** The sequence number and the table files with which a store would open. */
   record Manifest(long sequence, List<LiveFileMetaData> tableFiles) {}
@@ -77,12 +84,33 @@ final class StoreFiles {
   }
 
   /**
+   * Returns the random id that RocksDB gave the store in {@code directory} at its creation, or null
+   * if there is none. It is the first field of the manifest, which RocksDB must have verified. The
+   * Java API does not expose it, and the copy in {@code IDENTITY} has no checksum.
+   */
+  static @Nullable String readDatabaseId(Path directory) throws IOException {
+    if (!RocksDatabase.existsIn(directory)) {
+      return null;
+    }
+    try (InputStream input = Files.newInputStream(directory.resolve(readManifestName(directory)))) {
+      input.skipNBytes(RECORD_HEADER_BYTES);
+      Matcher field =
+          DATABASE_ID_FIELD.matcher(
+              new String(input.readNBytes(BLOCK_BYTES), StandardCharsets.ISO_8859_1));
+      return field.lookingAt() ? field.group(1) : null;
+    }
+  }
+
+  private static String readManifestName(Path directory) throws IOException {
+    return Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1).strip();
+  }
+
+  /**
    * Rejects a record type that this store never writes to its manifest or its empty write-ahead
    * logs. RocksDB 11.8.1 loops on a recyclable type before it verifies the record's checksum.
    */
   private static void checkRecordTypes(Path directory) throws IOException {
-    String manifestName =
-        Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1).strip();
+    String manifestName = readManifestName(directory);
     for (String name : DurableFiles.listNames(directory)) {
       if (name.equals(manifestName) || name.matches("[0-9]+\\.log")) {
         try (InputStream input = Files.newInputStream(directory.resolve(name))) {

@@ -272,9 +272,36 @@ class ServerStorageTest {
   }
 
   @Test
+  void unmarkedStoreCopiedOverTheStoreIsRefused() throws Exception {
+    writeSampleData();
+    List<Path> files = findFiles("store/(?!state-id-).*");
+    Path state = root.resolve("data/state");
+    Path otherState = Files.move(state, root.resolve("other"));
+    writeSampleData();
+    for (Path file : files) {
+      Files.write(file, Files.readAllBytes(otherState.resolve(state.relativize(file))));
+    }
+    List<Path> expectedFiles = findFiles(".*");
+
+    assertThatThrownBy(this::openFixture).hasMessageContaining("of another data directory");
+    assertThat(findFiles(".*")).containsExactlyInAnyOrderElementsOf(expectedFiles);
+  }
+
+  @Test
+  void damagedRocksDbIdentityFileKeepsTheStore() throws Exception {
+    writeSampleData();
+    Files.writeString(root.resolve("data/state/store/IDENTITY"), "damaged");
+    for (int startIndex = 0; startIndex < 2; startIndex++) {
+      try (StorageFixture fixture = openFixture()) {
+        assertThat(fixture.store.get(DATA_KEY)).hasSize(100);
+      }
+    }
+  }
+
+  @Test
   void stateOfThePreviousReleaseOpensWithoutItsMarkers() throws Exception {
     writeSampleData();
-    for (Path file : findFiles(".*/(state-id|last-segment)-.*")) {
+    for (Path file : findFiles(".*/(state-id|store-id|last-segment)-.*")) {
       Files.delete(file);
     }
     try (StorageFixture fixture = openFixture()) {
