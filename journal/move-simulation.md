@@ -13,3 +13,5 @@ membership is appended, for up to 40 s. Servers crash during snapshots and start
 | The successors' quorums | 4, before that change |
 
 Runs with erased disks check only safety, because their groups may rightly stop. The first version restored the disk of a sole voter in 2 of 400 seeds, which no protocol survives.
+
+Seed -1315 of `266b5f5a` does not converge. One old disk stops a group of two voters whose learner has not recovered, which is [a cost of testing the successors](successor-quorum.md).
