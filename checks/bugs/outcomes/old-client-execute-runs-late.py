@@ -1,0 +1,15 @@
+"""One execute of the previous release's client applies at most once, also if a copy waits in a paused server's socket.
+
+The client is that of OLD_LAUNCHER (release 1.0.0). --control uses the client of LAUNCHER.
+"""
+from common import *
+
+
+def check_promise():
+    with Cluster("--shards", 6, "--zone-rtt-ms", 20) as cluster:
+        if not IS_CONTROL:
+            cluster.launcher = os.environ["OLD_LAUNCHER"]
+        return check_execute_during_pause(cluster)
+
+
+run_script(check_promise)

@@ -1,0 +1,18 @@
+"""Before `upgrade finalize`, one execute applies at most once, also if a copy waits in a paused server's socket.
+
+OLD_LAUNCHER (release 1.0.0) creates the cluster, which restarts with LAUNCHER. --control finalizes first.
+"""
+from common import *
+
+
+def check_promise():
+    with Cluster("--shards", 6, "--zone-rtt-ms", 20, launcher=os.environ["OLD_LAUNCHER"]) as cluster:
+        cluster.run_command("cluster", "stop", "--dir", cluster.directory)
+        cluster.launcher = sys.argv[1]
+        cluster.start_servers()
+        if IS_CONTROL:
+            cluster.run_command("upgrade", "finalize", "--connect", cluster.addresses)
+        return check_execute_during_pause(cluster)
+
+
+run_script(check_promise)
