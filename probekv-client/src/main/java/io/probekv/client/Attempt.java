@@ -606,6 +606,11 @@ final class Attempt implements ScanRecovery.Owner {
     ErrorCode code = cause.code();
     // The coordinator has already ended a refused attempt; a rollback would add to the overload.
     openOnServer &= code != ErrorCode.OVERLOADED;
+    if (code == ErrorCode.UNAVAILABLE
+        && connection != null
+        && cause.message().endsWith(" is shutting down")) {
+      loop.markStopping(connection.getAddress());
+    }
     suspectCoordinator(code);
     fail(cause);
   }

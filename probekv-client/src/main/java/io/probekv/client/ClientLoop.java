@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * getters.
  */
 final class ClientLoop implements Executor {
+  private static final long SHUTDOWN_DURATION_MS = 5_000;
   private static final long RECONNECT_INTERVAL_MS = 200;
 
   // A small cluster's map is cheap to fetch, and all of its servers can be replaced sooner.
@@ -46,6 +47,8 @@ final class ClientLoop implements Executor {
   private volatile RoutingTable routingTable;
   private long elapsedMs;
   private long refreshedAtMs;
+  private @Nullable String stoppingAddress;
+  private long stoppingUntilMs;
   private long lastHandle;
   private boolean mapSuspected;
   private volatile boolean closed;
@@ -162,6 +165,12 @@ final class ClientLoop implements Executor {
     routingTable.suspectLeader(slot, address);
   }
 
+  /** A stopping server refuses new transactions while replies still name it as a leader. */
+  void markStopping(String address) {
+    stoppingAddress = address;
+    stoppingUntilMs = elapsedMs + SHUTDOWN_DURATION_MS;
+  }
+
   long allocateHandle() {
     return ++lastHandle;
   }
@@ -182,6 +191,14 @@ final class ClientLoop implements Executor {
       connection =
           selectAlternative(
               routingTable.listAlternatives(slot, seeds, runtime.getRandom()), shardId);
+    }
+    if (elapsedMs < stoppingUntilMs && connection.getAddress().equals(stoppingAddress)) {
+      for (String address : routingTable.listAlternatives(slot, seeds, runtime.getRandom())) {
+        Connection alternative = getConnection(address, shardId);
+        if (!address.equals(stoppingAddress) && alternative.isResponsive()) {
+          return alternative;
+        }
+      }
     }
     return connection;
   }

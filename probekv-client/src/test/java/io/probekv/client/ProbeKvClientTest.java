@@ -59,6 +59,17 @@ class ProbeKvClientTest extends FakeClusterFixture {
   }
 
   @Test
+  void stoppingServerIsAvoidedWhenItIsThePresumedLeaderAgain() {
+    scriptReplies(SUCCEED, failWith(ErrorCode.UNAVAILABLE), SUCCEED);
+    leader.handler =
+        request -> Reply.Failure.of(ErrorCode.UNAVAILABLE, "server 1 is shutting down");
+    client.write(WRITES);
+    leader.requests.clear();
+    client.write(WRITES);
+    assertThat(leader.requests).isEmpty();
+  }
+
+  @Test
   void killedServerIsAvoided() throws IOException {
     leader.close();
     client.write(WRITES);
