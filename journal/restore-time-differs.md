@@ -20,10 +20,17 @@ Making the cluster's time follow the wall clocks cannot work: it must never fall
 
 ## Limits
 
-Differences under 1 s are ignored, so that printed times and those of the feed stay exact. With 100 ms, `PointInTimeProcessTest` failed
+Differences under 100 ms are ignored, so that printed times and those of the feed stay exact. At first, `PointInTimeProcessTest` failed
 on healthy clocks. That revealed a third cause, now fixed: a server set its time from a wall clock that it had cached at the start of its long first turn.
 Blocks that release 1.0.0 wrote have no
 sample, and use the nearest one, if any.
+
+## A failed attempt
+
+Ignoring differences under 1 s, and letting a starting server prefer its own wall clock within 1 s of its peer's, was wrong. A model
+tester showed that one clock 0.9 s ahead then made a restore omit 0.9 s of commits (`restore-time-with-one-fast-clock.py`).
+A starting server takes the lower reading again, and both readings are current instead of cached. The cost: the cluster's time can start
+a message delay behind. Beyond 100 ms, only a numeric timestamp selects a commit exactly.
 
 ## Tests
 

@@ -8,13 +8,10 @@ import java.util.LongSummaryStatistics;
 
 /** Converts a Unix time to the cluster's time, by the samples in a backup's changes. */
 final class WallClockIndex {
-  /** Offsets that differ by less count as equal. */
+  /** Offsets that differ by less count as equal, and so does such an offset and 0. */
   private static final long TOLERANCE_MICROS = 100_000;
 
-  /**
-   * The largest change of the offset across which a time is still converted. A smaller offset
-   * counts as 0, so that times from the feed stay exact.
-   */
+  /** The largest change of the offset across which a time is still converted. */
   private static final long MAX_ERROR_MICROS = 1_000_000;
 
   /** A running backup takes a sample every second. */
@@ -35,10 +32,10 @@ final class WallClockIndex {
 
   void addSample(WallClockSample sample) {
     long offsetMicros =
-        Math.abs(sample.offsetMicros()) < MAX_ERROR_MICROS ? 0 : sample.offsetMicros();
+        Math.abs(sample.offsetMicros()) < TOLERANCE_MICROS ? 0 : sample.offsetMicros();
     Period last = periods.isEmpty() ? null : periods.get(periods.size() - 1);
     if (last == null
-        || Math.abs(offsetMicros - last.offsetMicros()) >= TOLERANCE_MICROS
+        || Math.abs(sample.offsetMicros() - last.offsetMicros()) >= TOLERANCE_MICROS
         || sample.timestamp() - last.lastTimestamp() > MAX_SAMPLE_INTERVAL_MICROS) {
       periods.add(new Period(sample.timestamp(), sample.timestamp(), offsetMicros));
     } else if (sample.timestamp() > last.lastTimestamp()) {

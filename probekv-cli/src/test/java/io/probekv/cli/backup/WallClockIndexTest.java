@@ -17,8 +17,15 @@ class WallClockIndexTest {
   }
 
   @Test
-  void offsetBelowASecondKeepsTheFeedsTimesExact() {
-    index.addSample(new WallClockSample(1000 * SECOND_MICROS, 900_000));
+  void correctsAnOffsetBelowASecond() {
+    index.addSample(new WallClockSample(1000 * SECOND_MICROS, -900_000));
+
+    assertThat(index.convertToTimestamp(1000 * SECOND_MICROS)).isEqualTo(1_000_900_000L);
+  }
+
+  @Test
+  void offsetBelow100MsKeepsTheFeedsTimesExact() {
+    index.addSample(new WallClockSample(1000 * SECOND_MICROS, 90_000));
 
     assertThat(index.convertToTimestamp(1000 * SECOND_MICROS)).isEqualTo(1000 * SECOND_MICROS);
   }

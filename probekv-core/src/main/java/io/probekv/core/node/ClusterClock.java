@@ -36,9 +36,6 @@ final class ClusterClock {
   /** How far the time may have passed the saved one: an interval, a tick and a write. */
   private static final long MAX_UNSAVED_MICROS = 1_000_000;
 
-  /** A starting peer's wall clock may seem this far behind only because its reading was delayed. */
-  private static final long MAX_READING_AGE_MICROS = 1_000_000;
-
   private static final int MAX_DEFERRED_MESSAGES = 1024;
   private static final long NO_OFFSET = Long.MIN_VALUE / 2;
 
@@ -98,9 +95,7 @@ final class ClusterClock {
       publishTime(reading.timeMicros());
     } else if (!isSet() || senderId == wallClockPeerId) {
       // A time that is too high would stay. One that waited in a socket is raised by the next.
-      boolean isConfirmed =
-          loop.getWallClockMicros() - reading.timeMicros() < MAX_READING_AGE_MICROS;
-      if (tryPublishWallClock(isConfirmed ? loop.getWallClockMicros() : reading.timeMicros())) {
+      if (tryPublishWallClock(Math.min(reading.timeMicros(), readWallClockMicros()))) {
         wallClockPeerId = senderId;
       }
     }
@@ -116,10 +111,14 @@ final class ClusterClock {
             || wallClockMicros >= savedMicros + MAX_UNSAVED_MICROS
             || loop.getMonotonicMicros() - startMonotonicMicros >= MAX_UNSAVED_MICROS;
     if (isAfterPreviousProcess) {
-      // The wall clock is cached for a turn, and a server's first turns are long.
-      publishTime(wallClockMicros + loop.readMonotonicMicros() - loop.getMonotonicMicros());
+      publishTime(wallClockMicros);
     }
     return isAfterPreviousProcess;
+  }
+
+  /** The loop's wall clock is cached for a turn, and a server's first turns are long. */
+  private long readWallClockMicros() {
+    return loop.getWallClockMicros() + loop.readMonotonicMicros() - loop.getMonotonicMicros();
   }
 
   private void tick() {
@@ -133,7 +132,7 @@ final class ClusterClock {
     if (!isSet()) {
       listPeers().forEach(peerId -> sendReading(peerId, true));
       if (isQuorumAlone()) {
-        tryPublishWallClock(loop.getWallClockMicros());
+        tryPublishWallClock(readWallClockMicros());
       }
       return;
     }
@@ -206,8 +205,7 @@ final class ClusterClock {
   }
 
   private void sendReading(int serverId, boolean requestsReply) {
-    long timeMicros =
-        isSet() ? loop.getMonotonicMicros() + offsetMicros : loop.getWallClockMicros();
+    long timeMicros = isSet() ? loop.getMonotonicMicros() + offsetMicros : readWallClockMicros();
     loop.send(serverId, new ClockReading(timeMicros, isSet(), requestsReply));
   }
 
