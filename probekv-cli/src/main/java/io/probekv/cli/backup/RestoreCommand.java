@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -93,7 +94,9 @@ public final class RestoreCommand implements Callable<Integer> {
       try (RestorePoint point =
           new RestorePoint(
               index, timestamp, prefix, RestorePoint.MAX_BUFFERED_BYTES, temporaryDirectory)) {
-        long keyCount = restorePoint(client, point, Objects.equals(startedTimestamp, timestamp));
+        long keyCount =
+            restorePoint(
+                client, point, Objects.equals(startedTimestamp, timestamp), interval != null);
         spec.commandLine()
             .getOut()
             .printf(
@@ -107,7 +110,8 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Returns the number of keys. */
-  private long restorePoint(ProbeKvClient client, RestorePoint point, boolean isStarted)
+  private long restorePoint(
+      ProbeKvClient client, RestorePoint point, boolean isStarted, boolean isPartial)
       throws IOException, InterruptedException {
     PrintWriter messages = spec.commandLine().getErr();
     int threadCount = cluster.getThreadCount(client, ClusterAccess.RESTORE_THREADS_PER_SERVER);
@@ -138,9 +142,15 @@ public final class RestoreCommand implements Callable<Integer> {
       RestoreAudit.checkCluster(client, point, /* isLoadComplete= */ true, threadCount, messages);
       monitor.checkComparison();
       List<ScanEntry> markerEntries = SnapshotScanner.readAllKeys(client, RestoreMarker.PREFIX);
+      List<Write> finalWrites = new ArrayList<>(marker.listDeletes(markerEntries));
+      if (isPartial && !RestoreMarker.PREFIX.startsWith(point.prefix)) {
+        // The prefix has excluded the marker of the source's incomplete restore.
+        finalWrites.add(
+            new Write.Put(Key.of(RestoreMarker.PREFIX + "partial-source"), new byte[] {'1'}, 0));
+      }
       // Once the marker is known to be this run's, its absence means that a deletion has committed.
       writeMarker(client, marker, unused -> false, List.of());
-      writeMarker(client, marker, Objects::isNull, marker.listDeletes(markerEntries));
+      writeMarker(client, marker, Objects::isNull, finalWrites);
       monitor.checkMarkerDeletion();
     }
     return progress.getKeyCount();
