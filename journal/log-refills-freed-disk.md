@@ -8,3 +8,5 @@
   because it may need those to release its log.
 - **Cost.** On such a disk, a lagging follower catches up by about one segment for each flush. It waits for space if a group without a quorum pins the log.
 - **Tests.** `SlowPeerTest.nearlyFullDiskTakesABacklogOnlyAsFastAsItsStoreFlushes`, `checks/bugs/storage/log-refills-freed-disk.py`.
+- **Still open.** The script showed the bug again in one of two runs of all scripts on a busy machine. The cause is not traced. A guess is
+  that the entries accepted before the next reading of the free space exceed the reserve. The script is an expected failure.
