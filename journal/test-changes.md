@@ -4,6 +4,22 @@ A fault test may only be replaced by one as strict. The verdicts below are model
 of the changes under review, other than the restorations. Where a verdict was in doubt, the old assertion was run against the new code. Changes that
 only follow a signature are left out.
 
+## From `84995378` to `f6ecf890`
+
+A model reviewer read the changed lines, and the earlier changes of the replication tests below. No third model checked the restorations.
+
+| Test | Verdict | Note |
+|---|---|---|
+| `checks/bugs/run` | **Weaker, and not restored** | 2% of the scripts may end with `SETUP`, which includes timeouts and exceptions. The same scripts may do so in every run. |
+| `joint_membership_never_repaired.py` | **Weaker, and not restored** | The old set-up check was wrong, since the staying voters now end the joint membership. Nothing replaces it, so a missed trigger gives `HOLDS`. `JointMembershipTest` scripts the loss of both voters. |
+| `MoveSimulation` | Weaker, and restored | A sole voter's old disk is a documented exception. The correction also excluded every restore while a group had no leader. Those occur again, and the 60 seeds pass. |
+| `StaleMembershipTest`: the interrupted move | Weaker, and restored for a changed rule | It no longer required the stale replica's deletion. A healed partition alone does not cause that, so the test delivers the removal in place of placement. |
+| `BalanceTest`: three hot shards | As strict, for a narrower case | The old test fails with its seed. [Stripes cool its shards](hot-shard-test-lost-its-hot-shards.md), which makes it wrong; those rates were not measured again. The case no longer runs with stripes. |
+| `SurvivingChildTest` | Stricter | Two cases require recovery with exact values, instead of a kept copy or a stopped parent. |
+| `RespFuzzTest`, `ScanRestartTest`, `LogicalWritesTest`, `StripePlanningTest`, `FaultSimulation`, the fixtures | As strict | No assertion was lost. `ScanRestartTest` counts snapshots only on running servers. |
+| `ServerStorageTest`, `SlowScans`, `expected-failures.txt`, the restorations of `1b359e59` | Stricter | More damage, no lost snapshot, and no exemption for most fixed bugs |
+| `GrowingGroupTest` | New | An expected failure that scripts [seed -1315](move-simulation.md), and a passing case with a recovered learner |
+
 ## From `3923dc48` to `84995378`
 
 A model reviewer read the changed lines of the tests, `checks/`, `.ci`, the examples, the simulator and the benchmark, and compared

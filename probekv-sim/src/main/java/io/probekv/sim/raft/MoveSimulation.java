@@ -49,6 +49,7 @@ final class MoveSimulation {
 
   private long absenceEndMs;
   private int restoredServerId;
+  private boolean isReplicated;
   private boolean areFaultsEnabled = true;
 
   MoveSimulation(Simulator simulator, Coverage coverage) {
@@ -85,6 +86,7 @@ final class MoveSimulation {
 
   private void runAndCheck() {
     simulator.runForMs(random.nextLong(2 * STEP_MS));
+    recordReplication();
     invariantsByGroup.forEach(
         (groupId, invariant) ->
             invariant.checkReplicas(
@@ -222,10 +224,7 @@ final class MoveSimulation {
 
   /** Waits until each group has two voters, because a sole voter's disk has the only copy. */
   private void restoreDisk(RaftServer server, SimDisk.Image image) {
-    boolean isReplicated =
-        IntStream.range(0, ListModel.SLOT_COUNT)
-            .mapToObj(cluster::findLeaderStatus)
-            .allMatch(status -> status != null && status.committedMembership().voters().size() > 1);
+    recordReplication();
     if (isReplicated) {
       coverage.addCount("old disks", 1);
       restoredServerId = server.id;
@@ -235,6 +234,16 @@ final class MoveSimulation {
     } else if (areFaultsEnabled) {
       simulator.scheduleMs(STEP_MS, () -> restoreDisk(server, image));
     }
+  }
+
+  /** No group returns to one voter, so {@code isReplicated} stays true while one has no leader. */
+  private void recordReplication() {
+    isReplicated =
+        isReplicated
+            || IntStream.range(0, ListModel.SLOT_COUNT)
+                .mapToObj(cluster::findLeaderStatus)
+                .allMatch(
+                    status -> status != null && status.committedMembership().voters().size() > 1);
   }
 
   private void scheduleStart(RaftServer server, long delayMs) {

@@ -32,8 +32,9 @@ class StaleMembershipTest {
     List<Envelope> chunks = new ArrayList<>();
     cluster.network.withholdMessages(
         chunks, sent -> sent.from() > 3 && sent.message() instanceof RaftMessage.SnapshotChunk);
-    cluster.network.addFilter(
-        sent -> sent.from() <= 3 || !(sent.message() instanceof RaftMessage.Removed));
+    Runnable allowRemovals =
+        cluster.network.addFilter(
+            sent -> sent.from() <= 3 || !(sent.message() instanceof RaftMessage.Removed));
     for (int serverId : List.of(1, 3)) {
       cluster.changeMembership(host -> host.addLearner(1, serverId));
       cluster.waitUntil("a chunk", () -> chunks.stream().anyMatch(sent -> sent.to() == serverId));
@@ -54,6 +55,11 @@ class StaleMembershipTest {
     assertThat(stale.hasRole(Role.LEADER)).isFalse();
     assertThat(removals).map(Envelope::from).contains(1);
     cluster.commitValue();
+
+    allowRemovals.run();
+    cluster.network.healPartitions();
+    stale.deliverRemoval(1, cluster.findLeaderStatus(0).committedMembership());
+    cluster.waitUntil("the removal of the stale replica", () -> stale.findStatus() == null);
   }
 
   @Test
