@@ -23,4 +23,9 @@ A window of 1.5 s would also exceed the lock timeout of a plain `ADD`.
 **Cost.** Payments are slower until the backlog has ended. In the 5 s after the spike, 16 and 486 of them were refused,
 instead of 11 and 0. From 13 s on, their p99 is as before.
 
+**Regression.** The first version admitted readers until 1 s had elapsed, so a window lasted 1 s plus one hold. A model
+tester found that 39 of 61 plain `ADD`s timed out behind holds of 450 ms. A window now admits a reader only if its mean hold
+still fits in the 1 s. A backlog of slow readers drains more slowly for it, and one unusually long hold can still overrun
+the window. The table predates this change.
+
 **Test.** `ReaderBacklogTest`.

@@ -31,11 +31,16 @@ final class ReaderWindow {
     return readerCount > 0;
   }
 
-  /** Returns whether the window serves another reader, which was queued at {@code queuedAtMs}. */
+  /**
+   * Returns whether the started window serves another reader, which was queued at {@code
+   * queuedAtMs}.
+   */
   boolean admitsReader(int waitingReaderCount, long queuedAtMs, long nowMs) {
     hasBacklog = nowMs - queuedAtMs >= BACKLOG_WAIT_MS;
+    long elapsedMs = nowMs - startMs;
+    long meanHoldMs = elapsedMs / readerCount;
     return readerCount <= waitingReaderCount / WAITERS_PER_READER
-        || (hasBacklog && nowMs - startMs < MAX_BACKLOG_WINDOW_MS);
+        || (hasBacklog && elapsedMs + meanHoldMs < MAX_BACKLOG_WINDOW_MS);
   }
 
   /** Records the grant to a reader that has blocked the adds since {@code blockingSinceMs}. */

@@ -13,9 +13,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/**
- * A counter with a steady flow of credits, and a backlog of readers that hold it for 300 ms each.
- */
+/** A counter with a steady flow of credits, and a backlog of readers. */
 class ReaderBacklogTest {
   private static final Key KEY = Key.of("merchant");
   private static final long HOLD_MS = 300;
@@ -26,6 +24,15 @@ class ReaderBacklogTest {
 
   @Test
   void burstOfReadersIsServedWithinTheLockTimeoutAndCreditsWithinThatOfPlainCommands() {
+    assertBacklogDrains(HOLD_MS, 10_000);
+  }
+
+  @Test
+  void slowReadersDelayCreditsByLessThanTheLockTimeoutOfPlainCommands() {
+    assertBacklogDrains(450, 15_000);
+  }
+
+  private void assertBacklogDrains(long readerHoldMs, long timeoutMs) {
     requestCredit();
     List<LockOwner> readers =
         IntStream.range(0, 9).mapToObj(i -> fixture.createOwner("reader" + i)).toList();
@@ -33,10 +40,10 @@ class ReaderBacklogTest {
     long startMs = fixture.simulator.getNowMs();
 
     while (readers.stream().anyMatch(LockOwner::hasWaiters)) {
-      assertThat(fixture.simulator.getNowMs() - startMs).isLessThan(10_000);
+      assertThat(fixture.simulator.getNowMs() - startMs).isLessThan(timeoutMs);
       fixture.simulator.runForMs(STEP_MS);
       requestCredit();
-      releaseDueHolds();
+      releaseDueHolds(readerHoldMs);
       fixture.table.tick();
       assertThat(
               fixture
@@ -53,10 +60,10 @@ class ReaderBacklogTest {
     fixture.table.acquireAdd(fixture.createOwner("credit"), 1, KEY, 1, Write.NO_FLOOR);
   }
 
-  private void releaseDueHolds() {
+  private void releaseDueHolds(long readerHoldMs) {
     long nowMs = fixture.simulator.getNowMs();
     for (Hold hold : fixture.table.findLock(KEY).listHolds()) {
-      long holdMs = hold.getMode() == LockMode.ADD ? 5 * STEP_MS : HOLD_MS;
+      long holdMs = hold.getMode() == LockMode.ADD ? 5 * STEP_MS : readerHoldMs;
       if (nowMs >= releaseTimesMs.computeIfAbsent(hold.getOwner(), unused -> nowMs + holdMs)) {
         fixture.table.releaseAll(hold.getOwner());
       }
