@@ -10,7 +10,7 @@ A model reviewer read the changed lines, and the earlier changes of the replicat
 
 | Test | Verdict | Note |
 |---|---|---|
-| `checks/bugs/run` | **Weaker, and not restored** | 2% of the scripts may end with `SETUP`, which includes timeouts and exceptions. The same scripts may do so in every run. |
+| `checks/bugs/run` | Weaker, and reverted | It let 2% of the scripts end with `SETUP`, which includes timeouts and exceptions. |
 | `joint_membership_never_repaired.py` | **Weaker, and not restored** | The old set-up check was wrong, since the staying voters now end the joint membership. Nothing replaces it, so a missed trigger gives `HOLDS`. `JointMembershipTest` scripts the loss of both voters. |
 | `MoveSimulation` | Weaker, and restored | A sole voter's old disk is a documented exception. The correction also excluded every restore while a group had no leader. Those occur again, and the 60 seeds pass. |
 | `StaleMembershipTest`: the interrupted move | Weaker, and restored for a changed rule | It no longer required the stale replica's deletion. A healed partition alone does not cause that, so the test delivers the removal in place of placement. |
