@@ -6,4 +6,3 @@ Runs of all scripts in `checks/bugs` showed these. None is traced, so each is an
 |---|---|---|
 | `deadlock/many-pairs-storm` | 942,774 shortcuts, and an unrelated payment took 4.4 s, in one of two runs | The fix bounds the storm only in part. |
 | `recovery/drain-returns-during-incoming-move` | The drain still had one replica after 60 s, in one of three runs | A regression, from the refusal to add an inactive server or the new order of joint steps. |
-| `core/expiry-stops-for-restored-prepare` | The waiting commit succeeded although its lock had a holder, in two of three runs | The balancer moves that shard's leadership after the kill. Four runs with diagnostics held. |
