@@ -8,5 +8,5 @@
   A start syncs the log's directory. An I/O error while looking for `CURRENT` no longer counts as a missing store. None of these was reproduced.
 - **First attempt.** It renamed the file before that frame, so a segment of zeros still passed. A second model tester showed that (`zeroed-last-segment.py`).
 - **Cost.** One more rename and directory sync for each 16 MiB of log.
-- **Not detected.** The loss of both the segment and that file, or zeros over the last frames that spare the segment's first. That would need a second sync for each commit.
+- **Zeros over the last frames** need [another record](zeroed-log-tail.md).
 - **Tests.** `ServerStorageTest.missingOrTruncatedLastSegmentIsQuarantined`, `checks/bugs/storage/missing-last-segment.py`.

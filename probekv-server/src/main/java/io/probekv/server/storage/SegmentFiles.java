@@ -23,6 +23,7 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
   private final DiskSpace diskSpace;
   private final int segmentBytes;
   private final FileNameCounter lastSegment;
+  private final SyncedSequenceFile syncedSequence;
   private final SpareSegments spares;
   private @Nullable FileChannel channel;
   private int channelSegment;
@@ -32,6 +33,7 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
     this.diskSpace = diskSpace;
     this.segmentBytes = segmentBytes;
     this.lastSegment = new FileNameCounter(directory, "last-segment-");
+    this.syncedSequence = new SyncedSequenceFile(directory, diskSpace);
     this.spares = new SpareSegments(directory, segmentBytes, diskSpace);
   }
 
@@ -52,6 +54,16 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
   @Override
   public int getLastWrittenSegment() {
     return (int) Math.min(Integer.MAX_VALUE, lastSegment.getValue());
+  }
+
+  @Override
+  public boolean saveSyncedSequence(long sequence) {
+    return syncedSequence.saveSequence(sequence);
+  }
+
+  @Override
+  public long getRequiredSequence() {
+    return syncedSequence.getRequiredSequence();
   }
 
   @Override
@@ -142,6 +154,7 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
   @Override
   public void close() throws IOException {
     spares.close();
+    syncedSequence.close();
     closeChannel();
   }
 

@@ -244,6 +244,54 @@ class ServerStorageTest {
     assertStartsEmpty(continuityId);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void zeroedLastFrameIsALossAfterEveryRebootUntilItIsAcknowledged(int damagedBlockMask)
+      throws Exception {
+    writeSampleData();
+    Path segment = Collections.max(findFiles("log/.*\\.log"));
+    byte[] bytes = Files.readAllBytes(segment);
+    Arrays.fill(bytes, ByteBuffer.wrap(bytes).getInt(4), bytes.length, (byte) 0);
+    Files.write(segment, bytes);
+    damageSyncedSequence(damagedBlockMask);
+    for (int rebootIndex = 0; rebootIndex < 3; rebootIndex++) {
+      try (StorageFixture fixture = openFixtureAfterReboot()) {
+        assertThat(fixture.log.hasLostWrites()).isTrue();
+        assertThat(fixture.store.get(DATA_KEY)).hasSize(100);
+        if (rebootIndex == 2) {
+          fixture.log.acknowledgeLostWrites();
+          fixture.awaitCallback(fixture.log::sync);
+        }
+      }
+    }
+    try (StorageFixture fixture = openFixtureAfterReboot()) {
+      assertThat(fixture.log.hasLostWrites()).isFalse();
+    }
+  }
+
+  @Test
+  void tornRecordOfTheLastSyncIsNoLoss() throws Exception {
+    writeSampleData();
+    // The last frame is the second, so its record is in the block of even sequences.
+    damageSyncedSequence(1);
+    try (StorageFixture fixture = openFixtureAfterReboot()) {
+      assertThat(fixture.log.hasLostWrites()).isFalse();
+    }
+  }
+
+  private void damageSyncedSequence(int blockMask) throws IOException {
+    for (Path file : findFiles("log/synced-sequence")) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[0] ^= (byte) (blockMask & 1);
+      bytes[bytes.length / 2] ^= (byte) (blockMask & 2);
+      Files.write(file, bytes);
+    }
+  }
+
+  private StorageFixture openFixtureAfterReboot() throws IOException {
+    return new StorageFixture(root.resolve("data"), Files.createTempDirectory(root, "counters"));
+  }
+
   @Test
   void readOfAMissingSegmentIsFatal() throws Exception {
     try (StorageFixture fixture = openFixture()) {

@@ -30,6 +30,19 @@ public interface LogFiles {
   }
 
   /**
+   * Durably records, outside the segments, the last synced frame. Returns false if the disk is
+   * full.
+   */
+  default boolean saveSyncedSequence(long sequence) {
+    return true;
+  }
+
+  /** Returns the frame that the log must reach, by the record of earlier runs, or 0 without one. */
+  default long getRequiredSequence() {
+    return 0;
+  }
+
+  /**
    * Returns up to {@code maxLength} bytes, fewer at the end of the file and none if the segment is
    * deleted. Any thread may call it.
    */

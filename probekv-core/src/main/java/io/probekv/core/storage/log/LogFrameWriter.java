@@ -48,7 +48,10 @@ final class LogFrameWriter {
         lastFrame != null
             && lastFrame.epoch() == counter.getEpoch()
             && lastFrame.sequence() >= counter.getSequence();
-    holdsLossMarker = lastFrame != null && !provenCurrent && isSuperseded(lastFrame, counter);
+    holdsLossMarker =
+        lastFrame != null
+            && !provenCurrent
+            && (isSuperseded(lastFrame, counter) || syncedSequence < files.getRequiredSequence());
     hasLostWrites = lastFrame == null || holdsLossMarker;
     epoch = provenCurrent ? counter.getEpoch() : (random.nextLong() | 1);
     if (lastFrame != null) {
@@ -78,12 +81,21 @@ final class LogFrameWriter {
   void clearLossMarker() {
     holdsLossMarker = false;
     publishSequence();
+    saveSyncedSequence();
   }
 
   private void publishSequence() {
     if (!holdsLossMarker) {
       counter.setSequence(syncedSequence);
     }
+  }
+
+  /**
+   * Saves the counter's sequence on the disk, where it survives a reboot. It must precede a frame's
+   * acknowledgement and the next frame. Returns false if the disk is full.
+   */
+  boolean saveSyncedSequence() {
+    return files.saveSyncedSequence(holdsLossMarker ? LOSS_MARKER : syncedSequence);
   }
 
   long getEpoch() {
@@ -105,6 +117,9 @@ final class LogFrameWriter {
    * Returns false if the disk is full.
    */
   boolean writeSummaryIfNeeded() {
+    if (!saveSyncedSequence()) {
+      return false;
+    }
     if (started && index.getEndOffset() > 0) {
       return files.markSegmentWritten(index.getLastSegment());
     }
@@ -119,7 +134,7 @@ final class LogFrameWriter {
     }
     syncFrame();
     started = true;
-    return files.markSegmentWritten(index.getLastSegment());
+    return saveSyncedSequence() && files.markSegmentWritten(index.getLastSegment());
   }
 
   /**

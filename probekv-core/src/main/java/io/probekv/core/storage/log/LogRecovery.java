@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A frame is written only after its predecessor is synced. So an invalid frame with a valid
  * successor is damage, and one without is taken as a torn write. Damage to the very last frame
- * looks the same; the {@link SyncCounter} then gives no proof, and the replicas recover from their
- * peers.
+ * looks the same; the {@link SyncCounter} or {@link LogFiles#getRequiredSequence} then reveals the
+ * loss, and the replicas recover from their peers.
  */
 final class LogRecovery {
   /** What replication needs to know of a group's entries without reading them. */

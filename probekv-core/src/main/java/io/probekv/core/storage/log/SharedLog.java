@@ -31,6 +31,9 @@ public final class SharedLog {
   private int lossAcknowledgementCount;
   private boolean releaseRequested;
 
+  /** The written batches are synced, but the disk was too full to record that. */
+  private boolean isAcknowledgementBlocked;
+
   /**
    * Recovers the log, or creates it if there are no segments. Throws {@link
    * io.probekv.core.storage.DamagedStorageException}.
@@ -81,6 +84,9 @@ public final class SharedLog {
    * Writes queued batches as one frame. Returns false, leaving them queued, if the disk is full.
    */
   public boolean writeBatches() {
+    if (isAcknowledgementBlocked) {
+      return writer.saveSyncedSequence();
+    }
     List<LogRecord> records = new ArrayList<>();
     long payloadBytes = 0;
     int batchCount = 0;
@@ -104,7 +110,8 @@ public final class SharedLog {
   /** Makes the written batches durable and acknowledges them. */
   public void syncBatches() {
     writer.syncFrame();
-    for (; writtenBatchCount > 0; writtenBatchCount--) {
+    isAcknowledgementBlocked = !writer.saveSyncedSequence();
+    for (; !isAcknowledgementBlocked && writtenBatchCount > 0; writtenBatchCount--) {
       batches.remove().onDurable().run();
     }
   }
