@@ -31,11 +31,26 @@ A client of 1.0.0 sent none, and a cluster of version 1 dropped it. So the deadl
 one gets it from its arrival. After a failed lock wait, the coordinator reads the record without a lock, because an old client's retry would be too late.
 Fourth, a function with its own record read that last. Only `runIdempotent` now exempts the reads after its first.
 
-**What no protocol can prevent.** A `TXN.EXEC` has no time of its own. If the network delivers a client's first copy after the record
-of its resend has expired, the server sees the same bytes and the same state as for a new request, which it must execute.
+Testers' scripts then still paid twice after a pause of 9 s, before `upgrade finalize` and from a 1.0.0 client. Reading the code found a third case.
+
+| Case | Fix |
+|---|---|
+| Cluster version 1 dropped the client's deadline. | `ClientConnection` keeps it at any version. It is never stored, so a rollback is unaffected. |
+| A 1.0.0 client sends no deadline. | It repeats a failure's age in all later attempts. `ImplicitWindows` refuses its first attempt with the current time as the age, and counts the deadline from the age. The record lives at least until then. A call that allows no retry has one attempt, which counts from its arrival or the start of a pause. |
+| Back pressure kept a `TXN.EXEC` in its socket. | `InputBacklog` dates it to the start of the back pressure. |
+
+`PauseMonitor` alone was rejected for old clients, because it sees neither a delay in the network nor a late retry.
+
+**What no protocol can prevent.** Take two runs in which a server receives the same `TXN.EXEC` at the same time, on an idle connection.
+In one, the network has delayed it, and its resend's record has expired. In the other, the client sent both commands when they arrived, and reuses
+an expired key. All servers receive the same bytes at the same times, so they execute it in both runs or in neither. Neither would mean keeping
+every key for ever, since a deleted key equals a new one. RESP has no request from a server, and its clients repeat nothing of a reply.
+`TXN.BEGIN IDEMPOTENCY` is safe, because its commit needs the token. The same argument covers two calls of a 1.0.0 client, and its `runIdempotent`
+retrying after the TTL: a retry after a lost connection equals a new call.
 
 **Cost.** A call with a TTL of 5 s gives up after 2 s, with `OUTCOME_UNKNOWN`. Requests and prepares with a deadline are 15 to 25 bytes
-longer. Their connection pings every 10 s, and after a minute without such a request, the next one waits for a ping. Servers drop a Java
-client's deadline until `upgrade finalize`; until then, a request that waits in a socket can still apply late, as can the retries of a 1.0.0 client.
+longer. Their connection pings every 10 s, and after a minute without such a request, the next one waits for a ping. An `execute` of a 1.0.0 client with
+a record TTL takes one more attempt, its record lives for up to 2.5 s with a shorter TTL, and it can commit for at most 5 minutes. Past its deadline, it
+gets the stored outcome or `OUTCOME_UNKNOWN`. Behind 8 MiB of queued commands, a `TXN.EXEC` can count as older than it is, by the time for 64 MiB of input.
 
-**Tests.** `ClientOutcomeTest`, `ExecutionTest` and `ExecOutcomeTest`.
+**Tests.** `ClientOutcomeTest`, `ExecutionTest`, `ExecOutcomeTest`, `ImplicitWindowTest`, `InputBacklogTest`, and `checks/bugs/outcomes/*-runs-late.py`.

@@ -72,14 +72,14 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
    */
   public static IdempotencyRecord decodeRecord(
       Key key, byte[] value, ValueKind kind, byte[] digest) {
-    return decodeRecord(key, value, kind, stored -> Arrays.equals(stored, digest));
+    return decodeRecord(key, value, kind, stored -> Arrays.equals(stored.digest, digest));
   }
 
-  /** Likewise, for a request that accepts every stored digest that {@code isSameRequest}. */
+  /** Likewise, for a request that accepts every record that {@code isSameRequest}. */
   public static IdempotencyRecord decodeRecord(
-      Key key, byte[] value, ValueKind kind, Predicate<byte[]> isSameRequest) {
+      Key key, byte[] value, ValueKind kind, Predicate<IdempotencyRecord> isSameRequest) {
     IdempotencyRecord record = decodeAnyRecord(key, value, kind);
-    if (!isSameRequest.test(record.digest)) {
+    if (!isSameRequest.test(record)) {
       throw createMismatch(
           key, kind == ValueKind.UNTYPED ? FORMAT_1_VALUE : "the record of another request");
     }

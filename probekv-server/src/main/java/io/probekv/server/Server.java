@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import io.probekv.core.node.Node;
 import io.probekv.core.node.ServerContext;
 import io.probekv.core.placement.ActiveVersion;
+import io.probekv.core.runtime.PauseMonitor;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.InspectRequest;
@@ -248,7 +249,8 @@ public final class Server {
                     assignment.serverId(),
                     node::getClusterVersion,
                     node.getCoordinator(),
-                    transport));
+                    transport,
+                    new PauseMonitor(loop)));
             barrier.arriveAndAwaitAdvance();
           });
     }

@@ -60,7 +60,7 @@ public final class ClientSession extends Session {
     } else if (request instanceof TxnRequest.Commit commit) {
       startCommit(requestId, commit, 0, sink);
     } else if (request instanceof TxnRequest.Execute execute) {
-      startExecution(requestId, execute);
+      startExecution(requestId, execute, 0);
     } else if (request instanceof TxnRequest.Get get) {
       Transaction transaction =
           beginTransaction(
@@ -163,14 +163,15 @@ public final class ClientSession extends Session {
     }
   }
 
-  private void startExecution(long requestId, TxnRequest.Execute execute) {
+  /** Starts {@code execute}, which may have waited in its socket for {@code unreadMs}. */
+  public void startExecution(long requestId, TxnRequest.Execute execute, long unreadMs) {
     String problem =
         findTransaction(execute.handle()) != null
             ? "handle " + execute.handle() + " is in use"
             : RequestChecks.checkExecute(execute);
     if (problem == null) {
       byte[] digest = operationDigest.computeDigest(execute.operations());
-      new Execution(this, context.loop(), requestId, execute, digest).start();
+      new Execution(this, context.loop(), requestId, execute, digest, unreadMs).start();
     } else {
       sendReply(requestId, Reply.Failure.of(ErrorCode.ERR, problem));
     }

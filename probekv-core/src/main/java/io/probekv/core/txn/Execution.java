@@ -15,10 +15,9 @@ import io.probekv.protocol.client.StoredOutcomes;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
-import io.probekv.protocol.retry.RecordDeadline;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a {@link TxnRequest.Execute}.
@@ -38,7 +37,6 @@ final class Execution {
   private final long requestId;
   private final TxnRequest.Execute request;
   private final byte[] operationDigest;
-  private final byte[] digest;
   private final Condition recordAbsent;
   private final long startMs;
   private final long deadlineTimestamp;
@@ -52,20 +50,19 @@ final class Execution {
       Loop loop,
       long requestId,
       TxnRequest.Execute request,
-      byte[] operationDigest) {
+      byte[] operationDigest,
+      long unreadMs) {
     this.session = session;
     this.loop = loop;
     this.requestId = requestId;
     this.request = request;
     this.operationDigest = operationDigest;
-    digest = StoredOutcomes.combineDigests(operationDigest, request.requestDigest());
     recordAbsent = new Condition.Absent(request.idempotencyKey());
     startMs = loop.getMonotonicMs();
-    CommitWindow window = request.window();
-    if (window == null && request.recordTtlMs() > 0) {
-      // A client of release 1.0.0 sends no window, and cluster version 1 drops it.
-      window = new CommitWindow(0, RecordDeadline.computeWindowMs(request.recordTtlMs()), 0);
-    }
+    CommitWindow window =
+        ImplicitWindows.isWindowMissing(request)
+            ? ImplicitWindows.createWindow(request, session.readClusterTime(), unreadMs)
+            : request.window();
     deadlineTimestamp = window == null ? 0 : computeDeadline(window, session.readClusterTime());
     minRecordTtlMs = window == null ? 0 : window.minRecordTtlMs();
   }
@@ -76,7 +73,9 @@ final class Execution {
   }
 
   void start() {
-    if (getRemainingMs() > 0) {
+    if (ImplicitWindows.needsAge(request)) {
+      sendReply(ImplicitWindows.assignAge(session.readClusterTime()));
+    } else if (getRemainingMs() > 0) {
       commitOperations(/* isRecordLocked= */ false);
     } else {
       reportStoredOutcomeOr(createDeadlineFailure());
@@ -91,8 +90,12 @@ final class Execution {
   }
 
   private Reply.Failure createDeadlineFailure() {
-    return new Reply.Failure(
-        ErrorCode.UNAVAILABLE, IdempotencyRecord.MAY_HAVE_EXPIRED, request.begin().age(), null);
+    // A client that sends no window would report this copy's failure as the request's.
+    ErrorCode code =
+        ImplicitWindows.isWindowMissing(request)
+            ? ErrorCode.OUTCOME_UNKNOWN
+            : ErrorCode.UNAVAILABLE;
+    return new Reply.Failure(code, IdempotencyRecord.MAY_HAVE_EXPIRED, request.begin().age(), null);
   }
 
   /**
@@ -134,7 +137,7 @@ final class Execution {
       if (hasRecordCondition) {
         buffer.append(recordAbsent);
       }
-      buffer.append(createWrite(IdempotencyRecord.ofCommit(digest)));
+      buffer.append(createWrite(/* declineMessage= */ null));
       request.operations().forEach(buffer::append);
     } catch (RequestException e) {
       onCommitReply(new Reply.Failure(e.getCode(), e.getMessage(), request.begin().age(), null));
@@ -189,13 +192,7 @@ final class Execution {
       // Either the record has just been removed, or the key of a false condition prints like it.
       commitOperations(/* isRecordLocked= */ true);
     } else {
-      byte[] message = decline.message().getBytes(StandardCharsets.UTF_8);
-      commitAndReply(
-          List.of(
-              createWrite(
-                  new IdempotencyRecord(
-                      digest, IdempotencyRecord.ResultType.CONDITION_FAILED, message))),
-          decline);
+      commitAndReply(List.of(createWrite(decline.message())), decline);
     }
   }
 
@@ -205,8 +202,7 @@ final class Execution {
     Reply outcome = decodeOutcome(value, kind);
     if (outlivesEarlierAttempts(ttlMs)) {
       commitAndReply(List.of(), outcome);
-    } else if (outcome instanceof Reply.Failure failure
-        && failure.code() != ErrorCode.CONDITION_FAILED) {
+    } else if (outcome instanceof Reply.Failure failure && kind != ValueKind.RECORD) {
       commitAndReply(List.of(), Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, failure.message()));
     } else {
       commitAndReply(List.of(new Write.Put(key, value, minRecordTtlMs, kind)), outcome);
@@ -220,7 +216,9 @@ final class Execution {
         reply -> sendReply(reply instanceof Reply.Ok ? outcome : reply));
   }
 
-  private Write createWrite(IdempotencyRecord record) {
+  private Write createWrite(@Nullable String declineMessage) {
+    IdempotencyRecord record =
+        StoredOutcomes.createRecord(operationDigest, request.requestDigest(), declineMessage);
     long ttlMs = request.recordTtlMs();
     return record.toWrite(
         request.idempotencyKey(), ttlMs <= 0 ? ttlMs : Math.max(ttlMs, minRecordTtlMs));

@@ -2,22 +2,42 @@ package io.probekv.protocol.client;
 
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;
+import io.probekv.protocol.IdempotencyRecord.ResultType;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.ValueKind;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Matches a {@link TxnRequest.Execute} with the value under its idempotency key. */
+/**
+ * Matches a {@link TxnRequest.Execute} with the value under its idempotency key.
+ *
+ * <p>The request digest ends the record's payload, in hexadecimal. Release 1.0.0 compares only the
+ * record's own digest, so it recognizes a repeat.
+ */
 public final class StoredOutcomes {
+  /** Precedes the request digest. UTF-8 text never has this byte. */
+  private static final byte DIGEST_SEPARATOR = (byte) 0xFF;
+
   private StoredOutcomes() {}
 
-  /** Returns the digest that the request's record stores. */
-  public static byte[] combineDigests(byte[] operationDigest, byte[] requestDigest) {
-    return ByteBuffer.allocate(operationDigest.length + requestDigest.length)
-        .put(operationDigest)
-        .put(requestDigest)
-        .array();
+  /** Returns the record of a commit, or of a decline if {@code declineMessage} is not null. */
+  public static IdempotencyRecord createRecord(
+      byte[] operationDigest, byte[] requestDigest, @Nullable String declineMessage) {
+    ByteArrayOutputStream payload = new ByteArrayOutputStream(0);
+    if (declineMessage != null) {
+      payload.writeBytes(declineMessage.getBytes(StandardCharsets.UTF_8));
+    }
+    payload.writeBytes(encodeSuffix(requestDigest));
+    return new IdempotencyRecord(
+        operationDigest,
+        declineMessage == null ? ResultType.NONE : ResultType.CONDITION_FAILED,
+        payload.toByteArray());
   }
 
   /**
@@ -26,22 +46,49 @@ public final class StoredOutcomes {
    */
   public static Reply decodeOutcome(
       Key key, byte[] value, ValueKind kind, byte[] operationDigest, byte[] requestDigest) {
-    byte[] digest = combineDigests(operationDigest, requestDigest);
     try {
       IdempotencyRecord record =
           IdempotencyRecord.decodeRecord(
-              key,
-              value,
-              kind,
-              stored ->
-                  Arrays.equals(stored, digest)
-                      || Arrays.equals(stored, operationDigest)
-                      || Arrays.equals(Arrays.copyOf(stored, operationDigest.length), digest));
-      return record.type() == IdempotencyRecord.ResultType.CONDITION_FAILED
-          ? Reply.Failure.of(ErrorCode.CONDITION_FAILED, record.getPayloadText())
+              key, value, kind, stored -> isSameRequest(stored, operationDigest, requestDigest));
+      byte[] payload = record.payload();
+      return record.type() == ResultType.CONDITION_FAILED
+          ? Reply.Failure.of(
+              ErrorCode.CONDITION_FAILED,
+              new String(payload, 0, findSuffixOffset(payload), StandardCharsets.UTF_8))
           : new Reply.Ok();
     } catch (RequestException e) {
       return Reply.Failure.of(e.getCode(), e.getMessage());
     }
+  }
+
+  private static boolean isSameRequest(
+      IdempotencyRecord record, byte[] operationDigest, byte[] requestDigest) {
+    byte[] digest = record.digest();
+    byte[] payload = record.payload();
+    // Development builds of 1.1.0 stored the request digest after the operation digest.
+    byte[] suffix =
+        digest.length > operationDigest.length
+            ? encodeSuffix(Arrays.copyOfRange(digest, operationDigest.length, digest.length))
+            : Arrays.copyOfRange(payload, findSuffixOffset(payload), payload.length);
+    return Arrays.equals(Arrays.copyOf(digest, operationDigest.length), operationDigest)
+        && (suffix.length == 0
+            || requestDigest.length == 0
+            || Arrays.equals(suffix, encodeSuffix(requestDigest)));
+  }
+
+  private static byte[] encodeSuffix(byte[] requestDigest) {
+    return requestDigest.length == 0
+        ? requestDigest
+        : ByteBuffer.allocate(1 + 2 * requestDigest.length)
+            .put(DIGEST_SEPARATOR)
+            .put(HexFormat.of().formatHex(requestDigest).getBytes(StandardCharsets.US_ASCII))
+            .array();
+  }
+
+  private static int findSuffixOffset(byte[] payload) {
+    return IntStream.range(0, payload.length)
+        .filter(offset -> payload[offset] == DIGEST_SEPARATOR)
+        .findFirst()
+        .orElse(payload.length);
   }
 }

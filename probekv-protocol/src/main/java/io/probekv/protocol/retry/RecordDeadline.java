@@ -14,7 +14,7 @@ public final class RecordDeadline {
   private static final long MIN_WINDOW_MS = 2_000;
 
   /** Covers the difference between a coordinator's and a shard's clock. */
-  private static final long CLOCK_MARGIN_MS = 500;
+  public static final long CLOCK_MARGIN_MS = 500;
 
   private final long startMicros;
   private final long recordTtlMs;

@@ -17,6 +17,7 @@ import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedReply;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireReader;
@@ -28,6 +29,7 @@ import io.probekv.transport.Addresses;
 import io.probekv.transport.FrameWriter;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,7 +160,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     input.limitElements(MAX_REQUEST_ELEMENTS);
     try {
       requestId = input.readVarLong();
-      request = Request.CODEC.read(input, context.getRequestVersion());
+      request = readRequest(input, context.getRequestVersion());
     } catch (MalformedMessageException e) {
       if (input.hasExceededElementLimit()) {
         // FrameWriter ends a frame after a request of this size.
@@ -183,6 +185,27 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     } catch (RuntimeException | Error e) {
       FatalErrors.haltProcess(e);
     }
+  }
+
+  /**
+   * Reads a request at {@code clusterVersion}, but keeps the additions that make a payment apply
+   * once. They store nothing that release 1.0.0 cannot read.
+   */
+  static Request readRequest(WireReader input, int clusterVersion) {
+    if (clusterVersion >= ClusterVersions.SECOND) {
+      return Request.CODEC.read(input, clusterVersion);
+    }
+    WireReader duplicate = input.duplicate();
+    Request request = Request.CODEC.read(input, clusterVersion);
+    return request instanceof TxnRequest.Execute || request instanceof TxnRequest.Ping
+        ? Request.CODEC.read(duplicate, ClusterVersions.SECOND)
+        : request;
+  }
+
+  private long getUnreadMs() {
+    return Objects.requireNonNull(context.findMember())
+        .pauses()
+        .getUnreadMs(context.getLoop().getMonotonicMs());
   }
 
   private void pauseReading(long pauseMs) {
@@ -212,6 +235,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       }
       if (session == null) {
         sendReply(requestId, LoopContext.NOT_STARTED);
+      } else if (request instanceof TxnRequest.Execute execute) {
+        session.startExecution(requestId, execute, getUnreadMs());
       } else {
         session.handleRequest(requestId, txnRequest);
       }

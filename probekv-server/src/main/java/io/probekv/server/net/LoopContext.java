@@ -1,5 +1,6 @@
 package io.probekv.server.net;
 
+import io.probekv.core.runtime.PauseMonitor;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
@@ -27,7 +28,8 @@ public final class LoopContext {
       int serverId,
       IntSupplier clusterVersion,
       Coordinator coordinator,
-      PeerTransport transport) {}
+      PeerTransport transport,
+      PauseMonitor pauses) {}
 
   /**
    * Answers requests that belong to no transaction. It is called, and replies, on the context's

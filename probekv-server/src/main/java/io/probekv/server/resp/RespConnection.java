@@ -157,6 +157,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   private void parseInput() {
+    long initialBytes = unparsedBytes;
     try {
       while (!unparsedInput.isEmpty()) {
         parser.parseInput(unparsedInput.element(), scheduler::acceptsCommands, this::submitCommand);
@@ -173,6 +174,10 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (inputEnded) {
       dropInput();
     }
+    scheduler
+        .getInputBacklog()
+        .recordParse(
+            context.getLoop().getMonotonicMs(), initialBytes - unparsedBytes, hasUnreadInput());
     FatalErrors.runOrHalt(scheduler::advance);
   }
 

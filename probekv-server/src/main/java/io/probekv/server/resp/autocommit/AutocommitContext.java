@@ -1,6 +1,7 @@
 package io.probekv.server.resp.autocommit;
 
 import io.probekv.core.runtime.Loop;
+import io.probekv.core.runtime.PauseMonitor;
 import io.probekv.protocol.retry.RetryBudget;
 import io.probekv.protocol.retry.RetryPolicy;
 import io.probekv.server.resp.attempt.ClientIdentity;

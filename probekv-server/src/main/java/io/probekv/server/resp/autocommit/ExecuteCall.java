@@ -31,9 +31,16 @@ public final class ExecuteCall {
   private final long deadlineMs;
   private @Nullable CoordinatorAccess attempt;
 
-  /** {@code queuedMs} is the time since the command's arrival. */
+  /**
+   * {@code queuedMs} is the time since the command's arrival, and {@code unreadMs} its time behind
+   * back pressure before that.
+   */
   public ExecuteCall(
-      AutocommitContext context, Job.Execute execute, long queuedMs, Consumer<Reply> onOutcome) {
+      AutocommitContext context,
+      Job.Execute execute,
+      long queuedMs,
+      long unreadMs,
+      Consumer<Reply> onOutcome) {
     this.context = context;
     this.execute = execute;
     this.onOutcome = onOutcome;
@@ -53,9 +60,8 @@ public final class ExecuteCall {
             context.createRetryPolicy(settings, queuedMs),
             this::startAttempt,
             (failure, lastAbort) -> reportFailure(failure));
-    retries
-        .getPolicy()
-        .backdateRequest(context.pauses.getUnreadMs(context.loop.getMonotonicMs() - queuedMs));
+    long backlogStartMs = context.loop.getMonotonicMs() - queuedMs - unreadMs;
+    retries.getPolicy().backdateRequest(unreadMs + context.pauses.getUnreadMs(backlogStartMs));
   }
 
   /** Starts the first attempt, and returns what retries it. */

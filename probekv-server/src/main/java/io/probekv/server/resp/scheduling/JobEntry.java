@@ -28,6 +28,9 @@ final class JobEntry {
   /** Its position among all commands of its connection. */
   long sequence;
 
+  /** How long back pressure may have kept the command in its socket. */
+  long unreadMs;
+
   @Nullable RespValue reply;
   long replyBytes;
   boolean isRunning;

@@ -104,6 +104,7 @@ final class JobRunner {
               service.getAutocommitContext(),
               execute,
               service.loop.getMonotonicMs() - entry.arrivedAtMs,
+              entry.unreadMs,
               callback);
       entry.lockWaitCheck = call::isQueuedForLock;
       entry.retries = call.start();

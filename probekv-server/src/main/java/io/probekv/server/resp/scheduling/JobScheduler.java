@@ -78,6 +78,7 @@ public final class JobScheduler {
 
   private final Loop loop;
   private final Output output;
+  private final InputBacklog inputBacklog = new InputBacklog();
   private final JobRunner runner;
   private final ReadWindow readWindow;
   private final CommandQuota quota;
@@ -130,6 +131,10 @@ public final class JobScheduler {
             this::advance);
   }
 
+  public InputBacklog getInputBacklog() {
+    return inputBacklog;
+  }
+
   /** Adds a job, which starts in a later {@link #advance}. */
   public void enqueueJob(Job job, long sizeBytes, boolean resp3) {
     if (job instanceof Job.Begin begin) {
@@ -145,6 +150,7 @@ public final class JobScheduler {
     }
     JobEntry entry = new JobEntry(job, sizeBytes, resp3, loop.getMonotonicMicros());
     entry.sequence = entryCount++;
+    entry.unreadMs = inputBacklog.getUnreadMs(entry.arrivedAtMs);
     if (entry.isTokenScan()) {
       unfinishedScans.add(entry.sequence);
     }

@@ -1,9 +1,7 @@
-package io.probekv.server.resp.autocommit;
-
-import io.probekv.core.runtime.Loop;
+package io.probekv.core.runtime;
 
 /** Detects the pauses of one loop, during which commands wait unread in their sockets. */
-final class PauseMonitor {
+public final class PauseMonitor {
   private static final long TICK_MS = 100;
   private static final long MIN_PAUSE_MS = 400;
 
@@ -15,14 +13,14 @@ final class PauseMonitor {
   private long pauseStartMs;
   private long pauseEndMs = Long.MIN_VALUE / 2;
 
-  PauseMonitor(Loop loop) {
+  public PauseMonitor(Loop loop) {
     this.loop = loop;
     lastTickMs = loop.getMonotonicMs();
     loop.schedule(TICK_MS, this::tick);
   }
 
   /** Returns for how long a pause may have delayed a command that was read at {@code readMs}. */
-  long getUnreadMs(long readMs) {
+  public long getUnreadMs(long readMs) {
     detectPause();
     return readMs < pauseEndMs + BACKLOG_READ_MS ? Math.max(0, readMs - pauseStartMs) : 0;
   }

@@ -1,0 +1,57 @@
+package io.probekv.core.txn;
+
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.CommitWindow;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.retry.RecordDeadline;
+
+/**
+ * Derives the {@link CommitWindow} that clients up to release 1.0.0 do not send.
+ *
+ * <p>Such a client repeats the age of a failure in all later attempts of its call. No attempt that
+ * may be retried runs without an age, so the age precedes every commit of the call, and gives all
+ * its attempts one deadline. See journal/record-deadline.md.
+ */
+final class ImplicitWindows {
+  /** Bounds the time by which a repeat extends its record's lifetime. */
+  private static final long MAX_WINDOW_MS = 300_000;
+
+  private ImplicitWindows() {}
+
+  static boolean isWindowMissing(TxnRequest.Execute request) {
+    return request.window() == null && request.recordTtlMs() > 0;
+  }
+
+  /** These clients set {@code readsUncommitted} exactly if they would retry the attempt. */
+  static boolean needsAge(TxnRequest.Execute request) {
+    return isWindowMissing(request)
+        && request.begin().age() == 0
+        && request.begin().readsUncommitted();
+  }
+
+  /** Returns the reply to an attempt that {@link #needsAge}. */
+  static Reply.Failure assignAge(long nowTimestamp) {
+    return nowTimestamp == TxnReply.Pong.UNSET_TIMESTAMP
+        ? Reply.Failure.of(ErrorCode.UNAVAILABLE, "the server has not learned the cluster's time")
+        : new Reply.Failure(
+            ErrorCode.ABORTED,
+            "a request with a record TTL needs a start time, which its retry has",
+            nowTimestamp,
+            null);
+  }
+
+  /** {@code unreadMs} is how long {@code request} may have waited in this server's socket. */
+  static CommitWindow createWindow(TxnRequest.Execute request, long nowTimestamp, long unreadMs) {
+    long windowMs = Math.min(MAX_WINDOW_MS, RecordDeadline.computeWindowMs(request.recordTtlMs()));
+    if (request.begin().age() <= 0) {
+      // No other attempt of its call can commit.
+      return new CommitWindow(0, windowMs - unreadMs, 0);
+    }
+    long startTimestamp = Math.min(request.begin().age(), nowTimestamp);
+    long remainingMs = windowMs - (nowTimestamp - startTimestamp) / 1000;
+    return new CommitWindow(
+        startTimestamp, windowMs, Math.max(0, remainingMs + RecordDeadline.CLOCK_MARGIN_MS));
+  }
+}

@@ -1,0 +1,43 @@
+package io.probekv.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.StoredOutcomes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StoredOutcomesTest {
+  private static final Key KEY = Key.of("payment");
+  private static final byte[] OPERATION_DIGEST = new OperationDigest().computeDigest(List.of());
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "IFABSENT \u00ff is false")
+  void requestDigestIsComparedAndKeepsTheRecordValidForRelease1(@Nullable String declineMessage) {
+    byte[] value =
+        StoredOutcomes.createRecord(OPERATION_DIGEST, new byte[] {-1, 0}, declineMessage)
+            .toWrite(KEY, 0)
+            .value();
+    Reply expected =
+        declineMessage == null
+            ? new Reply.Ok()
+            : Reply.Failure.of(ErrorCode.CONDITION_FAILED, declineMessage);
+
+    assertThat(decodeOutcome(value, new byte[] {-1, 0})).isEqualTo(expected);
+    assertThat(decodeOutcome(value, IdempotencyRecord.NO_DIGEST)).isEqualTo(expected);
+    assertThat(((Reply.Failure) decodeOutcome(value, new byte[] {-1})).code())
+        .isEqualTo(ErrorCode.IDEMPOTENCY_MISMATCH);
+    assertThat(
+            IdempotencyRecord.decodeRecord(KEY, value, ValueKind.RECORD, OPERATION_DIGEST).digest())
+        .isEqualTo(OPERATION_DIGEST);
+  }
+
+  private static Reply decodeOutcome(byte[] value, byte[] requestDigest) {
+    return StoredOutcomes.decodeOutcome(
+        KEY, value, ValueKind.RECORD, OPERATION_DIGEST, requestDigest);
+  }
+}

@@ -1,0 +1,43 @@
+package io.probekv.server.resp.scheduling;
+
+/** Bounds the time for which back pressure has kept one connection's input in its socket. */
+public final class InputBacklog {
+  /** The most input that the kernel buffers for a socket. */
+  private static final long MAX_SOCKET_BYTES = 32 << 20;
+
+  /** How long the loop may need to read that input once the back pressure has ended. */
+  private static final long BACKLOG_READ_MS = 1_000;
+
+  private static final long STILL_BLOCKED = Long.MAX_VALUE;
+
+  /** The time from which input is current again. */
+  private long endMs = Long.MIN_VALUE;
+
+  /** All input that had arrived by this time has been read. */
+  private long startMs;
+
+  /** It replaces {@link #startMs} after {@link #MAX_SOCKET_BYTES} more bytes. */
+  private long nextStartMs;
+
+  private long bytesSinceNextStart;
+
+  /** Records that {@code byteCount} bytes were parsed, and whether further input has to wait. */
+  public void recordParse(long nowMs, long byteCount, boolean isBlocked) {
+    bytesSinceNextStart += byteCount;
+    if (nowMs >= endMs || bytesSinceNextStart >= MAX_SOCKET_BYTES) {
+      startMs = nowMs >= endMs ? nowMs : nextStartMs;
+      nextStartMs = nowMs;
+      bytesSinceNextStart = 0;
+    }
+    if (isBlocked) {
+      endMs = STILL_BLOCKED;
+    } else if (endMs == STILL_BLOCKED) {
+      endMs = nowMs + BACKLOG_READ_MS;
+    }
+  }
+
+  /** Returns how long a command that is parsed at {@code nowMs} may have waited. */
+  long getUnreadMs(long nowMs) {
+    return nowMs < endMs ? nowMs - startMs : 0;
+  }
+}

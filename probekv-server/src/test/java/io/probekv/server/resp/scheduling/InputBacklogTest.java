@@ -1,0 +1,32 @@
+package io.probekv.server.resp.scheduling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class InputBacklogTest {
+  private final InputBacklog backlog = new InputBacklog();
+
+  @Test
+  void inputDatesFromTheFirstBlockedParseUntilTheBacklogIsRead() {
+    backlog.recordParse(1_000, 100, false);
+    assertThat(backlog.getUnreadMs(2_000)).isZero();
+
+    backlog.recordParse(2_000, 100, true);
+    backlog.recordParse(9_000, 100, false);
+    backlog.recordParse(9_100, 100, true);
+    backlog.recordParse(9_200, 100, false);
+
+    assertThat(backlog.getUnreadMs(9_300)).isEqualTo(7_300);
+    assertThat(backlog.getUnreadMs(10_200)).isZero();
+  }
+
+  @Test
+  void ageOfAContinuousBulkLoadIsBounded() {
+    for (int nowMs = 0; nowMs <= 100_000; nowMs += 100) {
+      backlog.recordParse(nowMs, 1 << 20, true);
+    }
+
+    assertThat(backlog.getUnreadMs(100_000)).isBetween(3_200L, 6_400L);
+  }
+}

@@ -1,0 +1,52 @@
+package io.probekv.sim.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.sim.cluster.SimServer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A call of a 1.0.0 client applies at most once, whichever of its attempts is delayed. */
+final class ImplicitWindowTest extends TwoShardFixture {
+  @ParameterizedTest
+  @CsvSource({"1, 500", "1, 3000", "5000, 1000", "5000, 9000"})
+  void delayedAttemptsDoNotApplyAgain(long recordTtlMs, long delayMs) {
+    Reply reply = sendAttempt(coordinator, 0, true, recordTtlMs);
+    long age = 0;
+    if (reply instanceof Reply.Failure failure && failure.code().isRetryable()) {
+      age = failure.age();
+      reply = sendAttempt(coordinator, age, true, recordTtlMs);
+    }
+    assertThat(reply).isEqualTo(OK);
+    simulator.runForMs(delayMs);
+
+    sendAttempt(observer, 0, true, recordTtlMs);
+    sendAttempt(observer, age, true, recordTtlMs);
+
+    assertThat(readBothKeys()).containsExactly("1", null);
+  }
+
+  @Test
+  void callWithoutRetriesCommitsInItsOnlyAttempt() {
+    assertThat(sendAttempt(coordinator, 0, false, 5_000)).isEqualTo(OK);
+  }
+
+  private Reply sendAttempt(SimServer server, long age, boolean allowsRetry, long recordTtlMs) {
+    TxnOptions options = new TxnOptions(false, age, 0, "", true, allowsRetry);
+    return cluster.awaitReply(
+        server
+            .openConnection(0)
+            .sendRequest(
+                new TxnRequest.Execute(
+                    1,
+                    options,
+                    cluster.findKey(1, "record"),
+                    recordTtlMs,
+                    List.of(createAdd(firstKey, 1)))));
+  }
+}
