@@ -5,9 +5,13 @@
 **Cause.** The leadership transfers started at once, and a transfer waits only 100 ms for lock holders.
 
 **Fix.** A loop starts its transfers once the unprepared holders from before the signal have ended, or after 3.5 s. A longer
-drain of each transfer was rejected on paper, because it defers every new lock request on the shard. A transaction of another
-server that first locks there after the signal still has 100 ms.
+drain of each transfer was rejected on paper, because it defers every new lock request on the shard.
 
-**Cost.** With a slow holder, a stop takes up to 3.5 s longer, during which new transactions must use other coordinators.
+That left transactions of other servers that first lock there after the signal, and a second model tester lost those under steady
+load. A shutdown's transfers now drain for 1 s instead of 100 ms. They cannot drain until the 5 s end: the detector does not see
+a deferred request, and a first request can hold locks on other shards, so the drain's timeout is what breaks such a cycle.
 
-**Tests.** `ShutdownTest`; checks/bugs/operator/sigterm_aborts_open_transactions.py.
+**Cost.** With a slow holder, a stop takes up to 4.5 s longer, during which new transactions must use other coordinators.
+In the last second, new locks on that shard wait.
+
+**Tests.** `ShutdownTest`; checks/bugs/operator/sigterm_aborts_open_transactions.py and resp/sigterm-aborts-later-holders.py.

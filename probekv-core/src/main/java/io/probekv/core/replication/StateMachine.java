@@ -39,10 +39,10 @@ public interface StateMachine {
 
   /**
    * Precedes a transfer, even by a leader that does not serve yet, which starts when {@code
-   * onDrained} runs. That must be within a fraction of a second, and never after the leadership is
-   * lost.
+   * onDrained} runs. That must be within a fraction of a second, or a second if {@code isShutdown},
+   * and never after the leadership is lost.
    */
-  default void drainLeadership(Runnable onDrained) {
+  default void drainLeadership(boolean isShutdown, Runnable onDrained) {
     onDrained.run();
   }
 

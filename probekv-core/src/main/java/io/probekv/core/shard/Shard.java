@@ -71,7 +71,7 @@ public final class Shard implements StateMachine {
     deferredMessages =
         new DeferredMessages(
             environment.loop,
-            log::isTransferring,
+            () -> log.isTransferring() || (leader != null && leader.isDraining()),
             entry -> deliverMessage(entry.senderId(), entry.message()));
     searches = new LeaderSearches(id, environment);
   }
@@ -221,11 +221,11 @@ public final class Shard implements StateMachine {
   }
 
   @Override
-  public void drainLeadership(Runnable onDrained) {
+  public void drainLeadership(boolean isShutdown, Runnable onDrained) {
     if (leader == null) {
       onDrained.run();
     } else {
-      leader.drainTransactions(onDrained);
+      leader.drainTransactions(isShutdown, onDrained);
     }
   }
 

@@ -81,9 +81,13 @@ final class ShardLeader {
     return resolver.getInDoubtCount();
   }
 
-  void drainTransactions(Runnable onDrained) {
-    drain = new TransferDrain(context, locks.getRegistry(), onDrained);
+  void drainTransactions(boolean isShutdown, Runnable onDrained) {
+    drain = new TransferDrain(context, locks.getRegistry(), isShutdown, onDrained);
     drain.pollTransactions();
+  }
+
+  boolean isDraining() {
+    return drain != null;
   }
 
   /** Returns whether {@code message} should be left to the next leader. */

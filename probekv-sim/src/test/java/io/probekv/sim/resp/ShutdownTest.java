@@ -36,6 +36,37 @@ class ShutdownTest {
     assertThat(finishedLoopCount).hasValue(SimRespCluster.LOOP_COUNT);
   }
 
+  @Test
+  void transactionThatBeginsDuringTheShutdownCommits() {
+    String laterToken = beginDuringShutdown();
+    resp.simulator.runForMs(900);
+    assertThat(client.runCommand("TXN.COMMIT " + laterToken + " SET {a}b 1")).isEqualTo("+OK");
+    resp.simulator.runForMs(500);
+
+    assertThat(finishedLoopCount).hasValue(SimRespCluster.LOOP_COUNT);
+  }
+
+  @Test
+  void lockThatIsDeferredBehindAnAbandonedLockSurvivesTheHandover() {
+    beginDuringShutdown();
+    resp.simulator.runForMs(200);
+    String deferredToken = client.beginTransaction("GETFORUPDATE {a}c");
+    resp.simulator.runForMs(1_000);
+
+    assertThat(finishedLoopCount).hasValue(SimRespCluster.LOOP_COUNT);
+    assertThat(client.runCommand("TXN.COMMIT " + deferredToken + " SET {a}c 1")).isEqualTo("+OK");
+  }
+
+  /** Returns the token of the only lock holder, which began after the start of the shutdown. */
+  private String beginDuringShutdown() {
+    String earlierToken = client.beginTransaction("GETFORUPDATE a");
+    startHandover();
+    resp.simulator.runForMs(100);
+    String laterToken = client.beginTransaction("GETFORUPDATE {a}b");
+    assertThat(client.runCommand("TXN.COMMIT " + earlierToken + " SET a 1")).isEqualTo("+OK");
+    return laterToken;
+  }
+
   private void startHandover() {
     SimServer server = resp.cluster.getServer(leaderId);
     server

@@ -257,6 +257,7 @@ public final class LeaderState implements Applier.Proposer {
     applier
         .getStateMachine()
         .drainLeadership(
+            context.isHandingOver(),
             () -> {
               leaderTracker.restartTransferTimer();
               stopServing();

@@ -13,6 +13,9 @@ public final class TransferDrain {
   /** Bounds the delay of deferred calls. A transaction that is already this old is not awaited. */
   private static final long TIMEOUT_MS = 100;
 
+  /** A deadlock through a deferred call lasts this long, so it must stay well below 2 s. */
+  private static final long SHUTDOWN_TIMEOUT_MS = 1_000;
+
   /**
    * Transactions with locks on other shards are admitted for this long, because the deadlock
    * detector cannot see a deferred call.
@@ -23,12 +26,15 @@ public final class TransferDrain {
   private final TransactionRegistry registry;
   private final Runnable onDrained;
   private final long startMs;
+  private final long timeoutMs;
 
-  public TransferDrain(LeaderContext context, TransactionRegistry registry, Runnable onDrained) {
+  public TransferDrain(
+      LeaderContext context, TransactionRegistry registry, boolean isShutdown, Runnable onDrained) {
     this.context = context;
     this.registry = registry;
     this.onDrained = onDrained;
     startMs = context.loop.getMonotonicMs();
+    timeoutMs = isShutdown ? SHUTDOWN_TIMEOUT_MS : TIMEOUT_MS;
   }
 
   /**
@@ -46,7 +52,7 @@ public final class TransferDrain {
     if (context.log.isClosed()) {
       return;
     }
-    if (getElapsedMs() < TIMEOUT_MS
+    if (getElapsedMs() < timeoutMs
         && registry.getTransactions().stream().anyMatch(this::isAwaited)) {
       context.loop.schedule(1, this::pollTransactions);
     } else {
@@ -57,7 +63,7 @@ public final class TransferDrain {
 
   private boolean isAwaited(ShardTransaction transaction) {
     return transaction.getPrepare() == null
-        && transaction.getCreatedMs() > startMs - TIMEOUT_MS
+        && transaction.getCreatedMs() > startMs - timeoutMs
         && (transaction.getRequest() == null || transaction.getRequest().lockToken() != 0);
   }
 
