@@ -39,13 +39,19 @@ Testers' scripts then still paid twice after a pause of 9 s, before `upgrade fin
 | A 1.0.0 client sends no deadline. | It repeats a failure's age in all later attempts. `ImplicitWindows` refuses its first attempt with the current time as the age, and counts the deadline from the age. The record lives at least until then. A call that allows no retry has one attempt, which counts from its arrival or the start of a pause. |
 | Back pressure kept a `TXN.EXEC` in its socket. | `InputBacklog` dates it to the start of the back pressure. |
 
+A model tester then paid twice without a fault (`begin-outlives-record.py`). A `TXN.BEGIN IDEMPOTENCY ... EX 5` waited 7 s for the record's lock, behind
+a copy whose commit waited on another shard. A TTL counts from the prepare, so it found no record. `TokenTransaction` now has the same deadline.
+
+Half of a TTL of a day made callers stop after 12 hours. The deadline is now also no later than the latest end of the call's last attempt. A TTL
+that only exceeds the last copy's start cannot suffice: a copy that starts a moment before the expiry arrives after it, and equals a new request.
+
 `PauseMonitor` alone was rejected for old clients, because it sees neither a delay in the network nor a late retry.
 
 **What no protocol can prevent.** Take two runs in which a server receives the same `TXN.EXEC` at the same time, on an idle connection.
 In one, the network has delayed it, and its resend's record has expired. In the other, the client sent both commands when they arrived, and reuses
 an expired key. All servers receive the same bytes at the same times, so they execute it in both runs or in neither. Neither would mean keeping
 every key for ever, since a deleted key equals a new one. RESP has no request from a server, and its clients repeat nothing of a reply.
-`TXN.BEGIN IDEMPOTENCY` is safe, because its commit needs the token. The same argument covers two calls of a 1.0.0 client, and its `runIdempotent`
+An abandoned `TXN.BEGIN IDEMPOTENCY` is safe, because its commit needs the token. The same argument covers two calls of a 1.0.0 client, and its `runIdempotent`
 retrying after the TTL: a retry after a lost connection equals a new call.
 
 **Cost.** A call with a TTL of 5 s gives up after 2 s, with `OUTCOME_UNKNOWN`. Requests and prepares with a deadline are 15 to 25 bytes

@@ -15,9 +15,6 @@ import io.probekv.protocol.retry.RecordDeadline;
  * its attempts one deadline. See journal/record-deadline.md.
  */
 final class ImplicitWindows {
-  /** Bounds the time by which a repeat extends its record's lifetime. */
-  private static final long MAX_WINDOW_MS = 300_000;
-
   private ImplicitWindows() {}
 
   static boolean isWindowMissing(TxnRequest.Execute request) {
@@ -44,7 +41,7 @@ final class ImplicitWindows {
 
   /** {@code unreadMs} is how long {@code request} may have waited in this server's socket. */
   static CommitWindow createWindow(TxnRequest.Execute request, long nowTimestamp, long unreadMs) {
-    long windowMs = Math.min(MAX_WINDOW_MS, RecordDeadline.computeWindowMs(request.recordTtlMs()));
+    long windowMs = RecordDeadline.computeWindowMs(request.recordTtlMs(), 0);
     if (request.begin().age() <= 0) {
       // No other attempt of its call can commit.
       return new CommitWindow(0, windowMs - unreadMs, 0);

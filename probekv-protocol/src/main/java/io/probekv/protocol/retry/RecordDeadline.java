@@ -7,11 +7,15 @@ import io.probekv.protocol.client.CommitWindow;
  * not committed. Afterwards the record may have expired. See journal/record-deadline.md.
  *
  * <p>It is half of the record's TTL after the call's start, which leaves the other half for the
- * caller's own repeats. Times are in microseconds of the caller's monotonic clock.
+ * caller's own repeats, or the latest end of its last attempt if that is sooner. Times are in
+ * microseconds of the caller's monotonic clock.
  */
 public final class RecordDeadline {
   /** Lets a call with a very short TTL commit at all. */
   private static final long MIN_WINDOW_MS = 2_000;
+
+  /** The time that a locking transaction may take. */
+  private static final long MAX_ATTEMPT_MS = 300_000;
 
   /** Covers the difference between a coordinator's and a shard's clock. */
   public static final long CLOCK_MARGIN_MS = 500;
@@ -20,15 +24,17 @@ public final class RecordDeadline {
   private final long recordTtlMs;
   private final long initialWindowMs;
 
-  RecordDeadline(long startMicros, long recordTtlMs) {
+  RecordDeadline(long startMicros, long recordTtlMs, long retryTimeoutMs) {
     this.startMicros = startMicros;
     this.recordTtlMs = recordTtlMs;
-    initialWindowMs = computeWindowMs(recordTtlMs);
+    initialWindowMs = computeWindowMs(recordTtlMs, retryTimeoutMs);
   }
 
   /** Returns the time from a call's start to its deadline. */
-  public static long computeWindowMs(long recordTtlMs) {
-    return Math.max(MIN_WINDOW_MS, recordTtlMs / 2 - CLOCK_MARGIN_MS);
+  public static long computeWindowMs(long recordTtlMs, long retryTimeoutMs) {
+    return Math.max(
+        MIN_WINDOW_MS,
+        Math.min(recordTtlMs / 2 - CLOCK_MARGIN_MS, retryTimeoutMs + MAX_ATTEMPT_MS));
   }
 
   /** {@code hasUnknownAttempt} is whether an earlier attempt may have stored the record. */

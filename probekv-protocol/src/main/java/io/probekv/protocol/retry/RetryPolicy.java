@@ -80,14 +80,16 @@ public final class RetryPolicy {
     this.budget = budget;
     recordDeadline =
         settings.idempotent && settings.recordTtlMs > 0
-            ? new RecordDeadline(nowMicros, settings.recordTtlMs)
+            ? new RecordDeadline(nowMicros, settings.recordTtlMs, settings.retryTimeoutMs)
             : null;
   }
 
   /** Records that the request may have been sent {@code delayMs} before the call started. */
   public void backdateRequest(long delayMs) {
     if (recordDeadline != null) {
-      recordDeadline = new RecordDeadline(startMicros - delayMs * 1000, settings.recordTtlMs);
+      recordDeadline =
+          new RecordDeadline(
+              startMicros - delayMs * 1000, settings.recordTtlMs, settings.retryTimeoutMs);
     }
   }
 

@@ -112,4 +112,22 @@ class ExecOutcomeTest {
         .allMatch(reply -> reply.startsWith(UNKNOWN));
     assertThat(resp.simulator.getNowMs() - startMs).isLessThanOrEqualTo(timeoutMs + 300);
   }
+
+  @Test
+  void beginThatWaitsUntilTheRecordHasExpiredGetsNoToken() {
+    String options = "IDEMPOTENCY " + resp.cluster.findKey(1, "id") + " EX 5";
+    String merchant = resp.cluster.findKey(2, "merchant").toString();
+    Client holder = resp.connect(3, 0);
+    String holderToken = holder.beginTransaction("GETFORUPDATE " + merchant);
+    CompletableFuture<String> first =
+        client.sendCommand(
+            "TXN.COMMIT " + client.beginTransaction(options) + " ADD " + merchant + " 1");
+    CompletableFuture<String> repeat = other.sendCommand("TXN.BEGIN " + options);
+    resp.simulator.runForMs(7_000);
+
+    holder.runCommand("TXN.ROLLBACK " + holderToken);
+
+    assertThat(resp.awaitReply(first)).isEqualTo("+OK");
+    assertThat(resp.awaitReply(repeat)).startsWith(UNKNOWN);
+  }
 }

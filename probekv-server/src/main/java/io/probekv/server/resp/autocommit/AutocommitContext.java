@@ -10,7 +10,7 @@ import io.probekv.server.resp.attempt.CoordinatorAccess;
 /** What one loop's commands share if each is a whole transaction that the server retries. */
 public final class AutocommitContext {
   final Loop loop;
-  final PauseMonitor pauses;
+  private final PauseMonitor pauses;
   private final GroupCommitter groupCommitter;
   private final CoordinatorAccess.Factory attempts;
   private final RetryBudget retryBudget = new RetryBudget();
@@ -24,6 +24,14 @@ public final class AutocommitContext {
 
   public GroupCommitter getGroupCommitter() {
     return groupCommitter;
+  }
+
+  /**
+   * Returns the most time that a command has spent at this server: {@code queuedMs} since it was
+   * parsed, {@code unreadMs} behind back pressure, and any pause before that.
+   */
+  public long getCommandAgeMs(long queuedMs, long unreadMs) {
+    return queuedMs + unreadMs + pauses.getUnreadMs(loop.getMonotonicMs() - queuedMs - unreadMs);
   }
 
   /** Creates an attempt of a command that is a whole transaction, which its scheduler times. */

@@ -60,8 +60,7 @@ public final class ExecuteCall {
             context.createRetryPolicy(settings, queuedMs),
             this::startAttempt,
             (failure, lastAbort) -> reportFailure(failure));
-    long backlogStartMs = context.loop.getMonotonicMs() - queuedMs - unreadMs;
-    retries.getPolicy().backdateRequest(unreadMs + context.pauses.getUnreadMs(backlogStartMs));
+    retries.getPolicy().backdateRequest(context.getCommandAgeMs(queuedMs, unreadMs) - queuedMs);
   }
 
   /** Starts the first attempt, and returns what retries it. */

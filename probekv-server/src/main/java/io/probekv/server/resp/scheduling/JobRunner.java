@@ -95,6 +95,10 @@ final class JobRunner {
                   connectionId,
                   begin.client(),
                   begin.options(),
+                  service
+                      .getAutocommitContext()
+                      .getCommandAgeMs(
+                          service.loop.getMonotonicMs() - entry.arrivedAtMs, entry.unreadMs),
                   reply ->
                       onReply.accept(
                           entry, encodeBeginReply(Objects.requireNonNull(entry.token), reply)));

@@ -146,7 +146,11 @@ public final class TokenRouter {
 
   /** Begins a transaction that this loop owns. {@code callback} runs after this call. */
   public TxnToken beginTransaction(
-      long connectionId, ClientIdentity client, BeginOptions options, Consumer<Reply> callback) {
+      long connectionId,
+      ClientIdentity client,
+      BeginOptions options,
+      long commandAgeMs,
+      Consumer<Reply> callback) {
     if (!secrets.hasRemaining()) {
       secureRandom.nextBytes(secrets.clear().array());
     }
@@ -157,7 +161,7 @@ public final class TokenRouter {
             options.attemptOptions().age(),
             secrets.getLong(),
             secrets.getLong());
-    table.beginTransaction(connectionId, client, token, options, callback);
+    table.beginTransaction(connectionId, client, token, options, commandAgeMs, callback);
     return token;
   }
 

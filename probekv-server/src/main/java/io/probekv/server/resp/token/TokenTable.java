@@ -52,6 +52,7 @@ public final class TokenTable {
       ClientIdentity client,
       TxnToken token,
       BeginOptions options,
+      long commandAgeMs,
       Consumer<Reply> callback) {
     TokenTransaction transaction =
         new TokenTransaction(
@@ -62,7 +63,7 @@ public final class TokenTable {
             outcome -> recordOutcome(token, outcome));
     transactions.put(token, transaction);
     attachTransaction(transaction, connectionId);
-    transaction.begin(options.firstRead(), callback);
+    transaction.begin(options.firstRead(), commandAgeMs, callback);
   }
 
   /** Runs {@code step}. {@code callback} runs once, possibly inside this call. */

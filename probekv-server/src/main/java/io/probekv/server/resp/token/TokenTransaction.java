@@ -16,6 +16,7 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.TokenMessage;
+import io.probekv.protocol.retry.RecordDeadline;
 import io.probekv.server.resp.attempt.CoordinatorAccess;
 import io.probekv.server.resp.command.BeginOptions;
 import java.util.ArrayDeque;
@@ -69,7 +70,7 @@ final class TokenTransaction {
   }
 
   /** Checks the idempotency key, and answers with the values of the first read. */
-  void begin(TokenMessage.Read read, Consumer<Reply> callback) {
+  void begin(TokenMessage.Read read, long commandAgeMs, Consumer<Reply> callback) {
     calls.add(new Call(read, callback, 0));
     Key idempotencyKey = options.idempotencyKey();
     if (idempotencyKey == null) {
@@ -89,6 +90,8 @@ final class TokenTransaction {
             Reply.Failure failure =
                 describeRecord(idempotencyKey, record, result.getKind(recordIndex));
             validateReads(() -> fail(failure));
+          } else if (isPastRecordDeadline(commandAgeMs)) {
+            fail(Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, IdempotencyRecord.MAY_HAVE_EXPIRED));
           } else if (recordIndex < read.keys().size()) {
             sendRead(null, read);
           } else {
@@ -97,6 +100,13 @@ final class TokenTransaction {
                     result.values().subList(0, recordIndex), 0, false, result.kinds()));
           }
         });
+  }
+
+  /** Returns whether another copy's record may have expired while the first read waited. */
+  private boolean isPastRecordDeadline(long commandAgeMs) {
+    return options.recordTtlMs() > 0
+        && commandAgeMs + loop.getMonotonicMs() - beginMs
+            >= RecordDeadline.computeWindowMs(options.recordTtlMs(), 0);
   }
 
   void submitStep(TokenMessage.Step step, Consumer<Reply> callback) {
