@@ -15,6 +15,7 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanBounds;
+import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterRequest;
@@ -62,11 +63,7 @@ final class ScanRestartTest extends StripeFixture {
 
     void readPage() {
       ScanPage page = clients.awaitResult(transaction.scanPage(prefix, bounds, cursor, PAGE_KEYS));
-      page.entries()
-          .forEach(
-              entry ->
-                  entries.add(
-                      entry.key() + "=" + new String(entry.value(), StandardCharsets.UTF_8)));
+      page.entries().forEach(entry -> entries.add(formatEntry(entry)));
       cursor = page.nextCursor();
     }
 
@@ -146,6 +143,40 @@ final class ScanRestartTest extends StripeFixture {
     }
 
     assertThat(keyCount).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "128"})
+  void rangesOfOneTransactionCountAsOneSnapshot(int concurrentPageCount) {
+    List<String> expected = new Scan("key:", false).readAllPages();
+    AsyncTransaction transaction = client.beginAsyncTransaction(TransactionOptions.READ_ONLY);
+    int rangeSlots = Key.SLOT_COUNT / 128;
+    List<CompletableFuture<ScanPage>> firstPages = new ArrayList<>();
+    for (int slot = 0; slot < Key.SLOT_COUNT; slot += rangeSlots) {
+      firstPages.add(
+          transaction.scanPage(Key.of("key:"), SlotCursor.ofRange(slot, slot + rangeSlots), 1));
+      if (firstPages.size() % concurrentPageCount == 0) {
+        firstPages.forEach(clients::awaitResult);
+      }
+    }
+    Scan laterScan = new Scan("key:", false);
+
+    rewriteKeys(1);
+    restartServers();
+
+    List<ScanEntry> entries = new ArrayList<>();
+    for (CompletableFuture<ScanPage> firstPage : firstPages) {
+      ScanPage page = clients.awaitResult(firstPage);
+      entries.addAll(page.entries());
+      if (page.nextCursor() != null) {
+        entries.addAll(
+            clients
+                .awaitResult(transaction.scanPage(Key.of("key:"), page.nextCursor(), KEY_COUNT))
+                .entries());
+      }
+    }
+    assertThat(entries).map(ScanRestartTest::formatEntry).isEqualTo(expected);
+    assertThat(laterScan.readAllPages()).isEqualTo(expected);
   }
 
   @Test
@@ -304,6 +335,10 @@ final class ScanRestartTest extends StripeFixture {
               writes.forEach(transaction::write);
               return CompletableFuture.completedFuture(true);
             }));
+  }
+
+  private static String formatEntry(ScanEntry entry) {
+    return entry.key() + "=" + new String(entry.value(), StandardCharsets.UTF_8);
   }
 
   private void restartServers() {

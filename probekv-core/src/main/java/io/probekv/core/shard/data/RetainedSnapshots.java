@@ -25,6 +25,9 @@ public final class RetainedSnapshots {
   /** Each snapshot costs a store lookup for each of its keys that a checkpoint writes. */
   public static final int MAX_COUNT = 16;
 
+  /** The slot ranges of one snapshot, each with its own entry. The last covers the whole shard. */
+  public static final int MAX_RANGE_COUNT = 16;
+
   /** Bounds how long a split occupies the store's writer with one snapshot. */
   private static final long MAX_FORKED_BYTES = 128 << 20;
 
@@ -122,7 +125,7 @@ public final class RetainedSnapshots {
 
   /** Keeps the values that are replaced from now on. */
   public void startSnapshot(RetainedSnapshot snapshot) {
-    if (entries.size() < MAX_COUNT) {
+    if (entries.size() < MAX_COUNT * MAX_RANGE_COUNT) {
       entries.add(new Entry(snapshot));
     }
   }

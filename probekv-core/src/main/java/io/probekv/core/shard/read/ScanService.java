@@ -23,12 +23,14 @@ import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,9 @@ public final class ScanService {
   /** From {@code suspendedMs} on, a new snapshot may replace the leased one. */
   private record Lease(long suspendedMs, long endMs) {}
 
+  /** Identifies one transaction's snapshot. */
+  private record LeaseKey(long timestamp, long leaseId) {}
+
   // Small pins, and a small total, are admitted on a busy server too.
   private static final int SMALL_PIN_BYTES = 512;
   private static final int SMALL_TOTAL_BYTES = 1 << 20;
@@ -64,7 +69,7 @@ public final class ScanService {
   /** At or after every prepare of an earlier leader. */
   private final long leadershipTimestamp;
 
-  private final Set<CallId> startingCalls = new HashSet<>();
+  private final Map<CallId, RetainedSnapshot> startingCalls = new LinkedHashMap<>();
 
   private final Map<Long, Lease> leasesBySnapshot = new HashMap<>();
 
@@ -192,16 +197,16 @@ public final class ScanService {
   /** Beyond a limit it completes {@code call} too, because the scan still has its pins. */
   public void retainSnapshot(ShardMessage.RetainSnapshot call) {
     awaitCommits(
-        call,
-        Math.max(call.timestamp(), leadershipTimestamp),
-        () -> {
-          List<Key> keys = data.findUncachedKeys(listRestoredKeys(call));
-          if (keys.isEmpty()) {
-            startSnapshot(call);
-          } else {
-            data.loadKeys(keys, isComplete -> startSnapshot(call));
-          }
-        });
+        call, Math.max(call.timestamp(), leadershipTimestamp), () -> loadKeysAndStart(call));
+  }
+
+  private void loadKeysAndStart(ShardMessage.RetainSnapshot call) {
+    List<Key> keys = data.findUncachedKeys(listRestoredKeys(call));
+    if (keys.isEmpty()) {
+      startSnapshot(call);
+    } else {
+      data.loadKeys(keys, isComplete -> startSnapshot(call));
+    }
   }
 
   /**
@@ -223,15 +228,44 @@ public final class ScanService {
 
   private void startSnapshot(ShardMessage.RetainSnapshot call) {
     CallId callId = new CallId(call.txnId(), call.waitId());
-    if (startingCalls.contains(callId) || !context.checkSlot(call, call.endSlot() - 1)) {
+    if (startingCalls.containsKey(callId) || !context.checkSlot(call, call.endSlot() - 1)) {
       return;
     }
+    Map<LeaseKey, Set<Long>> idsByLease = groupRangeIds();
+    Set<Long> ownIds =
+        idsByLease.getOrDefault(new LeaseKey(call.timestamp(), call.leaseId()), Set.of());
     if (retainedSnapshots.hasSnapshot(
             call.leaseId(), call.timestamp(), call.firstSlot(), call.endSlot())
-        || !tryMakeRoom()) {
+        || (ownIds.isEmpty() && !tryMakeRoom(idsByLease))) {
       environment.completeCall(call, call.timestamp());
-      return;
+    } else if (ownIds.size() >= RetainedSnapshots.MAX_RANGE_COUNT) {
+      // While the range that covers the shard is starting, a resend of the call gets the answer.
+      if (startingCalls.values().stream().noneMatch(snapshot -> ownIds.contains(snapshot.id()))) {
+        environment.completeCall(call, call.timestamp());
+      }
+    } else if (ownIds.size() == RetainedSnapshots.MAX_RANGE_COUNT - 1
+        && (call.firstSlot() > context.state.getFirstSlot()
+            || call.endSlot() < context.getEndSlot())) {
+      loadKeysAndStart(extendToShard(call));
+    } else {
+      logStart(callId, call);
     }
+  }
+
+  private ShardMessage.RetainSnapshot extendToShard(ShardMessage.RetainSnapshot call) {
+    return new ShardMessage.RetainSnapshot(
+        call.shardId(),
+        call.txnId(),
+        call.waitId(),
+        call.timestamp(),
+        context.state.getFirstSlot(),
+        context.getEndSlot(),
+        call.counters(),
+        call.counterValues(),
+        call.leaseId());
+  }
+
+  private void logStart(CallId callId, ShardMessage.RetainSnapshot call) {
     RetainedSnapshot snapshot =
         new RetainedSnapshot(
             context.clock.nextTimestamp(),
@@ -241,7 +275,7 @@ public final class ScanService {
             null,
             List.of(),
             call.leaseId());
-    startingCalls.add(callId);
+    startingCalls.put(callId, snapshot);
     grantLease(snapshot, SUSPENSION_DELAY_MS, 0);
     context.log.appendCommand(
         new ShardCommand.StartSnapshot(snapshot),
@@ -281,20 +315,35 @@ public final class ScanService {
   /**
    * At the limit, drops the snapshot that has been suspended longest. Returns false without one.
    */
-  private boolean tryMakeRoom() {
-    List<Long> ids = retainedSnapshots.listSnapshots().stream().map(RetainedSnapshot::id).toList();
-    List<Map.Entry<Long, Lease>> leases =
-        leasesBySnapshot.entrySet().stream().filter(lease -> ids.contains(lease.getKey())).toList();
-    if (leases.size() + startingCalls.size() < RetainedSnapshots.MAX_COUNT) {
+  private boolean tryMakeRoom(Map<LeaseKey, Set<Long>> idsByLease) {
+    if (idsByLease.size() < RetainedSnapshots.MAX_COUNT) {
       return true;
     }
-    Optional<Long> suspendedId =
-        leases.stream()
-            .filter(lease -> lease.getValue().suspendedMs() <= context.loop.getMonotonicMs())
-            .min(Comparator.comparingLong(lease -> lease.getValue().suspendedMs()))
-            .map(Map.Entry::getKey);
-    suspendedId.ifPresent(this::dropSnapshot);
-    return suspendedId.isPresent() || leases.size() < RetainedSnapshots.MAX_COUNT;
+    Optional<Set<Long>> suspendedIds =
+        idsByLease.values().stream()
+            .filter(ids -> getSuspendedMs(ids) <= context.loop.getMonotonicMs())
+            .min(Comparator.comparingLong(this::getSuspendedMs));
+    suspendedIds.ifPresent(ids -> ids.forEach(this::dropSnapshot));
+    return suspendedIds.isPresent();
+  }
+
+  private long getSuspendedMs(Set<Long> ids) {
+    return ids.stream()
+        .mapToLong(id -> Objects.requireNonNull(leasesBySnapshot.get(id)).suspendedMs())
+        .max()
+        .orElseThrow();
+  }
+
+  /** Groups the ids of the leased ranges, which are retained or starting. */
+  private Map<LeaseKey, Set<Long>> groupRangeIds() {
+    return Stream.concat(
+            retainedSnapshots.listSnapshots().stream(), startingCalls.values().stream())
+        .filter(snapshot -> leasesBySnapshot.containsKey(snapshot.id()))
+        .collect(
+            Collectors.groupingBy(
+                snapshot -> new LeaseKey(snapshot.timestamp(), snapshot.leaseId()),
+                LinkedHashMap::new,
+                Collectors.mapping(RetainedSnapshot::id, Collectors.toSet())));
   }
 
   /** Returns the command that completes the started snapshot {@code id}, or else drops it. */
@@ -397,6 +446,7 @@ public final class ScanService {
   }
 
   private void dropSnapshot(long id) {
+    startingCalls.values().removeIf(snapshot -> snapshot.id() == id);
     if (leasesBySnapshot.remove(id) != null) {
       context.log.appendCommand(new ShardCommand.DropSnapshot(id), CommandLog.NO_CALLBACK);
     }
