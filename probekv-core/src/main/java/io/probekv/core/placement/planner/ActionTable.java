@@ -179,7 +179,17 @@ public final class ActionTable {
     return hasOnlyVoters(group, move.targetReplicas())
         || loop.getMonotonicMs() >= move.deadlineMs()
         || (move.receiverId() != 0 && !reports.canReceiveReplicas(move.receiverId()))
+        || isMissingTargetVoter(move, group)
         || !reports.hasRunningMajority(group);
+  }
+
+  /**
+   * Returns whether an earlier directive has removed a voter that {@code move} was planned to keep.
+   * That server may be unable to receive a replica.
+   */
+  private static boolean isMissingTargetVoter(Move move, ShardInfo group) {
+    return move.targetReplicas().stream()
+        .anyMatch(id -> id != move.receiverId() && !group.replicas().contains(id));
   }
 
   /** Returns whether {@code voters} are exactly the members of {@code group}. */
