@@ -5,4 +5,3 @@ Runs of all scripts in `checks/bugs` showed these. None is traced, so each is an
 | Script | Failure | Guess |
 |---|---|---|
 | `deadlock/many-pairs-storm` | 942,774 shortcuts, and an unrelated payment took 4.4 s, in one of two runs | The fix bounds the storm only in part. |
-| `recovery/drain-returns-during-incoming-move` | The drain still had one replica after 60 s, in one of three runs | A regression, from the refusal to add an inactive server or the new order of joint steps. |
