@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.probekv.protocol.feed.WallClockSample;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WallClockIndexTest {
   private static final long SECOND_MICROS = 1_000_000;
@@ -16,11 +18,12 @@ class WallClockIndexTest {
     assertThat(convertSeconds(1000)).isEqualTo(1000);
   }
 
-  @Test
-  void correctsAnOffsetBelowASecond() {
-    index.addSample(new WallClockSample(1000 * SECOND_MICROS, -900_000));
+  @ParameterizedTest
+  @CsvSource({"-900000, 1000900000", "900000, 999100000"})
+  void correctsAnOffsetBelowASecond(long offsetMicros, long expectedTimestamp) {
+    index.addSample(new WallClockSample(1000 * SECOND_MICROS, offsetMicros));
 
-    assertThat(index.convertToTimestamp(1000 * SECOND_MICROS)).isEqualTo(1_000_900_000L);
+    assertThat(index.convertToTimestamp(1000 * SECOND_MICROS)).isEqualTo(expectedTimestamp);
   }
 
   @Test
