@@ -30,6 +30,7 @@ public final class WriteBuffer {
   /** The number of range checks in {@link #mergedAdds}, and of {@link #unmergedWrites}. */
   private int extraOperationCount;
 
+  private int unmergedWriteCount;
   private long sizeBytes;
 
   public void append(Operation operation) {
@@ -39,7 +40,8 @@ public final class WriteBuffer {
     } else {
       appendCondition((Condition) operation);
     }
-    RequestException.requireWithinLimit(Limits.checkTotals(getOperationCount(), sizeBytes));
+    RequestException.requireWithinLimit(
+        Limits.checkTotals(writesByKey.size() + conditions.size() + unmergedWriteCount, sizeBytes));
   }
 
   private void appendWrite(Write write) {
@@ -54,6 +56,7 @@ public final class WriteBuffer {
             .computeIfAbsent(write.key(), unused -> Collections.synchronizedList(new ArrayList<>()))
             .add(write);
         countExtraOperations(List.of(write), 1);
+        unmergedWriteCount++;
         return;
       }
       merged = mergeAfterAdds(adds, write);

@@ -68,14 +68,18 @@ final class RequestChecks {
       }
       totalBytes += write.getSizeBytes();
     }
+    int rangeCheckCount = 0;
     for (Condition condition : commit.conditions()) {
       String problem = Limits.checkOperation(condition);
       if (problem != null) {
         return problem;
       }
       totalBytes += condition.getSizeBytes();
+      rangeCheckCount += condition instanceof Condition.Addable ? 1 : 0;
     }
-    return Limits.checkTotals(writes.size() + commit.conditions().size(), totalBytes);
+    // The two range checks of a merged add are not the caller's conditions.
+    int conditionCount = commit.conditions().size() - Math.min(rangeCheckCount, 2 * writes.size());
+    return Limits.checkTotals(writes.size() + conditionCount, totalBytes);
   }
 
   /** The commit that it leads to checks the sizes. */

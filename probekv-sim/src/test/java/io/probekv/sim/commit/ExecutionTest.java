@@ -157,4 +157,14 @@ final class ExecutionTest extends TwoShardFixture {
         .sendRequest(
             new TxnRequest.Execute(1, TxnOptions.DEFAULT, recordKey, 0, List.of(operations)));
   }
+
+  @Test
+  void rangeChecksOfMergedAddsDoNotCountAsKeys() {
+    Operation[] adds =
+        IntStream.range(0, 120_000)
+            .mapToObj(i -> createAdd(Key.of("k" + i / 3), i % 3 == 1 ? -2 : 1))
+            .toArray(Operation[]::new);
+
+    assertThat(cluster.awaitReply(execute(coordinator, adds))).isEqualTo(OK);
+  }
 }
