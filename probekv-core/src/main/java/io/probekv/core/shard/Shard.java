@@ -48,6 +48,7 @@ public final class Shard implements StateMachine {
   private final LeaderSearches searches;
   private @Nullable ShardLeader leader;
   private boolean isCheckpointRequested;
+  private boolean hasRejoinedGroup;
 
   /** The last decoded entry, which is loaded and then applied. */
   private byte @Nullable [] decodedEntry;
@@ -215,6 +216,7 @@ public final class Shard implements StateMachine {
   @Override
   public void onLeadershipGained() {
     environment.clock.observeTimestamp(state.getCeiling());
+    recordRejoin();
     state.setLeading(true);
     leader = new ShardLeader(new LeaderContext(id, environment, state, log), pins);
     searches.announceLeadership();
@@ -321,7 +323,21 @@ public final class Shard implements StateMachine {
     }
   }
 
+  /**
+   * Servers that started while this shard was down may have had an earlier time than its commits.
+   * Their snapshots would omit those. See journal/time-goes-back-after-restart.md.
+   */
+  private void recordRejoin() {
+    if (!hasRejoinedGroup) {
+      hasRejoinedGroup = true;
+      state.getData().discardHistory();
+    }
+  }
+
   void tick(long periodMs) {
+    if (getLeaderId() != 0 && log.getAppliedTerm() == log.getTerm()) {
+      recordRejoin();
+    }
     // Only a leader logs renewals, and only from this cluster version on.
     if (getLeaderId() != 0 && environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND) {
       state.getData().getRetainedSnapshots().advanceLeaseAges(periodMs);

@@ -12,6 +12,7 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.PlacementMessage;
+import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimConnection;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
@@ -97,6 +98,27 @@ class WallClockTest extends TwoShardFixture {
     awaitValues(snapshot.readKeys(secondKey));
 
     assertThat(awaitValues(snapshot.readKeys(firstKey))).containsExactly("1");
+  }
+
+  @Test
+  void timestampYearsAheadFromAPeerChangesNoResult() {
+    commitWrite(observer, createExpiringPut(firstKey, HOUR_MS));
+    long timeMicros = observer.getProcess().getLoop(0).getWallClockMicros() + TEN_YEARS_MS * 1000;
+
+    network.deliverMessage(
+        new Envelope(
+            observer.getId(),
+            getLeader(1).getId(),
+            new PlacementMessage.ClockReading(timeMicros, true, false)));
+    simulator.runForMs(1000);
+
+    assertThat(readBothKeys()).containsExactly("1", null);
+    assertKeyExpiresOnTime(observer);
+    commitWrite(getLeader(1), createAdd(firstKey, 2));
+    simulator.runForMs(5);
+    SimTransaction snapshot = beginSnapshot(observer);
+    awaitValues(snapshot.readKeys(secondKey));
+    assertThat(awaitValues(snapshot.readKeys(firstKey))).containsExactly("2");
   }
 
   @Test

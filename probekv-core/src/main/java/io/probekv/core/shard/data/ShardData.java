@@ -57,7 +57,9 @@ public final class ShardData {
   private final long firstValidPosition;
 
   /** The store had commits up to this timestamp, without their history, when the replica opened. */
-  private final long openTimestamp;
+  private long openTimestamp;
+
+  private long maxCommitTimestamp;
 
   private final LongSupplier evictionLimit = this::getFirstUnwrittenPosition;
 
@@ -440,6 +442,11 @@ public final class ShardData {
     return Math.min(firstDirtyPosition, firstCheckpointPosition);
   }
 
+  /** Refuses the unretained snapshots that precede a commit which has been applied. */
+  public void discardHistory() {
+    openTimestamp = Math.max(openTimestamp, maxCommitTimestamp);
+  }
+
   private boolean hasHistory(long timestamp) {
     return timestamp >= openTimestamp && timestamp >= cache.getMaxEvictedTimestamp();
   }
@@ -478,6 +485,7 @@ public final class ShardData {
 
   private Version appendCommit(
       Key key, byte @Nullable [] stored, long superseded, long commitTimestamp) {
+    maxCommitTimestamp = Math.max(maxCommitTimestamp, commitTimestamp);
     boolean hasPrevious = superseded >= firstValidPosition;
     long previousTimestamp = hasPrevious ? cache.getVersion(superseded).getMaxTimestamp() : 0;
     int dirtyIndex =

@@ -3,27 +3,23 @@ package io.probekv.sim.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Expected failure: asserts the wrong result of an open bug, and fails once it is fixed. The row
- * without clock skew is the control.
- */
-final class OpenClockBugTest extends TwoShardFixture {
-  OpenClockBugTest() {
+/** A snapshot never has only the later of two commits, whatever the order of restarts. */
+final class StaggeredRestartTest extends TwoShardFixture {
+  StaggeredRestartTest() {
     super(NodeSettings.DEFAULT);
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1", "-3600000,"})
-  void serversThatStoppedFirstAndRestartAloneCommitBeforeAnEarlierCommit(
-      long skewMs, @Nullable String expectedFirstValue) {
+  @ValueSource(longs = {0, -10_000, -3_600_000})
+  void snapshotOfServersThatRestartAloneOmitsNoEarlierCommit(long skewMs) {
     List<SimServer> earlyServers = List.of(getLeader(2), coordinator, observer);
     earlyServers.forEach(SimServer::kill);
     simulator.runForMs(25_000);
@@ -42,7 +38,11 @@ final class OpenClockBugTest extends TwoShardFixture {
     cluster.getServers().forEach(SimServer::start);
     cluster.waitUntilHealthy();
 
-    assertThat(awaitValues(snapshot.readKeys(firstKey))).containsExactly(expectedFirstValue);
+    if (skewMs == 0) {
+      assertThat(awaitValues(snapshot.readKeys(firstKey))).containsExactly("1");
+    } else {
+      assertThat(awaitErrorCode(snapshot.readKeys(firstKey))).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
     assertThat(readBothKeys()).containsExactly("1", "1");
   }
 }
