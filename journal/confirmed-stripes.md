@@ -14,6 +14,8 @@ merge revokes it. Without the log entry, a successor could not lease existing st
 | Search the other shards after a loss | Stripes have no index. The shard could serve only after a full scan of every other, and not while one is down. |
 
 **Remaining.** A home shard with no copy left, or with only an old copy of a disk, still loses the list, and so the whole counter.
+No protocol can recover its value. Five credits on a stripe leave the same surviving disks whether or not a debit of 5 then committed on the home shard
+alone (`StripeLossTest`). Restoring them would let that money be spent twice. The counter is absent, exactly as a plain key of that shard is.
 
 **Cost.** A counter gains no usable stripes while a member of its home shard is down or catching up. Each change of stripes costs two small log entries.
 It takes effect at `upgrade finalize`, when existing stripes are unused until their confirmation.
