@@ -99,6 +99,7 @@ public final class Node {
         () -> getRouter().getClusterMap().servers().size() > ClusterMap.REPLICATION_FACTOR);
     replicaHost.setLossDelay(() -> StripeHints.computeLeaseMs(getRouter().getClusterMap()));
     replicaHost.setClusterVersion(this::getClusterVersion);
+    replicaHost.setCopyEditorFactory(shardHost::openCopy);
     context.registerNode(loop.getLoopIndex(), this);
   }
 

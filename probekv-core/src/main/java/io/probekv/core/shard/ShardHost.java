@@ -2,6 +2,7 @@ package io.probekv.core.shard;
 
 import io.probekv.core.feed.FeedLog;
 import io.probekv.core.flow.FlowSettings;
+import io.probekv.core.replication.CopyEditor;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
 import io.probekv.core.runtime.HybridClock;
@@ -78,18 +79,18 @@ public final class ShardHost {
   public StateMachine openShard(int shardId, ReplicatedLog log) {
     Shard shard =
         new Shard(
-            shardId,
-            environment,
-            pins,
-            new ShardState(
-                shardId,
-                environment.keyLoader,
-                environment.clock,
-                environment.loop::readMonotonicMicros),
-            log,
-            () -> shards.remove(shardId));
+            shardId, environment, pins, loadState(shardId), log, () -> shards.remove(shardId));
     shards.put(shardId, shard);
     return shard;
+  }
+
+  public CopyEditor openCopy(int shardId) {
+    return new ShardCopyEditor(loadState(shardId), environment);
+  }
+
+  private ShardState loadState(int shardId) {
+    return new ShardState(
+        shardId, environment.keyLoader, environment.clock, environment.loop::readMonotonicMicros);
   }
 
   public @Nullable Shard findShard(int shardId) {

@@ -21,6 +21,11 @@ public record KeyRange(byte[] start, byte[] end) {
     return Arrays.compareUnsigned(start, end) >= 0;
   }
 
+  public boolean containsRange(KeyRange other) {
+    return Arrays.compareUnsigned(start, other.start) <= 0
+        && Arrays.compareUnsigned(other.end, end) <= 0;
+  }
+
   public KeyRange withMinStart(byte[] minStart) {
     return Arrays.compareUnsigned(minStart, start) > 0 ? new KeyRange(minStart, end) : this;
   }

@@ -78,6 +78,9 @@ public sealed interface RaftMessage extends PeerMessage {
   /** Store keys from {@code start} (inclusive) to {@code end} (exclusive). */
   record SnapshotRange(byte[] start, byte[] end) {}
 
+  /** Makes the receiver's retained copy the state of its group as of {@code position}. */
+  record Restoration(LogPosition position, Membership membership) {}
+
   /** Tells the target of a leadership transfer to campaign at once. */
   @Tag(0)
   record TimeoutNow(int groupId, long term) implements RaftMessage {}
@@ -249,12 +252,15 @@ public sealed interface RaftMessage extends PeerMessage {
   /**
    * Asks whether a server has a copy of a group, whose keys are in {@code ranges}, before a loss is
    * reported.
+   *
+   * @param restoration if set, the loss has been accepted, and the query needs no reply
    */
   @Tag(15)
   record CopyQuery(
       int groupId,
       @Fixed long nonce,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) List<SnapshotRange> ranges)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) List<SnapshotRange> ranges,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) @Nullable Restoration restoration)
       implements RaftMessage {}
 
   /**
@@ -263,6 +269,7 @@ public sealed interface RaftMessage extends PeerMessage {
    * @param missingGroup the group's entry in the server's map, or null if it may have a copy
    * @param hasState whether its replica of the group has a complete state
    * @param hasOverlap whether its replica of another group has keys of the ranges
+   * @param retainedTimestamp the timestamp of its retained copy, or 0 without one
    */
   @Tag(16)
   record CopyReply(
@@ -270,15 +277,16 @@ public sealed interface RaftMessage extends PeerMessage {
       @Fixed long nonce,
       @Nullable ShardInfo missingGroup,
       @Since(value = ClusterVersions.SECOND, ignorable = true) boolean hasState,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean hasOverlap)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean hasOverlap,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long retainedTimestamp)
       implements RaftMessage {}
 
   /**
    * As of {@code commitIndex} the group has {@code membership}, which excludes the receiver.
    *
    * @param lossEpoch the number of losses accepted before that entry; indexes repeat after each
-   * @param isUnconfirmed whether the sender lacks a state or a leader, so that the receiver's copy
-   *     may be the last one
+   * @param confirmedRanges the keys of the sender's state if it has a leader; the receiver's copy
+   *     of any other key may be the last one
    */
   @Tag(13)
   record Removed(
@@ -286,14 +294,14 @@ public sealed interface RaftMessage extends PeerMessage {
       long commitIndex,
       Membership membership,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long lossEpoch,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isUnconfirmed)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) List<SnapshotRange> confirmedRanges)
       implements RaftMessage {
     public Removed(int groupId, long commitIndex, Membership membership) {
-      this(groupId, commitIndex, membership, 0, false);
+      this(groupId, commitIndex, membership, 0, List.of());
     }
 
     public Removed withoutConfirmation() {
-      return new Removed(groupId, commitIndex, membership, lossEpoch, true);
+      return new Removed(groupId, commitIndex, membership, lossEpoch, List.of());
     }
   }
 

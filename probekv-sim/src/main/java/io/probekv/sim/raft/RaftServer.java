@@ -105,8 +105,11 @@ final class RaftServer implements ReplicaListener {
 
   /** Delivers what a member answers if {@code committed} excludes this server. */
   void deliverRemoval(int groupId, Membership committed) {
+    var allKeys = new RaftMessage.SnapshotRange(new byte[0], new byte[] {(byte) 0xFF});
     getHost(groupId)
-        .handleMessage(id, new RaftMessage.Removed(groupId, committed.index(), committed));
+        .handleMessage(
+            id,
+            new RaftMessage.Removed(groupId, committed.index(), committed, 0, List.of(allKeys)));
   }
 
   ClusterReply.Resumed trustDisk() {

@@ -1,6 +1,10 @@
 package io.probekv.core.replication.apply;
 
 import io.probekv.core.replication.EmptyGroup;
+import io.probekv.core.replication.KeyRanges;
+import io.probekv.core.replication.context.HostContext;
+import io.probekv.core.replication.context.Timeouts;
+import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.state.StoredState;
 import io.probekv.core.storage.KeyRange;
@@ -18,13 +22,17 @@ public final class AppliedState {
   private final ReplicaState state;
   private final StoredState storedState;
   private final ApplyListener listener;
+  private final CopyRetainer retainer;
   private @Nullable Applier applier;
   private boolean isRangeOccupied;
+  private boolean isRestoring;
+  private long nextMapFetchMs;
 
   public AppliedState(ReplicaState state, ApplyListener listener) {
     this.state = state;
     this.listener = listener;
     storedState = state.storedState();
+    retainer = new CopyRetainer(state, listener);
   }
 
   /** Returns null while the replica has no complete state. */
@@ -60,6 +68,72 @@ public final class AppliedState {
       applier.close();
       applier = null;
     }
+  }
+
+  public void tick() {
+    if (applier != null) {
+      applier.tick();
+    } else if (!isRestoring) {
+      retainer.resumeIfNeeded();
+    }
+  }
+
+  /** Makes the replica need a snapshot, and keeps its keys until then. */
+  public void retainState() {
+    listener.onStateClearing();
+    closeStateMachine();
+    retainer.retainState();
+  }
+
+  /**
+   * Returns whether the state may be deleted, given that {@code senderId} has a newer copy of
+   * {@code redundantRanges}. If it has other keys, this starts to pass them to the groups that own
+   * them.
+   */
+  public boolean tryPrepareDeletion(int senderId, List<KeyRange> redundantRanges) {
+    HostContext context = state.context();
+    if (retainer.isRunning() || isRestoring) {
+      return false;
+    }
+    if ((!isComplete() && storedState.getRecord().retainedCopy() == null)
+        || context.getCopyEditorFactory() == null
+        || KeyRanges.containsAll(redundantRanges, storedState.getRanges())) {
+      return true;
+    }
+    EmptyGroup group = context.listener.createEmptyGroup(state.groupId());
+    if (group == null || !KeyRanges.containsAll(redundantRanges, group.ranges())) {
+      fetchMap(senderId);
+    } else if (isComplete()) {
+      retainState();
+    }
+    return false;
+  }
+
+  /** The map lacks a split, and the placement group may have no leader to send it. */
+  private void fetchMap(int senderId) {
+    HostContext context = state.context();
+    if (context.getNowMs() >= nextMapFetchMs) {
+      nextMapFetchMs = context.getNowMs() + Timeouts.HEARTBEAT_MS;
+      context.notifyListener(hostListener -> hostListener.mergeMapOf(senderId));
+    }
+  }
+
+  /** Makes a retained copy of exactly the group's keys its state, after an accepted loss. */
+  public boolean tryRestoreCopy(LogPosition position, Membership membership) {
+    EmptyGroup group = findMissingGroup();
+    ReplicaRecord.RetainedCopy copy = storedState.getRecord().retainedCopy();
+    if (copy == null
+        || copy.timestamp() == 0
+        || group == null
+        || !KeyRanges.containsAll(storedState.getRanges(), group.ranges())
+        || !KeyRanges.containsAll(group.ranges(), storedState.getRanges())
+        || retainer.isRunning()
+        || isRestoring) {
+      return false;
+    }
+    isRestoring = true;
+    completeSnapshot(writer -> {}, position, membership, () -> isRestoring = false);
+    return true;
   }
 
   /** Returns null if this server may have a copy of the group, here or in another replica. */

@@ -1,5 +1,6 @@
 package io.probekv.core.replication.context;
 
+import io.probekv.core.replication.CopyEditor;
 import io.probekv.core.replication.EmptyGroup;
 import io.probekv.core.replication.ReplicaListener;
 import io.probekv.core.replication.StateMachineFactory;
@@ -9,6 +10,7 @@ import io.probekv.core.storage.Store;
 import io.probekv.protocol.wire.ClusterVersions;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ public final class HostContext {
   private BooleanSupplier allowsDeferredFollowers = () -> true;
   private LongSupplier lossDelaySupplier = () -> 0;
   private IntSupplier clusterVersionSupplier = ClusterVersions::getNewestSupported;
+  private @Nullable IntFunction<CopyEditor> copyEditorFactory;
   private long nowMs;
   private long campaignBackoffUntilMs;
   private int lastTransferTargetId;
@@ -115,6 +118,14 @@ public final class HostContext {
 
   public int getClusterVersion() {
     return clusterVersionSupplier.getAsInt();
+  }
+
+  public void setCopyEditorFactory(IntFunction<CopyEditor> editorFactory) {
+    copyEditorFactory = editorFactory;
+  }
+
+  public @Nullable IntFunction<CopyEditor> getCopyEditorFactory() {
+    return copyEditorFactory;
   }
 
   public long getLossDelayMs() {

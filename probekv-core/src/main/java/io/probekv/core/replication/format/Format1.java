@@ -81,6 +81,7 @@ final class Format1 {
         old.creationContinuityId(),
         null,
         List.of(),
-        old.partialRanges());
+        old.partialRanges(),
+        null);
   }
 }

@@ -9,8 +9,10 @@ import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage.ForkPoint;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param inheritedIncarnations what that parent had recorded
  * @param partialRanges null if the state is complete; otherwise the ranges that a snapshot has
  *     partly filled
+ * @param retainedCopy set if {@code partialRanges} hold a consistent state that may be outdated
  */
 public record ReplicaRecord(
     int version,
@@ -34,7 +37,16 @@ public record ReplicaRecord(
     @Fixed long creationContinuityId,
     @Nullable ForkPoint forkPoint,
     List<Incarnation> inheritedIncarnations,
-    @Nullable List<KeyRange> partialRanges) {
+    @Nullable List<KeyRange> partialRanges,
+    @Since(value = ClusterVersions.SECOND, ignorable = true) @Nullable RetainedCopy retainedCopy) {
+  /**
+   * A state that is kept in case it is the last one. Only an accepted loss puts it to use.
+   *
+   * @param appliedIndex the last local entry that it includes, committed or not
+   * @param timestamp orders the copies of one group; 0 until the local log has been applied
+   */
+  public record RetainedCopy(long appliedIndex, long timestamp) {}
+
   static final int VERSION = 2;
   private static final Codec<ReplicaRecord> CODEC = Codec.of(ReplicaRecord.class);
 
@@ -56,12 +68,21 @@ public record ReplicaRecord(
         continuityId,
         null,
         List.of(),
+        null,
         null);
   }
 
   public static ReplicaRecord createEmpty(int groupId) {
     return new ReplicaRecord(
-        VERSION, groupId, LogPosition.EMPTY, Membership.UNKNOWN, 0, null, List.of(), List.of());
+        VERSION,
+        groupId,
+        LogPosition.EMPTY,
+        Membership.UNKNOWN,
+        0,
+        null,
+        List.of(),
+        List.of(),
+        null);
   }
 
   public static List<ReplicaRecord> readAll(Store store) {
@@ -88,8 +109,13 @@ public record ReplicaRecord(
     writer.put(encodeKey(groupId), CODEC.encode(this));
   }
 
+  /** Returns 0 only without a retained copy. */
+  public long getRetainedTimestamp() {
+    return retainedCopy == null ? 0 : Math.max(1, retainedCopy.timestamp());
+  }
+
   public boolean isEmpty() {
-    return applied.index() == 0;
+    return applied.index() == 0 && retainedCopy == null;
   }
 
   public ReplicaRecord withCompleteState(LogPosition position, Membership appliedMembership) {
@@ -101,10 +127,15 @@ public record ReplicaRecord(
         creationContinuityId,
         forkPoint,
         inheritedIncarnations,
+        null,
         null);
   }
 
   public ReplicaRecord withPartialState(List<KeyRange> ranges) {
+    return withPartialState(ranges, null);
+  }
+
+  public ReplicaRecord withPartialState(List<KeyRange> ranges, @Nullable RetainedCopy copy) {
     return new ReplicaRecord(
         version,
         groupId,
@@ -113,7 +144,8 @@ public record ReplicaRecord(
         creationContinuityId,
         forkPoint,
         inheritedIncarnations,
-        ranges);
+        ranges,
+        copy);
   }
 
   public ReplicaRecord withParent(ForkPoint point, List<Incarnation> parentIncarnations) {
@@ -125,6 +157,7 @@ public record ReplicaRecord(
         creationContinuityId,
         point,
         parentIncarnations,
-        partialRanges);
+        partialRanges,
+        retainedCopy);
   }
 }

@@ -1,7 +1,8 @@
 package io.probekv.core.replication.host;
 
+import io.probekv.core.replication.KeyRanges;
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.apply.AppliedState;
-import io.probekv.core.replication.apply.Applier;
 import io.probekv.core.replication.apply.ApplyListener;
 import io.probekv.core.replication.apply.ReplicaHealth;
 import io.probekv.core.replication.context.HostContext;
@@ -164,6 +165,27 @@ final class Replica
         || (membership.isMember(context.serverId) && membership.index() > index);
   }
 
+  void restoreCopy(RaftMessage.Restoration restoration) {
+    LogPosition position = restoration.position();
+    if (leaderTracker.getLeaderId() == 0
+        && position.term() > log.getLastPosition().term()
+        && position.term() >= LossEpochs.getFirstTerm(hardStateStore.getTerm())
+        && appliedState.tryRestoreCopy(position, restoration.membership())) {
+      LOGGER.warn("Server {} recreates group {} from its retained copy", context.serverId, groupId);
+      observeTerm(position.term());
+    }
+  }
+
+  /** Returns whether the state may be deleted now, given {@code removal} from {@code senderId}. */
+  boolean tryPrepareRemoval(int senderId, RaftMessage.Removed removal) {
+    if (removal.confirmedRanges().isEmpty()) {
+      return storedState.getRecord().isEmpty();
+    }
+    becomeFollower();
+    return appliedState.tryPrepareDeletion(
+        senderId, KeyRanges.decodeRanges(removal.confirmedRanges()));
+  }
+
   HardState createTombstone(RaftMessage.Removed removal) {
     return recoveryStatus.createTombstone(removal);
   }
@@ -189,10 +211,7 @@ final class Replica
       recovery.tick();
     }
     catchUpStreams.tick();
-    Applier applier = appliedState.getApplier();
-    if (applier != null) {
-      applier.tick();
-    }
+    appliedState.tick();
   }
 
   void handleMessage(int from, RaftMessage message) {
@@ -416,10 +435,7 @@ final class Replica
     LOGGER.warn("Server {} discards its state of group {}: {}", context.serverId, groupId, reason);
     context.metrics.discardedStates.increment();
     becomeFollower();
-    if (!appliedState.tryClearForSnapshot(storedState.getRanges(), () -> {})) {
-      throw new IllegalStateException(
-          "group " + groupId + " cannot discard its state during a split: " + reason);
-    }
+    appliedState.retainState();
   }
 
   /** Stops all activity. The replica's claim on its key ranges remains. */

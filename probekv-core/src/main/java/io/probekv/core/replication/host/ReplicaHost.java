@@ -1,5 +1,6 @@
 package io.probekv.core.replication.host;
 
+import io.probekv.core.replication.CopyEditor;
 import io.probekv.core.replication.ReplicaListener;
 import io.probekv.core.replication.StateMachineFactory;
 import io.probekv.core.replication.apply.Applier;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -79,6 +81,11 @@ public final class ReplicaHost {
   /** Sets the source of the cluster version, which is otherwise the newest supported one. */
   public void setClusterVersion(IntSupplier getClusterVersion) {
     context.setClusterVersion(getClusterVersion);
+  }
+
+  /** Without a {@code factory}, a replica that missed a split does not retain the child's keys. */
+  public void setCopyEditorFactory(IntFunction<CopyEditor> factory) {
+    context.setCopyEditorFactory(factory);
   }
 
   /** Opens the replicas found on disk. */

@@ -1,6 +1,7 @@
 package io.probekv.core.replication.host;
 
 import io.probekv.core.replication.EmptyGroup;
+import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
@@ -227,11 +228,16 @@ final class ReplicaTable {
     context.loop.runOnLoop(parentGroupId % context.loop.getLoopCount(), onStarted);
   }
 
-  /** Returns whether it did so, because {@code record} is a fork that a later loss has repeated. */
+  /**
+   * Returns whether it did so, because {@code record} is a fork that a later loss has repeated, or
+   * a retained copy from a parent.
+   */
   private boolean discardTombstoneOfLostEpoch(ReplicaRecord record) {
     HardState tombstone = tombstones.get(record.groupId());
+    boolean isFromParent = record.retainedCopy() != null && record.applied().index() == 0;
     if (tombstone == null
-        || LossEpochs.getEpoch(record.applied().term()) <= getLossEpoch(tombstone)) {
+        || (!isFromParent
+            && LossEpochs.getEpoch(record.applied().term()) <= getLossEpoch(tombstone))) {
       return false;
     }
     tombstones.remove(record.groupId());
@@ -283,14 +289,14 @@ final class ReplicaTable {
     return hardState.toInitialState();
   }
 
-  private void handleRemoval(RaftMessage.Removed removal) {
+  private void handleRemoval(int from, RaftMessage.Removed removal) {
     Replica replica = replicas.get(removal.groupId());
     if (replica != null
         && !removal.membership().isMember(context.serverId)
-        && (!removal.isUnconfirmed() || replica.storedState.getRecord().isEmpty())
         && !isListedInMapAfter(removal)
-        && !replica.isMemberAfter(removal)) {
-      tombstones.put(replica.groupId, replica.createTombstone(removal));
+        && !replica.isMemberAfter(removal)
+        && replica.tryPrepareRemoval(from, removal)) {
+      tombstones.put(replica.groupId, replica.createTombstone(removal.withoutConfirmation()));
       deleteReplica(replica);
       context.notifyListener(listener -> listener.onReplicaRemoved(replica.groupId));
     }
@@ -328,7 +334,11 @@ final class ReplicaTable {
   void handleMessage(int from, RaftMessage message) {
     Replica replica = replicas.get(message.groupId());
     if (message instanceof RaftMessage.Removed removal) {
-      handleRemoval(removal);
+      handleRemoval(from, removal);
+    } else if (message instanceof RaftMessage.CopyQuery query && query.restoration() != null) {
+      if (replica != null) {
+        replica.restoreCopy(query.restoration());
+      }
     } else if (message instanceof RaftMessage.CopyQuery query) {
       context.loop.send(from, createCopyReply(query, replica));
       if (replica != null) {
@@ -348,14 +358,18 @@ final class ReplicaTable {
         replica == null
             ? context.findUnclaimedGroup(query.groupId(), null)
             : replica.appliedState.findMissingGroup();
-    List<KeyRange> ranges =
-        query.ranges().stream().map(range -> new KeyRange(range.start(), range.end())).toList();
+    List<KeyRange> ranges = KeyRanges.decodeRanges(query.ranges());
+    long retainedTimestamp =
+        replica == null ? 0 : replica.storedState.getRecord().getRetainedTimestamp();
+    // Release 1.0.0 sends no ranges, and would recreate the group without the retained copy.
+    boolean isCopyIgnored = retainedTimestamp != 0 && ranges.isEmpty();
     return new RaftMessage.CopyReply(
         query.groupId(),
         query.nonce(),
-        group == null ? null : group.info(),
+        group == null || isCopyIgnored ? null : group.info(),
         replica != null && replica.appliedState.isComplete(),
-        !context.rangeClaims.canClaim(replica == null ? null : replica.storedState, ranges));
+        !context.rangeClaims.canClaim(replica == null ? null : replica.storedState, ranges),
+        retainedTimestamp);
   }
 
   /**

@@ -1,16 +1,22 @@
 package io.probekv.core.replication.recovery;
 
 import io.probekv.core.replication.EmptyGroup;
+import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
+import io.probekv.core.replication.state.ReplicaState;
+import io.probekv.core.replication.state.StoredState;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.RaftMessage.CopyReply;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks every server for a copy of a group before a {@link Recovery} reports a loss. A server that
@@ -20,18 +26,23 @@ final class CopySearch {
   /** A server that has not answered for this long counts as down. Members are required anyway. */
   private static final long TIMEOUT_MS = 2L * Timeouts.RECOVERY_POLL_MS;
 
+  /** A server whose retained copy has no commit after {@code timestamp}. */
+  record Holder(int serverId, long timestamp) {}
+
   private record Answer(CopyReply reply, long receivedAtMs) {}
 
   private final HostContext context;
   private final int groupId;
+  private final StoredState storedState;
   private final Map<Integer, Answer> answers = new TreeMap<>();
 
   /** {@code Long.MAX_VALUE} while no search runs. */
   private long deadlineMs = Long.MAX_VALUE;
 
-  CopySearch(HostContext context, int groupId) {
-    this.context = context;
-    this.groupId = groupId;
+  CopySearch(ReplicaState state) {
+    context = state.context();
+    groupId = state.groupId();
+    storedState = state.storedState();
   }
 
   /** Starts the search, or repeats its queries once in each poll interval. */
@@ -46,12 +57,7 @@ final class CopySearch {
     deadlineMs = Math.min(deadlineMs, context.getNowMs() + TIMEOUT_MS);
     answers.values().removeIf(answer -> answer.receivedAtMs() < context.getNowMs() - TIMEOUT_MS);
     RaftMessage query =
-        new RaftMessage.CopyQuery(
-            groupId,
-            nonce,
-            group.ranges().stream()
-                .map(range -> new RaftMessage.SnapshotRange(range.start(), range.end()))
-                .toList());
+        new RaftMessage.CopyQuery(groupId, nonce, KeyRanges.encodeRanges(group.ranges()), null);
     getRecipientIds().forEach(serverId -> context.loop.send(serverId, query));
     // These servers may know of a child that this server's map lacks.
     Set<Integer> mapServerIds = new TreeSet<>(listServers(CopyReply::hasOverlap));
@@ -92,6 +98,21 @@ final class CopySearch {
         .filter(entry -> condition.test(entry.getValue().reply()))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Of equal retained copies, every server chooses the one with the lowest server id. */
+  @Nullable Holder findNewestHolder() {
+    return Stream.concat(
+            Stream.of(new Holder(context.serverId, storedState.getRecord().getRetainedTimestamp())),
+            answers.entrySet().stream()
+                .map(
+                    entry ->
+                        new Holder(entry.getKey(), entry.getValue().reply().retainedTimestamp())))
+        .filter(holder -> holder.timestamp() != 0)
+        .max(
+            Comparator.comparingLong(Holder::timestamp)
+                .thenComparingInt(holder -> -holder.serverId()))
+        .orElse(null);
   }
 
   private Set<Integer> getRecipientIds() {

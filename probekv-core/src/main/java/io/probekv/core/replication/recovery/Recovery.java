@@ -12,7 +12,6 @@ import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.stream.LogReceiver;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
@@ -99,8 +98,8 @@ public final class Recovery {
     this.transitions = transitions;
     startedAtMs = context.getNowMs();
     poll = new RecoveryPoll(state, appliedState);
-    copySearch = new CopySearch(context, groupId);
-    totalLoss = new TotalLoss(state, appliedState, receiver, poll.getReplies());
+    copySearch = new CopySearch(state);
+    totalLoss = new TotalLoss(state, appliedState, receiver, copySearch, poll.getReplies());
   }
 
   /**
@@ -338,7 +337,7 @@ public final class Recovery {
       return null;
     }
     if (totalLoss.isDetected()) {
-      return totalLoss.isAccepted() ? null : ReplicaStatus.TOTAL_LOSS;
+      return totalLoss.isAccepted() ? null : totalLoss.describeLoss();
     }
     List<Integer> lostIds = poll.listLostQuorum();
     if (target != null || acceptedPosition != null || lostIds.isEmpty()) {

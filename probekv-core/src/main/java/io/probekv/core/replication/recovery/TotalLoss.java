@@ -10,14 +10,18 @@ import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.stream.LogReceiver;
 import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.RaftMessage.DiskState;
 import io.probekv.protocol.peer.RaftMessage.RecoveryReply;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,7 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The part of a {@link Recovery} that detects that no member has a copy of the group and, once an
- * operator accepts that, recreates it as an {@link EmptyGroup}.
+ * operator accepts that, recreates it from the newest retained copy, or else as an {@link
+ * EmptyGroup}.
  *
  * <p>Only the map still describes such a group. All members must agree on its slots and voters, so
  * that exactly one of them creates the state. The others receive it as a snapshot. See
@@ -41,6 +46,7 @@ final class TotalLoss {
   private final RecoveryStatus recoveryStatus;
   private final AppliedState appliedState;
   private final LogReceiver receiver;
+  private final CopySearch copySearch;
 
   /** A view of the recovery's replies. */
   private final Map<Integer, RecoveryReply> replies;
@@ -49,12 +55,14 @@ final class TotalLoss {
   private final Map<Integer, ShardInfo> groupsByServer = new HashMap<>();
 
   private boolean isAccepted;
+  private CopySearch.@Nullable Holder acceptedHolder;
   private boolean isInstalling;
 
   TotalLoss(
       ReplicaState state,
       AppliedState appliedState,
       LogReceiver receiver,
+      CopySearch copySearch,
       Map<Integer, RecoveryReply> replies) {
     context = state.context();
     groupId = state.groupId();
@@ -63,6 +71,7 @@ final class TotalLoss {
     recoveryStatus = state.recoveryStatus();
     this.appliedState = appliedState;
     this.receiver = receiver;
+    this.copySearch = copySearch;
     this.replies = replies;
   }
 
@@ -147,8 +156,20 @@ final class TotalLoss {
     return findLostGroup() != null;
   }
 
+  /** An acceptance holds only while the group would resume from the same copy. */
   boolean isAccepted() {
-    return isAccepted;
+    return isAccepted && Objects.equals(acceptedHolder, copySearch.findNewestHolder());
+  }
+
+  String describeLoss() {
+    CopySearch.Holder holder = copySearch.findNewestHolder();
+    return holder == null
+        ? ReplicaStatus.TOTAL_LOSS
+        : "the only copy is an outdated one on server "
+            + holder.serverId()
+            + ", so any commit after "
+            + Instant.EPOCH.plus(holder.timestamp(), ChronoUnit.MICROS)
+            + " is missing";
   }
 
   /**
@@ -160,6 +181,7 @@ final class TotalLoss {
       return OptionalLong.empty();
     }
     isAccepted = true;
+    acceptedHolder = copySearch.findNewestHolder();
     return OptionalLong.of(mergeMapEntries(group.info()).term());
   }
 
@@ -169,16 +191,22 @@ final class TotalLoss {
 
   /** Creates the state if the loss is accepted, and this is the first voter with a lost disk. */
   void recreateIfAccepted() {
-    EmptyGroup group = isAccepted && !isInstalling ? findLostGroup() : null;
+    EmptyGroup group = isAccepted() && !isInstalling ? findLostGroup() : null;
     if (group == null || findCreatorId(group.info()) != context.serverId) {
       return;
     }
     long index = findHighestKnownIndex(group.info()) + 1;
-    isInstalling =
-        tryInstallEmptyGroup(
-            group,
-            new LogPosition(LossEpochs.getFirstTerm(hardStateStore.getTerm()), index),
-            new Membership(index, group.info().replicas(), group.info().learners()));
+    LogPosition position =
+        new LogPosition(LossEpochs.getFirstTerm(hardStateStore.getTerm()), index);
+    Membership membership = new Membership(index, group.info().replicas(), group.info().learners());
+    if (acceptedHolder == null) {
+      isInstalling = tryInstallEmptyGroup(group, position, membership);
+    } else if (context.isHeartbeatTick()) {
+      context.loop.send(
+          acceptedHolder.serverId(),
+          new RaftMessage.CopyQuery(
+              groupId, 0, List.of(), new RaftMessage.Restoration(position, membership)));
+    }
   }
 
   /** Starts to replace the incomplete state by {@code group}, as a snapshot would. */

@@ -1,11 +1,13 @@
 package io.probekv.core.replication.state;
 
+import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.format.HardState;
 import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.RaftMessage;
+import java.util.List;
 
 /** The state of one replica that outlives its roles. Each role keeps the parts that it uses. */
 public record ReplicaState(
@@ -75,6 +77,8 @@ public record ReplicaState(
         log.getCommitIndex(),
         log.getCommittedMembership(),
         LossEpochs.getEpoch(log.getPosition(log.getCommitIndex()).term()),
-        leaderTracker.getLeaderId() == 0 || storedState.getRecord().partialRanges() != null);
+        leaderTracker.getLeaderId() == 0 || storedState.getRecord().partialRanges() != null
+            ? List.of()
+            : KeyRanges.encodeRanges(storedState.getRanges()));
   }
 }

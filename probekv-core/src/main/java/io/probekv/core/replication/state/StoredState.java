@@ -47,6 +47,23 @@ public final class StoredState {
     writeWithRecord(changes, record, onWritten);
   }
 
+  /**
+   * Writes {@code changes} to a state that from now on is only {@code copy}, in {@code newRanges}.
+   */
+  public void writeRetainedCopy(
+      StoreBatch changes,
+      List<KeyRange> newRanges,
+      ReplicaRecord.RetainedCopy copy,
+      Runnable onWritten) {
+    claimRanges(newRanges);
+    record = record.withPartialState(newRanges, copy);
+    writeWithRecord(changes, record, onWritten);
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
   /** Also claims {@code newRanges}, unless another local replica still uses some of their keys. */
   public boolean tryExtendClaim(List<KeyRange> newRanges) {
     return context.rangeClaims.tryExtendClaim(this, newRanges);

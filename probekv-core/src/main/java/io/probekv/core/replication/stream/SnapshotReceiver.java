@@ -1,6 +1,7 @@
 package io.probekv.core.replication.stream;
 
 import io.probekv.core.flow.MemoryCharge;
+import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.context.HostContext;
@@ -71,11 +72,11 @@ final class SnapshotReceiver {
    * another replica.
    */
   boolean tryStart() {
-    List<KeyRange> ranges =
-        offer.ranges().stream().map(range -> new KeyRange(range.start(), range.end())).toList();
+    List<KeyRange> ranges = KeyRanges.decodeRanges(offer.ranges());
     // Once the old ranges are deleted, a split's child may claim the part that the snapshot lacks.
     hasEnded =
         !isNeeded()
+            || !appliedState.tryPrepareDeletion(senderId, ranges)
             || !appliedState.tryClearForSnapshot(
                 ranges,
                 () -> {

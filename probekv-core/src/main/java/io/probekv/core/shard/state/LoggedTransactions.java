@@ -73,6 +73,14 @@ public final class LoggedTransactions {
             transaction -> transaction.prepare.shardTime() != ShardCommand.Prepare.NO_SHARD_TIME);
   }
 
+  /** Returns whether another outcome than {@code logged} was applied ahead of the log. */
+  public boolean contradictsEarlyOutcome(ShardCommand.Outcome logged) {
+    PreparedTransaction transaction = prepared.get(logged.txnId());
+    return transaction != null
+        && transaction.isDecided()
+        && transaction.commitTimestamp != logged.commitTimestamp();
+  }
+
   public boolean isUndecided(TxnId txnId) {
     PreparedTransaction transaction = prepared.get(txnId);
     return transaction != null && !transaction.isDecided();

@@ -124,6 +124,10 @@ public final class ShardState {
     return ceiling;
   }
 
+  public long getMaxTimestamp() {
+    return maxTimestamp;
+  }
+
   public long getCommitCount() {
     return commitCount;
   }

@@ -1,0 +1,72 @@
+package io.probekv.core.shard;
+
+import io.probekv.core.replication.CopyEditor;
+import io.probekv.core.shard.leader.ShardEnvironment;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.core.shard.state.ShardState;
+import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.protocol.cluster.ShardInfo;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Edits the stored state of a shard that has no {@link Shard}. */
+record ShardCopyEditor(ShardState state, ShardEnvironment environment) implements CopyEditor {
+  @Override
+  public void applyCommand(byte[] entry, long term) {
+    for (ShardCommand command : ShardCommand.Batch.decodeEntry(entry).commands()) {
+      // Only the map proves that a split has committed.
+      if (!(command instanceof ShardCommand.Split) && !isContradicted(command)) {
+        state.applyCommand(command, term, environment.loop.readMonotonicMicros());
+      }
+    }
+  }
+
+  /** After an accepted loss, the log may contradict an outcome that was applied ahead of it. */
+  private boolean isContradicted(ShardCommand command) {
+    return command instanceof ShardCommand.Outcome outcome
+        && state.getTransactions().contradictsEarlyOutcome(outcome);
+  }
+
+  @Override
+  public List<Part> splitByMap() {
+    List<Part> parts = new ArrayList<>();
+    while (true) {
+      int endSlot = state.getEndSlot();
+      ShardInfo owner = environment.router.getClusterMap().findShard(endSlot - 1);
+      if (owner.firstSlot() <= state.getFirstSlot()) {
+        return parts;
+      }
+      parts.add(
+          new Part(
+              owner.id(),
+              ShardState.getKeyRanges(owner.id(), owner.firstSlot(), endSlot),
+              state.applySplit(new ShardCommand.Split(owner.firstSlot(), owner.id()))));
+    }
+  }
+
+  @Override
+  public StoreBatch takeCheckpoint() {
+    return state.takeCheckpoint();
+  }
+
+  @Override
+  public void onCheckpointWritten() {
+    state.onCheckpointWritten();
+  }
+
+  @Override
+  public List<KeyRange> getKeyRanges() {
+    return state.getKeyRanges();
+  }
+
+  @Override
+  public long getMaxTimestamp() {
+    return state.getMaxTimestamp();
+  }
+
+  @Override
+  public void close() {
+    state.getData().close();
+  }
+}
