@@ -44,6 +44,11 @@ public interface ReplicatedLog {
   /** Returns the size of the commands that were proposed and are not yet applied. */
   long getUnappliedBytes();
 
+  /** Returns whether new writes must be refused until the store lets the server's log shrink. */
+  default boolean isLogFull() {
+    return false;
+  }
+
   /**
    * Takes a checkpoint after this call, even if nothing was applied since the last one. {@code
    * onWritten} runs when the store shows it, before the next one starts. Replicas also checkpoint

@@ -82,8 +82,23 @@ public interface LogStore {
   /** Returns the index of the group's first entry that is still readable. */
   long getFirstIndex(int groupId);
 
-  /** Returns whether the group's unreleased entries keep the log above its size limit. */
+  /**
+   * Returns whether the group's unreleased entries keep the log above its size limit, or soon will.
+   */
   boolean isReleaseNeeded(int groupId);
+
+  /**
+   * States whether the group has committed entries that it will release once the store has them.
+   */
+  default void setReleasePending(int groupId, boolean isPending) {}
+
+  /**
+   * Returns whether a pending release, of any loop, keeps the log above its size limit. New writes
+   * must wait for it. A group without a quorum has none, so it stops no other group.
+   */
+  default boolean isFull() {
+    return false;
+  }
 
   /** Returns whether the disk is so nearly full that new writes must be refused. */
   boolean isDiskFull();

@@ -15,7 +15,21 @@ public final class StoreKeys {
 
   public static final int DATA_HEADER_BYTES = 3;
 
+  /** No group has this id. */
+  private static final int TEMPORARY_GROUP_ID = -1;
+
+  private static final String TEMPORARY_DIRECTORY = "temporary";
+
   private StoreKeys() {}
+
+  /** Returns a metadata key that is outside every snapshot, and that the next start deletes. */
+  public static byte[] encodeTemporaryKey(String name) {
+    return encodeMetadataKey(TEMPORARY_GROUP_ID, TEMPORARY_DIRECTORY + "/" + name);
+  }
+
+  public static KeyRange getTemporaryRange() {
+    return getMetadataRange(TEMPORARY_GROUP_ID, TEMPORARY_DIRECTORY);
+  }
 
   /** Returns the metadata key {@code name} of a group. */
   public static byte[] encodeMetadataKey(int groupId, String name) {

@@ -91,6 +91,7 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
       return false;
     }
     DurableFiles.syncDirectory(directory);
+    diskSpace.refreshFreeBytes();
     return true;
   }
 

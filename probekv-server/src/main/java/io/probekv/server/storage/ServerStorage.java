@@ -6,6 +6,8 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.storage.DamagedStorageException;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreView;
 import io.probekv.core.storage.log.SharedLog;
 import java.io.Closeable;
 import java.io.IOException;
@@ -93,6 +95,7 @@ public final class ServerStorage implements Closeable {
             meters,
             this::reportFailure);
     resources.push(store::close);
+    deleteTemporaryKeys(store.openHandle(Runnable::run));
     shardSizes = new ShardSizeMonitor(database, this::reportFailure);
     resources.push(shardSizes::close);
     Gauge.builder("probekv.disk.free", diskSpace::getFreeBytes).baseUnit("bytes").register(meters);
@@ -196,6 +199,17 @@ public final class ServerStorage implements Closeable {
     }
     storeSequence.createFileIfMissing();
     return manifest;
+  }
+
+  private static void deleteTemporaryKeys(Store handle) {
+    try (StoreView view = handle.openView()) {
+      view.scan(
+          StoreKeys.getTemporaryRange(),
+          (key, value) -> {
+            handle.write(writer -> writer.deleteRange(StoreKeys.getTemporaryRange()), () -> {});
+            return false;
+          });
+    }
   }
 
   private RocksDatabase openDatabase(StorageSettings settings) {

@@ -270,6 +270,21 @@ class ServerStorageTest {
   }
 
   @Test
+  void startDeletesTemporaryKeys() throws Exception {
+    byte[] key = StoreKeys.encodeTemporaryKey("chunk");
+    writeSampleData();
+    try (StorageFixture fixture = openFixture()) {
+      fixture.store.write(writer -> writer.put(key, new byte[1]), () -> {});
+      fixture.awaitCallback(fixture.store::flush);
+    }
+    try (StorageFixture fixture = openFixture()) {
+      fixture.awaitCallback(fixture.store::flush);
+      assertThat(fixture.store.get(key)).isNull();
+      assertThat(fixture.store.get(METADATA_KEY)).hasSize(100);
+    }
+  }
+
+  @Test
   void tornRecordOfTheLastSyncIsNoLoss() throws Exception {
     writeSampleData();
     // The last frame is the second, so its record is in the block of even sequences.

@@ -149,6 +149,10 @@ public final class SimDisk {
   }
 
   /** Returns how many starts found the log damaged. */
+  public long getLogSizeBytes() {
+    return getLogFiles().segments.values().stream().mapToLong(segment -> segment.length).sum();
+  }
+
   public int getDamageCount() {
     return damageCount;
   }

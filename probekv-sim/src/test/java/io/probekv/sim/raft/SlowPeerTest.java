@@ -138,6 +138,41 @@ class SlowPeerTest {
     cluster.waitUntil("the whole backlog", () -> lagging.getOwner(0).getLength(0) == 41);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followerWithAStalledStoreKeepsItsLogWithinTheLimit(boolean isBacklog) {
+    cluster = RaftCluster.startScenario(32 * MIB);
+    RaftServer stalled = cluster.getServer(3);
+    stalled.disk.setStoreStalled(true);
+    cluster.commitValues(0, 48, MIB / 2);
+    if (isBacklog) {
+      stalled.killProcess();
+    }
+    cluster.commitValues(0, 48, MIB / 2);
+    if (isBacklog) {
+      stalled.startProcess();
+    }
+    cluster.runForMs(5000);
+    assertThat(stalled.disk.getLogSizeBytes()).isLessThan(35 * MIB);
+    stalled.disk.setStoreStalled(false);
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void logDoesNotGrowWhileItOutrunsSnapshots() {
+    restartFollowerBehindTheLog();
+    RaftServer leader = cluster.getServer(1);
+    leader.disk.setExtraStoreReadMicros(3_000_000);
+    long initialLogBytes = leader.disk.getLogSizeBytes();
+    for (int i = 0; i < 6000; i++) {
+      cluster.commitValues(0, 1, 2000);
+      cluster.runForMs(20);
+      assertThat(leader.disk.getLogSizeBytes()).isLessThan(initialLogBytes + (256 << 10));
+    }
+    assertThat(cluster.findLeaderStatus(0).followers())
+        .allSatisfy(status -> assertThat(status.lagEntries()).isLessThan(10));
+  }
+
   @Test
   void transferTargetThatWasPausedBeyondTheTimeoutDeposesNoLeader() {
     RaftServer leader = cluster.getServer(1);

@@ -260,6 +260,7 @@ public final class Applier implements ReplicatedLog {
   void close() {
     stopServing();
     isClosed = true;
+    log.setReleasePending(false);
     stateMachine.close();
   }
 
@@ -318,6 +319,11 @@ public final class Applier implements ReplicatedLog {
   @Override
   public long getLastCommandAppendMicros() {
     return log.getLastCommandAppendMicros();
+  }
+
+  @Override
+  public boolean isLogFull() {
+    return context.logStore.isFull();
   }
 
   @Override

@@ -55,6 +55,7 @@ final class Checkpointer {
   }
 
   void tick() {
+    log.setReleasePending(!applier.isClosed() && log.getCommitIndex() > flushedIndex);
     long storedIndex = storedState.getRecord().applied().index();
     if (context.getNowMs() >= dueAtMs) {
       dueAtMs = context.getNowMs() + Timeouts.CHECKPOINT_MS;
@@ -62,11 +63,12 @@ final class Checkpointer {
         requestCheckpoint();
       }
     }
-    if (context.isHeartbeatTick()
-        && !isFlushing
-        && storedIndex > flushedIndex
-        && log.isReleaseNeeded()) {
-      flushStore(storedIndex);
+    if (context.isHeartbeatTick() && !isFlushing && log.isReleaseNeeded()) {
+      if (storedIndex > flushedIndex) {
+        flushStore(storedIndex);
+      } else if (applier.getAppliedIndex() > storedIndex && context.logStore.isFull()) {
+        requestDurableCheckpoint();
+      }
     }
   }
 

@@ -171,6 +171,10 @@ public final class HostContext {
         || loop.getMemory().hasRoomFor(unsyncedBytes);
   }
 
+  public long getUnsyncedBytes() {
+    return unsyncedBytes;
+  }
+
   public void addOutgoingSnapshots(int count) {
     outgoingSnapshotCount += count;
   }

@@ -5,9 +5,10 @@ import java.util.ArrayDeque;
 
 /**
  * Limits the stored entries that a busy group reads for each follower to a multiple of what it
- * appends. Catching up then takes about as long as the outage, and leaves the servers' CPUs to the
- * clients. A group that is idle, whose loop is mostly idle, or whose commits wait for the follower,
- * is not limited. See journal/failure-at-peak.md.
+ * appends, or did when they were new ({@link AppendRates}). Catching up then takes about as long as
+ * the outage, and leaves the servers' CPUs to the clients. A group that is idle, whose loop is
+ * mostly idle, or whose commits wait for the follower, is not limited. See
+ * journal/failure-at-peak.md.
  */
 final class CatchUpPacer {
   private static final int READ_BYTES_PER_APPENDED_BYTE = 2;

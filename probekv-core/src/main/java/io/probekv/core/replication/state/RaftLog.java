@@ -51,7 +51,9 @@ public final class RaftLog {
   private final Long2ObjectOpenHashMap<LogEntry> cache = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
   private final CatchUpPacer pacer = new CatchUpPacer();
+  private final AppendRates appendRates = new AppendRates();
   private final Map<Object, Long> pinnedIndexes = new HashMap<>();
+  private final Map<Object, Long> pinnedTermIndexes = new HashMap<>();
 
   /** The release that a pin has limited, or 0. */
   private long deferredReleaseIndex;
@@ -168,6 +170,7 @@ public final class RaftLog {
 
   public void tick() {
     if (context.isHeartbeatTick()) {
+      appendRates.endPeriod(getLastIndex());
       pacer.endPeriod(commitIndex);
       pacer.removeLimitIfLoopIsIdle(context.loop.getBusyMs());
     }
@@ -216,6 +219,7 @@ public final class RaftLog {
       lastCommandAppendMicros = context.loop.readMonotonicMicros();
     }
     pacer.recordAppend(sync.bytes);
+    appendRates.recordAppend(firstIndex, sync.bytes);
     cacheCharge.addBytes(sync.bytes);
     unsyncedBytes += sync.bytes;
     context.addUnsyncedBytes(sync.bytes);
@@ -304,7 +308,8 @@ public final class RaftLog {
                 lastIndex,
                 maxBytes,
                 entries -> {
-                  pacer.recordRead(entries.stream().mapToLong(RaftLog::getSizeBytes).sum());
+                  long byteCount = entries.stream().mapToLong(RaftLog::getSizeBytes).sum();
+                  pacer.recordRead(appendRates.scaleToCurrentRate(firstIndex, byteCount));
                   onRead.accept(entries);
                 }));
   }
@@ -334,13 +339,23 @@ public final class RaftLog {
     cacheCharge.setBytes(0);
   }
 
-  /** Keeps later entries from being released. {@code owner} must unpin before any truncation. */
-  public void pinEntriesAfter(Object owner, long index) {
+  /**
+   * Keeps the entries after {@code index} from being released, and the terms from {@code termIndex}
+   * on. {@code owner} must unpin before any truncation.
+   */
+  public void pinEntriesAfter(Object owner, long index, long termIndex) {
     pinnedIndexes.put(owner, index);
+    pinnedTermIndexes.put(owner, termIndex);
+    repeatDeferredRelease();
   }
 
   public void unpinEntries(Object owner) {
     pinnedIndexes.remove(owner);
+    pinnedTermIndexes.remove(owner);
+    repeatDeferredRelease();
+  }
+
+  private void repeatDeferredRelease() {
     if (deferredReleaseIndex != 0) {
       releaseEntries(deferredReleaseIndex);
     }
@@ -351,11 +366,17 @@ public final class RaftLog {
     return deferredReleaseIndex == 0 && context.logStore.isReleaseNeeded(groupId);
   }
 
+  /** See {@link LogStore#setReleasePending}. */
+  public void setReleasePending(boolean isPending) {
+    context.logStore.setReleasePending(groupId, isPending);
+  }
+
   /** Allows the deletion of entries up to {@code index}, whose effects are durable in the store. */
   public void releaseEntries(long index) {
     long releasedIndex = pinnedIndexes.values().stream().reduce(index, Math::min);
     deferredReleaseIndex = releasedIndex < index ? index : 0;
     context.logStore.releaseEntries(groupId, releasedIndex);
-    terms.discardRunsBefore(Math.min(index, context.logStore.getFirstIndex(groupId) - 1));
+    long termIndex = pinnedTermIndexes.values().stream().reduce(index, Math::min);
+    terms.discardRunsBefore(Math.min(termIndex, context.logStore.getFirstIndex(groupId) - 1));
   }
 }

@@ -23,6 +23,11 @@ public final class LogReceiver {
   /** Entries are dropped while this much awaits an fsync. The sender repeats them later. */
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
 
+  /**
+   * A loop's unsynced backlog is written whatever the free space and the log's size are by then.
+   */
+  private static final long MAX_UNSYNCED_BACKLOG_BYTES = 16 << 20;
+
   private final int groupId;
   private final RaftLog log;
   private final Fencing fencing;
@@ -152,6 +157,10 @@ public final class LogReceiver {
     boolean isBacklog = index >= log.getLastIndex() && index < senderCommitIndex;
     return log.getUnsyncedBytes() <= MAX_UNSYNCED_BYTES
         && state.context().hasRoomForUnsyncedEntries()
+        && !state.context().logStore.isFull()
+        && !(isBacklog
+            && state.context().getUnsyncedBytes() * loop.getLoopCount()
+                > MAX_UNSYNCED_BACKLOG_BYTES)
         && !(isBacklog && state.context().logStore.isWaitingForRelease());
   }
 

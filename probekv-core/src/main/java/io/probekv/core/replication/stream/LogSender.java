@@ -14,6 +14,7 @@ import io.probekv.protocol.peer.RaftMessage.Condition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -260,10 +261,7 @@ public final class LogSender {
     }
     isReading = true;
     long firstIndex = nextIndex;
-    log.readEntriesPaced(
-        firstIndex,
-        log.getLastIndex(),
-        BATCH_BYTES,
+    Consumer<List<LogEntry>> onRead =
         entries -> {
           isReading = false;
           if (isClosed || isProbing) {
@@ -275,7 +273,12 @@ public final class LogSender {
             sendAppend(entries);
           }
           sendEntries();
-        });
+        };
+    if (logPin != null && logPin.getSpool().hasEntry(firstIndex)) {
+      logPin.getSpool().readEntries(firstIndex, onRead);
+    } else {
+      log.readEntriesPaced(firstIndex, log.getLastIndex(), BATCH_BYTES, onRead);
+    }
   }
 
   private void sendAppend(List<LogEntry> entries) {

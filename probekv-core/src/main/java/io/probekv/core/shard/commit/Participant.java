@@ -244,7 +244,8 @@ public final class Participant implements CallLocker.Listener {
     if (isBulkWrite && context.replica.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
       return "has more than " + MAX_UNAPPLIED_BYTES + " bytes waiting for replication";
     }
-    if (isBulkWrite && state.getData().isStoreBehind()) {
+    if ((isBulkWrite && state.getData().isStoreBehind())
+        || (call instanceof ShardMessage.Prepare && context.replica.isLogFull())) {
       return "has too many writes waiting for its store";
     }
     // A transaction with locks on another shard is not new.

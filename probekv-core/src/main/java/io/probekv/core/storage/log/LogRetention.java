@@ -14,6 +14,10 @@ import java.util.List;
 final class LogRetention {
   private static final double RELOCATION_USAGE = 1.5;
   private static final long MAX_RELOCATION_BYTES = 128 << 20;
+
+  /** Writes wait for no smaller size limit, which one entry could exceed. A server has none. */
+  private static final long MIN_ENFORCED_BYTES = 32 << 20;
+
   private final LogFiles files;
   private final LogIndex index;
   private final LogFrameWriter writer;
@@ -50,10 +54,34 @@ final class LogRetention {
    * Returns whether the first segment should go. The last one always stays, and needs its summary
    * first.
    */
-  boolean hasExcessSegment(boolean isSpaceLow) {
+  private boolean hasExcessSegment(boolean isSpaceLow) {
     return index.getFirstSegment() < index.getLastSegment()
         && index.getEndOffset() > 0
         && (isSpaceLow || computeUsage() > 1 || !hasEntryInFirstSegment());
+  }
+
+  /**
+   * Returns the last segment whose entries should be released now. They are due half of the size
+   * limit early, so that writes need not wait for the store's flush.
+   */
+  int findLastDueSegment(boolean isSpaceLow) {
+    long segmentCount =
+        Math.max(MIN_ENFORCED_BYTES, settings.retainedBytes()) / settings.segmentBytes() / 2;
+    return (int)
+        Math.max(
+            index.getLastSegment() - segmentCount,
+            hasExcessSegment(isSpaceLow) ? index.getFirstSegment() : 0);
+  }
+
+  /** Returns the groups whose unreleased entries keep the log above its size limit. */
+  List<Integer> listBlockingGroupIds() {
+    boolean exceedsLimit = index.getSizeBytes() > MIN_ENFORCED_BYTES && computeUsage() > 1;
+    return !exceedsLimit || !hasExcessSegment(false)
+        ? List.of()
+        : index.getGroups().stream()
+            .filter(group -> group.isPinning(index.getFirstSegment()))
+            .map(GroupIndex::getGroupId)
+            .toList();
   }
 
   private boolean hasEntryInFirstSegment() {

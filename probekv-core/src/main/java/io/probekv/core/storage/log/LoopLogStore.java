@@ -6,8 +6,10 @@ import io.probekv.protocol.peer.LogEntry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -23,6 +25,7 @@ final class LoopLogStore implements LogStore {
     long nextIndex = 1;
     int pendingResetCount;
     boolean releaseNeeded;
+    boolean isReleasePending;
   }
 
   private final Int2ObjectOpenHashMap<GroupRange> ranges = new Int2ObjectOpenHashMap<>();
@@ -32,6 +35,13 @@ final class LoopLogStore implements LogStore {
   private final LogDriver driver;
   private final Map<Integer, RecoveredLog> recoveredLogs;
   private final LogFrameWriter writer;
+
+  /** Shared by all loops. */
+  private final Set<Integer> pendingReleaseGroupIds;
+
+  /** The groups whose entries keep the log above its size limit. */
+  private List<Integer> blockingGroupIds = List.of();
+
   private List<LogRecord> records = new ArrayList<>();
   private List<Runnable> callbacks = new ArrayList<>();
   private boolean submitScheduled;
@@ -42,12 +52,14 @@ final class LoopLogStore implements LogStore {
       Executor executor,
       LogDriver driver,
       Map<Integer, RecoveredLog> recoveredLogs,
-      LogFrameWriter writer) {
+      LogFrameWriter writer,
+      Set<Integer> pendingReleaseGroupIds) {
     this.loop = loop;
     this.executor = executor;
     this.driver = driver;
     this.recoveredLogs = recoveredLogs;
     this.writer = writer;
+    this.pendingReleaseGroupIds = pendingReleaseGroupIds;
     recoveredLogs.forEach(
         (groupId, log) -> {
           GroupRange range = getRange(groupId);
@@ -171,6 +183,22 @@ final class LoopLogStore implements LogStore {
   }
 
   @Override
+  public void setReleasePending(int groupId, boolean isPending) {
+    GroupRange range = getRange(groupId);
+    if (isPending && !range.isReleasePending) {
+      pendingReleaseGroupIds.add(groupId);
+    } else if (!isPending && range.isReleasePending) {
+      pendingReleaseGroupIds.remove(groupId);
+    }
+    range.isReleasePending = isPending;
+  }
+
+  @Override
+  public boolean isFull() {
+    return !Collections.disjoint(pendingReleaseGroupIds, blockingGroupIds);
+  }
+
+  @Override
   public boolean isDiskFull() {
     return driver.isDiskFull();
   }
@@ -181,9 +209,10 @@ final class LoopLogStore implements LogStore {
   }
 
   /** Called on the log's thread. A report that precedes a group's reset is obsolete. */
-  void publishRetention(List<GroupRetention> groups) {
+  void publishRetention(List<GroupRetention> groups, List<Integer> newBlockingGroupIds) {
     executor.execute(
         () -> {
+          blockingGroupIds = newBlockingGroupIds;
           isAnyReleaseNeeded = groups.stream().anyMatch(GroupRetention::releaseNeeded);
           for (GroupRetention group : groups) {
             GroupRange range = ranges.get(group.groupId());

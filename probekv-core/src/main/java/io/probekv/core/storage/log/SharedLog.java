@@ -7,7 +7,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -23,6 +25,7 @@ public final class SharedLog {
   private final ArrayDeque<LogBatch> batches = new ArrayDeque<>();
   private final List<Map<Integer, RecoveredLog>> recoveredLogsByLoop = new ArrayList<>();
   private final List<LoopLogStore> handles = new ArrayList<>();
+  private final Set<Integer> pendingReleaseGroupIds = ConcurrentHashMap.newKeySet();
   private final LogFiles files;
   private final LogIndex index;
   private final LogFrameWriter writer;
@@ -67,7 +70,12 @@ public final class SharedLog {
   public LogStore openHandle(Loop loop, Executor executor, LogDriver driver) {
     LoopLogStore handle =
         new LoopLogStore(
-            loop, executor, driver, recoveredLogsByLoop.get(loop.getLoopIndex()), writer);
+            loop,
+            executor,
+            driver,
+            recoveredLogsByLoop.get(loop.getLoopIndex()),
+            writer,
+            pendingReleaseGroupIds);
     driver.submitTask(log -> log.handles.add(handle));
     return handle;
   }
@@ -124,7 +132,8 @@ public final class SharedLog {
    */
   public void reclaimSpace(boolean isSpaceLow) {
     boolean deleted = retention.deleteExcessSegment(isSpaceLow);
-    boolean blocked = !deleted && retention.hasExcessSegment(isSpaceLow);
+    int dueSegment = retention.findLastDueSegment(isSpaceLow);
+    boolean blocked = index.getGroups().stream().anyMatch(group -> group.isPinning(dueSegment));
     if (!deleted && !blocked && !releaseRequested) {
       return;
     }
@@ -133,11 +142,10 @@ public final class SharedLog {
     for (GroupIndex group : index.getGroups()) {
       groups.add(
           new LoopLogStore.GroupRetention(
-              group.getGroupId(),
-              group.getFirstIndex(),
-              blocked && group.isPinning(index.getFirstSegment())));
+              group.getGroupId(), group.getFirstIndex(), group.isPinning(dueSegment)));
     }
-    handles.forEach(handle -> handle.publishRetention(groups));
+    List<Integer> blockingGroupIds = retention.listBlockingGroupIds();
+    handles.forEach(handle -> handle.publishRetention(groups, blockingGroupIds));
   }
 
   void countLossAcknowledgement() {
