@@ -55,6 +55,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private static final long WRITE_STALL_TIMEOUT_MS = 10_000;
   private static final long STALL_CHECK_MS = 500;
+  private static final long PROGRESS_PERIOD_MS = 100;
+
+  /** No request has this id, so clients drop the reply. */
+  private static final long PROGRESS_REQUEST_ID = Long.MAX_VALUE;
+
   private static final int MAX_SMALL_PAGE_BYTES = 16 << 10;
   private static final Reply PAGE_REFUSAL =
       Reply.Failure.of(ErrorCode.OVERLOADED, "too many pages of the change feed are unread");
@@ -75,6 +80,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private int turnRequestCount;
   private boolean isPaused;
   private long incompleteFrameBytes;
+
+  /** The time of the first read after the last reply. */
+  private long unansweredSinceMs = Long.MAX_VALUE;
 
   ClientConnection(LoopContext context, Channel channel, Grant grant, long expectedClusterId) {
     this.context = context;
@@ -101,6 +109,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         .get(InputCounter.class)
         .setListener(
             byteCount -> {
+              reportUploadProgress();
               incompleteFrameBytes += byteCount;
               scheduleTurnEnd();
             });
@@ -133,6 +142,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       refuseInput(malformed);
     } else {
       ChannelErrors.closeAfterError(channel, cause);
+    }
+  }
+
+  /** The client's ping waits behind its upload, so it would take this server for silent. */
+  private void reportUploadProgress() {
+    context.beginTurn();
+    long nowMs = context.getLoop().getMonotonicMs();
+    unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
+    if (incompleteFrameBytes > 0 && nowMs - unansweredSinceMs >= PROGRESS_PERIOD_MS) {
+      writeReply(writer, PROGRESS_REQUEST_ID, new Reply.Ok());
+      flushReplies();
     }
   }
 
@@ -327,6 +347,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void flushReplies() {
+    unansweredSinceMs = Long.MAX_VALUE;
     writer.flush();
     recordBufferUsage();
     scheduleStallCheck();
