@@ -13,10 +13,10 @@ declined for an overflow, although its result is 1. A crossed floor named an `AD
 - Deltas without an int64 sum stay separate writes. The coordinator locks and reads that key, and commits the result as a put.
 - A crossed floor is reported with the add that has the strictest one.
 
-**Limit.** The shard tests the committed value. If another transaction's add of over 2^61 is still undecided there, the partial sums
-are checked as if they came before it. No stored value overflows in either order.
+**Pending adds.** At first the shard tested only the committed value. Beside another transaction's undecided add of over 2^61, the commits could
+take an order in which a partial sum overflows. The shard now withdraws whichever of the two comes second, and its next attempt locks the key exclusively.
 
-**Cost.** Adds of both signs to one key count as two or three operations towards the size limit. A coordinator of 1.0.0 locks such a
+**Cost.** Adds of both signs to one key count as two or three operations towards the limit in bytes, because their conditions are sent. At first they also counted as keys. A coordinator of 1.0.0 locks such a
 key exclusively for a newer Java client, and refuses unmerged adds with `ERR`.
 
 **Test.** `MergedAddsTest`.

@@ -39,6 +39,10 @@ final class Escrow {
     }
   }
 
+  boolean hasSumBeyond(long magnitude) {
+    return creditSum > magnitude || debitSum < -magnitude;
+  }
+
   void addPending(long delta, long floor) {
     debitSum += Math.min(delta, 0);
     creditSum += Math.max(delta, 0);

@@ -146,6 +146,11 @@ public final class Lock {
     return Objects.requireNonNull(queue, "queue is null: the lock has no waiters");
   }
 
+  /** Returns whether the pending credits or debits change the value by over {@code magnitude}. */
+  public boolean hasPendingSumBeyond(long magnitude) {
+    return escrow != null && escrow.hasSumBeyond(magnitude);
+  }
+
   Escrow getEscrow() {
     if (escrow == null) {
       escrow = new Escrow();

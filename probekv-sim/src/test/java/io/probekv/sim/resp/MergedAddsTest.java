@@ -6,9 +6,13 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several adds to one key have the result of their execution in order. */
 class MergedAddsTest {
@@ -100,5 +104,43 @@ class MergedAddsTest {
 
   private static long drawNumber(Random random) {
     return BASES[random.nextInt(BASES.length)] + random.nextInt(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partialSumIsCheckedAgainstAConcurrentLargeAdd(boolean isLargeAddFirst) {
+    String key = resp.cluster.findKey(1, "k").toString();
+    String delayedKey = resp.cluster.findKey(2, "delayed").toString();
+    String largeAdd = " ADD " + key + " " + Long.MAX_VALUE;
+    String mergedAdds = " ADD " + key + " 1 ADD " + key + " -1";
+    Client other = resp.connect(3, 0);
+    String otherToken = other.beginTransaction("");
+    Runnable resume =
+        resp.cluster
+            .getNetwork()
+            .withholdMessages(
+                new ArrayList<>(),
+                envelope ->
+                    envelope.message() instanceof ShardMessage.Prepare prepare
+                        && prepare.shardId() == 2);
+    CompletableFuture<String> first =
+        client.sendCommand(
+            "TXN.COMMIT "
+                + client.beginTransaction("")
+                + (isLargeAddFirst ? largeAdd : mergedAdds)
+                + " SET "
+                + delayedKey
+                + " 1");
+    resp.simulator.runForMs(50);
+
+    CompletableFuture<String> second =
+        other.sendCommand("TXN.COMMIT " + otherToken + (isLargeAddFirst ? mergedAdds : largeAdd));
+    resp.simulator.runForMs(50);
+
+    // Otherwise it would commit first, although the first commit's checks preceded it.
+    assertThat(second).isNotDone();
+    resume.run();
+    assertThat(resp.awaitReply(first)).isEqualTo("+OK");
+    assertThat(resp.awaitReply(second)).startsWith(isLargeAddFirst ? "-CONDITION_FAILED" : "+OK");
   }
 }

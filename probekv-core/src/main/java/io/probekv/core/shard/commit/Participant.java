@@ -1,6 +1,7 @@
 package io.probekv.core.shard.commit;
 
 import io.probekv.core.flow.Costs;
+import io.probekv.core.lock.Lock;
 import io.probekv.core.shard.admission.ContentionAdmission;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.leader.LeaderContext;
@@ -23,6 +24,7 @@ import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +38,9 @@ public final class Participant implements CallLocker.Listener {
 
   /** Bulk writes are refused while this much of the log is unapplied: others wait behind it. */
   private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
+
+  /** With this, a value that is not large and a small partial sum still fit in an int64. */
+  private static final long MAX_SMALL_PENDING_SUM = 1L << 61;
 
   private static final Vote.Refused PAST_DEADLINE =
       new Vote.Refused(
@@ -155,9 +160,8 @@ public final class Participant implements CallLocker.Listener {
       return;
     }
     List<Key> refusedKeys = locks.getStripes().listRefusedKeys(transaction, request);
-    if (refusedKeys.isEmpty() && request.omitsRangeChecks()) {
-      refusedKeys =
-          request.writes().stream().filter(this::addsToLargeValue).map(Write::key).toList();
+    if (refusedKeys.isEmpty()) {
+      refusedKeys = listKeysNearOverflow(request);
     }
     if (refusedKeys.isEmpty()) {
       voter.logPrepare(transaction, request);
@@ -272,6 +276,29 @@ public final class Participant implements CallLocker.Listener {
       }
     }
     return null;
+  }
+
+  /** Returns the keys of {@code request} on which an omitted range check could be false. */
+  private List<Key> listKeysNearOverflow(ShardMessage.Prepare request) {
+    List<Key> keys = new ArrayList<>(0);
+    for (Write write : request.writes()) {
+      if ((request.omitsRangeChecks() && addsToLargeValue(write))
+          || (write instanceof Write.Add && hasLargeAndUncheckedAdds(write.key()))) {
+        keys.add(write.key());
+      }
+    }
+    return keys;
+  }
+
+  /** An earlier leader's prepare has no request, and may have omitted its range checks. */
+  private boolean hasLargeAndUncheckedAdds(Key key) {
+    Lock lock = locks.getTable().findLock(key);
+    return lock != null
+        && lock.getHoldCount() > 1
+        && lock.hasPendingSumBeyond(MAX_SMALL_PENDING_SUM)
+        && lock.listHolds().stream()
+            .map(hold -> ((ShardTransaction) hold.getOwner()).getRequest())
+            .anyMatch(other -> other == null || other.omitsRangeChecks());
   }
 
   private boolean addsToLargeValue(Write write) {
