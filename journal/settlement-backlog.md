@@ -28,4 +28,9 @@ tester found that 39 of 61 plain `ADD`s timed out behind holds of 450 ms. A wind
 still fits in the 1 s. A backlog of slow readers drains more slowly for it, and one unusually long hold can still overrun
 the window. The table predates this change.
 
-**Test.** `ReaderBacklogTest`.
+**Two more paths.** A model tester made a third of plain `ADD`s time out in two ways. A queued debit let a reader start a window
+during the open time, so its start lay in the future. And a reader that held any other lock passed the adds eight times as a blocker,
+outside the window. Now a window starts no later than its first grant, whichever rule makes that, and blockers need room in it too.
+A blocker can therefore wait for one more group of adds.
+
+**Tests.** `ReaderBacklogTest`; `debit-extends-reader-window.py` and `idempotent-readers-starve-adds.py` in checks/bugs/resp.

@@ -1,0 +1,42 @@
+"""After a locking read of a counter its queued adds pass all readers, so a plain ADD does not time out behind short holds.
+
+Two settlements repeatedly lock their idempotency key, and then the counter for 300 ms. --control omits the idempotency key.
+"""
+from common import *
+
+HOLD_SECONDS = 0.3
+
+
+def check():
+    with Cluster("--shards", 2, "--zone-rtt-ms", 4) as cluster:
+        stop_event, add_outcomes, settlement_outcomes = threading.Event(), [], []
+        assert Connection(cluster.ports[0]).call("SET", "merchant", 0) == "OK"
+
+        def send_credits(port):
+            connection = Connection(port)
+            while not stop_event.wait(0.05):
+                add_outcomes.append(get_outcome(connection.call("ADD", "merchant", 1)))
+
+        def run_settlements():
+            connection = Connection(cluster.ports[0])
+            while not stop_event.is_set():
+                token = connection.call("TXN.BEGIN", *(() if IS_CONTROL else ("IDEMPOTENCY", os.urandom(8).hex())))[0]
+                reply = connection.call("TXN.GETFORUPDATE", token, "merchant")
+                if not isinstance(reply, RespError):
+                    stop_event.wait(HOLD_SECONDS)
+                    reply = connection.call("TXN.COMMIT", token, "SET", "merchant", 0)
+                settlement_outcomes.append(get_outcome(reply))
+
+        threads = [threading.Thread(target=send_credits, args=(port,), daemon=True) for port in cluster.ports]
+        threads += [threading.Thread(target=run_settlements, daemon=True) for _ in range(2)]
+        for thread in threads:
+            thread.start()
+        time.sleep(20)
+        stop_event.set()
+        for thread in threads:
+            thread.join()
+        return add_outcomes.count("LOCK_TIMEOUT") > 6, (
+            f"ADD: {dict(collections.Counter(add_outcomes))}; settlements: {dict(collections.Counter(settlement_outcomes))}")
+
+
+run_script(check)
