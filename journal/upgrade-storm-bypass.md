@@ -10,8 +10,9 @@ only that request's first call did.
 reader holds one pool's permit and waits for another's. This relies on [intents](permit-wait-cycle.md). Both cases now have
 3 errors per commit and about 50 commits a second.
 
-**Failed attempt.** One stalled wide transaction can use a whole pool for 5 s. Limiting a transaction to half of the pool let
-wide upgraders run together, and 6 of 10 in `WideAdmissionTest` got `DEADLOCK`. That was undone.
+**A stalled wide transaction** could use a whole pool for 5 s. Limiting a transaction to half of the pool let wide upgraders run
+together, and 6 of 10 in `WideAdmissionTest` got `DEADLOCK`. Now the earliest wide lease counts as one permit after 1 s, so at most one
+more wide transaction runs, and only beside a slow one. The test is `stalledWideReaderUsesOnePermitAfterASecond`.
 
 **Cost.** During a storm, a later read can wait for a permit or get `OVERLOADED`.
 

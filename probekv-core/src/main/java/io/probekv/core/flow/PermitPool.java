@@ -118,7 +118,7 @@ public final class PermitPool {
       backlog.put(request.txnId(), entry);
       grantPermits(nowMs);
     }
-    if (permits.getUsedCount() >= getLimit()) {
+    if (permits.getUsedCount(nowMs) >= getLimit()) {
       sendFullNotices(nowMs);
     }
   }
@@ -184,7 +184,7 @@ public final class PermitPool {
   }
 
   private void grantPermits(long nowMs) {
-    while (!backlog.isEmpty() && permits.getUsedCount() < getLimit()) {
+    while (!backlog.isEmpty() && permits.getUsedCount(nowMs) < getLimit()) {
       Entry entry = backlog.removeFirst();
       if (nowMs - entry.lastSeenMs() < LEASE_MS) {
         renewLease(entry);

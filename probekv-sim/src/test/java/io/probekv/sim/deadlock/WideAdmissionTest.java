@@ -60,6 +60,17 @@ class WideAdmissionTest {
   }
 
   @Test
+  void stalledWideReaderUsesOnePermitAfterASecond() {
+    runCrossKeyDeadlocks();
+    beginReaders(1);
+
+    fixture.simulator.runForMs(1100);
+
+    assertThat(countConcurrentReaders(1)).isEqualTo(PERMIT_COUNT - 1);
+    assertThat(countConcurrentReaders(KEY_COUNT)).isEqualTo(1);
+  }
+
+  @Test
   void wideWriterThatOnlyWaitsForReadersLimitsNone() {
     for (int round = 0; round < 20; round++) {
       List<ScriptedTransaction> readers = beginReaders(2);
