@@ -20,11 +20,28 @@ without a reply is 0.4 s (1.2 s on cold JVMs), and payments take at most 0.1 s.
 A model tester then sent 500 requests of 300 keys. Few pairs repeat on a shard, so that still caused 2 million shortcuts, 145 to
 297 lock timeouts, and payments of 4 to 6 s.
 
-For 800 ms after a shard has confirmed an edge of a wide request, it now reports only the 1,500 pairs of the oldest wide
-requests. Two runs had 0.5 and 0.65 million shortcuts, no lock timeout, and payments of at most 1.8 s. **This is a partial
-fix:** cycles among younger requests wait for their turn, and can exceed 2 s. A dense graph without cycles is not limited.
+**Fix.** A loop counts the pairs of its dense transactions, over all its shards. While two of their cycles have different victims, or a period
+starts 100 ms late, it refuses the youngest with `OVERLOADED` until 2,048 pairs remain. It reports all pairs that it keeps.
 
-A first version kept the limit only while the pairs fell by a quarter in 800 ms. They fall more slowly, so it changed nothing.
+| Variant | Longest cycle in four simulated bursts, ms | The script on processes: duration, commits, lock timeouts, slowest payment |
+|---|---|---|
+| A shard reports only its 1,500 oldest pairs (first fix) | 7,450 | 15 s, 45, 3, 1.9 s; beside other load 18 s, 7, 343, 4.0 s |
+| It also reports a transitive reduction, up to 8 pairs a wait | 1,525 | 14 s, 5, 48, 3.5 s |
+| The same with 2 pairs, and cheaper inheritance | 2,125 | 14 s, 9, 23, 2.5 s |
+| Refusal above 2,048 pairs a shard | 1,750 | 7 s, 93, 0, 1.4 s; with 64 shards 16 s, 0, 265, 5.4 s |
+| Refusal above 4,096 pairs a loop | Not run | 7 s, 89, 0, 1.2 s; with 64 shards 7 s, 52, 0, 0.6 s |
+
+Each cell is one run, on a busy machine. The wrong guess was that shortcuts saturated the loops. In a profile, most time went to each period's
+local visits of 130,000 queued locks, which no choice of reports avoids. A limit of 4,096 exceeded the shortcuts that
+`OverlappingRequestsTest` allows.
+
+**Cost.** A saturated loop, or one that has just paused, also refuses the excess of a dense backlog without any cycle.
+
+**Tests.** `PairLimitTest`; checks/bugs/deadlock/many-pairs-storm.py.
+
+**Other saturation.** A victim needs a report from each shard of its cycle, a check there, and then its release. So a cycle through a loop
+whose turns take 700 ms outlasts 2 s under any protocol without false aborts, unless every wait is aborted by a timeout below that.
+Nothing was done for loops that are only slow, or for dense intents, which have no call to refuse.
 
 ## Cycles through a queue's order
 

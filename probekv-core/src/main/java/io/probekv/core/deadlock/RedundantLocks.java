@@ -58,12 +58,7 @@ final class RedundantLocks {
   }
 
   private final Set<Waiter> requiredWaiters = new LinkedHashSet<>();
-  private final PairLimit limit;
   private long lastSerial;
-
-  RedundantLocks(PairLimit limit) {
-    this.limit = limit;
-  }
 
   /**
    * Returns those of {@code awaitedLocks} that are not redundant. Holds up to {@code stalledSerial}
@@ -74,10 +69,14 @@ final class RedundantLocks {
     requiredWaiters.clear();
     KnownPairs pairs = new KnownPairs(stalledSerial);
     awaitedLocks.forEach(lock -> selectWaiters(lock, pairs));
-    limit.limitWaiters(requiredWaiters);
     return awaitedLocks.stream()
         .filter(lock -> lock.getWaitersAndIntents().stream().anyMatch(this::isRequired))
         .toList();
+  }
+
+  /** Returns the last selection's waiter for each pair that may be on a cycle. */
+  Set<Waiter> getRequiredWaiters() {
+    return requiredWaiters;
   }
 
   /** Returns whether {@code waiter} arrived after the last selection. */
@@ -94,6 +93,9 @@ final class RedundantLocks {
 
     for (Waiter waiter : lock.getWaitersAndIntents()) {
       if (waiter.isOnlyWaiterOfOwner()) {
+        if (waiter.getOwner().mayBlockOthers()) {
+          requiredWaiters.add(waiter);
+        }
         continue;
       }
       holders = holders == null ? createHolderBitmap(lock, pairs) : holders;

@@ -15,6 +15,7 @@ import io.probekv.protocol.peer.LockIntent;
 import io.probekv.protocol.peer.ProbeAttachment;
 import io.probekv.protocol.peer.WaitEdge;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +45,12 @@ public final class ShardDetector {
      * blocks another, which may have the permit that it waits for.
      */
     default void admitDeferredCall(TxnId txnId) {}
+
+    /** See {@link PairLimit#recordPairs}. */
+    default void recordPairs(Collection<Waiter> waiters) {}
+
+    /** See {@link PairLimit#recordConfirmedEdge}. */
+    default void recordConfirmedEdge(Waiter waiter, TxnId victim) {}
   }
 
   private static final int MAX_UNCHARGED_WAITER_COUNT = 64;
@@ -55,7 +62,6 @@ public final class ShardDetector {
   private final ShortcutJoiner joiner;
   private final StalledLockMonitor monitor;
   private final ProbeBudget probeBudget;
-  private final PairLimit pairLimit = new PairLimit();
   private final Counter reorderCounter;
   private final List<LockOwner> newHolders = new ArrayList<>();
 
@@ -66,7 +72,7 @@ public final class ShardDetector {
     this.graph = new LocalWaitGraph(loop.getServerId(), shardId, table, host::findOwner);
     this.probeBudget = new ProbeBudget(loop);
     this.joiner = new ShortcutJoiner(loop, graph.getTableId());
-    this.monitor = new StalledLockMonitor(loop, table, graph, joiner, pairLimit);
+    this.monitor = new StalledLockMonitor(loop, table, graph, joiner, host);
     this.reorderCounter = loop.getMeters().counter("probekv.deadlock.reorders");
     table.setHandoverListener(this::recordHandover);
   }
@@ -281,7 +287,7 @@ public final class ShardDetector {
         return new DetectorMessage.CheckResult(check.checkId(), false);
       }
       members.add(member);
-      pairLimit.recordConfirmedEdge(waiter);
+      host.recordConfirmedEdge(waiter, check.checkId().victim());
       waitedMs = Math.min(waitedMs, loop.getMonotonicMs() - waiter.getQueuedAtMs());
     }
     return new DetectorMessage.CheckResult(check.checkId(), true, members, waitedMs);

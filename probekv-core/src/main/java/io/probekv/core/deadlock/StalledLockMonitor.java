@@ -39,7 +39,8 @@ final class StalledLockMonitor {
   private final LocalWaitGraph graph;
   private final Counter shortcutCounter;
   private final ShortcutJoiner joiner;
-  private final RedundantLocks redundantLocks;
+  private final RedundantLocks redundantLocks = new RedundantLocks();
+  private final ShardDetector.Host host;
 
   // Holds up to stalledSerial are stalled, and those up to sampledSerial will be at nextSampleMs.
   private long stalledSerial;
@@ -53,13 +54,13 @@ final class StalledLockMonitor {
       LockTable<?> table,
       LocalWaitGraph graph,
       ShortcutJoiner joiner,
-      PairLimit pairLimit) {
+      ShardDetector.Host host) {
     this.loop = loop;
     this.table = table;
     this.graph = graph;
     this.shortcutCounter = Shortcuts.getSentCounter(loop);
     this.joiner = joiner;
-    this.redundantLocks = new RedundantLocks(pairLimit);
+    this.host = host;
   }
 
   void tick() {
@@ -82,6 +83,7 @@ final class StalledLockMonitor {
       sendStalledHolds(
           redundantLocks.selectLocks(
               table.listAwaitedLocks(), stalledSerial, table.getLastSerial()));
+      host.recordPairs(redundantLocks.getRequiredWaiters());
     }
   }
 

@@ -203,6 +203,7 @@ public final class ShardHost {
             .map(ShardLeader::getLocks)
             .toList());
     shards.values().forEach(shard -> shard.tick(TICK_MS));
+    environment.pairLimit.limitWaiters(environment.loop.getMonotonicMs());
     long feedBytes =
         FeedLog.computeMaxBytes(
             environment.keyLoader.getStore().getFreeDiskBytes(),

@@ -1,5 +1,6 @@
 package io.probekv.core.shard.leader;
 
+import io.probekv.core.deadlock.PairLimit;
 import io.probekv.core.feed.FeedReadQueue;
 import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.runtime.HybridClock;
@@ -36,6 +37,7 @@ public final class ShardEnvironment {
   public final KeyLoader keyLoader;
   final DelayedProposals delayedProposals;
   public final ReadBudget readBudget = new ReadBudget();
+  public final PairLimit pairLimit = new PairLimit();
   final FeedReadQueue feedReads = new FeedReadQueue();
 
   public ShardEnvironment(

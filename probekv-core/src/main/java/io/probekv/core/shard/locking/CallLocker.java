@@ -122,6 +122,18 @@ public final class CallLocker {
     runOnDeferral(call, wait -> failCall(wait.transaction, call, ErrorCode.OVERLOADED, reason));
   }
 
+  void refuseWait(TxnId txnId, int waitId) {
+    ShardTransaction transaction = registry.findTransaction(txnId);
+    ShardTransaction.Wait wait = transaction == null ? null : transaction.findWait(waitId);
+    if (wait != null) {
+      failCall(
+          wait.transaction,
+          wait.call,
+          ErrorCode.OVERLOADED,
+          "has too many older requests that each wait for many transactions");
+    }
+  }
+
   void onOnlyPermitAwaited(ShardMessage.Acquire call) {
     runOnDeferral(call, wait -> wait.hasAwaitedOnlyPermit = true);
   }

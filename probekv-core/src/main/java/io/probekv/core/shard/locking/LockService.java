@@ -1,9 +1,11 @@
 package io.probekv.core.shard.locking;
 
+import io.probekv.core.deadlock.PairLimit;
 import io.probekv.core.deadlock.ShardDetector;
 import io.probekv.core.lock.AcquireResult;
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
+import io.probekv.core.lock.Waiter;
 import io.probekv.core.shard.admission.ContentionAdmission;
 import io.probekv.core.shard.admission.PermitClient;
 import io.probekv.core.shard.leader.LeaderContext;
@@ -11,13 +13,17 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the parts around a leader's lock table, and passes their callbacks to each other. */
 public final class LockService
-    implements LockTable.Listener<ShardTransaction>, ContentionAdmission.Host, ShardDetector.Host {
+    implements LockTable.Listener<ShardTransaction>,
+        ContentionAdmission.Host,
+        ShardDetector.Host,
+        PairLimit.Host {
 
   public static final String LOCKS_LOST =
       "lost the transaction's locks in a leader change, after its coordinator was unresponsive, or because a write that it read did not commit";
@@ -121,6 +127,21 @@ public final class LockService
   }
 
   @Override
+  public void recordPairs(Collection<Waiter> waiters) {
+    context.environment.pairLimit.recordPairs(this, waiters);
+  }
+
+  @Override
+  public void recordConfirmedEdge(Waiter waiter, TxnId victim) {
+    context.environment.pairLimit.recordConfirmedEdge(waiter, victim);
+  }
+
+  @Override
+  public void refuseWait(TxnId txnId, int waitId) {
+    callLocker.refuseWait(txnId, waitId);
+  }
+
+  @Override
   public void onOnlyPermitAwaited(ShardMessage.Acquire call) {
     callLocker.onOnlyPermitAwaited(call);
   }
@@ -159,6 +180,7 @@ public final class LockService
   public void close() {
     callLocker.close();
     detector.close();
+    context.environment.pairLimit.removeHost(this);
     registry.close();
   }
 }

@@ -1,0 +1,82 @@
+package io.probekv.sim.deadlock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Transactions that each wait for many others neither hide a cycle nor keep a loop saturated. */
+@SuppressWarnings("FutureReturnValueIgnored") // ScriptedTransaction records every reply.
+final class PairLimitTest {
+  /** The 100 youngest transactions form a ring, on keys that no older transaction requests. */
+  @Test
+  void cycleOfYoungWideRequestsEndsWithinTwoSeconds() {
+    DeadlockFixture fixture = DeadlockFixture.createWithFixedLeaders(1, 20);
+    List<ScriptedTransaction> olderTransactions =
+        Stream.generate(fixture::beginTransaction).limit(500).toList();
+    List<ScriptedTransaction> ring =
+        IntStream.range(0, 100)
+            .mapToObj(index -> fixture.beginHolder(findKeys(fixture, index)))
+            .toList();
+    olderTransactions.forEach(transaction -> sendWideRequest(fixture, transaction));
+    fixture.simulator.runForMs(600);
+    for (int index = 0; index < ring.size(); index++) {
+      ring.get(index).lockExclusive(findKeys(fixture, (index + 1) % ring.size()));
+    }
+
+    fixture.simulator.runForMs(2000);
+
+    assertThat(ring.get(99).getErrorCode()).isEqualTo(ErrorCode.DEADLOCK);
+    assertThat(ring.subList(0, 99)).noneMatch(ScriptedTransaction::hasEnded);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 48})
+  void onlySaturatedLoopsRefuseTheYoungestOfABacklogWithoutCycles(int shardCount) {
+    DeadlockFixture fixture = DeadlockFixture.createWithFixedLeaders(1, 1, 3, shardCount);
+    ScriptedTransaction holder = fixture.beginHolder(drawKeys(fixture));
+    List<ScriptedTransaction> backlog =
+        Stream.generate(fixture::beginTransaction).limit(160).toList();
+    for (ScriptedTransaction transaction : backlog) {
+      sendWideRequest(fixture, transaction);
+      fixture.simulator.runForMs(15);
+    }
+    fixture.simulator.runForMs(500);
+    assertThat(backlog).map(ScriptedTransaction::getErrorCode).containsOnlyNulls();
+
+    fixture.cluster.getServers().forEach(server -> server.getProcess().pause());
+    fixture.simulator.runForMs(350);
+    fixture.cluster.getServers().forEach(server -> server.getProcess().resume());
+    fixture.simulator.runForMs(500);
+    holder.rollBack();
+
+    List<ErrorCode> codes = fixture.awaitErrorCodes(backlog);
+    assertThat(codes.subList(0, 32)).containsOnlyNulls();
+    assertThat(codes.subList(140, 160)).containsOnly(ErrorCode.OVERLOADED);
+    fixture.assertNoLeaks();
+  }
+
+  private static void sendWideRequest(DeadlockFixture fixture, ScriptedTransaction transaction) {
+    ScriptedTransaction.runOnGrant(
+        transaction.lockExclusive(drawKeys(fixture)), transaction::commitWrites);
+  }
+
+  private static Key[] drawKeys(DeadlockFixture fixture) {
+    return LockingLoad.drawKeys(fixture.simulator.getRandom(), 300, 20_000);
+  }
+
+  private static Key[] findKeys(DeadlockFixture fixture, int memberIndex) {
+    return IntStream.range(0, 20)
+        .mapToObj(
+            index ->
+                fixture.cluster.findKey(
+                    1 + memberIndex % 6, "ring" + memberIndex + ":" + index + ":"))
+        .toArray(Key[]::new);
+  }
+}
