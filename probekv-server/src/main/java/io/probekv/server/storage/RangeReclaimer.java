@@ -1,8 +1,14 @@
 package io.probekv.server.storage;
 
 import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreView;
+import io.probekv.core.storage.StoreWriter;
+import io.probekv.protocol.wire.Codec;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -11,8 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compacts each deleted range of users' keys. RocksDB frees such space only when later writes
- * happen to compact it, and a server that has lost its replicas gets no more writes.
+ * Compacts each deleted range of users' keys and each deleted metadata directory. A marker in the
+ * store lets the next start finish that. RocksDB frees such space only when later writes happen to
+ * compact it, and a server that has lost its replicas gets no more writes.
  */
 final class RangeReclaimer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RangeReclaimer.class);
@@ -22,6 +29,13 @@ final class RangeReclaimer implements AutoCloseable {
 
   private static final long MAX_RETRY_SECONDS = 300;
 
+  /** No group has this id. */
+  private static final int MARKER_GROUP_ID = -1;
+
+  private static final String MARKER_DIRECTORY = "reclaim";
+  private static final Codec<KeyRange> CODEC = Codec.of(KeyRange.class);
+
+  private final Consumer<StoreBatch> writeBatch;
   private final ArrayDeque<KeyRange> failedRanges = new ArrayDeque<>();
   private final RocksDatabase database;
   private final StorageThread thread;
@@ -31,10 +45,38 @@ final class RangeReclaimer implements AutoCloseable {
   private long retryAtNanos;
   private volatile boolean isClosed;
 
-  RangeReclaimer(RocksDatabase database, Consumer<Throwable> onFailure) {
+  RangeReclaimer(
+      RocksDatabase database, Consumer<StoreBatch> writeBatch, Consumer<Throwable> onFailure) {
+    this.writeBatch = writeBatch;
     this.database = database;
     thread = new StorageThread("store-reclaim", onFailure);
     thread.start(this::retryRanges);
+    try (StoreView view = database.openView()) {
+      view.scan(
+          StoreKeys.getMetadataRange(MARKER_GROUP_ID, MARKER_DIRECTORY),
+          (key, value) -> {
+            reclaimRange(CODEC.decode(value));
+            return true;
+          });
+    }
+  }
+
+  /**
+   * Excludes parts of a metadata directory, such as the feed's oldest entries, which writes follow.
+   */
+  static boolean shouldReclaim(KeyRange range) {
+    return range.start()[0] != StoreKeys.METADATA_PREFIX
+        || range.start().length == range.end().length;
+  }
+
+  /** Must be in the batch that deletes {@code range}. */
+  static void writeMarker(StoreWriter writer, KeyRange range) {
+    writer.put(encodeMarkerKey(range), CODEC.encode(range));
+  }
+
+  private static byte[] encodeMarkerKey(KeyRange range) {
+    return StoreKeys.encodeMetadataKey(
+        MARKER_GROUP_ID, MARKER_DIRECTORY + "/" + HexFormat.of().formatHex(CODEC.encode(range)));
   }
 
   /** Frees the space of {@code range}, whose deletion has been applied, in the background. */
@@ -46,7 +88,12 @@ final class RangeReclaimer implements AutoCloseable {
     failedRanges.removeIf(
         other ->
             Arrays.equals(other.start(), range.start()) && Arrays.equals(other.end(), range.end()));
-    if (!isClosed && !database.compactDataRange(range, options)) {
+    if (isClosed) {
+      return;
+    }
+    if (database.compactDataRange(range, options)) {
+      writeBatch.accept(writer -> writer.delete(encodeMarkerKey(range)));
+    } else {
       failedRanges.add(range);
       retryAtNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(retrySeconds);
     }

@@ -215,7 +215,7 @@ final class RocksDatabase implements AutoCloseable {
   boolean compactDataRange(KeyRange range, CompactRangeOptions compaction) {
     try {
       if (estimateFileBytes(range) >= MIN_RECLAIMED_BYTES) {
-        database.compactRange(dataFamily, range.start(), range.end(), compaction);
+        database.compactRange(getFamily(range.start()), range.start(), range.end(), compaction);
       }
       return true;
     } catch (RocksDBException e) {
@@ -235,7 +235,9 @@ final class RocksDatabase implements AutoCloseable {
         Slice end = new Slice(range.end())) {
       long[] sizes =
           database.getApproximateSizes(
-              dataFamily, List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES);
+              getFamily(range.start()),
+              List.of(new Range(start, end)),
+              SizeApproximationFlag.INCLUDE_FILES);
       return sizes[0];
     }
   }

@@ -55,10 +55,12 @@ final class RocksStore implements AutoCloseable {
     filterAdder = reader.createAdder();
     encoder = database.createEncoder(filterAdder::addKey);
     flusher = new StoreFlusher(database, saveDurableSequence, onFailure);
-    reclaimer = new RangeReclaimer(database, onFailure);
     readThreads = new ReadThreads(onFailure);
     metrics = new StoreMetrics(database, meters);
     thread = new StorageThread("store-write", onFailure);
+    reclaimer =
+        new RangeReclaimer(
+            database, batch -> openHandle(Runnable::run).write(batch, () -> {}), onFailure);
     thread.start(this::runCycle);
   }
 

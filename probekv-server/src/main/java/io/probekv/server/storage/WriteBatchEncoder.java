@@ -129,8 +129,9 @@ final class WriteBatchEncoder implements StoreWriter {
 
   @Override
   public void deleteRange(KeyRange range) {
-    if (range.start()[0] != StoreKeys.METADATA_PREFIX) {
+    if (RangeReclaimer.shouldReclaim(range)) {
       deletedDataRanges.add(range);
+      RangeReclaimer.writeMarker(this, range);
     }
     if (isBufferFull()) {
       appendNatively(

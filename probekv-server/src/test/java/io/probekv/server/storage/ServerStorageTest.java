@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.probekv.core.storage.DamagedStorageException;
+import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
@@ -281,6 +282,35 @@ class ServerStorageTest {
       fixture.awaitCallback(fixture.store::flush);
       assertThat(fixture.store.get(key)).isNull();
       assertThat(fixture.store.get(METADATA_KEY)).hasSize(100);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletedRangeIsCompactedEvenIfTheServerStopsFirst(boolean isMetadata) throws Exception {
+    KeyRange range =
+        isMetadata ? StoreKeys.getMetadataRange(1, "shard") : StoreKeys.getDataRange(5, 6);
+    try (StorageFixture fixture = openFixture()) {
+      fixture.store.write(
+          writer -> writer.put(isMetadata ? METADATA_KEY : DATA_KEY, new byte[1 << 20]), () -> {});
+      fixture.awaitCallback(fixture.store::flush);
+    }
+    Path table = Collections.max(findFiles("store/.*\\.sst"));
+    try (RocksOptions options = new RocksOptions(16 << 20);
+        RocksDatabase database =
+            new RocksDatabase(root.resolve("data/state/store"), options, error -> {})) {
+      database.writeBatch(
+          database
+              .createEncoder((key, offset, length) -> {})
+              .encodeBatch(writer -> writer.deleteRange(range)));
+      database.flushBatches();
+    }
+    try (StorageFixture fixture = openFixture()) {
+      for (int i = 0; i < 300 && Files.exists(table); i++) {
+        Thread.sleep(100);
+      }
+      assertThat(table).doesNotExist();
+      assertThat(fixture.fatalErrors).isEmpty();
     }
   }
 

@@ -244,6 +244,21 @@ final class EarlyReleaseTest extends TwoShardFixture {
     assertThat(awaitValues(read)).containsExactly("1");
   }
 
+  @Test
+  void withdrawalOfAStalledWriterRemovesItsWrites() {
+    cluster.awaitReply(readUncommitted("1").rollback());
+    simulator.runForMs(1200);
+    ShardMessage.Prepare prepare = (ShardMessage.Prepare) heldMessages.get(0).message();
+    network.deliverMessage(
+        new Envelope(
+            coordinator.getId(),
+            cluster.getLeaderId(1),
+            new ShardMessage.Withdraw(1, prepare.txnId(), 1000, prepare.startTimestamp())));
+    simulator.runForMs(10);
+    SimTransaction reader = observer.openConnection(0).beginTransaction(READS_UNCOMMITTED);
+    assertThat(awaitValues(reader.readKeys(firstKey))).containsExactly("0");
+  }
+
   private List<Envelope> recordPreparesOfShardTwo() {
     return network.recordMessages(
         envelope ->

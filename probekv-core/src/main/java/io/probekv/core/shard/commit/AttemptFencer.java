@@ -120,6 +120,7 @@ public final class AttemptFencer {
   private void abortAttempt(ShardTransaction transaction, long startTimestamp) {
     if (transaction.hasAbortedDependency()
         || transaction.releasesEarly()
+        || voter.hasUncommittedWrites(transaction)
         || transaction.getPhase() == ShardTransaction.Phase.ABORTING) {
       voter.decideTransaction(transaction.getTxnId(), ShardMessage.ABORTED);
       return;

@@ -140,6 +140,10 @@ public final class Voter {
         : commitTimestamp;
   }
 
+  boolean hasUncommittedWrites(ShardTransaction transaction) {
+    return earlyRelease.hasWrites(transaction);
+  }
+
   /** Precedes the release, which puts the outcome ahead of every record that relies on it. */
   void logOutcome(ShardTransaction transaction, long commitTimestamp) {
     if (transaction.getPrepare() != null) {

@@ -199,6 +199,11 @@ public final class EarlyRelease {
     }
   }
 
+  /** Returns whether others can read writes of {@code writer}, even if it has its locks back. */
+  public boolean hasWrites(ShardTransaction writer) {
+    return locksByWriter.containsKey(writer);
+  }
+
   /**
    * Gives stalled writers their locks back, so that new requests queue, and returns those writers.
    */
