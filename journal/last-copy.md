@@ -19,7 +19,6 @@ it while `accept-loss` offered it, and `--shards` then resumed the shard empty. 
 
 **Cost.** A loss is listed 2 s later if a server is down. A removed copy stays until its group has a leader.
 
-**Limits.** `--shards` prints, but does not refuse, a partial loss that has grown since the listing. A parent that has a leader replaces or deletes its
-lagging copy without asking whether a child still has its own.
+This left two gaps, which [grown-loss.md](grown-loss.md) and [retained-copies.md](retained-copies.md) closed.
 
 **Tests.** `StaleSurvivorTest` and `SurvivingChildTest.childDoesNotResumeEmptyWhileAFormerMemberHasItsKeys`.

@@ -15,6 +15,14 @@ follower. `Applier.forkGroup` uses the same condition. If another process has re
 **A lost commit found on the way.** Indexes repeat after an accepted loss. The parent resumed below the fork's index, so two erased disks seemed to have only
 missed the fork, and the child resumed from a third member although nobody had accepted its loss. Fork points now compare by loss epoch first.
 
-**Limits.** A server that missed two generations of splits has no proof if it is no member of the group between them. A replica that release 1.0.0 got by snapshot knows no fork point.
+**Several generations.** two-missed-splits-block-quorum showed a server without a proof, because it was no member of the group between its parent and the grandchild.
+A fork point now lists the 32 forks before it, and a proof since any of them suffices. No commit can be lost: an ancestor's fork committed before the group existed, so the
+argument above holds from that earlier time on.
+
+**A second lost commit.** A reviewer suspected it, and `repeatedForkOfTheChildDoesNotResumeTheGrandchild` showed it. A parent forked its child again on two erased disks. A locally forked replica
+claimed a proof for its whole log, which seemed to include the first child's fork of a grandchild. The grandchild then resumed from its third member without an acceptance.
+A replica's proof now starts no earlier than the loss epoch of its own fork.
+
+**Limits.** A server that has missed more than 33 generations waits for every member. A replica that release 1.0.0 got by snapshot knows no fork point.
 
 **Tests.** `MissedForkTest`.

@@ -13,4 +13,10 @@
 
 **Cost.** With two servers down anywhere, `accept-loss` waits until one runs, if only on an empty directory, or has been removed.
 
-**Limit.** A parent whose leader has restarted since it resumed does not know which slots it has served. If the child has a state too, both copies stay, and those slots may stay down.
+## After a restart
+
+returning-child-after-restart-stays-down showed that only the servers' memory knew which slots the parent had served. A leader after a loss now logs that end slot, for each loss epoch,
+and raises it if its own map gives it more. Children inherit the record. It changes no decision that a leader with that memory would make, and waits for the same members.
+Slots that were served before a second loss count too. `ReturningChildTest` fails without it.
+
+**Limits.** The record needs cluster version 2. Without it, or if the leader restarts before its first tick has logged it, a restarted leader keeps both copies, and those slots stay down.

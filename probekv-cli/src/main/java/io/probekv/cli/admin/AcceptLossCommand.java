@@ -6,10 +6,12 @@ import io.probekv.cli.status.ShardHealth;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.cluster.PossibleLosses;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -45,6 +47,14 @@ public final class AcceptLossCommand implements Callable<Integer> {
       description = "Those of --shards that may resume without any keys.")
   List<Integer> emptyShardIds = List.of();
 
+  @Option(
+      names = "--loss-ids",
+      split = ",",
+      paramLabel = "ID",
+      description =
+          "The losses to accept, as the listing prints them. A loss that has grown needs its id.")
+  List<String> lossIds = List.of();
+
   @Override
   public Integer call() throws IOException {
     ClusterReport report =
@@ -75,16 +85,27 @@ public final class AcceptLossCommand implements Callable<Integer> {
             .filter(shard -> ReplicaStatus.TOTAL_LOSS.equals(shard.possibleLoss()))
             .map(ShardHealth::id)
             .toList();
-    // The last copy may have vanished since the listing from which the operator took --shards.
-    if (shardIds.isEmpty() || !emptyShardIds.containsAll(emptyIds)) {
+    List<String> currentLossIds =
+        stopped.stream()
+            .map(shard -> PossibleLosses.computeLossId(shard.id(), getLoss(shard)))
+            .toList();
+    // A copy may have vanished since the listing from which the operator took --shards.
+    boolean isLossChanged =
+        lossIds.isEmpty()
+            ? stopped.stream().anyMatch(shard -> PossibleLosses.hasGrown(getLoss(shard)))
+            : !lossIds.containsAll(currentLossIds);
+    if (shardIds.isEmpty() || !emptyShardIds.containsAll(emptyIds) || isLossChanged) {
       printLine(
           "Nothing was changed. To accept that, repeat the command with "
+              + "--loss-ids "
+              + String.join(",", currentLossIds)
+              + " "
               + (emptyIds.isEmpty() ? "" : "--empty-shards " + formatIds(emptyIds) + " ")
               + "--shards "
               + formatIds(stoppedIds));
       return 1;
     }
-    resumeShards(report, stopped);
+    resumeShards(report, stopped, currentLossIds);
     printLine(
         "Resumed the shards "
             + stoppedIds
@@ -92,7 +113,9 @@ public final class AcceptLossCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void resumeShards(ClusterReport report, List<ShardHealth> stopped) throws IOException {
+  private void resumeShards(
+      ClusterReport report, List<ShardHealth> stopped, List<String> acceptedLossIds)
+      throws IOException {
     Set<Integer> remainingIds = new HashSet<>(shardIds);
     for (ClusterReport.ServerRow server : report.servers()) {
       if (server.up()
@@ -100,7 +123,9 @@ public final class AcceptLossCommand implements Callable<Integer> {
         new AdminClient(
                 List.of(server.address()),
                 connect.createClientOptions().withClusterId(report.clusterId()))
-            .callServer(new ClusterRequest.AcceptLoss(shardIds), ClusterReply.Resumed.class)
+            .callServer(
+                new ClusterRequest.AcceptLoss(shardIds, acceptedLossIds),
+                ClusterReply.Resumed.class)
             .groupIds()
             .forEach(remainingIds::remove);
       }
@@ -109,6 +134,10 @@ public final class AcceptLossCommand implements Callable<Integer> {
       throw new IOException(
           "no server resumed the shards " + remainingIds + "; see 'probekv status'");
     }
+  }
+
+  private static String getLoss(ShardHealth shard) {
+    return Objects.requireNonNull(shard.possibleLoss());
   }
 
   private static String formatIds(List<Integer> ids) {

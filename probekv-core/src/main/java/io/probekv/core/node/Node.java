@@ -238,7 +238,7 @@ public final class Node {
     } else if (request instanceof ClusterRequest.TrustDisk) {
       replicaHost.trustDisk(onReply);
     } else if (request instanceof ClusterRequest.AcceptLoss acceptance) {
-      replicaHost.acceptLoss(acceptance.groupIds(), onReply);
+      replicaHost.acceptLoss(acceptance, onReply);
     } else {
       placement.forwardRequest(request, onReply);
     }

@@ -24,6 +24,7 @@ import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.ClusterVersions;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,6 +111,20 @@ public final class Shard implements StateMachine {
     }
   }
 
+  /** See {@link ShardState#findServedEndSlot}. */
+  public OptionalInt findServedEndSlot(long minLossEpoch) {
+    return state.findServedEndSlot(minLossEpoch);
+  }
+
+  /** Logs a {@link ShardCommand.ServedSlots}, if this replica leads. */
+  public void logServedSlots(long lossEpoch, int endSlot) {
+    if (leader != null) {
+      leader
+          .getLog()
+          .appendCommand(new ShardCommand.ServedSlots(lossEpoch, endSlot), CommandLog.NO_CALLBACK);
+    }
+  }
+
   public int countRetainedSnapshots() {
     return state.getData().getRetainedSnapshots().listSnapshots().size();
   }
@@ -182,12 +197,7 @@ public final class Shard implements StateMachine {
    * differently only if another participant's vote was in an accepted loss.
    */
   private boolean contradictsEarlyOutcome(ShardCommand.Outcome logged) {
-    return !state.getTransactions().isUndecided(logged.txnId())
-        && state.getTransactions().listUnloggedOutcomes().stream()
-            .anyMatch(
-                early ->
-                    early.txnId().equals(logged.txnId())
-                        && early.commitTimestamp() != logged.commitTimestamp());
+    return state.getTransactions().contradictsEarlyOutcome(logged);
   }
 
   /** A leader has loaded the keys of its own commands. */

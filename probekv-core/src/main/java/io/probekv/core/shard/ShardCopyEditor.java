@@ -7,6 +7,7 @@ import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,11 +38,22 @@ record ShardCopyEditor(ShardState state, ShardEnvironment environment) implement
       if (owner.firstSlot() <= state.getFirstSlot()) {
         return parts;
       }
+      abortPreparesFrom(owner.firstSlot());
       parts.add(
           new Part(
               owner.id(),
               ShardState.getKeyRanges(owner.id(), owner.firstSlot(), endSlot),
               state.applySplit(new ShardCommand.Split(owner.firstSlot(), owner.id()))));
+    }
+  }
+
+  /** A shard must not commit writes to the keys of another. */
+  private void abortPreparesFrom(int firstSlot) {
+    for (ShardCommand.Prepare prepare : state.getTransactions().listPrepares()) {
+      if (state.getTransactions().isUndecided(prepare.txnId())
+          && prepare.writes().stream().anyMatch(write -> write.key().getSlot() >= firstSlot)) {
+        state.applyCommand(new ShardCommand.Outcome(prepare.txnId(), ShardMessage.ABORTED), 0, 0);
+      }
     }
   }
 

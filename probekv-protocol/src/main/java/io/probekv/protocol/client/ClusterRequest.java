@@ -4,6 +4,8 @@ import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.feed.FeedRequest;
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 
@@ -56,7 +58,15 @@ public sealed interface ClusterRequest extends Request {
    * The reply is {@link ClusterReply.Resumed}.
    */
   @Tag(39)
-  record AcceptLoss(List<Integer> groupIds) implements ClusterRequest {}
+  record AcceptLoss(
+      List<Integer> groupIds,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) List<String> lossIds)
+      implements ClusterRequest {
+    /** Accepts any current loss of {@code groupIds}. */
+    public AcceptLoss(List<Integer> groupIds) {
+      this(groupIds, List.of());
+    }
+  }
 
   /**
    * Raises the cluster version if every member supports {@code clusterVersion}. The reply is {@link

@@ -7,6 +7,7 @@ import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A message between replicas of one group. Tags 0 to 39. */
@@ -69,11 +70,24 @@ public sealed interface RaftMessage extends PeerMessage {
     OUTDATED
   }
 
-  /** The entry of the parent group's log that created a group. */
+  /**
+   * The entry of the parent group's log that created a group.
+   *
+   * @param ancestors the forks that created the parent and its nearest ancestors, newest first
+   */
   record ForkPoint(
       int parentGroupId,
       long index,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) long term) {}
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long term,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) List<Fork> ancestors) {
+    /** Returns this fork, followed by the {@code ancestors}. */
+    public Stream<Fork> streamForks() {
+      return Stream.concat(Stream.of(new Fork(parentGroupId, index, term)), ancestors.stream());
+    }
+  }
+
+  /** A {@link ForkPoint} without its ancestors. */
+  record Fork(int parentGroupId, long index, long term) {}
 
   /** Store keys from {@code start} (inclusive) to {@code end} (exclusive). */
   record SnapshotRange(byte[] start, byte[] end) {}
@@ -254,13 +268,16 @@ public sealed interface RaftMessage extends PeerMessage {
    * reported.
    *
    * @param restoration if set, the loss has been accepted, and the query needs no reply
+   * @param positionToRetain likewise; a replica whose log ends there becomes a retained copy
    */
   @Tag(15)
   record CopyQuery(
       int groupId,
       @Fixed long nonce,
       @Since(value = ClusterVersions.SECOND, ignorable = true) List<SnapshotRange> ranges,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) @Nullable Restoration restoration)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) @Nullable Restoration restoration,
+      @Since(value = ClusterVersions.SECOND, ignorable = true)
+          @Nullable LogPosition positionToRetain)
       implements RaftMessage {}
 
   /**
@@ -270,6 +287,7 @@ public sealed interface RaftMessage extends PeerMessage {
    * @param hasState whether its replica of the group has a complete state
    * @param hasOverlap whether its replica of another group has keys of the ranges
    * @param retainedTimestamp the timestamp of its retained copy, or 0 without one
+   * @param hasMissedSplit whether its replica of the group has keys outside the ranges
    */
   @Tag(16)
   record CopyReply(
@@ -278,7 +296,9 @@ public sealed interface RaftMessage extends PeerMessage {
       @Nullable ShardInfo missingGroup,
       @Since(value = ClusterVersions.SECOND, ignorable = true) boolean hasState,
       @Since(value = ClusterVersions.SECOND, ignorable = true) boolean hasOverlap,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) long retainedTimestamp)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long retainedTimestamp,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean hasMissedSplit,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean supportsRetainedCopies)
       implements RaftMessage {}
 
   /**

@@ -95,6 +95,11 @@ public final class SimServer {
     return nodes.get(groupId % nodes.size());
   }
 
+  /** Sets the map with which this server starts next. A wiped disk does not reset it. */
+  public void setStartMap(ClusterMap startMap) {
+    map = startMap;
+  }
+
   /** Returns the newest map that this server has known. */
   public ClusterMap getMap() {
     return isRunning() ? nodes.get(0).getRouter().getClusterMap() : map;

@@ -10,6 +10,7 @@ import io.probekv.core.replication.host.LocalReplicas;
 import io.probekv.core.replication.host.ReplicaHost;
 import io.probekv.core.storage.Store;
 import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.Incarnation;
@@ -117,7 +118,10 @@ final class RaftServer implements ReplicaListener {
   }
 
   ClusterReply.Resumed acceptLoss() {
-    return awaitReply(onReply -> getHost().acceptLoss(List.of(RaftCluster.GROUP_ID), onReply));
+    return awaitReply(
+        onReply ->
+            getHost()
+                .acceptLoss(new ClusterRequest.AcceptLoss(List.of(RaftCluster.GROUP_ID)), onReply));
   }
 
   private ClusterReply.Resumed awaitReply(Consumer<Consumer<ClusterReply.Resumed>> request) {

@@ -1,5 +1,8 @@
 package io.probekv.sim.commit;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.core.node.NodeSettings;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ReplicaStatus;
@@ -10,6 +13,20 @@ import java.util.List;
 
 /** Moves single replicas, destroys disks and accepts the losses. */
 abstract class LostDiskFixture extends TwoShardFixture {
+  LostDiskFixture() {}
+
+  LostDiskFixture(int clusterVersion) {
+    super(NodeSettings.DEFAULT.withUnsynchronizedClocks(), 1, clusterVersion);
+  }
+
+  void splitAt(int slot) {
+    assertThat(
+            cluster.awaitReply(
+                coordinator.openConnection(0).sendRequest(new ClusterRequest.Split(slot))))
+        .isEqualTo(OK);
+    simulator.runForMs(3000);
+  }
+
   /** Replaces the voter {@code source} by the other server of its zone, and returns that. */
   SimServer moveReplica(int shardId, SimServer source) {
     SimServer target =

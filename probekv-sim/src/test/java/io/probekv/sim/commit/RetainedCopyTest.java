@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.cluster.SimServer;
@@ -95,14 +94,6 @@ final class RetainedCopyTest extends LostDiskFixture {
     simulator.runForMs(1000);
 
     waitUntilSurvivorIsEmpty();
-  }
-
-  private void splitAt(int slot) {
-    assertThat(
-            cluster.awaitReply(
-                coordinator.openConnection(0).sendRequest(new ClusterRequest.Split(slot))))
-        .isEqualTo(OK);
-    simulator.runForMs(3000);
   }
 
   private void overflowParentLog() {

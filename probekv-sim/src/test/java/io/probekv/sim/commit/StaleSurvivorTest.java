@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.PossibleLosses;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.sim.cluster.SimServer;
@@ -44,6 +45,25 @@ final class StaleSurvivorTest extends LostDiskFixture {
   @Test
   void voterThatMissedTheReplacementOfBothPeersResumesWithTheirSuccessors() {
     destroyDisks(List.of(moveReplica(2, coordinator), moveReplica(2, leader)));
+    checkShardResumes();
+  }
+
+  @Test
+  void lossThatHasGrownSinceItsListingIsRefused() {
+    SimServer firstSuccessor = moveReplica(2, survivor);
+    coordinator.kill();
+    destroyDisks(List.of(leader, firstSuccessor, moveReplica(2, coordinator)));
+    String listedLoss = leader.findStatus(2).possibleLoss();
+    assertThat(PossibleLosses.hasGrown(listedLoss)).isFalse();
+
+    destroyDisks(List.of(coordinator));
+
+    assertThat(leader.findStatus(2).possibleLoss()).matches(PossibleLosses::hasGrown);
+    var request =
+        new ClusterRequest.AcceptLoss(
+            List.of(2), List.of(PossibleLosses.computeLossId(2, listedLoss)));
+    assertThat(sendRequest(leader, request))
+        .isEqualTo(new ClusterReply.Resumed(List.of(), List.of(2)));
     checkShardResumes();
   }
 

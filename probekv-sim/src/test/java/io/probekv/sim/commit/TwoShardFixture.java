@@ -9,6 +9,7 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
@@ -52,9 +53,15 @@ public abstract class TwoShardFixture {
   }
 
   protected TwoShardFixture(NodeSettings settings, int loopCount) {
+    this(settings, loopCount, ClusterVersions.getNewestSupported());
+  }
+
+  TwoShardFixture(NodeSettings settings, int loopCount, int clusterVersion) {
     cluster =
         SimCluster.startCluster(
-            1, new SimCluster.Settings(6, 2, loopCount, settings).withStaticPlacement());
+            1,
+            new SimCluster.Settings(6, 2, loopCount, settings).withStaticPlacement(),
+            clusterVersion);
     simulator = cluster.getSimulator();
     network = cluster.getNetwork();
     firstKey = cluster.findKey(1, "first");

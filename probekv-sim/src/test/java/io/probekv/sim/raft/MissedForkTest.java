@@ -34,6 +34,44 @@ class MissedForkTest {
   }
 
   @Test
+  void restartedProcessRestoresTheQuorumOfAGrandchildWithoutAReplicaOfTheChild() {
+    lagging.killProcess();
+    splitGroup(CHILD_SLOT, CHILD_ID);
+    splitGroup(CHILD_SLOT + 1, CHILD_ID + 1);
+    moveChild(3, 4);
+    cluster.overflowLog(0);
+    first.killProcess();
+
+    lagging.startProcess();
+    cluster.runForMs(3000);
+
+    cluster.commitValues(CHILD_SLOT + 1, 1, 0);
+  }
+
+  @Test
+  void repeatedForkOfTheChildDoesNotResumeTheGrandchild() {
+    int grandchildId = CHILD_ID + 1;
+    lagging.killProcess();
+    splitGroup(CHILD_SLOT, CHILD_ID);
+    splitGroup(CHILD_SLOT + 1, grandchildId);
+    moveReplica(CHILD_SLOT + 1, grandchildId, 3, 4);
+    first.restartWithEmptyDisk();
+    second.restartWithEmptyDisk();
+    cluster.runForMs(100);
+    lagging.startProcess();
+    cluster.runForMs(5000);
+    cluster.stopMessageInvariants.run();
+    assertThat(first.acceptLoss().groupIds()).containsExactly(1);
+    cluster.runForMs(5000);
+
+    cluster.awaitLeader(0).proposeSplit(CHILD_SLOT, CHILD_ID);
+    cluster.runForMs(5000);
+
+    assertThat(List.of(first, second))
+        .allMatch(server -> server.findStatus(grandchildId).possibleLoss() != null);
+  }
+
+  @Test
   void tombstoneOfTheParentProvesTheMissedForkAfterARestart() {
     lagging.killProcess();
     splitGroup(CHILD_SLOT, CHILD_ID);
@@ -125,12 +163,15 @@ class MissedForkTest {
   }
 
   private void moveChild(int outgoingId, int incomingId) {
-    cluster.changeMembership(CHILD_SLOT, host -> host.addLearner(CHILD_ID, incomingId));
-    cluster.changeMembership(
-        CHILD_SLOT, host -> host.promoteLearner(CHILD_ID, incomingId, outgoingId));
-    cluster.waitUntil("a transfer", () -> first.getHost(CHILD_ID).transferLeadership(CHILD_ID, 2));
+    moveReplica(CHILD_SLOT, CHILD_ID, outgoingId, incomingId);
+  }
+
+  private void moveReplica(int slot, int groupId, int outgoingId, int incomingId) {
+    cluster.changeMembership(slot, host -> host.addLearner(groupId, incomingId));
+    cluster.changeMembership(slot, host -> host.promoteLearner(groupId, incomingId, outgoingId));
+    cluster.waitUntil("a transfer", () -> first.getHost(groupId).transferLeadership(groupId, 2));
     cluster.runForMs(1000);
-    cluster.changeMembership(CHILD_SLOT, host -> host.removeMember(CHILD_ID, outgoingId));
+    cluster.changeMembership(slot, host -> host.removeMember(groupId, outgoingId));
     cluster.runForMs(1000);
   }
 }

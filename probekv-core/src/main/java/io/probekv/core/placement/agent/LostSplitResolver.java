@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,9 @@ final class LostSplitResolver {
 
   /** Each local shard's last end slot in the map, by the loss epoch of its entry. */
   private final Map<Integer, TreeMap<Long, Integer>> mappedEndSlotsByShard = new HashMap<>();
+
+  /** Each local shard's highest end slot in the map while this server led it, by loss epoch. */
+  private final Map<Integer, Map<Long, Integer>> ledEndSlotsByShard = new HashMap<>();
 
   LostSplitResolver(
       Loop loop,
@@ -66,6 +70,7 @@ final class LostSplitResolver {
       mappedEndSlotsByShard
           .computeIfAbsent(mapped.id(), id -> new TreeMap<>())
           .put(LossEpochs.getEpoch(mapped.term()), mapped.endSlot());
+      logServedSlots(parent, mapped.endSlot());
     }
     if (LossEpochs.isAwaitingSecondVoter(parent.term(), parent.membership())) {
       parent
@@ -129,7 +134,8 @@ final class LostSplitResolver {
       // The last slots belong to a descendant of the child that this map lacks.
       router.refreshShard(child.id(), from);
     } else if (report.endSlot() != 0
-        && getEndSlotAtResumption(parent).orElse(Integer.MAX_VALUE) <= child.firstSlot()) {
+        && findServedEndSlot(parent).orElse(Integer.MAX_VALUE) <= child.firstSlot()
+        && !hasServedSince(parent, child, report)) {
       shards.requestSplit(query.parentShardId(), child.firstSlot(), ReplicatedLog.NO_CHILD);
     } else if (reports.keySet().containsAll(child.listMembers())
         && canForkAgain(parent, child, reports)) {
@@ -147,12 +153,45 @@ final class LostSplitResolver {
         reports.values().stream().filter(report -> report.endSlot() != 0).toList();
     return (states.isEmpty()
             && reports.values().stream().noneMatch(ChildReport::hasFoundRemoteState))
-        || (states.size() == 1
-            && LossEpochs.getEpoch(states.get(0).term()) < LossEpochs.getEpoch(parent.term())
-            && getEndSlotAtResumption(parent).orElse(0) > child.firstSlot());
+        || (states.size() == 1 && hasServedSince(parent, child, states.get(0)));
+  }
+
+  /** Returns whether {@code parent} had slots of {@code child} in an epoch after {@code state}. */
+  private boolean hasServedSince(ReplicaStatus parent, ShardInfo child, ChildReport state) {
+    long childEpoch = LossEpochs.getEpoch(state.term());
+    return childEpoch < LossEpochs.getEpoch(parent.term())
+        && Math.max(
+                findServedEndSlot(parent).orElse(0),
+                shards.findServedEndSlot(parent.groupId(), childEpoch + 1).orElse(0))
+            > child.firstSlot();
+  }
+
+  /** The log passes this server's knowledge to later leaders, and keeps it across restarts. */
+  private void logServedSlots(ReplicaStatus parent, int mappedEndSlot) {
+    if (parent.role() != ReplicaStatus.Role.LEADER || !LossEpochs.isAfterLoss(parent.term())) {
+      return;
+    }
+    long epoch = LossEpochs.getEpoch(parent.term());
+    ledEndSlotsByShard
+        .computeIfAbsent(parent.groupId(), id -> new HashMap<>())
+        .merge(epoch, mappedEndSlot, Math::max);
+    int endSlot = findServedEndSlot(parent).orElse(0);
+    if (activeVersion.getClusterVersion() >= ClusterVersions.SECOND
+        && endSlot > shards.findServedEndSlot(parent.groupId(), epoch).orElse(0)) {
+      shards.logServedSlots(parent.groupId(), epoch, endSlot);
+    }
   }
 
   /** Returns the end of the slots that {@code parent} may have served since its loss, if known. */
+  private Optional<Integer> findServedEndSlot(ReplicaStatus parent) {
+    long epoch = LossEpochs.getEpoch(parent.term());
+    OptionalInt logged = shards.findServedEndSlot(parent.groupId(), epoch);
+    int ledEndSlot =
+        ledEndSlotsByShard.getOrDefault(parent.groupId(), Map.of()).getOrDefault(epoch, 0);
+    return (logged.isPresent() ? Optional.of(logged.getAsInt()) : getEndSlotAtResumption(parent))
+        .map(endSlot -> Math.max(endSlot, ledEndSlot));
+  }
+
   private Optional<Integer> getEndSlotAtResumption(ReplicaStatus parent) {
     return Optional.ofNullable(mappedEndSlotsByShard.get(parent.groupId()))
         .map(endSlots -> endSlots.lowerEntry(LossEpochs.getEpoch(parent.term())))

@@ -360,7 +360,7 @@ public final class Applier implements ReplicatedLog {
             ? 0
             : context.logStore.getContinuityId();
     // A child that is forked again after a loss must supersede what remains of the first.
-    ForkPoint point = new ForkPoint(groupId, appliedIndex, log.getPosition(appliedIndex).term());
+    ForkPoint point = recoveryStatus.createChildForkPoint(log.getPosition(appliedIndex));
     long term = LossEpochs.getFirstTerm(point.term());
     checkpointer.addFork(
         ReplicaRecord.createInitial(childGroupId, term, appliedMembership, continuityId)

@@ -6,6 +6,7 @@ import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the loops of one server know of its disks: which incarnations the current one has claimed,
@@ -47,13 +48,18 @@ public final class DiskHistory {
   /**
    * Notes which entries of a group, now in {@code term}, are later than this server's disk faults.
    *
+   * @param origin the limits prove nothing about a log that an earlier fork of the group began
    * @param lostIndex no lost disk has applied an entry after it
    * @param unprovenIndex the disk is proven current since before any entry after it committed
    */
   public synchronized void setForkLimits(
-      int groupId, long term, long lostIndex, long unprovenIndex) {
+      int groupId, @Nullable ForkPoint origin, long term, long lostIndex, long unprovenIndex) {
+    long minVersion = origin == null ? 0 : LossEpochs.encodeVersion(origin.term(), 0);
     forkLimitsByGroup.put(
-        groupId, new ForkLimits(encodeLimit(term, lostIndex), encodeLimit(term, unprovenIndex)));
+        groupId,
+        new ForkLimits(
+            Math.max(minVersion, encodeLimit(term, lostIndex)),
+            Math.max(minVersion, encodeLimit(term, unprovenIndex))));
   }
 
   /** After an accepted loss, a fault may be later than any entry of the earlier epochs. */
@@ -63,19 +69,22 @@ public final class DiskHistory {
 
   /** Returns whether a lost disk of this server may have held the child of {@code forkPoint}. */
   public synchronized boolean mayHaveForkedOnLostDisk(ForkPoint forkPoint) {
-    return encodeVersion(forkPoint) <= getParentLimits(forkPoint).lostVersion();
+    return !isProvenSince(forkPoint)
+        && LossEpochs.encodeVersion(forkPoint.term(), forkPoint.index())
+            <= getLimits(forkPoint.parentGroupId()).lostVersion();
   }
 
   /** Returns whether this disk provably has all that the server wrote since {@code forkPoint}. */
   public synchronized boolean isProvenSince(ForkPoint forkPoint) {
-    return encodeVersion(forkPoint) > getParentLimits(forkPoint).unprovenVersion();
+    return forkPoint
+        .streamForks()
+        .anyMatch(
+            fork ->
+                LossEpochs.encodeVersion(fork.term(), fork.index())
+                    > getLimits(fork.parentGroupId()).unprovenVersion());
   }
 
-  private ForkLimits getParentLimits(ForkPoint forkPoint) {
-    return forkLimitsByGroup.getOrDefault(forkPoint.parentGroupId(), UNKNOWN_LIMITS);
-  }
-
-  private static long encodeVersion(ForkPoint forkPoint) {
-    return LossEpochs.encodeVersion(forkPoint.term(), forkPoint.index());
+  private ForkLimits getLimits(int groupId) {
+    return forkLimitsByGroup.getOrDefault(groupId, UNKNOWN_LIMITS);
   }
 }

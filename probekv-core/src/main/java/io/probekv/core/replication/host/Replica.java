@@ -165,6 +165,15 @@ final class Replica
         || (membership.isMember(context.serverId) && membership.index() > index);
   }
 
+  void retainCopy(LogPosition lastPosition) {
+    if (appliedState.isComplete()
+        && leaderTracker.getLeaderId() == 0
+        && log.getLastPosition().equals(lastPosition)) {
+      becomeFollower();
+      appliedState.retainState();
+    }
+  }
+
   void restoreCopy(RaftMessage.Restoration restoration) {
     LogPosition position = restoration.position();
     if (leaderTracker.getLeaderId() == 0

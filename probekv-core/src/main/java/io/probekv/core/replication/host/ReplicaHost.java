@@ -13,6 +13,7 @@ import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.RaftMessage;
 import java.util.Comparator;
@@ -189,9 +190,13 @@ public final class ReplicaHost {
     resumeRecoveries(groupId -> true, Recovery::tryTrustDisk, onReply);
   }
 
-  /** Lets the server's replicas of {@code groupIds} resume although a quorum has lost its disks. */
-  public void acceptLoss(List<Integer> groupIds, Consumer<? super ClusterReply.Resumed> onReply) {
-    resumeRecoveries(Set.copyOf(groupIds)::contains, Recovery::tryAcceptLoss, onReply);
+  /** Lets the server's replicas in {@code request} resume although a quorum has lost its disks. */
+  public void acceptLoss(
+      ClusterRequest.AcceptLoss request, Consumer<? super ClusterReply.Resumed> onReply) {
+    resumeRecoveries(
+        Set.copyOf(request.groupIds())::contains,
+        recovery -> recovery.tryAcceptLoss(request.lossIds()),
+        onReply);
   }
 
   private void resumeRecoveries(

@@ -80,7 +80,11 @@ final class ReplicaTable {
             tombstones.put((int) groupId, hardState);
             if (hardState.continuityId() == context.logStore.getContinuityId()) {
               context.diskHistory.setForkLimits(
-                  groupId, hardState.term(), hardState.lostIndex(), hardState.recoveredIndex());
+                  groupId,
+                  hardState.getHistory().forkPoint(),
+                  hardState.term(),
+                  hardState.lostIndex(),
+                  hardState.recoveredIndex());
             }
           } else if (previousRemoval != null && !hasState(records, groupId)) {
             tombstones.put((int) groupId, hardState.withTombstone(previousRemoval, 0));
@@ -339,6 +343,10 @@ final class ReplicaTable {
       if (replica != null) {
         replica.restoreCopy(query.restoration());
       }
+    } else if (message instanceof RaftMessage.CopyQuery query && query.positionToRetain() != null) {
+      if (replica != null) {
+        replica.retainCopy(query.positionToRetain());
+      }
     } else if (message instanceof RaftMessage.CopyQuery query) {
       context.loop.send(from, createCopyReply(query, replica));
       if (replica != null) {
@@ -369,7 +377,9 @@ final class ReplicaTable {
         group == null || isCopyIgnored ? null : group.info(),
         replica != null && replica.appliedState.isComplete(),
         !context.rangeClaims.canClaim(replica == null ? null : replica.storedState, ranges),
-        retainedTimestamp);
+        retainedTimestamp,
+        replica != null && !KeyRanges.containsAll(ranges, replica.storedState.getRanges()),
+        true);
   }
 
   /**

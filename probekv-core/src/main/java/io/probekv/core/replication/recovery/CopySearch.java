@@ -57,7 +57,8 @@ final class CopySearch {
     deadlineMs = Math.min(deadlineMs, context.getNowMs() + TIMEOUT_MS);
     answers.values().removeIf(answer -> answer.receivedAtMs() < context.getNowMs() - TIMEOUT_MS);
     RaftMessage query =
-        new RaftMessage.CopyQuery(groupId, nonce, KeyRanges.encodeRanges(group.ranges()), null);
+        new RaftMessage.CopyQuery(
+            groupId, nonce, KeyRanges.encodeRanges(group.ranges()), null, null);
     getRecipientIds().forEach(serverId -> context.loop.send(serverId, query));
     // These servers may know of a child that this server's map lacks.
     Set<Integer> mapServerIds = new TreeSet<>(listServers(CopyReply::hasOverlap));

@@ -12,6 +12,7 @@ import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.stream.LogReceiver;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.PossibleLosses;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
@@ -76,6 +77,10 @@ public final class Recovery {
   /** The best log at the acceptance of a loss, or null without one. */
   private @Nullable LogPosition acceptedPosition;
 
+  /** The best log and the newest retained copy from which a description has offered to resume. */
+  private LogPosition listedPosition = LogPosition.EMPTY;
+
+  private long listedTimestamp;
   private boolean hasReportedOccupiedRange;
   private long lossResumeMs = Long.MAX_VALUE;
   private int sourceId;
@@ -160,9 +165,13 @@ public final class Recovery {
 
   /**
    * Resumes from the best surviving log. Returns false unless the replica waits for that decision.
+   * If there are {@code lossIds}, its loss must be among them.
    */
-  public boolean tryAcceptLoss() {
-    if (describePossibleLoss() == null) {
+  public boolean tryAcceptLoss(List<String> lossIds) {
+    String possibleLoss = describePossibleLoss();
+    if (possibleLoss == null
+        || !(lossIds.isEmpty()
+            || lossIds.contains(PossibleLosses.computeLossId(groupId, possibleLoss)))) {
       return false;
     }
     acceptedPosition = poll.getBestCopy().position();
@@ -297,15 +306,37 @@ public final class Recovery {
   private void resumeFromBestCopy() {
     RecoveryPoll.Copy best = poll.getBestCopy();
     RaftMessage request =
-        context.getClusterVersion() < ClusterVersions.SECOND ? null : createVoterRequest(best);
+        context.getClusterVersion() < ClusterVersions.SECOND
+            ? createRetentionRequest(best)
+            : createVoterRequest(best);
     if (request == null) {
       lowerTarget(best.position());
       return;
+    }
+    if (request instanceof RaftMessage.CopyQuery) {
+      // The retained copy will have the same commits.
+      listedPosition = LogPosition.EMPTY;
     }
     target = null;
     if (context.isHeartbeatTick()) {
       context.loop.send(best.serverId(), request);
     }
+  }
+
+  /**
+   * Cluster version 1 can neither replace voters nor discard a child's slots. A copy that needs
+   * either becomes a retained one, which {@link TotalLoss} restores with the map's voters and
+   * slots.
+   */
+  private @Nullable RaftMessage createRetentionRequest(RecoveryPoll.Copy best) {
+    boolean needsSplit =
+        copySearch.listServers(RaftMessage.CopyReply::hasMissedSplit).contains(best.serverId())
+            && copySearch.listServers(reply -> !reply.supportsRetainedCopies()).isEmpty();
+    return best.position().term() < LossEpochs.getFirstTerm(hardStateStore.getTerm())
+            && groupId != ClusterMap.PLACEMENT_GROUP_ID
+            && (needsSplit || !poll.listReplacementVoters(best).isEmpty())
+        ? new RaftMessage.CopyQuery(groupId, 0, List.of(), null, best.position())
+        : null;
   }
 
   private @Nullable RaftMessage createVoterRequest(RecoveryPoll.Copy best) {
@@ -337,20 +368,31 @@ public final class Recovery {
       return null;
     }
     if (totalLoss.isDetected()) {
-      return totalLoss.isAccepted() ? null : totalLoss.describeLoss();
+      return totalLoss.isAccepted() ? null : totalLoss.describeLoss(recordListedCopy());
     }
     List<Integer> lostIds = poll.listLostQuorum();
     if (target != null || acceptedPosition != null || lostIds.isEmpty()) {
       return null;
     }
     LogPosition best = poll.getBestCopy().position();
-    return "servers "
-        + lostIds
-        + " have lost their disks, so any commit after entry "
-        + best.index()
-        + " of term "
-        + best.term()
-        + " is missing";
+    return PossibleLosses.formatLoss(
+        "servers " + lostIds + " have lost their disks",
+        "entry " + best.index() + " of term " + best.term(),
+        recordListedCopy());
+  }
+
+  /** Returns whether an earlier description had a better copy than the current one. */
+  private boolean recordListedCopy() {
+    LogPosition position = poll.getBestCopy().position();
+    CopySearch.Holder holder = copySearch.findNewestHolder();
+    long timestamp = holder == null || !position.equals(LogPosition.EMPTY) ? 0 : holder.timestamp();
+    if (position.isBefore(listedPosition)
+        || (position.equals(listedPosition) && timestamp < listedTimestamp)) {
+      return true;
+    }
+    listedPosition = position;
+    listedTimestamp = timestamp;
+    return false;
   }
 
   /** A parent that has the group's keys must resume first, because it must fork or discard them. */

@@ -9,7 +9,9 @@ import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.stream.LogReceiver;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.cluster.PossibleLosses;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.LogPosition;
@@ -161,15 +163,16 @@ final class TotalLoss {
     return isAccepted && Objects.equals(acceptedHolder, copySearch.findNewestHolder());
   }
 
-  String describeLoss() {
+  String describeLoss(boolean hasGrown) {
     CopySearch.Holder holder = copySearch.findNewestHolder();
     return holder == null
         ? ReplicaStatus.TOTAL_LOSS
-        : "the only copy is an outdated one on server "
-            + holder.serverId()
-            + ", so any commit after "
-            + Instant.EPOCH.plus(holder.timestamp(), ChronoUnit.MICROS)
-            + " is missing";
+        : PossibleLosses.formatLoss(
+            "the only copy is an outdated one on server " + holder.serverId(),
+            groupId == ClusterMap.PLACEMENT_GROUP_ID
+                ? "map version " + holder.timestamp()
+                : Instant.EPOCH.plus(holder.timestamp(), ChronoUnit.MICROS).toString(),
+            hasGrown);
   }
 
   /**
@@ -205,7 +208,7 @@ final class TotalLoss {
       context.loop.send(
           acceptedHolder.serverId(),
           new RaftMessage.CopyQuery(
-              groupId, 0, List.of(), new RaftMessage.Restoration(position, membership)));
+              groupId, 0, List.of(), new RaftMessage.Restoration(position, membership), null));
     }
   }
 

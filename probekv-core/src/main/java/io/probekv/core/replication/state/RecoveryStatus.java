@@ -4,9 +4,11 @@ import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.format.HardState;
 import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.storage.LogStore;
+import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.RaftMessage.DiskState;
 import io.probekv.protocol.peer.RaftMessage.ForkPoint;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * that proof the replica is recovering: it neither votes nor counts toward a quorum.
  */
 public final class RecoveryStatus {
+  /** A server that has missed more generations of splits recovers like an empty disk. */
+  private static final int MAX_ANCESTOR_COUNT = 32;
+
   private final HostContext context;
   private final int groupId;
   private final HardStateStore hardStateStore;
@@ -111,13 +116,24 @@ public final class RecoveryStatus {
 
   /** Returns a tombstone that keeps this replica's proof, for the children of its group. */
   public HardState createTombstone(RaftMessage.Removed removal) {
-    return hardStateStore
-        .getHardState()
+    HardState hardState = hardStateStore.getHardState();
+    return (forkPoint == null
+            ? hardState
+            : hardState.withHistory(hardState.getHistory().withForkPoint(forkPoint)))
         .withTombstone(removal, isRecovering ? 0 : context.logStore.getContinuityId());
   }
 
   public @Nullable ForkPoint getForkPoint() {
     return forkPoint;
+  }
+
+  /** Returns the origin of a child that the entry at {@code position} forks. */
+  public ForkPoint createChildForkPoint(LogPosition position) {
+    return new ForkPoint(
+        groupId,
+        position.index(),
+        position.term(),
+        forkPoint == null ? List.of() : forkPoint.streamForks().limit(MAX_ANCESTOR_COUNT).toList());
   }
 
   public void setForkPoint(ForkPoint point) {
@@ -133,6 +149,7 @@ public final class RecoveryStatus {
     HardState hardState = hardStateStore.getHardState();
     context.diskHistory.setForkLimits(
         groupId,
+        forkPoint,
         hardState.term(),
         getDiskState() == DiskState.INTACT ? hardState.lostIndex() : Long.MAX_VALUE,
         isRecovering ? Long.MAX_VALUE : hardState.recoveredIndex());

@@ -204,6 +204,7 @@ final class Format1 {
         metadata.prepares().stream().map(Prepare::upgrade).toList(),
         metadata.unloggedOutcomes().stream().map(Outcome::upgrade).toList(),
         metadata.fences().stream().map(Fence::upgrade).toList(),
+        List.of(),
         List.of());
   }
 }

@@ -81,6 +81,7 @@ public final class Format2 {
         metadata.prepares(),
         metadata.unloggedOutcomes(),
         metadata.fences(),
+        List.of(),
         List.of());
   }
 }

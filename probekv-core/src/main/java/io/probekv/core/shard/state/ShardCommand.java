@@ -203,4 +203,11 @@ public sealed interface ShardCommand {
   @Tag(40)
   @Since(ClusterVersions.SECOND)
   record ConfirmStripes(List<StripedKey> stripes) implements ShardCommand {}
+
+  /**
+   * No leader in {@code lossEpoch} has had the slots from {@code endSlot} on in its map's entry.
+   */
+  @Tag(50)
+  @Since(ClusterVersions.SECOND)
+  record ServedSlots(long lossEpoch, int endSlot) implements ShardCommand {}
 }

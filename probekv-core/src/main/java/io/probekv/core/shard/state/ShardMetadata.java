@@ -27,7 +27,8 @@ record ShardMetadata(
     List<ShardCommand.Prepare> prepares,
     List<ShardCommand.Outcome> unloggedOutcomes,
     List<ShardCommand.Fence> fences,
-    @Since(ClusterVersions.SECOND) List<StripedKey> confirmedStripes) {
+    @Since(ClusterVersions.SECOND) List<StripedKey> confirmedStripes,
+    @Since(ClusterVersions.SECOND) List<ShardCommand.ServedSlots> servedSlots) {
   static final int FORMAT_VERSION = 3;
   static final String DIRECTORY = "shard";
 
@@ -54,7 +55,8 @@ record ShardMetadata(
       ExpiryCutoff cutoff,
       long earliestExpiry,
       List<StripedKey> stripedKeys,
-      List<StripedKey> confirmedStripes) {
+      List<StripedKey> confirmedStripes,
+      List<ShardCommand.ServedSlots> servedSlots) {
     return new ShardMetadata(
         FORMAT_VERSION,
         firstSlot,
@@ -70,7 +72,8 @@ record ShardMetadata(
         List.of(),
         List.of(),
         List.of(),
-        confirmedStripes);
+        confirmedStripes,
+        servedSlots);
   }
 
   static ShardMetadata readFrom(Store store, int shardId) {

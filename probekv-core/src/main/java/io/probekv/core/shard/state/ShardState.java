@@ -16,7 +16,9 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.feed.FeedStatus;
 import io.probekv.protocol.feed.WallClockSample;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ public final class ShardState {
   private final WriteApplier applier;
   private final LoggedTransactions transactions;
   private final FeedLog feed;
+  private final List<ShardCommand.ServedSlots> servedSlots;
   private final int firstSlot;
   private int endSlot;
   private long ceiling;
@@ -57,6 +60,7 @@ public final class ShardState {
     firstSlot = metadata.firstSlot();
     endSlot = metadata.endSlot();
     ceiling = metadata.ceiling();
+    servedSlots = new ArrayList<>(metadata.servedSlots());
     shardClock = new ShardClock(readMonotonicMicros, metadata.shardTime());
     data =
         new ShardData(
@@ -91,6 +95,7 @@ public final class ShardState {
                 ExpiryCutoff.INITIAL,
                 ExpirySweeper.NEVER,
                 List.of(),
+                List.of(),
                 List.of())
             .writeTo(writer, shardId);
   }
@@ -118,6 +123,16 @@ public final class ShardState {
 
   public int getEndSlot() {
     return endSlot;
+  }
+
+  /**
+   * Returns the highest logged end of the served slots in any epoch from {@code minLossEpoch} on.
+   */
+  public OptionalInt findServedEndSlot(long minLossEpoch) {
+    return servedSlots.stream()
+        .filter(served -> served.lossEpoch() >= minLossEpoch)
+        .mapToInt(ShardCommand.ServedSlots::endSlot)
+        .max();
   }
 
   public long getCeiling() {
@@ -238,6 +253,8 @@ public final class ShardState {
       data.getStripeIndex().confirmStripes(confirmation.stripes());
     } else if (command instanceof ShardCommand.RenewSnapshotLease renewal) {
       data.getRetainedSnapshots().resetLeaseAge(renewal.id());
+    } else if (command instanceof ShardCommand.ServedSlots served) {
+      servedSlots.add(served);
     } else if (command instanceof ShardCommand.DropSnapshot drop) {
       data.getRetainedSnapshots().dropSnapshot(drop.id());
     } else {
@@ -262,7 +279,8 @@ public final class ShardState {
             getCutoff(),
             applier.getEarliestExpiry(),
             data.getStripeIndex().listKeys(split.splitSlot(), endSlot),
-            data.getStripeIndex().listConfirmed(split.splitSlot(), endSlot));
+            data.getStripeIndex().listConfirmed(split.splitSlot(), endSlot),
+            List.copyOf(servedSlots));
     endSlot = split.splitSlot();
     data.getStripeIndex().removeKeysFrom(endSlot);
     StoreBatch childFeed = feed.forkState(split.childShardId());
@@ -306,7 +324,8 @@ public final class ShardState {
             transactions.listPrepares(),
             transactions.listUnloggedOutcomes(),
             transactions.listFences(),
-            data.getStripeIndex().listConfirmed(firstSlot, endSlot));
+            data.getStripeIndex().listConfirmed(firstSlot, endSlot),
+            List.copyOf(servedSlots));
     applier.onCheckpointTaken();
     StoreBatch outcomes = transactions.takeCheckpoint();
     StoreBatch changes = feed.takeCheckpoint();
