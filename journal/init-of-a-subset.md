@@ -11,3 +11,16 @@
 **Cost.** `init` must be able to reach the unlisted seeds. The `init` of release 1.0.0 now waits for them until its timeout, unless they are listed.
 
 **Tests.** `PartialInitTest` and checks/bugs/operator/init_founds_second_cluster.py.
+
+## Hosts that are not seeds
+
+**Found by** a model tester: nine servers with three seeds became four clusters, after `init` on each of the other six hosts.
+
+**Cause.** The arbiter was the least nonce of a run's list. A server that is no seed is only in its own list, and could be its own arbiter.
+
+**Fix.** The arbiter is the least address of a sink component of the graph from servers to their seeds. Every run that reaches that component
+lists all of it. Unlike a nonce, an address survives a restart between two runs. Choosing among all seeds fails for chains of seeds.
+
+**Limit.** Seeds that do not lead to each other can still found separate clusters, like servers without seeds.
+
+**Tests.** `SeedGraphTest` and checks/bugs/operator/init_on_non_seed_hosts.py.

@@ -21,7 +21,6 @@ import java.io.InterruptedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -48,6 +47,7 @@ public final class ClusterInitializer {
   private final ExecutorService executor;
   private final ClientOptions options;
   private final long deadlineNanos;
+  private final SeedGraph seedGraph = new SeedGraph();
 
   private ClusterInitializer(ExecutorService executor, ClientOptions options, Duration timeout) {
     this.executor = executor;
@@ -87,8 +87,7 @@ public final class ClusterInitializer {
               identities,
               shardCount == 0 ? InitialMap.getDefaultShardCount(addresses.size()) : shardCount);
       // Concurrent runs ask the same server first, so that only one of their plans is distributed.
-      List<String> arbiter =
-          List.of(addresses.get(plan.nonces().indexOf(Collections.min(plan.nonces()))));
+      List<String> arbiter = List.of(addresses.get(seedGraph.findArbiterIndex(identities)));
       checkIdentities(
           arbiter, callServers(arbiter, new ClusterRequest.Initialize(plan, clusterVersion)), plan);
     } else {
@@ -150,7 +149,10 @@ public final class ClusterInitializer {
     for (int i = 0; i < seeds.size(); i++) {
       if (!(replies.get(i) instanceof ClusterReply.Unassigned seed)) {
         unconfirmedSeeds.add(seeds.get(i));
-      } else if (nonces.add(seed.nonce())) {
+        continue;
+      }
+      seedGraph.addAlias(seeds.get(i), seed.address());
+      if (nonces.add(seed.nonce())) {
         addresses.add(seeds.get(i));
       }
     }
