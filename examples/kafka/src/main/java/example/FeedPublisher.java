@@ -21,6 +21,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -28,6 +32,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /**
  * Publishes the keys with a prefix, and then each of their commits, to a Kafka topic exactly once.
  * A batch and its cursor are one Kafka transaction, so a restart continues after the last cursor.
+ * The compacted topic TOPIC-cursor keeps that cursor beyond the topic's retention.
  *
  * <p>Arguments: probekv addresses, Kafka addresses, topic, prefix.
  */
@@ -40,6 +45,8 @@ public final class FeedPublisher {
 
   private static final int SNAPSHOT_TRANSACTION_BYTES = 1 << 20;
 
+  private static final String CURSOR_TOPIC_SUFFIX = "-cursor";
+
   private final KafkaProducer<String, String> producer;
   private final String topic;
 
@@ -48,7 +55,7 @@ public final class FeedPublisher {
     this.topic = topic;
   }
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws ExecutionException, InterruptedException {
     String topic = arguments[2];
     String prefix = arguments[3];
     Map<String, Object> settings =
@@ -58,6 +65,7 @@ public final class FeedPublisher {
             new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
       // This fences an earlier publisher, and ends its open transaction.
       producer.initTransactions();
+      createCursorTopic(arguments[1], topic);
       FeedPublisher publisher = new FeedPublisher(producer, topic);
       String cursor = findLastCursor(arguments[1], topic);
       cursor = cursor != null ? cursor : publisher.publishSnapshot(client, prefix);
@@ -71,23 +79,46 @@ public final class FeedPublisher {
     }
   }
 
-  /** Searches ever longer tails of the topic. Returns null if it has no cursor. */
+  private static void createCursorTopic(String kafkaAddresses, String topic)
+      throws ExecutionException, InterruptedException {
+    NewTopic cursorTopic =
+        new NewTopic(topic + CURSOR_TOPIC_SUFFIX, Optional.of(1), Optional.empty())
+            .configs(Map.of("cleanup.policy", "compact"));
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafkaAddresses))) {
+      if (!admin.listTopics().names().get().contains(cursorTopic.name())) {
+        admin.createTopics(List.of(cursorTopic)).all().get();
+      }
+    }
+  }
+
+  /** Returns the cursor to continue from, or null if the topic has no complete snapshot. */
   private static String findLastCursor(String kafkaAddresses, String topic) {
-    try (TopicReader reader = new TopicReader(kafkaAddresses, topic)) {
-      long endOffset = reader.readEndOffset();
-      for (long length = 16; length < 16 * (endOffset + 1); length *= 16) {
-        String cursor = null;
-        for (reader.seekTo(Math.max(0, endOffset - length)); reader.getOffset() < endOffset; ) {
-          for (JsonNode record : reader.pollRecords()) {
-            cursor = record.has("cursor") ? record.get("cursor").asText() : cursor;
-          }
-        }
-        if (cursor != null) {
-          return cursor;
+    try (TopicReader reader = new TopicReader(kafkaAddresses, topic);
+        TopicReader cursorReader = new TopicReader(kafkaAddresses, topic + CURSOR_TOPIC_SUFFIX)) {
+      Optional<JsonNode> checkpoint = findLastCheckpoint(reader);
+      if (checkpoint.isEmpty() && reader.readStartOffset() > 0) {
+        checkpoint = findLastCheckpoint(cursorReader);
+        if (checkpoint.isEmpty()) {
+          throw new IllegalStateException(
+              "Kafka has deleted the last cursor of topic " + topic + "; publish to a new topic");
         }
       }
-      return null;
+      return checkpoint.map(record -> record.get("cursor")).map(JsonNode::asText).orElse(null);
     }
+  }
+
+  /** Searches ever longer tails of a topic for its last {@code reset} or {@code resolved} record. */
+  private static Optional<JsonNode> findLastCheckpoint(TopicReader reader) {
+    long endOffset = reader.readEndOffset();
+    JsonNode checkpoint = null;
+    for (long length = 16; checkpoint == null && length < 16 * (endOffset + 1); length *= 16) {
+      for (reader.seekTo(Math.max(0, endOffset - length)); reader.getOffset() < endOffset; ) {
+        for (JsonNode record : reader.pollRecords()) {
+          checkpoint = record.has("writes") ? checkpoint : record;
+        }
+      }
+    }
+    return Optional.ofNullable(checkpoint);
   }
 
   /**
@@ -98,8 +129,7 @@ public final class FeedPublisher {
     // This fails if the feed is off, in which case no commit could follow the snapshot.
     client.subscribe().close();
     producer.beginTransaction();
-    sendRecord(createRecord("reset", 0));
-    producer.commitTransaction();
+    commitCheckpoint(createRecord("reset", 0));
     long timestamp = 0;
     List<Write> puts = new ArrayList<>();
     long putBytes = 0;
@@ -184,7 +214,14 @@ public final class FeedPublisher {
   }
 
   private void commitCursor(long timestamp, String cursor) {
-    sendRecord(createRecord("resolved", timestamp).put("cursor", cursor));
+    commitCheckpoint(createRecord("resolved", timestamp).put("cursor", cursor));
+  }
+
+  private void commitCheckpoint(ObjectNode record) {
+    sendRecord(record);
+    producer.send(
+        new ProducerRecord<>(
+            topic + CURSOR_TOPIC_SUFFIX, TopicReader.PARTITION, topic, record.toString()));
     producer.commitTransaction();
   }
 

@@ -52,6 +52,11 @@ final class TopicReader implements AutoCloseable {
     }
   }
 
+  /** Returns the first offset that Kafka's retention has not deleted. */
+  long readStartOffset() {
+    return consumer.beginningOffsets(List.of(partition)).get(partition);
+  }
+
   void seekTo(long offset) {
     consumer.seek(partition, offset);
   }
