@@ -3,8 +3,10 @@ package io.probekv.transport;
 import io.netty.channel.EventLoop;
 import io.probekv.protocol.wire.Handshake;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +24,19 @@ public record NettyRuntime(
     return eventLoop.inEventLoop();
   }
 
+  /** Runs or rejects {@code task}. Netty does neither if it is queued as the loop terminates. */
   @Override
   public void execute(Runnable task) {
-    eventLoop.execute(task);
+    AtomicBoolean isClaimed = new AtomicBoolean();
+    eventLoop.execute(
+        () -> {
+          if (!isClaimed.getAndSet(true)) {
+            task.run();
+          }
+        });
+    if (eventLoop.isShutdown() && !isClaimed.getAndSet(true)) {
+      throw new RejectedExecutionException("the event loop has shut down");
+    }
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 public final class ServerConnection implements AutoCloseable {
   private final EventLoopGroup loops = ClientThreads.createLoops(1);
   private final EventLoop loop = loops.next();
+  private final ClientRuntime runtime = new NettyRuntime(loop, null);
   private final Connection connection;
   private final Future<?> timer;
 
@@ -84,7 +85,7 @@ public final class ServerConnection implements AutoCloseable {
   public CompletableFuture<Reply> send(Request request) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     try {
-      loop.execute(
+      runtime.execute(
           () -> {
             try {
               connection.send(request, false, reply::complete);

@@ -1,0 +1,14 @@
+"""A call that races with ProbeKvClient.close() must end, with a result or an error.
+
+64 threads read while their client is closed, repeatedly for up to 60 s. --control stops the threads before each close.
+"""
+from common import *
+
+
+def check():
+    with Cluster("--servers", 1) as cluster, JavaProgram("CloseRace.java", cluster.addresses, IS_CONTROL) as program:
+        result = program.read_until("RESULT")
+        return result.startswith("blocked"), result
+
+
+run_main(check)
