@@ -8,3 +8,9 @@
 by its message. Transfers per shard were rejected on paper, because one holder may lock every shard.
 
 **Tests.** `ProbeKvClientTest`; checks/bugs/client/stopping-leader-refuses-begins.py.
+
+**Two servers.** Two model testers stopped both servers of a zone, and got 38 refusals over 3.5 s. A loop kept one address, so each refusal
+erased the other's. It now keeps a deadline for each: checks/bugs/client/stopping-zone-refuses-begins.py.
+
+**Clients of 1.0.0** are still refused. Accepting their transactions until the handover was rejected on paper: one that is open at the exit
+would get `OUTCOME_UNKNOWN` instead of a retryable refusal. Omitting a stopping leader from replies and maps was not tried.

@@ -39,6 +39,7 @@ final class ClientLoop implements Executor {
   private final List<String> seeds;
   private final long clusterId;
   private final Map<String, ServerEndpoint> endpointsByAddress = new HashMap<>();
+  private final Map<String, Long> stoppingUntilMsByAddress = new HashMap<>();
   private final Set<Runnable> delayedTasks = new HashSet<>();
   private final RetryBudget retryBudget = new RetryBudget();
   private final UpgradeStatistics upgradeStatistics = new UpgradeStatistics(this::getNowMicros);
@@ -47,8 +48,6 @@ final class ClientLoop implements Executor {
   private volatile RoutingTable routingTable;
   private long elapsedMs;
   private long refreshedAtMs;
-  private @Nullable String stoppingAddress;
-  private long stoppingUntilMs;
   private long lastHandle;
   private boolean mapSuspected;
   private volatile boolean closed;
@@ -167,8 +166,7 @@ final class ClientLoop implements Executor {
 
   /** A stopping server refuses new transactions while replies still name it as a leader. */
   void markStopping(String address) {
-    stoppingAddress = address;
-    stoppingUntilMs = elapsedMs + SHUTDOWN_DURATION_MS;
+    stoppingUntilMsByAddress.put(address, elapsedMs + SHUTDOWN_DURATION_MS);
   }
 
   long allocateHandle() {
@@ -192,10 +190,10 @@ final class ClientLoop implements Executor {
           selectAlternative(
               routingTable.listAlternatives(slot, seeds, runtime.getRandom()), shardId);
     }
-    if (elapsedMs < stoppingUntilMs && connection.getAddress().equals(stoppingAddress)) {
+    if (stoppingUntilMsByAddress.containsKey(connection.getAddress())) {
       for (String address : routingTable.listAlternatives(slot, seeds, runtime.getRandom())) {
         Connection alternative = getConnection(address, shardId);
-        if (!address.equals(stoppingAddress) && alternative.isResponsive()) {
+        if (!stoppingUntilMsByAddress.containsKey(address) && alternative.isResponsive()) {
           return alternative;
         }
       }
@@ -273,6 +271,7 @@ final class ClientLoop implements Executor {
     }
     scheduleTick();
     elapsedMs += Connection.TICK_MS;
+    stoppingUntilMsByAddress.values().removeIf(untilMs -> untilMs <= elapsedMs);
     if (elapsedMs % RECONNECT_INTERVAL_MS == 0) {
       endpointsByAddress.values().forEach(ServerEndpoint::allowReconnects);
     }

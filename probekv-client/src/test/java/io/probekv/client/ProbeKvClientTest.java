@@ -70,6 +70,14 @@ class ProbeKvClientTest extends FakeClusterFixture {
   }
 
   @Test
+  void stoppingServerIsAvoidedAfterAnotherServerRefuses() {
+    ClientLoop loop = client.selectLoop();
+    loop.execute(() -> List.of(leader.getAddress(), "other:1").forEach(loop::markStopping));
+    client.write(WRITES);
+    assertThat(follower.findRequests(TxnRequest.Commit.class)).hasSize(1);
+  }
+
+  @Test
   void killedServerIsAvoided() throws IOException {
     leader.close();
     client.write(WRITES);
