@@ -80,6 +80,7 @@ public final class BackupCommand implements Callable<Integer> {
             client,
             destination,
             lease,
+            new WallClockPoller(client, cluster.connection.createClientOptions()),
             cluster.getThreadCount(client, ClusterAccess.BACKUP_THREADS_PER_SERVER),
             spec.commandLine().getErr());
     run.openBackup(isContinuous);
@@ -146,15 +147,23 @@ public final class BackupCommand implements Callable<Integer> {
       BackupRun run, BackupDestination destination, CompletableFuture<Boolean> isSaved) {
     run.requestStop();
     if (!isSaved.completeOnTimeout(false, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+      if (run.hasCopiedAllCommits()) {
+        exitWithError(
+            "saved every acknowledged commit, but the earlier files of "
+                + path
+                + " are not verified; run 'probekv verify-backup'");
+      }
       exitWithUnsavedCommits(destination.getState().describeRestorableRange());
     }
   }
 
-  /** Runs in the shutdown hook, where only a halt replaces the signal's exit code. */
   private void exitWithUnsavedCommits(String state) {
-    spec.commandLine()
-        .getErr()
-        .println("probekv: stopped before " + path + " had every acknowledged commit: " + state);
+    exitWithError("stopped before " + path + " had every acknowledged commit: " + state);
+  }
+
+  /** Runs in the shutdown hook, where only a halt replaces the signal's exit code. */
+  private void exitWithError(String message) {
+    spec.commandLine().getErr().println("probekv: " + message);
     Runtime.getRuntime().halt(1);
   }
 }

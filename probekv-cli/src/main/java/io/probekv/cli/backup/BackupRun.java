@@ -13,7 +13,6 @@ import io.probekv.protocol.Printable;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.feed.FeedEntry;
-import io.probekv.protocol.feed.WallClockSample;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.security.SecureRandom;
@@ -51,19 +50,22 @@ final class BackupRun {
   private long bufferedBytes;
   private final RestoreIntervals restoreIntervals = new RestoreIntervals();
   private final AtomicLong copiedKeyCount = new AtomicLong();
-  private @Nullable WallClockSample wallClock;
+  private final WallClockPoller wallClocks;
   private boolean isResumed;
   private volatile boolean isStopRequested;
+  private volatile boolean hasCopiedAllCommits;
 
   BackupRun(
       ProbeKvClient client,
       BackupDestination destination,
       BackupLease lease,
+      WallClockPoller wallClocks,
       int threadCount,
       PrintWriter messages) {
     this.client = client;
     this.destination = destination;
     this.lease = lease;
+    this.wallClocks = wallClocks;
     this.threadCount = threadCount;
     this.messages = messages;
   }
@@ -115,12 +117,19 @@ final class BackupRun {
       return "the earlier backup is of cluster "
           + ClusterMap.formatClusterId(state.header().clusterId());
     }
+    // A copy of a backup has its lease id, so a refusal must not end a lease that may be in use.
+    FeedSummary feed = callCluster(isContinuous, client.getFeedAdmin()::fetchSummary);
     long startTimestamp =
-        callCluster(isContinuous, () -> lease.acquire(state.header().backupId())).startTimestamp();
+        feed.isRecording() && feed.startTimestamp() > state.resolvedTimestamp()
+            ? feed.startTimestamp()
+            : callCluster(isContinuous, () -> lease.acquire(state.header().backupId()))
+                .startTimestamp();
     if (startTimestamp <= state.resolvedTimestamp()) {
       return null;
     }
-    lease.release();
+    if (!feed.isRecording()) {
+      lease.release();
+    }
     return "the earlier backup ends at "
         + FeedCursor.toInstant(state.resolvedTimestamp())
         + ", and there is a gap to the cluster's oldest change, at "
@@ -130,6 +139,11 @@ final class BackupRun {
   /** Makes {@link #copyCluster} return once it has every commit acknowledged so far. */
   void requestStop() {
     isStopRequested = true;
+  }
+
+  /** Returns whether at most the verification of an earlier run's files remains. */
+  boolean hasCopiedAllCommits() {
+    return hasCopiedAllCommits;
   }
 
   String describeCopiedKeys() {
@@ -170,7 +184,11 @@ final class BackupRun {
                 }
                 return true;
               });
+      wallClocks.pollServers();
+      var unused = thread.submit(wallClocks::pollUntilInterrupted);
       copyChanges(subscription, snapshot, verification, endTimestamp);
+      hasCopiedAllCommits = true;
+      SlotRanges.awaitResult(verification);
     } finally {
       thread.shutdownNow();
       thread.awaitTermination(15, TimeUnit.SECONDS);
@@ -233,7 +251,6 @@ final class BackupRun {
       bufferedEntries.addAll(batch.getEntries());
       batch.getEntries().forEach(entry -> bufferedBytes += entry.getSizeBytes());
       batch.getEntries().forEach(restoreIntervals::addEntry);
-      recordWallClock(batch.getWallClock());
       boolean isVerified = verification.isDone();
       if (isVerified) {
         SlotRanges.awaitResult(verification);
@@ -286,18 +303,12 @@ final class BackupRun {
     return delay != null || (isContinuous && state.isRestorable());
   }
 
-  private void recordWallClock(@Nullable WallClockSample sample) {
-    if (sample != null && (wallClock == null || sample.timestamp() > wallClock.timestamp())) {
-      wallClock = WallClockIndex.confirmSample(sample, 1000 * System.currentTimeMillis());
-    }
-  }
-
   private void writeChanges(long resolvedTimestamp) throws IOException {
     long afterTimestamp = destination.getState().resolvedTimestamp();
     if (resolvedTimestamp > afterTimestamp) {
       for (BackupBlock.Changes block :
           BackupBlock.Changes.ofEntries(afterTimestamp, bufferedEntries, resolvedTimestamp)) {
-        destination.writeBlock(block.withWallClock(wallClock));
+        destination.writeBlock(block.withWallClock(wallClocks.findLatestSample()));
       }
       bufferedEntries.clear();
       bufferedBytes = 0;

@@ -5,6 +5,7 @@ import io.probekv.protocol.feed.WallClockSample;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.LongStream;
 
 /** Converts a Unix time to the cluster's time, by the samples in a backup's changes. */
 final class WallClockIndex {
@@ -12,19 +13,20 @@ final class WallClockIndex {
   private static final long TOLERANCE_MICROS = 100_000;
 
   /** The largest change of the offset across which a time is still converted. */
-  private static final long MAX_ERROR_MICROS = 1_000_000;
+  static final long MAX_ERROR_MICROS = 1_000_000;
 
   /** A running backup takes a sample every second. */
   private static final long MAX_SAMPLE_INTERVAL_MICROS = 5_000_000;
 
   /** Timestamps that were sampled continuously, with one offset. */
-  private record Period(long firstTimestamp, long lastTimestamp, long offsetMicros) {
+  private record Period(
+      long firstTimestamp, long lastTimestamp, long offsetMicros, long uncertaintyMicros) {
     long getFirstUnixMicros() {
       return firstTimestamp + offsetMicros;
     }
 
     long getLastUnixMicros() {
-      return lastTimestamp + offsetMicros;
+      return lastTimestamp + offsetMicros + uncertaintyMicros;
     }
   }
 
@@ -36,12 +38,19 @@ final class WallClockIndex {
     Period last = periods.isEmpty() ? null : periods.get(periods.size() - 1);
     if (last == null
         || Math.abs(sample.offsetMicros() - last.offsetMicros()) >= TOLERANCE_MICROS
+        || Math.abs(sample.uncertaintyMicros() - last.uncertaintyMicros()) >= TOLERANCE_MICROS
         || sample.timestamp() - last.lastTimestamp() > MAX_SAMPLE_INTERVAL_MICROS) {
-      periods.add(new Period(sample.timestamp(), sample.timestamp(), offsetMicros));
+      periods.add(
+          new Period(
+              sample.timestamp(), sample.timestamp(), offsetMicros, sample.uncertaintyMicros()));
     } else if (sample.timestamp() > last.lastTimestamp()) {
       periods.set(
           periods.size() - 1,
-          new Period(last.firstTimestamp(), sample.timestamp(), last.offsetMicros()));
+          new Period(
+              last.firstTimestamp(),
+              sample.timestamp(),
+              last.offsetMicros(),
+              last.uncertaintyMicros()));
     }
   }
 
@@ -61,7 +70,11 @@ final class WallClockIndex {
   long convertToTimestamp(long unixMicros) {
     LongSummaryStatistics timestamps =
         findPeriods(unixMicros).stream()
-            .mapToLong(period -> unixMicros - period.offsetMicros())
+            .flatMapToLong(
+                period ->
+                    LongStream.of(
+                        period.offsetMicros(), period.offsetMicros() + period.uncertaintyMicros()))
+            .map(offsetMicros -> unixMicros - offsetMicros)
             .summaryStatistics();
     if (timestamps.getCount() == 0) {
       return unixMicros;
@@ -70,7 +83,7 @@ final class WallClockIndex {
       throw new IllegalStateException(
           "time "
               + FeedCursor.toInstant(unixMicros)
-              + " is ambiguous, because a clock was changed: it may be timestamp "
+              + " is ambiguous, because clocks were changed or disagreed: it may be timestamp "
               + timestamps.getMin()
               + " or "
               + timestamps.getMax()
@@ -96,16 +109,5 @@ final class WallClockIndex {
       }
     }
     return containing.isEmpty() ? adjacent : containing;
-  }
-
-  /**
-   * Returns the servers' {@code sample}, or an offset of 0 if this host's {@code unixMicros} is
-   * nearer to the cluster's time. Of these three clocks, one that is wrong thus has no effect.
-   */
-  static WallClockSample confirmSample(WallClockSample sample, long unixMicros) {
-    long hostOffsetMicros = unixMicros - sample.timestamp();
-    return Math.abs(hostOffsetMicros - sample.offsetMicros()) <= Math.abs(hostOffsetMicros)
-        ? sample
-        : new WallClockSample(sample.timestamp(), 0);
   }
 }

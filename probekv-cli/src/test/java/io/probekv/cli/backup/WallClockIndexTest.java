@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.probekv.protocol.feed.WallClockSample;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,12 +65,34 @@ class WallClockIndexTest {
     assertThatThrownBy(() -> convertSeconds(1070)).hasMessageContaining("1070000000 or 1120000000");
   }
 
-  @Test
-  void offsetCountsOnlyIfTheBackupHostConfirmsIt() {
-    WallClockSample sample = new WallClockSample(1000, 600);
+  @ParameterizedTest
+  @CsvSource({"-3600 5 5, 5", "-3600 5 5, -3600", "0 5 5, 0", "5 5 600, 5", "5 5, 600", "5, 5"})
+  void oneWrongClockHasNoEffect(String serverOffsetsSeconds, long hostOffsetSeconds) {
+    addPoll(serverOffsetsSeconds, hostOffsetSeconds);
 
-    assertThat(WallClockIndex.confirmSample(sample, 1601)).isEqualTo(sample);
-    assertThat(WallClockIndex.confirmSample(sample, 1001).offsetMicros()).isZero();
+    assertThat(convertSeconds(1005)).isEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-3600 5, 5", "-3600 5, -3600", "0, 5", "600, 5", "-60 5 60, 5"})
+  void refusesATimeWithoutAMajorityOfClocks(String serverOffsetsSeconds, long hostOffsetSeconds) {
+    addPoll(serverOffsetsSeconds, hostOffsetSeconds);
+    addSamples(2000, 2010, 5);
+
+    assertThatThrownBy(() -> convertSeconds(1005)).hasMessageContaining("ambiguous");
+    assertThat(convertSeconds(2010)).isEqualTo(2005);
+  }
+
+  private void addPoll(String serverOffsetsSeconds, long hostOffsetSeconds) {
+    long timestamp = 1000 * SECOND_MICROS;
+    index.addSample(
+        WallClockPoller.combineSamples(
+            Stream.of(serverOffsetsSeconds.split(" "))
+                .map(
+                    offset ->
+                        new WallClockSample(timestamp, Long.parseLong(offset) * SECOND_MICROS))
+                .toList(),
+            timestamp + hostOffsetSeconds * SECOND_MICROS));
   }
 
   private void addSamples(long firstSeconds, long lastSeconds, long offsetSeconds) {

@@ -20,6 +20,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.feed.WallClockSample;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +87,9 @@ public final class ClientSession extends Session {
       sendReply(
           requestId,
           new TxnReply.Pong(
-              context.loop().getLoopCount(), ping.requestsTimestamp() ? readClusterTime() : 0));
+              context.loop().getLoopCount(),
+              ping.requestsTimestamp() ? readClusterTime() : 0,
+              ping.requestsWallClock() ? sampleWallClock() : null));
     } else {
       rollBack((TxnRequest.Rollback) request);
       sendReply(requestId, CoordinatorOperation.OK);
@@ -185,6 +188,14 @@ public final class ClientSession extends Session {
       new CommitSequence(transaction, requestId, commit, deadlineTimestamp)
           .start(accessesStripes() ? null : RequestChecks.checkCommit(transaction, commit));
     }
+  }
+
+  private @Nullable WallClockSample sampleWallClock() {
+    // Until the cluster's time is known, the physical time is negative.
+    long timestamp = context.clock().getPhysicalMicros();
+    return timestamp < 0
+        ? null
+        : new WallClockSample(timestamp, context.loop().getWallClockMicros() - timestamp);
   }
 
   /** Returns a lower bound of the cluster's time. */

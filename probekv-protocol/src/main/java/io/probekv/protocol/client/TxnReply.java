@@ -2,6 +2,7 @@ package io.probekv.protocol.client;
 
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.feed.WallClockSample;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
@@ -74,16 +75,23 @@ public sealed interface TxnReply extends Reply {
    * The server's number of event loops. A shard is on the loop of its id modulo {@code loopCount}.
    *
    * @param timestamp the cluster's time, {@link #UNSET_TIMESTAMP}, or 0 if it was not requested
+   * @param wallClock null if it was not requested, or the cluster's time is not known
    */
   @Tag(4)
   record Pong(
-      int loopCount, @Since(value = ClusterVersions.SECOND, ignorable = true) long timestamp)
+      int loopCount,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long timestamp,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) @Nullable WallClockSample wallClock)
       implements TxnReply {
     /** The timestamp of a server that has not learned the cluster's time yet. */
     public static final long UNSET_TIMESTAMP = 1;
 
     public Pong(int loopCount) {
       this(loopCount, 0);
+    }
+
+    public Pong(int loopCount, long timestamp) {
+      this(loopCount, timestamp, null);
     }
   }
 }

@@ -231,8 +231,14 @@ public sealed interface TxnRequest extends Request {
    * @param requestsTimestamp clients of builds before 1.0.0 cannot read a reply with a timestamp
    */
   @Tag(5)
-  record Ping(@Since(value = ClusterVersions.SECOND, ignorable = true) boolean requestsTimestamp)
+  record Ping(
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean requestsTimestamp,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean requestsWallClock)
       implements TxnRequest {
+    public Ping(boolean requestsTimestamp) {
+      this(requestsTimestamp, false);
+    }
+
     public Ping() {
       this(false);
     }

@@ -1,4 +1,12 @@
 package io.probekv.protocol.feed;
 
-/** When the cluster's time was {@code timestamp}, the Unix time was {@code offsetMicros} later. */
-public record WallClockSample(long timestamp, long offsetMicros) {}
+/**
+ * When the cluster's time was {@code timestamp}, the Unix time was {@code offsetMicros} later.
+ *
+ * @param uncertaintyMicros how much larger the offset may be, because wall clocks disagreed
+ */
+public record WallClockSample(long timestamp, long offsetMicros, long uncertaintyMicros) {
+  public WallClockSample(long timestamp, long offsetMicros) {
+    this(timestamp, offsetMicros, 0);
+  }
+}

@@ -1,0 +1,15 @@
+# A refused copy of a backup ended the original's lease
+
+**Found by** a model tester, who resumed an old copy of a running backup's directory. The original exited, and could not resume.
+
+**Cause.** Both have one lease id. The copy took the lease, found a gap, and released it.
+
+**Fix.** A resume looks for the gap before it touches the lease. It releases the lease only if some shard was not recording,
+in which case no backup was running.
+
+**Cost.** An unused lease stays until it expires.
+
+**Not changed.** If two copies of one `.partial` file resume at once, the first to finish ends the lease. By reading, the other fails
+and starts again when repeated. A lease for each run would leak one at each kill, and shards grant 64.
+
+**Test.** checks/bugs/backup/resumed-copy-ends-lease.py.
