@@ -1,5 +1,6 @@
 package io.probekv.cli.status;
 
+import io.probekv.protocol.cluster.PossibleLosses;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus;
@@ -99,7 +100,8 @@ public record ShardHealth(
         .filter(status -> voters.contains(status.serverId()))
         .map(ReplicaStatus::possibleLoss)
         .filter(Objects::nonNull)
-        .findFirst()
+// A restarted replica does not know that the loss has grown.
+.max(Comparator.comparing(PossibleLosses::hasGrown))
         .orElse(null);
   }
 
