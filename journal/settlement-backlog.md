@@ -30,7 +30,9 @@ the window. The table predates this change.
 
 **Two more paths.** A model tester made a third of plain `ADD`s time out in two ways. A queued debit let a reader start a window
 during the open time, so its start lay in the future. And a reader that held any other lock passed the adds eight times as a blocker,
-outside the window. Now a window starts no later than its first grant, whichever rule makes that, and blockers need room in it too.
-A blocker can therefore wait for one more group of adds.
+outside the window. Now the adds go next once one of them has used half of a lock timeout of at most 2 s.
 
-**Tests.** `ReaderBacklogTest`; `debit-extends-reader-window.py` and `idempotent-readers-starve-adds.py` in checks/bugs/resp.
+**Failed attempt.** Starting a window at its first grant, and counting blockers in it, served too few readers. Four of eight seeds of
+`RecoveryTest` failed. In the one that was examined, payments failed under steady load, also with any one part of that change removed.
+
+**Tests.** `ReaderBacklogTest`; checks/bugs/resp/readers-overrun-window.py.
