@@ -97,6 +97,11 @@ public final class FeedLog {
     return retentionMs > 0 || !leasesById.isEmpty();
   }
 
+  /** Estimates the heap of the entries since the last checkpoint. */
+  public long estimateDirtyBytes() {
+    return dirtyEntries.getHeapBytes();
+  }
+
   public Set<Long> getLeaseIds() {
     return Collections.unmodifiableSet(leasesById.keySet());
   }

@@ -9,10 +9,18 @@ import java.util.List;
  * Feed entries in the order of their application, which is only roughly that of their timestamps.
  */
 final class UnstoredEntries {
+  private static final int ENTRY_OVERHEAD_BYTES = 100;
+
   private final List<FeedEntry> entries = new ArrayList<>();
 
   /** The highest timestamp up to each index, so that a reader visits only the newest entries. */
   private final LongArrayList maxTimestamps = new LongArrayList();
+
+  private long heapBytes;
+
+  long getHeapBytes() {
+    return heapBytes;
+  }
 
   List<FeedEntry> getEntries() {
     return entries;
@@ -21,6 +29,7 @@ final class UnstoredEntries {
   void addEntry(FeedEntry entry) {
     long previousMax = maxTimestamps.isEmpty() ? 0 : maxTimestamps.topLong();
     entries.add(entry);
+    heapBytes += ENTRY_OVERHEAD_BYTES + entry.getSizeBytes();
     maxTimestamps.add(Math.max(previousMax, entry.timestamp()));
   }
 

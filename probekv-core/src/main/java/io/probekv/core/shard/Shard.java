@@ -1,5 +1,6 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
@@ -47,6 +48,7 @@ public final class Shard implements StateMachine {
   private final Runnable onClosed;
   private final DeferredMessages deferredMessages;
   private final LeaderSearches searches;
+  private final MemoryCharge fenceCharge;
   private @Nullable ShardLeader leader;
   private boolean isCheckpointRequested;
   private boolean hasRejoinedGroup;
@@ -76,6 +78,7 @@ public final class Shard implements StateMachine {
             () -> log.isTransferring() || (leader != null && leader.isDraining()),
             entry -> deliverMessage(entry.senderId(), entry.message()));
     searches = new LeaderSearches(id, environment);
+    fenceCharge = new MemoryCharge(environment.loop.getMemory());
   }
 
   public int getId() {
@@ -245,6 +248,8 @@ public final class Shard implements StateMachine {
   public void onLeadershipLost() {
     if (leader != null) {
       leader.close();
+      leader.getSplitter().close();
+      environment.pendingReads.removeShardReads(id);
       leader = null;
     }
     state.setLeading(false);
@@ -265,6 +270,8 @@ public final class Shard implements StateMachine {
   public boolean isBacklogged() {
     long dirtyBytes = state.getData().getDirtyBytes();
     return dirtyBytes > ShardData.MAX_DIRTY_BYTES
+        || state.getFeed().estimateDirtyBytes()
+            > Math.max(MIN_BACKLOG_BYTES, environment.getReplicaShareBytes() / 8)
         || (dirtyBytes > MIN_BACKLOG_BYTES && state.getData().isBlockingEviction());
   }
 
@@ -276,6 +283,7 @@ public final class Shard implements StateMachine {
   @Override
   public void close() {
     onLeadershipLost();
+    fenceCharge.setBytes(0);
     state.getData().close();
     onClosed.run();
   }
@@ -345,6 +353,7 @@ public final class Shard implements StateMachine {
   }
 
   void tick(long periodMs) {
+    fenceCharge.setBytes(state.getTransactions().estimateFenceBytes());
     if (getLeaderId() != 0 && log.getAppliedTerm() == log.getTerm()) {
       recordRejoin();
     }

@@ -195,6 +195,7 @@ public final class ShardHost {
     environment.loop.schedule(TICK_MS, this::tick);
     environment.clockHistory.recordSample();
     environment.readBudget.refill();
+    environment.setReplicaCount(shards.size());
     pins.checkOwners();
     contention.sampleLocks(
         shards.values().stream()

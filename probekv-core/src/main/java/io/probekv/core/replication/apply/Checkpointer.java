@@ -9,7 +9,9 @@ import io.probekv.core.replication.state.StoredState;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Writes a state machine's checkpoints one at a time, with the states of forked groups, and
@@ -32,7 +34,10 @@ final class Checkpointer {
   private final StoredState storedState;
   private final ApplyListener listener;
   private final Applier applier;
-  private final List<Runnable> waiters = new ArrayList<>();
+
+  /** A set, because callers repeat their requests while the store is stalled. */
+  private final Set<Runnable> waiters = new LinkedHashSet<>();
+
   private final List<Fork> forks = new ArrayList<>();
   private final List<KeyRange> discardedRanges = new ArrayList<>();
   private long dueAtMs;

@@ -218,6 +218,9 @@ public final class Participant implements CallLocker.Listener {
 
   private Vote.@Nullable Refused findRefusal(
       @Nullable ShardTransaction transaction, ShardMessage.LockingCall call) {
+    if (registry.isAbortedDependent(call.txnId())) {
+      return Voter.DEPENDENCY_FAILED;
+    }
     if (call instanceof ShardMessage.Prepare request) {
       String reason = findPrepareRefusalReason(transaction, request);
       if (reason != null) {

@@ -28,7 +28,7 @@ import java.util.List;
  */
 public final class Voter {
 
-  private static final Vote.Refused DEPENDENCY_FAILED =
+  public static final Vote.Refused DEPENDENCY_FAILED =
       new Vote.Refused(
           ErrorCode.ABORTED,
           "aborted the transaction because the previous writer of a key aborted or is in doubt");
@@ -280,6 +280,7 @@ public final class Voter {
   private void abortDependent(ShardTransaction dependent) {
     dependencyAbortCounter.increment();
     if (dependent.getPrepare() == null) {
+      registry.recordAbortedDependent(dependent.getTxnId());
       locks
           .getCallLocker()
           .failTransaction(dependent, DEPENDENCY_FAILED.code(), DEPENDENCY_FAILED.message());

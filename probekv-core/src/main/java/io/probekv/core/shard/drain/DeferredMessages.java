@@ -1,11 +1,10 @@
 package io.probekv.core.shard.drain;
 
+import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.runtime.Loop;
-import io.probekv.protocol.Key;
-import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -15,7 +14,6 @@ import java.util.function.Consumer;
  */
 public final class DeferredMessages {
   private static final long MAX_BYTES = 16 << 20;
-  private static final int MESSAGE_OVERHEAD_BYTES = 512;
 
   public record Entry(int senderId, ShardMessage message) {}
 
@@ -23,24 +21,26 @@ public final class DeferredMessages {
   private final BooleanSupplier isTransferring;
   private final Consumer<Entry> receiver;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-  private long sizeBytes;
+  private final MemoryCharge charge;
 
   public DeferredMessages(Loop loop, BooleanSupplier isTransferring, Consumer<Entry> receiver) {
     this.loop = loop;
+    charge = new MemoryCharge(loop.getMemory());
     this.isTransferring = isTransferring;
     this.receiver = receiver;
   }
 
   /** Returns false if the queue is full. */
   public boolean tryDefer(int senderId, ShardMessage message) {
-    if (sizeBytes >= MAX_BYTES) {
+    long costBytes = Costs.estimateMessage(message);
+    if (charge.getBytes() >= MAX_BYTES || !loop.getMemory().hasRoomFor(costBytes)) {
       return false;
     }
     if (entries.isEmpty()) {
       loop.schedule(1, this::pollTransfer);
     }
     entries.add(new Entry(senderId, message));
-    sizeBytes += MESSAGE_OVERHEAD_BYTES + computePayloadBytes(message);
+    charge.addBytes(costBytes);
     return true;
   }
 
@@ -48,10 +48,10 @@ public final class DeferredMessages {
     if (entries.isEmpty() || isTransferring.getAsBoolean()) {
       return;
     }
+    charge.setBytes(0);
     while (!entries.isEmpty()) {
       receiver.accept(entries.remove());
     }
-    sizeBytes = 0;
   }
 
   private void pollTransfer() {
@@ -59,19 +59,5 @@ public final class DeferredMessages {
     if (!entries.isEmpty()) {
       loop.schedule(1, this::pollTransfer);
     }
-  }
-
-  private static long computePayloadBytes(ShardMessage message) {
-    if (message instanceof ShardMessage.Prepare prepare) {
-      return prepare.writes().stream().mapToLong(Write::getSizeBytes).sum();
-    }
-    if (message instanceof ShardMessage.Acquire acquire) {
-      return computeKeyBytes(acquire.keys());
-    }
-    return message instanceof ShardMessage.ReadSnapshot read ? computeKeyBytes(read.keys()) : 0;
-  }
-
-  private static long computeKeyBytes(List<Key> keys) {
-    return keys.stream().mapToLong(key -> key.getBytes().length).sum();
   }
 }

@@ -1,5 +1,7 @@
 package io.probekv.core.shard.drain;
 
+import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.ShardBroadcast;
@@ -58,6 +60,7 @@ public final class Splitter {
   private final LockService locks;
   private final TransactionRegistry registry;
   private final List<ShardMessage.LockingCall> deferredCalls = new ArrayList<>();
+  private final MemoryCharge deferredCharge;
   private final Interval abortInterval = new Interval(ABORT_REPEAT_MS);
   private ShardCommand.@Nullable Split pendingSplit;
   private Phase phase = Phase.DRAINING;
@@ -77,6 +80,7 @@ public final class Splitter {
   public Splitter(LeaderContext context, Participant participant) {
     this.context = context;
     this.participant = participant;
+    this.deferredCharge = new MemoryCharge(context.loop.getMemory());
     this.locks = participant.getLocks();
     this.registry = locks.getRegistry();
   }
@@ -96,6 +100,10 @@ public final class Splitter {
     }
   }
 
+  public void close() {
+    deferredCharge.setBytes(0);
+  }
+
   public boolean isSplitting() {
     return pendingSplit != null;
   }
@@ -113,10 +121,12 @@ public final class Splitter {
     if (transaction != null && transaction.getMaxSlot() >= pendingSplit.splitSlot()) {
       return false;
     }
-    if (phase == Phase.ABORTING) {
+    long costBytes = Costs.estimateMessage(call);
+    if (phase == Phase.ABORTING || !context.loop.getMemory().hasRoomFor(costBytes)) {
       participant.refuseCall(call, REFUSAL_REASON);
     } else {
       deferredCalls.add(call);
+      deferredCharge.addBytes(costBytes);
     }
     return true;
   }
@@ -209,6 +219,7 @@ public final class Splitter {
     } else if (isDue) {
       phase = Phase.ABORTING;
       deadlineMs = nowMs + ABORT_TIMEOUT_MS;
+      deferredCharge.setBytes(0);
       deferredCalls.forEach(call -> participant.refuseCall(call, REFUSAL_REASON));
       deferredCalls.clear();
     } else if (phase == Phase.ABORTING && abortInterval.tryStart(nowMs)) {
@@ -219,6 +230,7 @@ public final class Splitter {
   private void endAttempt(long nowMs) {
     pendingSplit = null;
     nextAttemptMs = nowMs + RETRY_DELAY_MS;
+    deferredCharge.setBytes(0);
     deferredCalls.forEach(participant::handleLockingCall);
     deferredCalls.clear();
   }

@@ -39,6 +39,8 @@ public final class ShardEnvironment {
   public final ReadBudget readBudget = new ReadBudget();
   public final PairLimit pairLimit = new PairLimit();
   final FeedReadQueue feedReads = new FeedReadQueue();
+  public final PendingReads pendingReads;
+  private int replicaCount = 1;
 
   public ShardEnvironment(
       Loop loop,
@@ -59,6 +61,7 @@ public final class ShardEnvironment {
     this.clockHistory = new ClockHistory(loop, clock);
     this.keyLoader = keyLoader;
     this.delayedProposals = new DelayedProposals(loop);
+    this.pendingReads = new PendingReads(loop.getMemory(), loop.getLoopCount());
   }
 
   /** Returns how far {@link #clock}, which is cached for a turn, is behind after a pause. */
@@ -76,7 +79,17 @@ public final class ShardEnvironment {
     return "refused a read whose values exceed the limit of " + maxBytes + " bytes";
   }
 
+  public void setReplicaCount(int replicaCount) {
+    this.replicaCount = Math.max(1, replicaCount);
+  }
+
+  /** Returns the memory budget, divided equally among the server's replicas. */
+  public long getReplicaShareBytes() {
+    return loop.getMemory().getLimitBytes() / loop.getLoopCount() / replicaCount;
+  }
+
   public void sendResponse(CoordinatorMessage.Response response) {
+    pendingReads.removeRead(response.txnId(), response.waitId());
     loop.send(response.txnId().serverId(), response);
   }
 

@@ -9,6 +9,7 @@ import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's transactions: creates and finds them, and frees everything that they hold. */
 public final class TransactionRegistry {
+  private static final int MAX_ABORTED_DEPENDENTS = 4096;
+
+  private final ObjectLinkedOpenHashSet<TxnId> abortedDependents = new ObjectLinkedOpenHashSet<>();
   private final LeaderContext context;
   private final LockTable<ShardTransaction> table;
   private final CallWaits waits;
@@ -125,6 +129,18 @@ public final class TransactionRegistry {
     context.expiry.releaseKeys(
         transaction.getTxnId(), key -> table.getHeldMode(transaction, key) == null);
     transaction.notifyReleaseListeners();
+  }
+
+  /** Notes why {@code txnId}, which may have no call to answer, has lost its locks. */
+  public void recordAbortedDependent(TxnId txnId) {
+    abortedDependents.add(txnId);
+    if (abortedDependents.size() > MAX_ABORTED_DEPENDENTS) {
+      abortedDependents.removeFirst();
+    }
+  }
+
+  public boolean isAbortedDependent(TxnId txnId) {
+    return abortedDependents.contains(txnId);
   }
 
   /** Sends the coordinators of unanswered calls to look for the next leader. */

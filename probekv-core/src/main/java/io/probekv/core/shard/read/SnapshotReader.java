@@ -60,6 +60,10 @@ public final class SnapshotReader {
   }
 
   public void readSnapshot(ShardMessage.ReadSnapshot read) {
+    if (!environment.pendingReads.tryAddRead(read)) {
+      environment.rejectCall(read, ErrorCode.OVERLOADED, "has no memory for more waiting reads");
+      return;
+    }
     context.clock.observeTimestamp(read.timestamp());
     if (read.mode() == ShardMessage.SnapshotMode.READ_AT) {
       readKeysAt(read, read.timestamp());
@@ -96,7 +100,7 @@ public final class SnapshotReader {
     if (transaction == null
         || transaction.getLockToken() != confirm.lockToken()
         || !transaction.getDependencies().isEmpty()) {
-      environment.rejectCall(confirm, ErrorCode.UNAVAILABLE, LockService.LOCKS_LOST);
+      reportLostLocks(confirm);
       return;
     }
     // The next writer of these keys, under any leader, must commit after everything that this
@@ -129,13 +133,21 @@ public final class SnapshotReader {
   public void awaitDependencies(ShardMessage.AwaitDependencies call) {
     ShardTransaction transaction = registry.findTransaction(call.txnId());
     if (transaction == null || transaction.getLockToken() != call.lockToken()) {
-      environment.rejectCall(call, ErrorCode.UNAVAILABLE, LockService.LOCKS_LOST);
+      reportLostLocks(call);
       return;
     }
     barrier.awaitOutcomes(
         call,
         new ArrayDeque<>(transaction.getDependencies()),
         () -> environment.completeCall(call, context.clock.nextTimestamp()));
+  }
+
+  private void reportLostLocks(ShardMessage.Call call) {
+    if (registry.isAbortedDependent(call.txnId())) {
+      environment.rejectCall(call, ErrorCode.ABORTED, Voter.DEPENDENCY_FAILED.message());
+    } else {
+      environment.rejectCall(call, ErrorCode.UNAVAILABLE, LockService.LOCKS_LOST);
+    }
   }
 
   private void readKeysAt(ShardMessage.ReadSnapshot read, long timestamp) {

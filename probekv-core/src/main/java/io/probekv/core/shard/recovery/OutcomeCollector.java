@@ -37,6 +37,9 @@ public final class OutcomeCollector {
 
   private static final long REPLY_TIMEOUT_MS = 1000;
 
+  /** Excess fences are dropped at this age, and a prepare that is as late is then refused. */
+  private static final int EXCESS_FENCE_AGE_SECONDS = 1;
+
   private final LeaderContext context;
 
   private final IntOpenHashSet pendingShardIds = new IntOpenHashSet();
@@ -51,6 +54,7 @@ public final class OutcomeCollector {
   private int attemptCount;
   private long roundPeriodMs = ROUND_PERIOD_MS;
   private long nextAttemptMs;
+  private long proposedMinStartTimestamp;
 
   public OutcomeCollector(LeaderContext context) {
     this.context = context;
@@ -61,6 +65,7 @@ public final class OutcomeCollector {
   }
 
   public void tick() {
+    dropExcessFences();
     long nowMs = context.loop.getMonotonicMs();
     if (nowMs >= nextAttemptMs && unsentShardIds.isEmpty()) {
       nextAttemptMs = nowMs + REPLY_TIMEOUT_MS;
@@ -69,6 +74,17 @@ public final class OutcomeCollector {
     for (int i = 0; i < MAX_QUERIES_PER_TICK && !unsentShardIds.isEmpty(); i++) {
       sendQuery(unsentShardIds.popInt());
       nextAttemptMs = nowMs + REPLY_TIMEOUT_MS;
+    }
+  }
+
+  /** A refusal logs a fence too, so no refusal can bound them. */
+  private void dropExcessFences() {
+    long timestamp = context.environment.clockHistory.getTimestamp(EXCESS_FENCE_AGE_SECONDS);
+    if (timestamp > proposedMinStartTimestamp
+        && context.state.getTransactions().estimateFenceBytes()
+            > context.environment.getReplicaShareBytes() / 8) {
+      proposedMinStartTimestamp = timestamp;
+      context.log.appendLazily(new ShardCommand.RaiseMinStartTimestamp(timestamp));
     }
   }
 

@@ -33,6 +33,8 @@ public final class LoggedTransactions {
   private static final Vote.Refused TOO_OLD_VOTE =
       new Vote.Refused(ErrorCode.UNAVAILABLE, "received the prepare too late");
 
+  private static final long FENCE_BYTES = 256;
+
   private final int shardId;
   private final OutcomeLedger ledger;
   private final Map<TxnId, PreparedTransaction> prepared = new LinkedHashMap<>();
@@ -65,6 +67,11 @@ public final class LoggedTransactions {
 
   public long countRetainedOutcomes() {
     return ledger.countCommits() + fences.size();
+  }
+
+  /** Estimates the heap of the fences, and of their copy in a checkpoint. */
+  public long estimateFenceBytes() {
+    return fences.size() * FENCE_BYTES;
   }
 
   public boolean hasPrepareWithTtl() {
