@@ -71,7 +71,7 @@ final class EarlyReleaseTest extends TwoShardFixture {
 
     assertThat(commits).map(this::awaitErrorCode).containsOnly(ErrorCode.ABORTED);
     assertThat(awaitErrorCode(unprepared.commit(createPut(firstKey, "5"))))
-        .isEqualTo(ErrorCode.UNAVAILABLE);
+        .isEqualTo(ErrorCode.ABORTED);
     assertThat(readBothKeys()).containsExactly("0", "0");
   }
 
@@ -80,8 +80,7 @@ final class EarlyReleaseTest extends TwoShardFixture {
     CompletableFuture<Reply> commit = readUncommitted("1").commit();
     simulator.runForMs(50);
     abortWriter();
-
-    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(awaitErrorCode(commit)).isEqualTo(ErrorCode.ABORTED);
   }
 
   @Test
