@@ -82,9 +82,14 @@ The others still reported the loss and accepted it, so the returning copy was ov
 two tests in `AcceptLossTest` lost a commit that way. A loss is now reported and accepted only while every member has replied within 3 s.
 An acceptance is not withdrawn if a member stops afterwards.
 
+## Server ids that no map has
+
+Found by reading: a resumed placement group gave out the id of a removed or forgotten server again. It now skips 100 server ids, at cluster version 2.
+`AcceptLossTest.placementGroupDoesNotReuseAServerIdThatNoMapHas` fails without that.
+
 ## Limits
 
-- A placement group that is rebuilt from the maps can reuse the id of a removed server, if that was the highest.
-- A server that joined just before the loss, is in no other server's map, and is down for the 10 s, is forgotten.
+A server that joined just before the loss, is in no other server's map, and is down for the 10 s, is forgotten, and must join again on an empty directory. No running process has a record of it,
+so none can wait for it. On its return, it cannot be told from a server whose join and removal were both lost.
 
 [last-copy.md](last-copy.md), [surviving-child.md](surviving-child.md) and [unknown-lost-child.md](unknown-lost-child.md) removed the others.

@@ -9,6 +9,6 @@
 
 **Cost.** On a shard that has accepted a loss, a transaction with the child of any later split can get a retryable `ABORTED` until the map has arrived.
 
-**Limit.** The map is sent once. If all three messages are lost, the second case remains.
+**Lost messages.** At first the map was sent only once. It is now also sent to any server whose reply to a refresh still shows the resumed parent unsplit.
 
 **Tests.** `AcceptLossTest.parentRefusesACommitWithALostChildThatItsMapLacks` and `lostSplitIsRepeatedIfOnlyTheMapOfANonMemberHasTheChild`.

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two disks of a group are lost after its third replica has missed some entries. */
 final class AcceptLossTest extends TwoShardFixture {
@@ -171,8 +173,9 @@ final class AcceptLossTest extends TwoShardFixture {
     assertThat(observer.getShard(2).getEndSlot()).isEqualTo(secondKey.getSlot());
   }
 
-  @Test
-  void lostSplitIsRepeatedIfOnlyTheMapOfANonMemberHasTheChild() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostSplitIsRepeatedIfOnlyTheMapOfANonMemberHasTheChild(boolean isFirstMapLost) {
     assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
     simulator.runForMs(500);
     SimServer survivor = listFollowers(1).get(0);
@@ -186,9 +189,17 @@ final class AcceptLossTest extends TwoShardFixture {
             victims.get(0).getId(),
             observer.getId(),
             new PlacementMessage.KnownShards(List.of(child))));
+    Runnable resume =
+        network.addFilter(
+            sent ->
+                !(isFirstMapLost
+                    && sent.from() == observer.getId()
+                    && sent.message() instanceof PlacementMessage.FullMap));
+
     destroyDisks(victims, survivor);
     acceptLosses();
     simulator.runForMs(10_000);
+    resume.run();
     assertThat(awaitValues(beginTransaction(observer).readKeys(firstKey))).containsExactly("1");
   }
 
@@ -433,6 +444,23 @@ final class AcceptLossTest extends TwoShardFixture {
           .hasSize(4)
           .doesNotHaveDuplicates();
     }
+  }
+
+  @Test
+  void placementGroupDoesNotReuseAServerIdThatNoMapHas() {
+    SimServer survivor = listFollowers(0).get(0);
+    List<SimServer> victims = stopSurvivor(0, survivor);
+    int removedId = joinServer("a", "first:7400");
+    assertThat(sendRequest(new ClusterRequest.SetServerState(removedId, ServerState.REMOVING)))
+        .isEqualTo(OK);
+    simulator.runForMs(20_000);
+    assertThat(victims).allMatch(server -> server.getMap().findServer(removedId) == null);
+
+    destroyDisks(victims, survivor);
+    acceptLosses();
+    simulator.runForMs(10_000);
+
+    assertThat(joinServer("a", "second:7400")).isGreaterThan(removedId);
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.Since;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +31,9 @@ public final class PlacementGroup implements StateMachine {
   /** A server that is further behind gets the whole map. */
   private static final int MAX_RETAINED_DELTAS = 512;
 
+  /** Exceeds the ids that a lost log may have given to servers that no map shows. */
+  private static final int SKIPPED_SERVER_ID_COUNT = 100;
+
   /** Exceeds the ids that a lost log may have reserved for splits that no map shows yet. */
   private static final int SKIPPED_SHARD_ID_COUNT = 1000;
 
@@ -39,7 +43,7 @@ public final class PlacementGroup implements StateMachine {
   private static final byte[] STATE_KEY =
       StoreKeys.encodeMetadataKey(PLACEMENT_GROUP_ID, DIRECTORY + "/state");
   private static final Codec<State> STATE_CODEC = Codec.of(State.class);
-  private static final Codec<Command> COMMAND_CODEC = Codec.of(Command.class);
+  static final Codec<Command> COMMAND_CODEC = Codec.of(Command.class);
 
   /**
    * The checkpointed state. The initial counts set the number of shards that a grown cluster needs.
@@ -52,7 +56,11 @@ public final class PlacementGroup implements StateMachine {
       int initialServerCount,
       int initialShardCount) {}
 
-  private record Command(int clusterVersion, MapDelta delta, int nextShardId) {}
+  record Command(
+      int clusterVersion,
+      MapDelta delta,
+      int nextShardId,
+      @Since(ClusterVersions.SECOND) int skippedServerIdCount) {}
 
   private final Loop loop;
   private final ReplicatedLog log;
@@ -77,9 +85,7 @@ public final class PlacementGroup implements StateMachine {
     this.settings = settings;
     this.serverMap = serverMap;
     this.activeVersion = activeVersion;
-    state =
-        STATE_CODEC.decode(
-            Objects.requireNonNull(store.get(STATE_KEY), "the store holds no placement state"));
+    state = readState(store);
     activeVersion.raiseTo(state.clusterVersion());
   }
 
@@ -95,7 +101,12 @@ public final class PlacementGroup implements StateMachine {
             map.shards().size()));
   }
 
-  private static StoreBatch createBatch(State state) {
+  static State readState(Store store) {
+    return STATE_CODEC.decode(
+        Objects.requireNonNull(store.get(STATE_KEY), "the store holds no placement state"));
+  }
+
+  static StoreBatch createBatch(State state) {
     return writer -> writer.put(STATE_KEY, STATE_CODEC.encode(state));
   }
 
@@ -210,7 +221,10 @@ public final class PlacementGroup implements StateMachine {
   }
 
   private void proposeDelta(int clusterVersion, MapDelta delta, int nextShardId) {
-    log.propose(COMMAND_CODEC.encode(new Command(clusterVersion, delta, nextShardId)));
+    int skippedCount =
+        recovery != null && clusterVersion >= ClusterVersions.SECOND ? SKIPPED_SERVER_ID_COUNT : 0;
+    log.propose(
+        COMMAND_CODEC.encode(new Command(clusterVersion, delta, nextShardId, skippedCount)));
   }
 
   @Override
@@ -228,18 +242,7 @@ public final class PlacementGroup implements StateMachine {
               + " does not follow "
               + getMap().version());
     }
-    int nextServerId =
-        delta.servers().stream()
-            .mapToInt(server -> server.id() + 1)
-            .reduce(state.nextServerId(), Math::max);
-    state =
-        new State(
-            Math.max(state.clusterVersion(), command.clusterVersion()),
-            getMap().withVersion(delta.version() - 1).applyDeltas(List.of(delta)),
-            nextServerId,
-            command.nextShardId(),
-            state.initialServerCount(),
-            state.initialShardCount());
+    state = computeNextState(state, command);
     if (recentDeltas.size() == MAX_RETAINED_DELTAS) {
       recentDeltas.removeFirst();
     }
@@ -256,6 +259,21 @@ public final class PlacementGroup implements StateMachine {
     if (onApplied != null) {
       loop.runAtTurnEnd(onApplied);
     }
+  }
+
+  static State computeNextState(State state, Command command) {
+    MapDelta delta = command.delta();
+    int nextServerId =
+        delta.servers().stream()
+            .mapToInt(server -> server.id() + 1)
+            .reduce(state.nextServerId(), Math::max);
+    return new State(
+        Math.max(state.clusterVersion(), command.clusterVersion()),
+        state.map().withVersion(delta.version() - 1).applyDeltas(List.of(delta)),
+        nextServerId + command.skippedServerIdCount(),
+        command.nextShardId(),
+        state.initialServerCount(),
+        state.initialShardCount());
   }
 
   @Override

@@ -45,6 +45,18 @@ public final class ServerMap {
     }
   }
 
+  /** Repeats {@link #sendMapToResumedShards} to a server that still lacks the child. */
+  public void handleKnownShards(int from, PlacementMessage.KnownShards reply) {
+    mergeGroups(reply.shards());
+    if (reply.shards().stream()
+        .anyMatch(
+            shard ->
+                LossEpochs.isAfterLoss(shard.term())
+                    && shard.endSlot() > map.findShard(shard.firstSlot()).endSlot())) {
+      loop.send(from, new PlacementMessage.FullMap(map));
+    }
+  }
+
   public void handleFetchShards(int from, PlacementMessage.FetchShards request) {
     List<ShardInfo> shards = new ArrayList<>();
     for (int slot = request.firstSlot(); slot < Math.min(request.endSlot(), Key.SLOT_COUNT); ) {
