@@ -326,7 +326,7 @@ final class AcceptLossTest extends TwoShardFixture {
     checkShardWaitsForAcceptance(0, victims);
     acceptLosses();
     checkSecondKeyStartsEmpty();
-    assertThat(joinServer("a", "first:7400")).isEqualTo(7);
+    assertThat(joinServer("a", "first:7400")).isEqualTo(107);
   }
 
   @Test
@@ -435,7 +435,7 @@ final class AcceptLossTest extends TwoShardFixture {
     acceptLosses();
     cluster.waitUntilHealthy();
 
-    assertThat(joinServer("a", "second:7400")).isEqualTo(firstJoinedId + 1);
+    assertThat(joinServer("a", "second:7400")).isEqualTo(firstJoinedId + 101);
     splitAt(key.getSlot() + 1);
     for (SimServer server : cluster.getServers()) {
       assertThat(server.getMap().servers()).hasSize(8);
