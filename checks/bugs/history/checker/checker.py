@@ -359,6 +359,12 @@ def encode_detail(detail):
     return [encode_detail(element) for element in detail] if isinstance(detail, (list, tuple)) else detail
 
 
+def reports_kill(event):
+    """An idempotent call names its own error inside OUTCOME_UNKNOWN, because another copy may commit."""
+    return event["outcome"] == "KILLED" or (
+        event["outcome"] == UNKNOWN and event["kind"] == "idempotent" and "this one failed with KILLED" in event["result"])
+
+
 class Checker:
     def __init__(self, events):
         self.events = collections.defaultdict(list)
@@ -592,12 +598,12 @@ class Checker:
             applied = [prefix + index for prefix in event["prefixes"] for index in "01" if prefix + index in self.final]
             expected = [event["result"] + index for index in "01"] if event["outcome"] == "OK" else []
             self.require("KILL_OUTCOME", applied == expected or (event["outcome"] == UNKNOWN and len(applied) == 2), (event, applied))
-            if event["outcome"] == "KILLED":
+            if reports_kill(event):
                 self.require("KILL_OUTCOME", any(kill["prefix"] == event["prefixes"][-1] for kill in self.events["kill"]), event)
         for kill in self.events["kill"]:
             if kill["exit_code"] == 0:
                 target = targets[kill["prefix"]]
-                is_reported = target["outcome"] == "KILLED" and target["prefixes"][-1] == kill["prefix"]
+                is_reported = reports_kill(target) and target["prefixes"][-1] == kill["prefix"]
                 self.notes[f"killed transactions, reported as KILLED={is_reported}"] += 1
                 self.require("KILLED", kill["prefix"] + "0" not in self.final and (is_reported or self.find_faults(target["start"], target["end"])), (kill, target))
 
