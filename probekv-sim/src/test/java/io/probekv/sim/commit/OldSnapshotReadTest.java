@@ -2,6 +2,7 @@ package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
@@ -43,8 +44,26 @@ class OldSnapshotReadTest extends TwoShardFixture {
 
   @Test
   void simultaneousScansAreSpreadOverTime() {
+    List<CompletableFuture<Reply>> pages = startOldScans(20, 200);
+    simulator.runForMs(50);
+
+    assertThat(pages).filteredOn(CompletableFuture::isDone).hasSizeLessThan(10);
+    pages.forEach(page -> assertThat(cluster.awaitReply(page)).isInstanceOf(TxnReply.Page.class));
+  }
+
+  @Test
+  void scanThatWaitsTooLongReportsOverload() {
+    List<Reply> replies = startOldScans(1000, 350).stream().map(cluster::awaitReply).toList();
+
+    assertThat(replies)
+        .filteredOn(Reply.Failure.class::isInstance)
+        .map(SimTransaction::getErrorCode)
+        .containsOnly(ErrorCode.OVERLOADED);
+  }
+
+  private List<CompletableFuture<Reply>> startOldScans(int scanCount, int commitCount) {
     List<SimConnection> connections =
-        Stream.generate(() -> observer.openConnection(0)).limit(20).toList();
+        Stream.generate(() -> observer.openConnection(0)).limit(scanCount).toList();
     for (SimConnection connection : connections) {
       awaitValues(
           connection.sendRequest(
@@ -54,18 +73,13 @@ class OldSnapshotReadTest extends TwoShardFixture {
         IntStream.range(0, 1000)
             .mapToObj(i -> createAdd(Key.of("{" + firstKey + "}" + i), 1))
             .toArray(Write[]::new);
-    for (int i = 0; i < 200; i++) {
+    for (int i = 0; i < commitCount; i++) {
       assertThat(cluster.awaitReply(beginTransaction(coordinator).commit(adds))).isEqualTo(OK);
     }
     TxnRequest scan =
         new TxnRequest.Scan(1, null, Key.of("{" + firstKey + "}absent"), new byte[0], 1);
 
-    List<CompletableFuture<Reply>> pages =
-        connections.stream().map(connection -> connection.sendRequest(scan)).toList();
-    simulator.runForMs(50);
-
-    assertThat(pages).filteredOn(CompletableFuture::isDone).hasSizeLessThan(10);
-    pages.forEach(page -> assertThat(cluster.awaitReply(page)).isInstanceOf(TxnReply.Page.class));
+    return connections.stream().map(connection -> connection.sendRequest(scan)).toList();
   }
 
   private List<SimTransaction> beginOldReaders(int readerCount) {

@@ -6,6 +6,7 @@ import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.leader.ShardEnvironment;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -15,9 +16,14 @@ import java.util.function.BooleanSupplier;
 public final class HistoryReadQueue {
   private static final int MAX_DEFERRED_READS = 1024;
 
+  /** After 10 s without an answer, the coordinator would report the shard as unreachable. */
+  private static final long TIMEOUT_MS = 8000;
+
+  private record DeferredRead(ShardMessage.Call call, Runnable retry, long deadlineMs) {}
+
   private final ShardEnvironment environment;
   private final ShardData data;
-  private final Map<CallId, Runnable> deferredReads = new LinkedHashMap<>();
+  private final Map<CallId, DeferredRead> deferredReads = new LinkedHashMap<>();
   private final Counter visitedVersionCounter;
 
   public HistoryReadQueue(LeaderContext context) {
@@ -43,7 +49,8 @@ public final class HistoryReadQueue {
       environment.readBudget.chargeVersions(versionCount);
       visitedVersionCounter.increment((double) versionCount);
     } else if (deferredReads.size() < MAX_DEFERRED_READS) {
-      deferredReads.put(callId, retry);
+      deferredReads.put(
+          callId, new DeferredRead(call, retry, environment.loop.getMonotonicMs() + TIMEOUT_MS));
     } else {
       environment.rejectCall(
           call,
@@ -54,7 +61,20 @@ public final class HistoryReadQueue {
 
   public void resumeReads() {
     while (!deferredReads.isEmpty() && environment.readBudget.canVisitVersions()) {
-      Objects.requireNonNull(deferredReads.remove(deferredReads.keySet().iterator().next())).run();
+      Objects.requireNonNull(deferredReads.remove(deferredReads.keySet().iterator().next()))
+          .retry()
+          .run();
+    }
+    for (Iterator<DeferredRead> reads = deferredReads.values().iterator(); reads.hasNext(); ) {
+      DeferredRead read = reads.next();
+      if (read.deadlineMs() > environment.loop.getMonotonicMs()) {
+        return;
+      }
+      reads.remove();
+      environment.rejectCall(
+          read.call(),
+          ErrorCode.OVERLOADED,
+          "was busy with other reads of old snapshots for " + TIMEOUT_MS + " ms");
     }
   }
 }
