@@ -28,6 +28,7 @@ import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
@@ -179,6 +180,11 @@ public final class ShardHost {
       leader.getFeed().handleRequest(request, onReply);
     } else {
       int leaderId = shard == null ? environment.router.getLeader(shardId) : shard.getLeaderId();
+      if (request instanceof FeedRequest.Read read
+          && leaderId != 0
+          && environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND) {
+        environment.loop.send(leaderId, new ShardMessage.ReportFeedReader(shardId, read.leaseId()));
+      }
       onReply.accept(new ClusterReply.Feed(new FeedReply.Redirect(leaderId)));
     }
   }

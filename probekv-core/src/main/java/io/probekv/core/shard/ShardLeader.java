@@ -134,6 +134,8 @@ final class ShardLeader {
       scans.retainSnapshot(retain);
     } else if (message instanceof ShardMessage.SetSnapshotLease lease) {
       scans.setLease(lease);
+    } else if (message instanceof ShardMessage.ReportFeedReader report) {
+      context.feed.recordRedirectedReader(report.leaseId());
     } else if (message instanceof ShardMessage.FindLeader find) {
       context.environment.sendLocation(
           senderId,

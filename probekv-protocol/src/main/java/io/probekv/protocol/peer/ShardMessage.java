@@ -273,6 +273,11 @@ public sealed interface ShardMessage extends PeerMessage {
     public static final long DURATION_MS = 120_000;
   }
 
+  /** The sender has redirected a feed reader, which may be unable to connect to the leader. */
+  @Tag(114)
+  @Since(ClusterVersions.SECOND)
+  record ReportFeedReader(int shardId, @Fixed long leaseId) implements ShardMessage {}
+
   /**
    * Reads from the snapshot that the call {@code pinWaitId} pinned on the receiver, which need not
    * lead any more.

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 public final class SimClusterClients {
   private final SimCluster cluster;
   private final SimLoop clientLoop;
+  private int unreachableServerId;
 
   public SimClusterClients(SimCluster cluster) {
     this.cluster = cluster;
@@ -22,6 +23,11 @@ public final class SimClusterClients {
 
   public ProbeKvClient createClient(ClusterMap map) {
     return new SimClient(clientLoop, map, this::openLink).getClient();
+  }
+
+  /** Refuses the clients' new connections to {@code serverId}, or to none if it is 0. */
+  public void setUnreachableServer(int serverId) {
+    unreachableServerId = serverId;
   }
 
   /** Runs the simulation until {@code call} ends, and returns its result or throws its failure. */
@@ -35,6 +41,7 @@ public final class SimClusterClients {
         cluster.getServers().stream()
             .filter(server -> address.equals(server.getAddress()))
             .reduce((earlier, later) -> later)
+            .filter(server -> server.getId() != unreachableServerId)
             .map(server -> server.openConnection(0))
             // The map lists a joining server before its process starts.
             .orElseGet(() -> SimConnection.createRefused(cluster.getSimulator()));

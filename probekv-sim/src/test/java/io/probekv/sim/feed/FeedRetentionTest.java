@@ -64,6 +64,24 @@ final class FeedRetentionTest extends FeedFixture {
     assertThat(pollCommits(subscription, 6000)).hasSize(commitCount);
   }
 
+  @Test
+  void consumerThatCannotReachALeaderLosesNoCommit() {
+    setRetention(RETENTION);
+    String cursor = subscribe(FeedOptions.DEFAULT).getStartCursor().toString();
+    clients.setUnreachableServer(getLeader(1).getId());
+    Subscription subscription =
+        clients.awaitResult(
+            clients
+                .createClient(cluster.getMap())
+                .subscribeAsync(FeedOptions.DEFAULT.withCursor(cursor)));
+    commitWrites(createAdd(firstKey, 1));
+    assertThat(pollCommits(subscription, 2 * RETENTION.toMillis())).isEmpty();
+
+    clients.setUnreachableServer(0);
+
+    assertThat(pollCommits(subscription, 6000)).hasSize(1);
+  }
+
   private void restartWithLaterClocks() {
     cluster.getServers().forEach(SimServer::kill);
     simulator.runForMs(2 * RETENTION.toMillis());

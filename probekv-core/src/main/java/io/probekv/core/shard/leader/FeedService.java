@@ -164,16 +164,11 @@ public final class FeedService {
         return;
       }
       proposeRetention(lease.leaseId(), lease.isHeld() ? FeedRequest.LEASE_DURATION_MS : 0);
-    } else if (feed.isRecording()
-        && appliedCommandCount == proposedCommandCount
-        && closeInterval.tryStart(environment.loop.getMonotonicMs())) {
-      proposeCommand(
-          new ShardCommand.CloseTimestamp(environment.clock.nextTimestamp(), hasStalledReader),
-          () -> {});
-      hasStalledReader = false;
+    } else {
+      closeTimestampIfDue();
     }
-    if (request instanceof FeedRequest.Read read && isOlder(read.leaseId(), LEASE_RENEWAL_MS)) {
-      proposeRetention(read.leaseId(), FeedRequest.LEASE_DURATION_MS);
+    if (request instanceof FeedRequest.Read read) {
+      renewLeaseIfDue(read.leaseId());
     }
     waiters.add(
         new Waiter(
@@ -182,6 +177,32 @@ public final class FeedService {
             proposedCommandCount,
             environment.loop.getMonotonicMs() + WAIT_TIMEOUT_MS));
     answerWaiters();
+  }
+
+  /**
+   * Keeps the entries and the lease {@code leaseId} for a reader that may not reach this server.
+   */
+  public void recordRedirectedReader(long leaseId) {
+    hasStalledReader = true;
+    closeTimestampIfDue();
+    renewLeaseIfDue(leaseId);
+  }
+
+  private void closeTimestampIfDue() {
+    if (feed.isRecording()
+        && appliedCommandCount == proposedCommandCount
+        && closeInterval.tryStart(environment.loop.getMonotonicMs())) {
+      proposeCommand(
+          new ShardCommand.CloseTimestamp(environment.clock.nextTimestamp(), hasStalledReader),
+          () -> {});
+      hasStalledReader = false;
+    }
+  }
+
+  private void renewLeaseIfDue(long leaseId) {
+    if (isOlder(leaseId, LEASE_RENEWAL_MS)) {
+      proposeRetention(leaseId, FeedRequest.LEASE_DURATION_MS);
+    }
   }
 
   public void tick() {
