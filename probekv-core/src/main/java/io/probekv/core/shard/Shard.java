@@ -321,6 +321,9 @@ public final class Shard implements StateMachine {
   }
 
   private void deliverMessage(int senderId, ShardMessage message) {
+    if (message instanceof ShardMessage.SetSnapshotLease lease) {
+      state.getData().getRetainedSnapshots().recordLease(lease);
+    }
     if (leader != null) {
       leader.handleMessage(senderId, message);
       return;

@@ -26,6 +26,7 @@ import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.client.SimClusterClients;
+import io.probekv.sim.cluster.SimConnection;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
 import java.nio.charset.StandardCharsets;
@@ -190,6 +191,22 @@ final class ScanRestartTest extends StripeFixture {
     restartServers();
 
     assertThat(scan.readAllPages()).hasSizeGreaterThan(KEY_COUNT / 2);
+  }
+
+  @Test
+  void scanThatEndsDuringAFailoverReleasesItsSnapshot() {
+    SimServer leader = getLeader(counter);
+    SimConnection connection = cluster.openConnection(leader.getId() % 3 + 1);
+    TxnRequest.Scan scan = new TxnRequest.Scan(1, TxnOptions.READ_ONLY, Key.of(""), new byte[0], 1);
+    cluster.awaitReply(connection.sendRequest(new TxnRequest.LongScan(scan, 0)));
+    simulator.runForMs(500);
+    assertThat(countRetainedSnapshots()).isEqualTo(12);
+
+    leader.kill();
+    cluster.awaitReply(connection.sendRequest(new TxnRequest.Rollback(1)));
+    simulator.runForMs(5000);
+
+    assertThat(countRetainedSnapshots()).isZero();
   }
 
   @Test

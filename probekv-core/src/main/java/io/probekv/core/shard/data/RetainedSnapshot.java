@@ -1,6 +1,7 @@
 package io.probekv.core.shard.data;
 
 import io.probekv.protocol.StripedKey;
+import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Since;
@@ -24,6 +25,10 @@ public record RetainedSnapshot(
     @Since(value = ClusterVersions.SECOND, ignorable = true) long leaseId) {
   boolean hasSlot(int slot) {
     return firstSlot <= slot && slot < endSlot;
+  }
+
+  public boolean matchesLease(ShardMessage.SetSnapshotLease lease) {
+    return timestamp == lease.timestamp() && (leaseId == lease.leaseId() || leaseId == 0);
   }
 
   /** Returns whether it is complete, and has those slots at {@code readTimestamp}. */

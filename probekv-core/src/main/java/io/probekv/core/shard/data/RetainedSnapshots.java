@@ -7,6 +7,7 @@ import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.core.storage.StoreWriter;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.Codec;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,6 +53,9 @@ public final class RetainedSnapshots {
 
     /** At most the time since the last logged renewal. It is not stored. */
     long leaseAgeMs;
+
+    /** The last one that this replica received. No leader may have received it. */
+    ShardMessage.@Nullable SetSnapshotLease lastLease;
 
     Entry(RetainedSnapshot snapshot) {
       this.snapshot = snapshot;
@@ -146,6 +150,18 @@ public final class RetainedSnapshots {
     for (Entry entry : entries) {
       entry.leaseAgeMs += elapsedMs;
     }
+  }
+
+  public void recordLease(ShardMessage.SetSnapshotLease lease) {
+    for (Entry entry : entries) {
+      if (entry.snapshot.matchesLease(lease)) {
+        entry.lastLease = lease;
+      }
+    }
+  }
+
+  public ShardMessage.@Nullable SetSnapshotLease getLastLease(long id) {
+    return Objects.requireNonNull(findEntry(id)).lastLease;
   }
 
   public void resetLeaseAge(long id) {

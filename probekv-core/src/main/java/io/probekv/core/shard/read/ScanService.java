@@ -86,12 +86,17 @@ public final class ScanService {
     data = context.state.getData();
     retainedSnapshots = data.getRetainedSnapshots();
     leadershipTimestamp = context.clock.getLatestTimestamp();
-    retainedSnapshots
-        .listSnapshots()
-        .forEach(
-            snapshot ->
-                grantLease(
-                    snapshot, SUSPENSION_DELAY_MS, retainedSnapshots.getLeaseAgeMs(snapshot.id())));
+    retainedSnapshots.listSnapshots().forEach(this::inheritLease);
+  }
+
+  private void inheritLease(RetainedSnapshot snapshot) {
+    ShardMessage.SetSnapshotLease last = retainedSnapshots.getLastLease(snapshot.id());
+    long ageMs =
+        last == null || last.isHeld()
+            ? retainedSnapshots.getLeaseAgeMs(snapshot.id())
+            : ShardMessage.SetSnapshotLease.DURATION_MS;
+    grantLease(
+        snapshot, last != null && last.isSuspended() ? 0 : SUSPENSION_DELAY_MS - ageMs, ageMs);
   }
 
   public void pinSnapshot(ShardMessage.PinSnapshot pin) {
@@ -408,8 +413,7 @@ public final class ScanService {
 
   public void setLease(ShardMessage.SetSnapshotLease lease) {
     for (RetainedSnapshot snapshot : retainedSnapshots.listSnapshots()) {
-      if (snapshot.timestamp() == lease.timestamp()
-          && (snapshot.leaseId() == lease.leaseId() || snapshot.leaseId() == 0)) {
+      if (snapshot.matchesLease(lease)) {
         if (lease.isHeld()) {
           renewLease(snapshot, lease.isSuspended() ? 0 : SUSPENSION_DELAY_MS);
         } else {
