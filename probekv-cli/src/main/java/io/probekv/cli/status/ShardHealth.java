@@ -1,8 +1,8 @@
 package io.probekv.cli.status;
 
-import io.probekv.protocol.cluster.PossibleLosses;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.PossibleLosses;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.cluster.ShardInfo;
@@ -100,8 +100,8 @@ public record ShardHealth(
         .filter(status -> voters.contains(status.serverId()))
         .map(ReplicaStatus::possibleLoss)
         .filter(Objects::nonNull)
-// A restarted replica does not know that the loss has grown.
-.max(Comparator.comparing(PossibleLosses::hasGrown))
+        // A restarted replica does not know that the loss has grown.
+        .max(Comparator.comparing(PossibleLosses::hasGrown))
         .orElse(null);
   }
 

@@ -110,10 +110,18 @@ public sealed interface PlacementMessage extends PeerMessage {
   /**
    * The placement leader's answer to a {@link ServerReport}, with the changes that the server
    * lacks.
+   *
+   * @param downtimes those of the silent servers, if the receiver could become the next leader
    */
   @Tag(165)
-  record ReportAccepted(List<MapDelta> deltas, List<SlowServer> slowServers)
+  record ReportAccepted(
+      List<MapDelta> deltas,
+      List<SlowServer> slowServers,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) List<Downtime> downtimes)
       implements PlacementMessage {}
+
+  /** The part of a silent server's rebuild delay that has passed. */
+  record Downtime(int serverId, long durationMs) {}
 
   /** The sender does not lead the placement group, and knows this about it. */
   @Tag(166)

@@ -51,6 +51,31 @@ class RebuildTest {
   }
 
   @Test
+  void changesOfThePlacementLeaderDoNotRestartTheRebuildDelay() {
+    PlacementFixture fixture = new PlacementFixture(1, 9, 9);
+    fixture.payments.setRate(0);
+    fixture.cluster.getServer(2).kill();
+    assertThat(fixture.countReplicas(2)).isPositive();
+    for (int round = 0; round < 4; round++) {
+      fixture.simulator.runForMs(REBUILD_DELAY_MS - 2_000);
+      ReplicaStatus leader = fixture.cluster.findLeaderStatus(0);
+      fixture
+          .cluster
+          .getServer(leader.serverId())
+          .getNode(0)
+          .handleMessage(
+              6,
+              new PlacementMessage.TransferLeader(
+                  0, leader.term(), leader.followers().get(0).serverId()));
+      fixture.waitUntil(
+          "the transfer",
+          1_500,
+          () -> fixture.cluster.getMap().placementGroup().term() > leader.term());
+    }
+    assertThat(fixture.countReplicas(2)).isZero();
+  }
+
+  @Test
   void lossOfMostOfAZoneAndItsGradualReturnStartNoRebuild() {
     PlacementFixture fixture = new PlacementFixture(2, 12, 24);
     List<SimServer> lost =

@@ -75,6 +75,9 @@ final class ServerPlacement {
   void handleMessage(int from, PlacementMessage message) {
     if (message instanceof PlacementMessage.ReportAccepted accepted) {
       client.handleAccepted(from, accepted);
+      if (group != null) {
+        group.setDowntimes(accepted.downtimes());
+      }
     } else if (message instanceof PlacementMessage.FetchMap request) {
       serverMap.handleFetchMap(from, request);
     } else if (message instanceof PlacementMessage.FullMap reply) {

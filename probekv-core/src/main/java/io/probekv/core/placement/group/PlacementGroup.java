@@ -17,6 +17,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage.Downtime;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Since;
@@ -68,6 +69,7 @@ public final class PlacementGroup implements StateMachine {
   private final ServerMap serverMap;
   private final ActiveVersion activeVersion;
   private final ArrayDeque<MapDelta> recentDeltas = new ArrayDeque<>();
+  private List<Downtime> downtimes = List.of();
   private State state;
   private @Nullable PlacementLeader leader;
   private @Nullable MapRecovery recovery;
@@ -276,13 +278,18 @@ public final class PlacementGroup implements StateMachine {
         state.initialShardCount());
   }
 
+  /** Keeps the leader's latest {@code reportedDowntimes}, in case this replica succeeds it. */
+  public void setDowntimes(List<Downtime> reportedDowntimes) {
+    downtimes = reportedDowntimes;
+  }
+
   @Override
   public void onLeadershipGained() {
     if (getMap().version() < getEpochVersion()) {
       recovery = new MapRecovery(loop, serverMap, getMap());
     } else {
       recovery = null;
-      leader = new PlacementLeader(loop, this, settings);
+      leader = new PlacementLeader(loop, this, settings, downtimes);
     }
   }
 

@@ -19,6 +19,7 @@ import io.probekv.protocol.cluster.MapDelta;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage.Downtime;
 import io.probekv.protocol.peer.PlacementMessage.ForwardedReply;
 import io.probekv.protocol.peer.PlacementMessage.ForwardedRequest;
 import io.probekv.protocol.peer.PlacementMessage.FullMap;
@@ -49,11 +50,13 @@ public final class PlacementLeader {
   private final Map<Integer, Long> deletionMsByServer = new TreeMap<>();
   private long lastPlanMs;
 
-  PlacementLeader(Loop loop, PlacementGroup group, PlacementSettings settings) {
+  PlacementLeader(
+      Loop loop, PlacementGroup group, PlacementSettings settings, List<Downtime> downtimes) {
     this.loop = loop;
     this.group = group;
     this.settings = settings;
     reports = new ReportTable(loop, settings);
+    reports.inheritDowntimes(group.getMap(), downtimes);
     actions = new ActionTable(loop, reports, settings);
     loadPlanner = new LoadPlanner(loop, reports, actions, settings);
     lastPlanMs = loop.getMonotonicMs();
@@ -83,7 +86,10 @@ public final class PlacementLeader {
     }
     loop.send(
         from,
-        new ReportAccepted(deltas == null ? List.of() : deltas, loadPlanner.getSlowServers()));
+        new ReportAccepted(
+            deltas == null ? List.of() : deltas,
+            loadPlanner.getSlowServers(),
+            map.placementGroup().hasMember(from) ? reports.listDowntimes() : List.of()));
   }
 
   public void handleRequest(int from, ForwardedRequest forwarded) {

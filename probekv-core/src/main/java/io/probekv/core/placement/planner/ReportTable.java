@@ -9,6 +9,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage.Downtime;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
 import io.probekv.protocol.peer.PlacementMessage.LoopReport;
 import io.probekv.protocol.peer.PlacementMessage.ServerReport;
@@ -107,16 +108,38 @@ public final class ReportTable {
   private final PlacementSettings settings;
   private final Map<Integer, ServerEntry> servers = new HashMap<>();
   private final Map<Integer, GroupEntry> groups = new HashMap<>();
+
+  /** Until the first reports are due, every zone seems to be down. */
+  private final long startMs;
+
   private double medianPercent;
   private boolean hasSpareCapacity;
 
   public ReportTable(Loop loop, PlacementSettings settings) {
     this.loop = loop;
     this.settings = settings;
+    startMs = loop.getMonotonicMs();
   }
 
   public static long getLivenessTimeoutMs(ClusterMap map) {
     return MISSED_REPORT_LIMIT * ReportIntervals.getReportIntervalMs(map);
+  }
+
+  public List<Downtime> listDowntimes() {
+    long nowMs = loop.getMonotonicMs();
+    return servers.entrySet().stream()
+        .filter(entry -> !entry.getValue().isUp)
+        .map(entry -> new Downtime(entry.getKey(), nowMs - entry.getValue().rebuildDelayStartMs))
+        .toList();
+  }
+
+  /** Continues a predecessor's rebuild delays. A server that has returned has time to report. */
+  public void inheritDowntimes(ClusterMap map, List<Downtime> downtimes) {
+    long maxDurationMs = Math.max(0, settings.rebuildDelayMs() - getLivenessTimeoutMs(map));
+    for (Downtime downtime : downtimes) {
+      getServer(downtime.serverId()).rebuildDelayStartMs =
+          loop.getMonotonicMs() - Math.min(downtime.durationMs(), maxDurationMs);
+    }
   }
 
   public void recordReport(int serverId, ServerReport report) {
@@ -182,7 +205,7 @@ public final class ReportTable {
     }
     for (List<ServerEntry> zone : serversByZone.values()) {
       long downCount = zone.stream().filter(server -> !server.isUp).count();
-      if (downCount > 1 && downCount * 3 > zone.size()) {
+      if (downCount > 1 && downCount * 3 > zone.size() && nowMs - startMs >= timeoutMs) {
         zone.forEach(server -> server.rebuildDelayStartMs = nowMs);
       }
     }
