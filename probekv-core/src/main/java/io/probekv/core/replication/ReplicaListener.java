@@ -37,6 +37,11 @@ public interface ReplicaListener {
     return List.of();
   }
 
+  /** Returns whether a map of one server may be from before a growth. This call comes at once. */
+  default boolean isAwaitingUnknownServers() {
+    return false;
+  }
+
   /** Returns the seeds whose maps may list further servers. This call comes at once. */
   default List<String> listUnconfirmedSeeds() {
     return List.of();

@@ -184,6 +184,7 @@ public sealed interface RaftMessage extends PeerMessage {
    * @param lastPosition includes entries that are not yet durable
    * @param isConfirmedLearner whether a leader, confirmed by a quorum after the request, states
    *     that the asker is only a learner, and that its incarnation is committed
+   * @param learnerVoteTerm the last term in which the sender may have voted for a learner, or 0
    */
   @Tag(7)
   record RecoveryReply(
@@ -198,7 +199,8 @@ public sealed interface RaftMessage extends PeerMessage {
       @Nullable ForkPoint forkPoint,
       Membership committedMembership,
       Membership membership,
-      boolean isConfirmedLearner)
+      boolean isConfirmedLearner,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long learnerVoteTerm)
       implements RaftMessage, FromIncarnation {}
 
   /**

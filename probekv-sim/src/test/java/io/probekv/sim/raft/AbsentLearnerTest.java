@@ -30,6 +30,19 @@ class AbsentLearnerTest {
   }
 
   @Test
+  void votersResumeAfterAPowerLossDuringAnElection() {
+    Runnable allowVotes =
+        cluster.network.addFilter(sent -> !(sent.message() instanceof RaftMessage.VoteReply));
+    assertThat(first.getHost().transferLeadership(1, 2)).isTrue();
+    cluster.waitUntil("the vote request", () -> !first.hasRole(Role.LEADER));
+    cluster.runForMs(20);
+    restartVotersAfterPowerLoss();
+    allowVotes.run();
+
+    cluster.commitValue();
+  }
+
+  @Test
   void votersWaitWhileAMemberMayRunTheFirstRelease() {
     restartVotersAfterPowerLoss();
     voters.forEach(server -> server.getHost().setClusterVersion(() -> ClusterVersions.FIRST));

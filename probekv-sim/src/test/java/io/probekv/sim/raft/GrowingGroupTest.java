@@ -1,11 +1,11 @@
 package io.probekv.sim.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.probekv.sim.Simulator;
 import io.probekv.sim.disk.SimDisk;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,14 +35,43 @@ class GrowingGroupTest {
     follower.restartWithImage(image);
     cluster.runForMs(10_000);
 
-    assumeFalse(
-        !hasLearnerRecovered
-            && cluster.findLeader(0) == null
-            && String.valueOf(follower.findStatus().possibleLoss())
-                .contains("servers " + List.of(follower.id, 3)),
-        "expected failure: a learner that has not recovered counts as a second lost disk");
     assertThat(cluster.findLeader(0)).as("the leader of %s", follower.findStatus()).isNotNull();
     cluster.commitValue();
     cluster.awaitConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void groupResumesWithOneEmptyDiskAndANewLearner(boolean isLeaderLost) {
+    cluster.commitValue();
+    RaftServer leader = cluster.awaitLeader(0);
+    cluster.network.isolateServer(3);
+    cluster.changeMembership(host -> host.addLearner(RaftCluster.GROUP_ID, 3));
+    cluster.getServer(isLeaderLost ? leader.id : 3 - leader.id).restartWithEmptyDisk();
+    cluster.network.partitionServers(List.of(1), List.of(2));
+    cluster.runForMs(3000);
+    cluster.network.healPartitions();
+
+    cluster.commitValue();
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void lostQuorumWithAFormerVoterThatNeverRecoveredStopsTheGroup() {
+    RaftCluster shrunk = RaftCluster.startScenario();
+    shrunk.getServer(3).killProcess();
+    shrunk.removeMember(3);
+    shrunk.changeMembership(host -> host.addLearner(RaftCluster.GROUP_ID, 3));
+    shrunk.runForMs(1000);
+    shrunk.getServer(3).startProcess();
+    shrunk.runForMs(1000);
+    shrunk.getServer(2).killProcess();
+    shrunk.changeMembership(host -> host.promoteLearner(RaftCluster.GROUP_ID, 3, 0));
+    List.of(1, 3).forEach(serverId -> shrunk.getServer(serverId).restartWithEmptyDisk());
+    shrunk.runForMs(100);
+    shrunk.getServer(2).startProcess();
+    shrunk.runForMs(10_000);
+
+    assertThat(shrunk.getServer(1).findStatus().possibleLoss()).contains("servers [1, 3]");
   }
 }

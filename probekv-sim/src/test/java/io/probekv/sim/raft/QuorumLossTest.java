@@ -7,6 +7,8 @@ import io.probekv.sim.Simulator;
 import io.probekv.sim.disk.SimDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two of a group's three disks are lost. */
 class QuorumLossTest {
@@ -71,6 +73,35 @@ class QuorumLossTest {
     cluster.servers.forEach(RaftServer::startProcess);
     cluster.awaitConvergence();
     assertThat(first.getOwner(0).getLength(0)).isEqualTo(11);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void recordsOfAServerThatMissedTheAcceptanceReplaceNoProcess(int rebootCount) {
+    survivor.killProcess();
+    // No value commits, because server 4 would apply it again after the loss.
+    cluster.waitUntil("the learner", () -> first.getHost().addLearner(1, 4));
+    cluster.waitUntil("the promotion", () -> first.getHost().promoteLearner(1, 4, 3));
+    cluster.waitUntil("the removal", () -> first.getHost().removeMember(1, 3));
+    cluster.runForMs(1000);
+    for (int i = 0; i < 2 * rebootCount; i++) {
+      cluster.getServer(1 + i % 2).losePower();
+      cluster.getServer(1 + i % 2).startProcess();
+      cluster.runForMs(2000);
+    }
+    RaftServer absent = cluster.getServer(4);
+    List.of(absent, first, second).forEach(RaftServer::killProcess);
+    cluster.runForMs(1000);
+    first.restartWithEmptyDisk();
+    second.restartWithEmptyDisk();
+    survivor.startProcess();
+    checkGroupStopsUntilLossIsAccepted(1);
+
+    absent.startProcess();
+    cluster.runForMs(5000);
+
+    assertThat(cluster.servers).allMatch(server -> server.replacementCount == 0);
+    assertThat(cluster.findLeader(0)).isIn(first, second, survivor);
   }
 
   @Test

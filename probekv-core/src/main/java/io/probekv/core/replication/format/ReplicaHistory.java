@@ -14,31 +14,42 @@ import org.jspecify.annotations.Nullable;
  * @param ownIncarnations the earlier incarnations of this disk, oldest first, which members may
  *     still have as their record
  * @param forkPoint the origin of the group, as a member has reported it
+ * @param learnerVoteTerm the last term in which this server may have voted for a candidate whose
+ *     promotion it did not know to be committed, or 0
  */
 public record ReplicaHistory(
-    @Nullable Removed removal, List<Incarnation> ownIncarnations, @Nullable ForkPoint forkPoint) {
-  static final ReplicaHistory EMPTY = new ReplicaHistory(null, List.of(), null);
+    @Nullable Removed removal,
+    List<Incarnation> ownIncarnations,
+    @Nullable ForkPoint forkPoint,
+    long learnerVoteTerm) {
+  static final ReplicaHistory EMPTY = new ReplicaHistory(null, List.of(), null, 0);
 
   /** After a recovery, only a member that took no part in it has an earlier incarnation. */
   private static final int RETAINED_INCARNATION_COUNT = 8;
 
   public ReplicaHistory withForkPoint(ForkPoint point) {
-    return new ReplicaHistory(removal, ownIncarnations, point);
+    return new ReplicaHistory(removal, ownIncarnations, point, learnerVoteTerm);
+  }
+
+  public ReplicaHistory withLearnerVoteTerm(long term) {
+    return new ReplicaHistory(removal, ownIncarnations, forkPoint, term);
   }
 
   ReplicaHistory withRemoval(@Nullable Removed newRemoval) {
-    return new ReplicaHistory(newRemoval, ownIncarnations, forkPoint);
+    return new ReplicaHistory(newRemoval, ownIncarnations, forkPoint, learnerVoteTerm);
   }
 
   ReplicaHistory withOwnIncarnation(Incarnation incarnation) {
     return new ReplicaHistory(
         removal,
         Stream.concat(ownIncarnations.stream(), Stream.of(incarnation)).toList(),
-        forkPoint);
+        forkPoint,
+        learnerVoteTerm);
   }
 
   ReplicaHistory withRecoveryFinished() {
     int excessCount = Math.max(0, ownIncarnations.size() - RETAINED_INCARNATION_COUNT);
-    return new ReplicaHistory(null, ownIncarnations.stream().skip(excessCount).toList(), forkPoint);
+    return new ReplicaHistory(
+        null, ownIncarnations.stream().skip(excessCount).toList(), forkPoint, learnerVoteTerm);
   }
 }

@@ -421,7 +421,8 @@ final class ReplicaTable {
                 null,
                 removal.membership(),
                 removal.membership(),
-                false));
+                false,
+                hardState.getHistory().learnerVoteTerm()));
       }
       if (!removal.membership().isMember(from)) {
         context.loop.send(from, removal.withoutConfirmation());

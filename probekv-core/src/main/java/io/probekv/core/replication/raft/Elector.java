@@ -325,6 +325,9 @@ public final class Elector {
       return false;
     }
     if (hardStateStore.getVotedFor() == 0) {
+      if (!log.getCommittedMembership().isVoter(candidateId)) {
+        hardStateStore.raiseLearnerVoteTerm(request.term());
+      }
       hardStateStore.saveVote(request.term(), candidateId);
       leaderlessTermCount++;
       stopCampaign();

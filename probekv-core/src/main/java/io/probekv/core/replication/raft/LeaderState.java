@@ -16,9 +16,7 @@ import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage;
 import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +51,6 @@ public final class LeaderState implements Applier.Proposer {
   private final LogReplicator replicator;
   private final MembershipChanger membershipChanger;
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
-  private final Map<Incarnation, Long> incarnationIndexes = new HashMap<>();
   private boolean isConfirmationScheduled;
   private @Nullable LogSender transferTarget;
   private long transferAllowedAtMs;
@@ -145,6 +142,9 @@ public final class LeaderState implements Applier.Proposer {
     LogSender sender = replicator.findSender(from);
     if (sender != null) {
       sender.handleReply(reply);
+      if (reply instanceof RaftMessage.AppendAccepted accepted) {
+        membershipChanger.preparePromotion(accepted.sender());
+      }
       continueTransfer();
       advanceCommitIndex();
     }
@@ -181,12 +181,7 @@ public final class LeaderState implements Applier.Proposer {
   /** Like {@link #confirmLeadership}, but also logs {@code incarnation} and awaits its commit. */
   public void commitIncarnation(Incarnation incarnation, Runnable onConfirmed) {
     if (applier.isServing()) {
-      long index =
-          incarnationIndexes.computeIfAbsent(
-              incarnation,
-              added ->
-                  replicator.appendEntry(
-                      EntryTypes.INCARNATION, EntryTypes.INCARNATION_CODEC.encode(added)));
+      long index = membershipChanger.logIncarnation(incarnation);
       addConfirmation(Math.max(index, log.getCommitIndex()), onConfirmed);
     }
   }

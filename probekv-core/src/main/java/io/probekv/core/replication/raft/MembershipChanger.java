@@ -8,8 +8,11 @@ import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.stream.LogSender;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.peer.Incarnation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A leader's changes of membership, one server and one uncommitted change at a time. Each method
@@ -21,6 +24,7 @@ public final class MembershipChanger {
   private final ReplicaState state;
   private final Applier applier;
   private final LogReplicator replicator;
+  private final Map<Incarnation, Long> incarnationIndexes = new HashMap<>();
   private int removedServerId;
 
   MembershipChanger(ReplicaState state, Applier applier, LogReplicator replicator) {
@@ -64,13 +68,46 @@ public final class MembershipChanger {
     return true;
   }
 
+  /** Returns the index of this term's entry with {@code incarnation}, which it appends once. */
+  long logIncarnation(Incarnation incarnation) {
+    return incarnationIndexes.computeIfAbsent(
+        incarnation,
+        added ->
+            replicator.appendEntry(
+                EntryTypes.INCARNATION, EntryTypes.INCARNATION_CODEC.encode(added)));
+  }
+
+  /**
+   * Logs the incarnation of a learner of two voters, because one of them can miss its promotion. A
+   * former voter that has never recovered gets the number 1, since members record no lower one.
+   */
+  void preparePromotion(Incarnation sender) {
+    if (isLearnerOfTwoVoters(sender.serverId()) && canChangeMembership()) {
+      Incarnation numbered =
+          new Incarnation(sender.serverId(), Math.max(1, sender.number()), sender.continuityId());
+      if (state.fencing().admitSender(numbered)) {
+        logIncarnation(numbered);
+      }
+    }
+  }
+
+  private boolean isLearnerOfTwoVoters(int serverId) {
+    return log.getMembership().voters().size() == 2 && log.getMembership().isLearner(serverId);
+  }
+
+  private boolean isIncarnationCommitted(int serverId) {
+    Incarnation current = state.hardStateStore().getHardState().findIncarnation(serverId);
+    return incarnationIndexes.getOrDefault(current, Long.MAX_VALUE) <= log.getCommitIndex();
+  }
+
   public boolean promoteLearner(int serverId, int outgoingId) {
     Membership membership = log.getMembership();
     LogSender sender = replicator.findSender(serverId);
     if (!canChangeMembership()
         || membership.isVoter(serverId)
         || sender == null
-        || !sender.isCaughtUp()) {
+        || !sender.isCaughtUp()
+        || (isLearnerOfTwoVoters(serverId) && !isIncarnationCommitted(serverId))) {
       return false;
     }
     if (membership.isJoint()) {

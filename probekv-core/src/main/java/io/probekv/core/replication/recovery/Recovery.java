@@ -255,6 +255,8 @@ public final class Recovery {
       return;
     }
     transitions.observeTerm(reply.term());
+    // This disk may have forgotten a vote of its own in that term.
+    hardStateStore.raiseLearnerVoteTerm(reply.learnerVoteTerm());
     poll.recordReply(from, reply);
     if (reply.forkPoint() != null) {
       recoveryStatus.setForkPoint(reply.forkPoint());
@@ -418,7 +420,13 @@ public final class Recovery {
     if (target != null
         && appliedState.isComplete()
         && !log.getPosition(log.getDurableIndex()).isBefore(target)) {
-      transitions.finishRecovery();
+      long firstNumber = LossEpochs.getFirstIncarnationNumber(hardStateStore.getTerm());
+      if (recoveryStatus.getDiskState() != DiskState.INTACT
+          && fencing.getOwnIncarnation().number() < firstNumber) {
+        claimIncarnation(firstNumber);
+      } else {
+        transitions.finishRecovery();
+      }
     }
   }
 
@@ -467,6 +475,10 @@ public final class Recovery {
     }
     if (poll.getRequiredMembers().isEmpty()) {
       return "recovering: no server that holds the group has answered";
+    }
+    if (target == null && poll.isAwaitingUnknownServers()) {
+      return "recovering: the disk may be from before the cluster grew; a copied directory waits"
+          + " for another server or for 'probekv trust-disk'";
     }
     if (target == null) {
       List<Integer> serverIds =

@@ -10,6 +10,7 @@ import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage.DiskState;
 import io.probekv.protocol.peer.RaftMessage.RecoveryReply;
@@ -207,7 +208,14 @@ final class RecoveryPoll {
   boolean isComplete() {
     List<Integer> unresponsiveIds = listUnresponsiveMembers();
     return (unresponsiveIds.isEmpty() || areDispensableLearners(unresponsiveIds))
-        && listUnresponsiveSeeds().isEmpty();
+        && listUnresponsiveSeeds().isEmpty()
+        && !isAwaitingUnknownServers();
+  }
+
+  /** A disk that is not intact waits for {@code accept-loss} instead. */
+  boolean isAwaitingUnknownServers() {
+    return recoveryStatus.getDiskState() == DiskState.INTACT
+        && context.listener.isAwaitingUnknownServers();
   }
 
   /**
@@ -219,7 +227,8 @@ final class RecoveryPoll {
     Set<Integer> unknownIds = getSuspectIds();
     unknownIds.addAll(serverIds);
     return context.getClusterVersion() >= ClusterVersions.SECOND
-        && getBestPosition().term() == state.hardStateStore().getTerm()
+        && getBestPosition().term()
+            >= state.hardStateStore().getHardState().getHistory().learnerVoteTerm()
         && Collections.disjoint(findNewerMapMembership().voters(), serverIds)
         && listRequiredMemberships().stream()
             .allMatch(
@@ -309,11 +318,44 @@ final class RecoveryPoll {
       return List.of();
     }
     Set<Integer> lostIds = getSuspectIds();
+    lostIds.removeIf(this::isUnpromotedLearner);
     return findNewerMapMembership().containsQuorum(lostIds)
             || listRequiredMemberships().stream()
                 .anyMatch(membership -> MembershipSuccessors.containsAnyQuorum(membership, lostIds))
         ? List.copyOf(lostIds)
         : List.of();
+  }
+
+  /**
+   * Returns whether {@code serverId} is a learner of two voters that is still in its first
+   * recovery. Both voters record its incarnation before a promotion, so a later disk needs a higher
+   * number. See journal/successor-quorum.md.
+   */
+  private boolean isUnpromotedLearner(int serverId) {
+    RecoveryReply reply = replies.get(serverId);
+    Incarnation claim = reply == null ? fencing.getOwnIncarnation() : reply.sender();
+    DiskState diskState = reply == null ? recoveryStatus.getDiskState() : reply.diskState();
+    if (claim == null
+        || claim.number() != 1
+        || diskState != DiskState.RECREATED
+        || context.getClusterVersion() < ClusterVersions.SECOND
+        || findNewerMapMembership().isVoter(serverId)) {
+      return false;
+    }
+    return listRequiredMemberships().stream()
+        .allMatch(
+            membership ->
+                membership.voters().size() == 2
+                    && !membership.isVoter(serverId)
+                    && membership.voters().stream().anyMatch(id -> hasIntactRecord(id, claim)));
+  }
+
+  private boolean hasIntactRecord(int voterId, Incarnation claim) {
+    RecoveryReply reply = replies.get(voterId);
+    return reply != null
+        && reply.hasState()
+        && reply.diskState() == DiskState.INTACT
+        && reply.incarnations().contains(claim);
   }
 
   /** Returns this server, and those that report a disk that is not intact. */

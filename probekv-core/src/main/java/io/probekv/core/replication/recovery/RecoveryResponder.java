@@ -73,6 +73,7 @@ public final class RecoveryResponder {
             recoveryStatus.getForkPoint(),
             state.getNewestCommittedMembership(),
             log.getMembership(),
-            isConfirmedLearner));
+            isConfirmedLearner,
+            hardStateStore.getHardState().getHistory().learnerVoteTerm()));
   }
 }

@@ -32,6 +32,13 @@ public final class HardStateStore {
     saveHardState(hardState.withVote(term, candidateId));
   }
 
+  /** Queues the write of a higher {@code ReplicaHistory.learnerVoteTerm}. */
+  public void raiseLearnerVoteTerm(long term) {
+    if (term > hardState.getHistory().learnerVoteTerm()) {
+      saveHardState(hardState.withHistory(hardState.getHistory().withLearnerVoteTerm(term)));
+    }
+  }
+
   public void saveHardState(HardState next) {
     hardState = next;
     logStore.saveHardState(groupId, next.encode());
