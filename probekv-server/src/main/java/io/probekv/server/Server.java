@@ -239,6 +239,7 @@ public final class Server {
             loop.attachReceiver(respPipelines.get(loop.getLoopIndex()).attachNode(node));
             loop.attachPrefetcher(node.getShardHost()::prefetchKeys);
             node.requireSeeds(seedMapFetcher.getSeeds());
+            node.expectUnknownServers(bootstrapper.isDirectoryCopy());
             node.start();
             if (!assignment.isBootstrapping()) {
               warmUp.watchNode(loop, node);

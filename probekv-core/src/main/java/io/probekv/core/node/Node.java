@@ -155,6 +155,11 @@ public final class Node {
     placement.requireSeeds(seeds);
   }
 
+  /** See {@link Placement#expectUnknownServers}. */
+  public void expectUnknownServers(boolean isDirectoryCopy) {
+    placement.expectUnknownServers(isDirectoryCopy);
+  }
+
   /** See {@link Placement#confirmSeed}. */
   public void confirmSeed(String seed, ClusterMap seedMap) {
     placement.confirmSeed(seed, seedMap);

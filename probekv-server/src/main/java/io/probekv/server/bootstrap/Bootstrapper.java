@@ -67,6 +67,7 @@ public final class Bootstrapper implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("probekv-bootstrap", true));
   private final boolean hasSavedMembership;
+  private final CopyMarker copyMarker;
 
   /** What the files hold, or will hold once a failed write has been repeated. */
   private volatile @Nullable MembershipFile latestFile;
@@ -88,6 +89,7 @@ public final class Bootstrapper implements AutoCloseable {
     seedPoller = new SeedPoller(settings, nonce, storedIdentity);
     MembershipFile saved = MembershipFile.readFrom(directory.getPath());
     hasSavedMembership = saved != null;
+    copyMarker = new CopyMarker(directory.getPath(), saved);
     if (saved != null) {
       ServerInfo server = saved.server();
       if (!server.zone().equals(zone) || !server.address().equals(address)) {
@@ -105,8 +107,13 @@ public final class Bootstrapper implements AutoCloseable {
                 + address);
       }
       directory.checkSavedIdentity(saved.getIdentity());
-      membership.complete(saved);
+      membership.complete(saved.requireSupportedVersion(directory.getPath(), settings));
     }
+  }
+
+  /** Returns whether the directory is a copy of that of a cluster's only server. */
+  public boolean isDirectoryCopy() {
+    return copyMarker.isCopy();
   }
 
   public boolean hasSavedMembership() {
@@ -287,7 +294,8 @@ public final class Bootstrapper implements AutoCloseable {
         new MembershipFile(
             clusterVersion, membership.join().server(), map, membership.join().plan());
     try {
-      file.writeTo(directory.getPath(), copyVersion != clusterVersion);
+      file.withMarkerTime(copyMarker.updateFile(map))
+          .writeTo(directory.getPath(), copyVersion != clusterVersion);
       copyVersion = clusterVersion;
       hasSaveFailed = false;
     } catch (IOException e) {

@@ -1,19 +1,26 @@
 package io.probekv.server.bootstrap;
 
 import io.probekv.protocol.Printable;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.Since;
 import io.probekv.server.storage.DurableFiles;
 import io.probekv.server.storage.ServerIdentity;
+import io.probekv.transport.ServerConnection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,9 +29,25 @@ import org.slf4j.LoggerFactory;
 /**
  * The file {@code membership}: the server's identity and its last saved map, so that a restart
  * needs no other server. It holds the 4-byte cluster version, a CRC-32C, and the other components.
+ *
+ * @param markerTimeNanos the change time of the {@link CopyMarker}, or 0 without one
  */
-record MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, BootstrapPlan plan) {
-  private record Body(ServerInfo server, ClusterMap map, BootstrapPlan plan) {}
+record MembershipFile(
+    int clusterVersion,
+    ServerInfo server,
+    ClusterMap map,
+    BootstrapPlan plan,
+    long markerTimeNanos) {
+  /**
+   * {@code writerVersion} is never 0, so the body always has the envelope of additions. Builds
+   * before 1.0.0 cannot decode that, and so refuse the directory at any cluster version.
+   */
+  private record Body(
+      ServerInfo server,
+      ClusterMap map,
+      BootstrapPlan plan,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) int writerVersion,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long markerTimeNanos) {}
 
   private static final String FILE_NAME = "membership";
 
@@ -32,12 +55,53 @@ record MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, Boo
   private static final String COPY_NAME = "membership.copy";
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final Duration VERSION_TIMEOUT = Duration.ofSeconds(5);
   private static final Codec<Body> CODEC = Codec.of(Body.class);
   private static final Logger LOG = LoggerFactory.getLogger(MembershipFile.class);
 
+  MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, BootstrapPlan plan) {
+    this(clusterVersion, server, map, plan, 0);
+  }
+
+  /**
+   * Returns this file, with a later version if this release needs one and a member reports it. The
+   * server may have stopped before it learned of a finalization. Throws if none is supported.
+   */
+  MembershipFile requireSupportedVersion(Path dataDirectory, JoinSettings settings)
+      throws IOException {
+    int version =
+        clusterVersion < Release.getCurrent().oldestVersion()
+            ? fetchClusterVersion(settings)
+            : clusterVersion;
+    checkVersion(dataDirectory, version);
+    return new MembershipFile(version, server, map, plan, markerTimeNanos);
+  }
+
+  private int fetchClusterVersion(JoinSettings settings) {
+    List<String> addresses =
+        Stream.concat(map.servers().stream().map(ServerInfo::address), settings.seeds().stream())
+            .distinct()
+            .toList();
+    return ServerConnection.sendToAll(
+            addresses,
+            settings.options().get().withClusterId(map.clusterId()),
+            new InspectRequest.GetVersion(),
+            VERSION_TIMEOUT)
+        .stream()
+        .mapToInt(reply -> reply instanceof InspectReply.Version known ? known.clusterVersion() : 0)
+        .reduce(clusterVersion, Math::max);
+  }
+
+  private static void checkVersion(Path dataDirectory, int version) throws IOException {
+    String versionError = Release.getCurrent().checkVersion(version);
+    if (versionError != null) {
+      throw new IOException("cannot open " + dataDirectory + ": " + versionError);
+    }
+  }
+
   /**
    * Returns null if the file and its copy are both missing or damaged; the server then asks its
-   * seeds. Throws if this release does not support the cluster version.
+   * seeds. Throws if this release is too old for the cluster version.
    */
   static @Nullable MembershipFile readFrom(Path dataDirectory) throws IOException {
     MembershipFile file = readFile(dataDirectory.resolve(FILE_NAME));
@@ -63,6 +127,10 @@ record MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, Boo
     }
   }
 
+  MembershipFile withMarkerTime(long timeNanos) {
+    return new MembershipFile(clusterVersion, server, map, plan, timeNanos);
+  }
+
   ServerIdentity getIdentity() {
     return new ServerIdentity(map.clusterId(), server.id());
   }
@@ -78,17 +146,19 @@ record MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, Boo
       return null;
     }
     int clusterVersion = header.getInt(0);
-    String versionError = Release.getCurrent().checkVersion(clusterVersion);
-    if (versionError != null) {
-      throw new IOException("cannot open " + path.getParent() + ": " + versionError);
+    if (clusterVersion > Release.getCurrent().newestVersion()) {
+      checkVersion(path.resolveSibling(""), clusterVersion);
     }
     Body body = CODEC.decode(Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));
-    return new MembershipFile(clusterVersion, body.server(), body.map(), body.plan());
+    return new MembershipFile(
+        clusterVersion, body.server(), body.map(), body.plan(), body.markerTimeNanos());
   }
 
   /** Replaces the file atomically and durably. */
   void writeTo(Path dataDirectory, boolean includesCopy) throws IOException {
-    byte[] body = CODEC.encode(new Body(server, map, plan));
+    byte[] body =
+        CODEC.encode(
+            new Body(server, map, plan, ClusterVersions.getNewestSupported(), markerTimeNanos));
     ByteBuffer buffer =
         ByteBuffer.allocate(HEADER_BYTES + body.length).putInt(clusterVersion).putInt(0).put(body);
     buffer.putInt(Integer.BYTES, computeChecksum(buffer.array()));

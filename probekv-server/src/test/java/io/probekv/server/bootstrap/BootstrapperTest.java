@@ -14,12 +14,14 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
 import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.server.storage.DataDirectory;
 import io.probekv.server.storage.ServerIdentity;
 import io.probekv.transport.ConnectionOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -144,6 +146,37 @@ class BootstrapperTest {
       assertThat(((Reply.Failure) reply).message()).contains("is too old");
       assertThat(bootstrapper.handleRequest(new InspectRequest.GetVersion()))
           .isEqualTo(new InspectReply.Version(release, 0));
+    }
+  }
+
+  @Test
+  void copiedDirectoryIsDetectedUntilItHasElectedALeader() throws IOException {
+    ClusterMap map = initializeCluster().plan().map();
+    assertThat(restartAndSave(map)).isFalse();
+    Path marker = directory.resolve("copy-marker");
+    Object originalTime = Files.getAttribute(marker, "unix:ctime");
+    Path original = Files.move(marker, directory.resolve("original"));
+    // The file system's clock advances in ticks.
+    do {
+      Files.copy(
+          original,
+          marker,
+          StandardCopyOption.COPY_ATTRIBUTES,
+          StandardCopyOption.REPLACE_EXISTING);
+    } while (Files.getAttribute(marker, "unix:ctime").equals(originalTime));
+
+    assertThat(restartAndSave(map)).isTrue();
+    ShardInfo elected = new ShardInfo(0, 0, 0, List.of(1), 1, List.of(), 1, 9);
+    assertThat(restartAndSave(map.mergeGroups(List.of(elected)))).isTrue();
+    assertThat(restartAndSave(map)).isFalse();
+  }
+
+  /** Returns whether the start found a copy. */
+  private boolean restartAndSave(ClusterMap map) throws IOException {
+    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
+      bootstrapper.awaitMembership();
+      bootstrapper.saveMap(map);
+      return bootstrapper.isDirectoryCopy();
     }
   }
 

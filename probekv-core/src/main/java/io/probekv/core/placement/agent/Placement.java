@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class Placement implements ReplicaListener {
   private static final long TICK_MS = 250;
 
+  /** Exceeds the time in which a running member drops a dead connection, and connects again. */
+  private static final long UNKNOWN_SERVER_TIMEOUT_MS = 5_000;
+
   private final Loop loop;
   private final ActiveVersion activeVersion;
   private final IntFunction<Placement> placementsByLoop;
@@ -51,6 +54,7 @@ public final class Placement implements ReplicaListener {
   private @Nullable ReplicaHost replicas;
   private @Nullable ReplicaAgent agent;
   private final Set<String> unconfirmedSeeds = new TreeSet<>();
+  private long unknownServerDeadlineMs = Long.MIN_VALUE;
   private boolean isScanScheduled;
 
   /**
@@ -142,6 +146,21 @@ public final class Placement implements ReplicaListener {
   /** Makes a recovering sole voter wait for {@link #confirmSeed} of each of {@code seeds}. */
   public void requireSeeds(List<String> seeds) {
     unconfirmedSeeds.addAll(seeds);
+  }
+
+  /**
+   * Makes the map's only server wait, if it recovers, for a message from a server that has joined
+   * since the disk's state. If {@code isDirectoryCopy}, the wait has no timeout.
+   */
+  public void expectUnknownServers(boolean isDirectoryCopy) {
+    unknownServerDeadlineMs =
+        isDirectoryCopy ? Long.MAX_VALUE : loop.getMonotonicMs() + UNKNOWN_SERVER_TIMEOUT_MS;
+  }
+
+  @Override
+  public boolean isAwaitingUnknownServers() {
+    return router.getClusterMap().servers().size() == 1
+        && loop.getMonotonicMs() < unknownServerDeadlineMs;
   }
 
   /**
