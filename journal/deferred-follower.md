@@ -71,3 +71,9 @@ The cost is that one survivor inherits all of a failed server's leaderships. Aft
 and eight led 4; with trials, three led 8, five 7, five 5 and three 4. In that one run each, with the waiting prepares too, the busiest loop was 55 to 62%
 busy instead of 65 to 72%. p99 in the third second was 594 ms instead of 66, and the cause was not found. Four more
 seeds on 12 servers differed by at most 17 ms in every second.
+
+## The test's other seeds
+
+With 60 other seeds, 19 of 300 fault cases of `DeferredFollowerTest` had a commit of 11 to 27 ms. None was the first commit after its fault.
+The test's state machine is backlogged at 64 unwritten values, and the leader then applies nothing until a checkpoint.
+Without that limit no commit took over 10 ms, so the deferral is not the cause. The test is unchanged.
