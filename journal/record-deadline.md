@@ -37,7 +37,7 @@ Testers' scripts then still paid twice after a pause of 9 s, before `upgrade fin
 |---|---|
 | Cluster version 1 dropped the client's deadline. | `ClientConnection` keeps it at any version. It is never stored, so a rollback is unaffected. |
 | A 1.0.0 client sends no deadline. | It repeats a failure's age in all later attempts. `ImplicitWindows` refuses its first attempt with the current time as the age, and counts the deadline from the age. The record lives at least until then. A call that allows no retry has one attempt, which counts from its arrival or the start of a pause. |
-| Back pressure kept a `TXN.EXEC` in its socket. | `InputBacklog` dates it to the start of the back pressure. |
+| Back pressure kept a `TXN.EXEC` in its socket. | `InputBacklog` dates it to the start of the back pressure, or of a pause, until the socket is empty. |
 
 A model tester then paid twice without a fault (`begin-outlives-record.py`). A `TXN.BEGIN IDEMPOTENCY ... EX 5` waited 7 s for the record's lock, behind
 a copy whose commit waited on another shard. A TTL counts from the prepare, so it found no record. `TokenTransaction` now has the same deadline.

@@ -63,14 +63,9 @@ public final class StoredOutcomes {
 
   private static boolean isSameRequest(
       IdempotencyRecord record, byte[] operationDigest, byte[] requestDigest) {
-    byte[] digest = record.digest();
     byte[] payload = record.payload();
-    // Development builds of 1.1.0 stored the request digest after the operation digest.
-    byte[] suffix =
-        digest.length > operationDigest.length
-            ? encodeSuffix(Arrays.copyOfRange(digest, operationDigest.length, digest.length))
-            : Arrays.copyOfRange(payload, findSuffixOffset(payload), payload.length);
-    return Arrays.equals(Arrays.copyOf(digest, operationDigest.length), operationDigest)
+    byte[] suffix = Arrays.copyOfRange(payload, findSuffixOffset(payload), payload.length);
+    return Arrays.equals(record.digest(), operationDigest)
         && (suffix.length == 0
             || requestDigest.length == 0
             || Arrays.equals(suffix, encodeSuffix(requestDigest)));

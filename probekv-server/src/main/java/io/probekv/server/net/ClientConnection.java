@@ -29,7 +29,6 @@ import io.probekv.transport.Addresses;
 import io.probekv.transport.FrameWriter;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -222,12 +221,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         : request;
   }
 
-  private long getUnreadMs() {
-    return Objects.requireNonNull(context.findMember())
-        .pauses()
-        .getUnreadMs(context.getLoop().getMonotonicMs());
-  }
-
   private void pauseReading(long pauseMs) {
     isPaused = true;
     channel.config().setAutoRead(false);
@@ -256,7 +249,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       if (session == null) {
         sendReply(requestId, LoopContext.NOT_STARTED);
       } else if (request instanceof TxnRequest.Execute execute) {
-        session.startExecution(requestId, execute, getUnreadMs());
+        session.startExecution(requestId, execute, context.getUnreadMs());
       } else {
         session.handleRequest(requestId, txnRequest);
       }

@@ -73,6 +73,12 @@ public final class LoopContext {
     return member;
   }
 
+  /** Returns for how long a pause of the loop may have delayed the input that it reads now. */
+  public long getUnreadMs() {
+    Member current = member;
+    return current == null ? 0 : current.pauses().getUnreadMs(loop.getMonotonicMs());
+  }
+
   public @Nullable Coordinator findCoordinator() {
     Member current = member;
     return current == null ? null : current.coordinator();

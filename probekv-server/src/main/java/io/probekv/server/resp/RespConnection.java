@@ -95,7 +95,11 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     authentication.checkCertificate();
     unparsedInput.add(input.retain());
     unparsedBytes += input.capacity();
+    boolean isBufferFull = !input.isWritable();
     parseInput();
+    scheduler
+        .getInputBacklog()
+        .recordRead(context.getLoop().getMonotonicMs(), isBufferFull, context.getUnreadMs() > 0);
   }
 
   @Override

@@ -21,11 +21,14 @@ public final class InputBacklog {
 
   private long bytesSinceNextStart;
 
+  /** Whether every read since a pause or back pressure has filled its buffer. */
+  private boolean isDraining;
+
   /** Records that {@code byteCount} bytes were parsed, and whether further input has to wait. */
   public void recordParse(long nowMs, long byteCount, boolean isBlocked) {
     bytesSinceNextStart += byteCount;
-    if (nowMs >= endMs || bytesSinceNextStart >= MAX_SOCKET_BYTES) {
-      startMs = nowMs >= endMs ? nowMs : nextStartMs;
+    if (!isActive(nowMs) || bytesSinceNextStart >= MAX_SOCKET_BYTES) {
+      startMs = isActive(nowMs) ? nextStartMs : nowMs;
       nextStartMs = nowMs;
       bytesSinceNextStart = 0;
     }
@@ -38,6 +41,15 @@ public final class InputBacklog {
 
   /** Returns how long a command that is parsed at {@code nowMs} may have waited. */
   long getUnreadMs(long nowMs) {
-    return nowMs < endMs ? nowMs - startMs : 0;
+    return isActive(nowMs) ? nowMs - startMs : 0;
+  }
+
+  /** Records a read of the socket, after its input has been passed to {@link #recordParse}. */
+  public void recordRead(long nowMs, boolean isBufferFull, boolean followsPause) {
+    isDraining = isBufferFull && (followsPause || isActive(nowMs));
+  }
+
+  private boolean isActive(long nowMs) {
+    return isDraining || nowMs < endMs;
   }
 }

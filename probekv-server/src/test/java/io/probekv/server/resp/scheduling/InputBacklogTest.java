@@ -29,4 +29,17 @@ class InputBacklogTest {
 
     assertThat(backlog.getUnreadMs(100_000)).isBetween(3_200L, 6_400L);
   }
+
+  @Test
+  void inputOfAPauseStaysOldUntilTheSocketIsEmpty() {
+    for (int nowMs = 0; nowMs <= 3_000; nowMs += 100) {
+      backlog.recordParse(nowMs, 100, false);
+      backlog.recordRead(nowMs, true, nowMs < 1_000);
+    }
+    assertThat(backlog.getUnreadMs(3_100)).isEqualTo(3_100);
+
+    backlog.recordRead(3_100, false, false);
+
+    assertThat(backlog.getUnreadMs(3_100)).isZero();
+  }
 }
