@@ -10,7 +10,10 @@ on a healthy cluster, instead of `LOCK_TIMEOUT`, `CONDITION_FAILED` or `DEADLOCK
 its fence is unapplied, `forceVote` skips the two age checks. That covers refusals, declines, withdrawals, cancellations and
 recovery's queries. The vote is still sent only once the fence is applied, which proves the leadership.
 
-**Cost.** One log entry for each such refusal, as for a younger one. A prepare of that age that is resent to a new leader still
-gets `OUTCOME_UNKNOWN`, because that leader cannot know whether its predecessor committed it.
+**Cost.** One log entry for each such refusal, as for a younger one.
+
+**A new leader** still answered `Forgotten` to the resent prepare, as if it could not know whether its predecessor had committed it. But every `Forget`
+lists the queued prepares, and keeps their commits. Replicas now retain and checkpoint the start timestamps that each round has listed. Such a prepare
+without a commit never had one, and gets the retryable `UNAVAILABLE`. Stopping the rounds instead would retain all outcomes for the whole wait.
 
 **Test.** `LongLockWaitTest`.

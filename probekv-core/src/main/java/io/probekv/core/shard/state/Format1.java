@@ -205,6 +205,7 @@ final class Format1 {
         metadata.unloggedOutcomes().stream().map(Outcome::upgrade).toList(),
         metadata.fences().stream().map(Fence::upgrade).toList(),
         List.of(),
+        List.of(),
         List.of());
   }
 }

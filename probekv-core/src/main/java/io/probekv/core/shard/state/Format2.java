@@ -82,6 +82,7 @@ public final class Format2 {
         metadata.unloggedOutcomes(),
         metadata.fences(),
         List.of(),
+        List.of(),
         List.of());
   }
 }

@@ -44,7 +44,9 @@ public final class LoggedTransactions {
   LoggedTransactions(Store store, int shardId, ShardMetadata metadata) {
     this.shardId = shardId;
     minStartTimestamp = metadata.minStartTimestamp();
-    ledger = new OutcomeLedger(store, shardId, metadata.forgottenTimestamp());
+    ledger =
+        new OutcomeLedger(
+            store, shardId, metadata.forgottenTimestamp(), metadata.exemptStartTimestamps());
     metadata.prepares().forEach(this::addPrepare);
     for (ShardCommand.Outcome outcome : metadata.unloggedOutcomes()) {
       Objects.requireNonNull(prepared.get(outcome.txnId())).commitTimestamp =
@@ -154,7 +156,7 @@ public final class LoggedTransactions {
     if (vote != null) {
       return vote;
     }
-    if (startTimestamp < ledger.getForgottenTimestamp()) {
+    if (ledger.mayHaveForgotten(startTimestamp)) {
       return new Vote.Forgotten();
     }
     return startTimestamp < minStartTimestamp ? TOO_OLD_VOTE : null;
@@ -194,6 +196,10 @@ public final class LoggedTransactions {
 
   List<TxnId> listUndecidedIds() {
     return prepared.keySet().stream().filter(this::isUndecided).toList();
+  }
+
+  List<Long> listExemptStartTimestamps() {
+    return ledger.listExemptStartTimestamps();
   }
 
   List<ShardCommand.Fence> listFences() {

@@ -63,11 +63,15 @@ final class OutcomeLedger {
    */
   private final Map<Long, int[]> sortedOffsets = new HashMap<>();
 
+  /** The start timestamps below {@link #forgottenTimestamp} that were unresolved in every round. */
+  private LongOpenHashSet exemptStartTimestamps;
+
   private long forgottenTimestamp;
   private long nextChunkNumber;
   private long firstUnwrittenChunkNumber;
 
-  OutcomeLedger(Store store, int shardId, long forgottenTimestamp) {
+  OutcomeLedger(Store store, int shardId, long forgottenTimestamp, List<Long> exemptTimestamps) {
+    exemptStartTimestamps = new LongOpenHashSet(exemptTimestamps);
     this.shardId = shardId;
     this.forgottenTimestamp = forgottenTimestamp;
     try (StoreView view = store.openView()) {
@@ -87,6 +91,14 @@ final class OutcomeLedger {
   /** Returns the start timestamp below which a commit may have been forgotten. */
   long getForgottenTimestamp() {
     return forgottenTimestamp;
+  }
+
+  boolean mayHaveForgotten(long startTimestamp) {
+    return startTimestamp < forgottenTimestamp && !exemptStartTimestamps.contains(startTimestamp);
+  }
+
+  List<Long> listExemptStartTimestamps() {
+    return exemptStartTimestamps.longStream().sorted().boxed().toList();
   }
 
   long countCommits() {
@@ -141,6 +153,10 @@ final class OutcomeLedger {
 
   void forgetCommits(ShardCommand.Forget command) {
     sealChunk();
+    exemptStartTimestamps =
+        LongOpenHashSet.toSet(
+            Arrays.stream(command.unresolvedStartTimestamps())
+                .filter(timestamp -> !mayHaveForgotten(timestamp)));
     forgottenTimestamp = Math.max(forgottenTimestamp, command.timestamp());
     newestStartTimestamps.values().removeIf((long timestamp) -> timestamp < forgottenTimestamp);
     IntOpenHashSet unresponsive = new IntOpenHashSet(command.silentShardIds());

@@ -28,7 +28,8 @@ record ShardMetadata(
     List<ShardCommand.Outcome> unloggedOutcomes,
     List<ShardCommand.Fence> fences,
     @Since(ClusterVersions.SECOND) List<StripedKey> confirmedStripes,
-    @Since(ClusterVersions.SECOND) List<ShardCommand.ServedSlots> servedSlots) {
+    @Since(ClusterVersions.SECOND) List<ShardCommand.ServedSlots> servedSlots,
+    @Since(value = ClusterVersions.SECOND, ignorable = true) List<Long> exemptStartTimestamps) {
   static final int FORMAT_VERSION = 3;
   static final String DIRECTORY = "shard";
 
@@ -73,7 +74,8 @@ record ShardMetadata(
         List.of(),
         List.of(),
         confirmedStripes,
-        servedSlots);
+        servedSlots,
+        List.of());
   }
 
   static ShardMetadata readFrom(Store store, int shardId) {

@@ -325,7 +325,8 @@ public final class ShardState {
             transactions.listUnloggedOutcomes(),
             transactions.listFences(),
             data.getStripeIndex().listConfirmed(firstSlot, endSlot),
-            List.copyOf(servedSlots));
+            List.copyOf(servedSlots),
+            transactions.listExemptStartTimestamps());
     applier.onCheckpointTaken();
     StoreBatch outcomes = transactions.takeCheckpoint();
     StoreBatch changes = feed.takeCheckpoint();

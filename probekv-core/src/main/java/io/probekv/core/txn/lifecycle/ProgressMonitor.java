@@ -86,7 +86,13 @@ public final class ProgressMonitor {
   private void checkOldestRequest(Transaction transaction) {
     TxnSettings settings = context.settings();
     PendingRequest request = transaction.findOldestRequest();
-    if (transaction.isCommitting()) {
+    if (!transaction.getOptions().readOnly()
+        && !transaction.isAborting()
+        && transaction.getElapsedMs() >= settings.maxDurationMs()) {
+      transaction.abort(
+          ErrorCode.TXN_TIMEOUT,
+          "the transaction was open for " + settings.maxDurationMs() + " ms");
+    } else if (transaction.isCommitting()) {
       if (!context.bulkQueue().isWaiting(Objects.requireNonNull(request))) {
         request.checkProgress();
       }
@@ -94,11 +100,6 @@ public final class ProgressMonitor {
       transaction.abort(
           ErrorCode.TXN_TIMEOUT,
           "the transaction was idle for " + settings.idleTimeoutMs() + " ms");
-    } else if (!transaction.getOptions().readOnly()
-        && transaction.getElapsedMs() >= settings.maxDurationMs()) {
-      transaction.abort(
-          ErrorCode.TXN_TIMEOUT,
-          "the transaction was open for " + settings.maxDurationMs() + " ms");
     } else if (request != null) {
       request.checkProgress();
     }
