@@ -63,7 +63,26 @@ binaries that differed only in their range. All three servers had the version 0.
 ## Limits
 
 - `status` of `c272b4d` and `f4813b2` fails against this release with a decoding error, because the status reply gained components.
-- A server that crashes before it learns of a finalization refuses the release after next as too new. It must start once with the
-  release that it had.
 - A deposed placement leader could refuse a request that its successor completes. No seed showed it, and a rollback would then be refused, not harmful.
 - Finalization is not among the faults of `FaultSimulationTest`, and was not run on more than six servers.
+
+## A server that missed a finalization
+
+**Found by** reading. A server answered the poll and crashed. A release that needs the new version then refused its directory as too old.
+
+**Fix.** Before that refusal, the server asks its map's servers and its seeds for their version. The version only rises, so any member's answer is proof.
+**Test.** `recovery/missed-finalization-refuses-release` writes version 0, because this release still supports version 1.
+
+## A rollback during the finalization cannot be excluded
+
+Take any protocol, and a run in which it finalizes. Let S be a server other than the one that takes the irreversible step. In a second run, S is rolled back just after
+its last message that precedes that step, and its later messages are delayed. The deciding server sees the same in both, so it finalizes. The only alternative
+is that S bars the old release before it sends that message, and then the old release exits too. Either way the result is that of a rollback after the finalization:
+exit code 1, and no loss. `UpgradeTest.serverThatIsRolledBackAfterItsAnswerExits` requires it.
+
+## `f4813b2` opened a later release's directory
+
+**Found by** a model tester. 1.0.0 added a feed entry but kept every format number, and 1.1.0 cannot raise one while 1.0.0 must open its directory.
+
+**Fix.** `membership` always has an ignorable addition. 1.0.0 skips it, and `f4813b2`, which has no envelope, exits with 1. A directory that only 1.0.0 has written stays open to it.
+**Test.** `recovery/old-build-opens-unfinalized-directory`.

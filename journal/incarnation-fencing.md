@@ -75,7 +75,6 @@ Each was a temporary one-line patch, run against seeds 20,000 to 20,499 of `Raft
 
 - A member whose fsync hangs no longer answers a new recovery.
 - Two old copies on rebooted machines, with no later incarnation, cannot be told from a power loss.
-- The claim of a process that died while recovering can stop its successor once. The restart recovers.
 
 ## Learners
 
@@ -106,4 +105,4 @@ A follower ignored the entry, because its number was not higher. The follower be
 process still run, that leader could have confirmed it too, against the rule above.
 
 A claim in a leader's log or snapshot now replaces another disk's claim of the same number. That one cannot have finished, or the leader would have it.
-A dead process's claim with a higher number can still stop its successor once.
+[claim-numbers.md](claim-numbers.md) covers a dead process's claim with a higher number.

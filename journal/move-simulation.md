@@ -14,4 +14,4 @@ membership is appended, for up to 40 s. Servers crash during snapshots and start
 
 Runs with erased disks check only safety, because their groups may rightly stop. The first version restored the disk of a sole voter in 2 of 400 seeds, which no protocol survives.
 
-Seed -1315 of `266b5f5a` does not converge. One old disk stops a group of two voters whose learner has not recovered, which is [a cost of testing the successors](successor-quorum.md).
+Seed -1315 of `266b5f5a` does not converge. One old disk stopped a group of two voters whose learner had not recovered, [until that learner ceased to count as lost](successor-quorum.md#a-new-learner-is-no-lost-disk).

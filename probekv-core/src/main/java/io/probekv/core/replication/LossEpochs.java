@@ -22,14 +22,6 @@ public final class LossEpochs {
     return getEpoch(term) << INDEX_BITS | index;
   }
 
-  /**
-   * Returns the least incarnation number of a lost disk's successor in {@code term}. A server that
-   * took no part in an accepted loss may have any number of an earlier epoch as its record.
-   */
-  public static long getFirstIncarnationNumber(long term) {
-    return encodeVersion(term, 1);
-  }
-
   public static long getEpoch(long term) {
     return term / TERM_COUNT;
   }

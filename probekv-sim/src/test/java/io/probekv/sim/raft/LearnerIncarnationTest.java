@@ -111,6 +111,30 @@ class LearnerIncarnationTest {
     cluster.awaitConvergence();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void claimsOfDeadProcessesAtASilentMemberDoNotReplaceTheLearner(int deadProcessCount) {
+    deliverAllRequests.run();
+    cluster.network.partitionServers(List.of(4), List.of(1, 2));
+    for (int i = 0; i < deadProcessCount; i++) {
+      learner.restartWithEmptyDisk();
+      learner.getHost().createReplica(1, List.of(3));
+      cluster.runForMs(500);
+    }
+    cluster.getServer(3).killProcess();
+    learner.restartWithEmptyDisk();
+    cluster.network.healPartitions();
+    cluster.waitUntil("the recovery", () -> learner.hasRole(Role.LEARNER));
+
+    cluster.getServer(3).startProcess();
+    cluster.transferLeadership(3);
+    cluster.runForMs(1000);
+
+    assertThat(learner.replacementCount).isZero();
+    cluster.commitValue();
+    cluster.awaitConvergence();
+  }
+
   @Test
   void learnerFinishesRecoveryWhileAVoterIsDown() {
     cluster.getServer(3).killProcess();

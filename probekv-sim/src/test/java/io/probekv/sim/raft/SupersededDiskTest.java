@@ -90,6 +90,32 @@ class SupersededDiskTest {
   }
 
   @Test
+  void trustedDiskExitsAtTheClaimOfADeadProcessThatASilentMemberHas() {
+    SimDisk.Image image = second.disk.copyImage();
+    cluster.network.partitionServers(List.of(2), List.of(1));
+    second.restartWithEmptyDisk();
+    second.getHost().createReplica(1, List.of(3));
+    cluster.runForMs(500);
+    third.killProcess();
+    second.losePower();
+    second.restartWithImage(image);
+    cluster.network.healPartitions();
+    cluster.runForMs(2000);
+    assertThat(second.trustDisk().groupIds()).containsExactly(1);
+    cluster.commitValue();
+
+    third.startProcess();
+    first.killProcess();
+
+    // The other process could have finished with trust-disk too, and committed with server 3.
+    cluster.waitUntil("the exit of the trusted process", () -> second.replacementCount == 1);
+    first.startProcess();
+    second.startProcess();
+    cluster.commitValue();
+    cluster.awaitConvergence();
+  }
+
+  @Test
   void lateClaimOfADeadProcessDoesNotReplaceItsSuccessor() {
     SimDisk.Image image = second.disk.copyImage();
     List<Envelope> claims = new ArrayList<>();
