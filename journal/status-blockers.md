@@ -12,3 +12,9 @@ ignorable component.
 **Cost.** A larger status reply while locks are contended.
 
 **Test.** `BlockerReportTest`.
+
+## A blocker that began on another shard
+
+A model tester showed that `status --check` passed while a transaction of 8 s blocked a payment. The age counted from the first request
+at the blocked shard. It now counts from the transaction's start, so it also includes a retry's earlier attempts.
+Test: checks/bugs/operator/status_ignores_old_blocker.py.

@@ -157,7 +157,9 @@ public final class Shard implements StateMachine {
         leader == null
             ? List.of()
             : ContentionSampler.listOldestBlockers(
-                leader.getLocks(), environment.loop.getMonotonicMs());
+                leader.getLocks(),
+                environment.loop.getMonotonicMs(),
+                environment.clock.getPhysicalMicros());
     return new ShardStats(
         state.getCommitCount(),
         state.getWrittenBytes(),

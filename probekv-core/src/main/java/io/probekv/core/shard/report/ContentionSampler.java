@@ -64,9 +64,11 @@ public final class ContentionSampler {
 
   /**
    * Returns the oldest transactions whose locks others wait for at the monotonic {@code nowMs}, in
-   * a queue or outside, each with one such key.
+   * a queue or outside, each with one such key. The cluster's {@code nowTimestamp} gives the age of
+   * a holder that began on another shard.
    */
-  public static List<ShardStats.Blocker> listOldestBlockers(LockService locks, long nowMs) {
+  public static List<ShardStats.Blocker> listOldestBlockers(
+      LockService locks, long nowMs, long nowTimestamp) {
     Map<TxnId, ShardStats.Blocker> blockers = new LinkedHashMap<>();
     for (Lock lock : locks.getTable().listAwaitedLocks()) {
       Set<TxnId> waiterIds =
@@ -84,7 +86,9 @@ public final class ContentionSampler {
                       txnId,
                       holder.getLabel(),
                       lock.getKey().getHomeKey(),
-                      nowMs - holder.getCreatedMs(),
+                      Math.max(
+                          nowMs - holder.getCreatedMs(),
+                          holder.getAge() > 0 ? (nowTimestamp - holder.getAge()) / 1000 : 0),
                       waiterCount));
         }
       }
