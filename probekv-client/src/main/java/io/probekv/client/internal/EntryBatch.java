@@ -5,10 +5,8 @@ import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.feed.FeedEntry;
-import io.probekv.protocol.feed.WallClockSample;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Every {@link FeedBatch}. Backups copy its entries without decoding them. */
 public final class EntryBatch implements FeedBatch {
@@ -17,10 +15,8 @@ public final class EntryBatch implements FeedBatch {
 
   private final List<FeedEntry> entries;
   private final FeedCursor cursor;
-  private final @Nullable WallClockSample wallClock;
 
-  EntryBatch(List<FeedEntry> entries, FeedCursor cursor, @Nullable WallClockSample wallClock) {
-    this.wallClock = wallClock;
+  EntryBatch(List<FeedEntry> entries, FeedCursor cursor) {
     this.entries = entries;
     this.cursor = cursor;
   }
@@ -61,10 +57,5 @@ public final class EntryBatch implements FeedBatch {
   @Override
   public String getCursor() {
     return cursor.toString();
-  }
-
-  /** Returns the median of the shard leaders' latest samples, or null if none has sent one. */
-  public @Nullable WallClockSample getWallClock() {
-    return wallClock;
   }
 }

@@ -15,14 +15,11 @@ import io.probekv.protocol.feed.FeedPosition;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.feed.FeedStatus;
-import io.probekv.protocol.feed.WallClockSample;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,7 +128,7 @@ final class FeedMerger {
       stream.drainEntries(timestamp, entries);
     }
     entries.sort(FeedEntry::compareEntries);
-    FeedBatch batch = new EntryBatch(entries, cursor, findMedianWallClock());
+    FeedBatch batch = new EntryBatch(entries, cursor);
     List.copyOf(streamsByFirstSlot.values()).forEach(this::fetchBacklog);
     if (!poll.complete(batch)) {
       stop(new IllegalStateException("a poll was cancelled while its batch was delivered"));
@@ -144,15 +141,6 @@ final class FeedMerger {
       timestamp = Math.min(timestamp, stream.position.getCompleteTimestamp());
     }
     return timestamp;
-  }
-
-  private @Nullable WallClockSample findMedianWallClock() {
-    List<WallClockSample> samples =
-        streamsByFirstSlot.values().stream()
-            .flatMap(stream -> Stream.ofNullable(stream.wallClock))
-            .sorted(Comparator.comparingLong(WallClockSample::offsetMicros))
-            .toList();
-    return samples.isEmpty() ? null : samples.get(samples.size() / 2);
   }
 
   private void fetchBacklog(ShardStream stream) {
@@ -209,7 +197,6 @@ final class FeedMerger {
       stop(explainRefusal(status, position.getCompleteTimestamp()));
       return;
     }
-    stream.wallClock = status.wallClock();
     stream.addPage(result.page(), status.resolvedTimestamp());
     if (status.endSlot() < Key.SLOT_COUNT && !streamsByFirstSlot.containsKey(status.endSlot())) {
       ShardStream child = new ShardStream(status.endSlot(), position);

@@ -3,10 +3,8 @@ package io.probekv.client.internal;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedPosition;
 import io.probekv.protocol.feed.FeedReply;
-import io.probekv.protocol.feed.WallClockSample;
 import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What a subscription has received from one shard and not yet delivered. */
 final class ShardStream {
@@ -19,9 +17,6 @@ final class ShardStream {
 
   /** Whether the shard had more than the last page held. */
   boolean isBehind;
-
-  /** From the last reply. */
-  @Nullable WallClockSample wallClock;
 
   private final ArrayDeque<FeedEntry> entries = new ArrayDeque<>();
   private long queuedBytes;
