@@ -12,3 +12,6 @@ also make them unrecoverable after an abandoned restore, so `--allow-partial` ac
 
 Tests: `ContinuousBackupTest.timesAtWhichTheClusterHadARestoreMarkerAreFound`,
 `checks/bugs/backup/backup-of-half-restored-cluster.py`.
+
+A model tester then restarted a continuous backup during such a restore, and it refused to resume. The check for the marker now
+spares a resumed directory, whose changes have the marker's creation: `checks/bugs/backup/resume-refused-during-prefix-restore.py`.

@@ -10,3 +10,5 @@ That fix missed single files, where a run published another run's partial file (
 The rename now has the same check.
 
 Tests: `checks/bugs/backup/rotated-directory-loses-commits.py`.
+
+A model tester read that `--continuous a/b/c` did not sync the new directories `a` and `b`. It now does. No test shows it.

@@ -16,6 +16,11 @@ need two million of them.
 **A creation hid a deletion.** A later test deleted one loaded key and created an unloaded one with the backup's value, so
 the count matched (`checks/bugs/backup/resume-recreates-deleted-key.py`). The marker now also sums 24-bit hashes of the keys.
 
+**A delete before the key's load.** A model tester set and deleted a key that was not loaded yet, and the load wrote it
+(`checks/bugs/backup/restore-undoes-early-delete.py`). The monitor now starts before the load, which deletes nothing, so any delete
+fails the restore. The cost is that the shards record the loaded keys too. The key is still written, and a delete of an unloaded key
+before a `--resume` is not seen; the cluster then equals the backup.
+
 A key whose TTL is within the restore's age may have expired, so its deletion before the comparison is kept but fails nothing.
 
 Tests: `RestoreProcessTest.writeAfterTheComparisonFailsTheRestore`, `resumeDoesNotWriteALoadedKeyAgain`,

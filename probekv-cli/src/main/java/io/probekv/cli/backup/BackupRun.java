@@ -77,10 +77,15 @@ final class BackupRun {
    *     continued
    */
   void openBackup(boolean isContinuous) throws IOException, InterruptedException {
-    callCluster(isContinuous, () -> SnapshotScanner.readFirstKeys(client, RestoreMarker.PREFIX))
-        .entries()
-        .forEach(BackupRun::refuseRestoreMarker);
+    List<ScanEntry> markerEntries =
+        callCluster(isContinuous, () -> SnapshotScanner.readAllKeys(client, RestoreMarker.PREFIX));
     BackupState earlier = destination.resumeBackup();
+    if (isContinuous && earlier != null) {
+      // Its changes have the marker's creation, so a restore refuses those times.
+      markerEntries.forEach(entry -> restoreIntervals.addExistingKey(entry.key()));
+    } else {
+      markerEntries.forEach(BackupRun::refuseRestoreMarker);
+    }
     String obstacle = earlier == null ? null : tryRenewLease(earlier, isContinuous);
     isResumed = earlier != null && obstacle == null;
     if (isResumed) {

@@ -34,6 +34,8 @@ final class DirectoryDestination extends BackupDestination {
       throw new IllegalArgumentException(directory + " is not a directory");
     }
     if (!Files.exists(directory)) {
+      DurableFiles.createDirectories(
+          Objects.requireNonNull(directory.toAbsolutePath().getParent()));
       Files.createDirectories(
           directory,
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));

@@ -132,13 +132,14 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     ProgressReporter progress =
         new ProgressReporter(messages, "Restoring", point.listRanges().size());
-    SlotRanges.processRanges(
-        point.listRanges(),
-        threadCount,
-        index ->
-            new BackupLoader(client, marker, index, progress).loadRange(point.openRange(index)));
     try (RestoreWriteMonitor monitor =
         new RestoreWriteMonitor(client, marker, point.prefix, messages)) {
+      SlotRanges.processRanges(
+          point.listRanges(),
+          threadCount,
+          index ->
+              new BackupLoader(client, marker, index, progress).loadRange(point.openRange(index)));
+      monitor.startComparison();
       RestoreAudit.checkCluster(client, point, /* isLoadComplete= */ true, threadCount, messages);
       monitor.checkComparison();
       List<ScanEntry> markerEntries = SnapshotScanner.readAllKeys(client, RestoreMarker.PREFIX);

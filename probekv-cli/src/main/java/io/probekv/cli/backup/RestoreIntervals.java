@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The times at which a backup's cluster had a {@link RestoreMarker}, and so partial data. */
 final class RestoreIntervals {
+  private static final long UNKNOWN_START = 0;
   private static final long UNFINISHED = Long.MAX_VALUE;
 
   private final Set<Key> markerKeys = new HashSet<>();
@@ -30,6 +31,12 @@ final class RestoreIntervals {
           .forEach(intervals::addEntry);
     }
     return intervals;
+  }
+
+  /** Adds a marker's {@code key} whose creation may precede the first entry. */
+  void addExistingKey(Key key) {
+    markerKeys.add(key);
+    endsByStart.put(UNKNOWN_START, UNFINISHED);
   }
 
   /** Entries must be added in timestamp order. */
@@ -64,7 +71,9 @@ final class RestoreIntervals {
 
   private static String describeInterval(Map.Entry<Long, Long> interval) {
     return "the cluster held an incomplete restore from "
-        + FeedCursor.toInstant(interval.getKey())
+        + (interval.getKey() == UNKNOWN_START
+            ? "before this run"
+            : FeedCursor.toInstant(interval.getKey()))
         + " until "
         + (interval.getValue() == UNFINISHED
             ? "the backup's end"

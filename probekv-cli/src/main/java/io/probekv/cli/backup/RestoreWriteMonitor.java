@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds in the change feed the writes to restored keys that follow the load. The comparison reads
- * each range at its own snapshot, so it cannot see those after that snapshot.
+ * each range at its own snapshot, so it cannot see those after that snapshot. It also finds deletes
+ * during the load, which would hide them by writing the absent key.
  */
 final class RestoreWriteMonitor implements AutoCloseable {
   private record FoundWrite(Key key, long timestamp) {}
@@ -30,9 +31,11 @@ final class RestoreWriteMonitor implements AutoCloseable {
   private final PrintWriter messages;
   private final BackupLease lease;
 
-  /** Reads during the comparison, which renews the lease. */
+  // These read during the load and the comparison, which renews the lease.
+  private final FutureTask<Boolean> loadReader;
   private final FutureTask<Boolean> reader;
 
+  private volatile long loadedTimestamp = Long.MAX_VALUE;
   private volatile long comparedTimestamp = Long.MAX_VALUE;
 
   /** Starts after every commit that has been acknowledged. */
@@ -45,13 +48,30 @@ final class RestoreWriteMonitor implements AutoCloseable {
     lease = new BackupLease(client, messages);
     long leaseTimestamp = lease.acquire(marker.getLeaseId()).resolvedTimestamp();
     long startTimestamp = Math.max(leaseTimestamp, SnapshotScanner.readTimestamp(client));
-    reader = new FutureTask<>(() -> requireNoWrite(startTimestamp, () -> comparedTimestamp), true);
+    loadReader =
+        new FutureTask<>(
+            () -> requireNoWrite(Write.Delete.class, startTimestamp, () -> loadedTimestamp), true);
+    reader =
+        new FutureTask<>(
+            () ->
+                requireNoWrite(
+                    Write.class,
+                    Math.max(startTimestamp, loadedTimestamp),
+                    () -> comparedTimestamp),
+            true);
+    new Thread(loadReader, "restore-delete-monitor").start();
+  }
+
+  /** Makes every later write a conflict. Call it once the load has ended. */
+  void startComparison() {
+    loadedTimestamp = SnapshotScanner.readTimestamp(client);
     new Thread(reader, "restore-write-monitor").start();
   }
 
   /** Throws {@link IllegalStateException} if a restored key has been written so far. */
   void checkComparison() throws IOException, InterruptedException {
     comparedTimestamp = SnapshotScanner.readTimestamp(client);
+    SlotRanges.awaitResult(loadReader);
     SlotRanges.awaitResult(reader);
   }
 
@@ -60,20 +80,28 @@ final class RestoreWriteMonitor implements AutoCloseable {
     FoundWrite deletion =
         Objects.requireNonNull(
             findWrite(
-                RestoreMarker.PREFIX, marker::isOwnKey, comparedTimestamp, () -> Long.MAX_VALUE));
-    requireNoWrite(comparedTimestamp, deletion::timestamp);
+                RestoreMarker.PREFIX,
+                write -> marker.isOwnKey(write.key()),
+                comparedTimestamp,
+                () -> Long.MAX_VALUE));
+    requireNoWrite(Write.class, comparedTimestamp, deletion::timestamp);
   }
 
-  private void requireNoWrite(long afterTimestamp, LongSupplier endTimestamp) {
+  private void requireNoWrite(
+      Class<? extends Write> writeType, long afterTimestamp, LongSupplier endTimestamp) {
     FoundWrite write =
-        findWrite(prefix, key -> !marker.isOwnKey(key), afterTimestamp, endTimestamp);
+        findWrite(
+            prefix,
+            candidate -> writeType.isInstance(candidate) && !marker.isOwnKey(candidate.key()),
+            afterTimestamp,
+            endTimestamp);
     if (write != null) {
       throw RestoreAudit.createConflict("key " + write.key() + " was written");
     }
   }
 
   private @Nullable FoundWrite findWrite(
-      Key keyPrefix, Predicate<Key> isMatch, long afterTimestamp, LongSupplier endTimestamp) {
+      Key keyPrefix, Predicate<Write> isMatch, long afterTimestamp, LongSupplier endTimestamp) {
     FeedCursor cursor = new FeedCursor(client.getClusterMap().clusterId(), afterTimestamp);
     try (Subscription subscription =
         client.subscribe(new FeedOptions(cursor, keyPrefix, 0, 1, marker.getLeaseId()))) {
@@ -81,7 +109,7 @@ final class RestoreWriteMonitor implements AutoCloseable {
         FeedBatch batch = ChangesCommand.pollBatch(subscription, timestamp, messages);
         for (FeedCommit commit : batch.listCommits()) {
           for (Write write : commit.writes()) {
-            if (commit.timestamp() <= endTimestamp.getAsLong() && isMatch.test(write.key())) {
+            if (commit.timestamp() <= endTimestamp.getAsLong() && isMatch.test(write)) {
               return new FoundWrite(write.key(), commit.timestamp());
             }
           }
@@ -94,6 +122,7 @@ final class RestoreWriteMonitor implements AutoCloseable {
 
   @Override
   public void close() {
+    loadReader.cancel(true);
     reader.cancel(true);
     lease.close();
   }

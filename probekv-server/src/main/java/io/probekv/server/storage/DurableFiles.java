@@ -47,7 +47,7 @@ public final class DurableFiles {
     }
   }
 
-  static void createDirectories(Path directory) throws IOException {
+  public static void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       createDirectories(getParentDirectory(directory));
       Files.createDirectories(directory);
