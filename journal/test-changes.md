@@ -11,7 +11,7 @@ A model reviewer read the changed lines, and the earlier changes of the replicat
 | Test | Verdict | Note |
 |---|---|---|
 | `checks/bugs/run` | Weaker, and reverted | It let 2% of the scripts end with `SETUP`, which includes timeouts and exceptions. |
-| `joint_membership_never_repaired.py` | **Weaker, and not restored** | The old set-up check was wrong, since the staying voters now end the joint membership. Nothing replaces it, so a missed trigger gives `HOLDS`. `JointMembershipTest` scripts the loss of both voters. |
+| `joint_membership_never_repaired.py` | Weaker, and restored | The old set-up check was wrong, since the staying voters now end the joint membership. The placement leader's log now counts as evidence too, and a miss repeats the set-up. |
 | `MoveSimulation` | Weaker, and restored | A sole voter's old disk is a documented exception. The correction also excluded every restore while a group had no leader. Those occur again, and the 60 seeds pass. |
 | `StaleMembershipTest`: the interrupted move | Weaker, and restored for a changed rule | It no longer required the stale replica's deletion. A healed partition alone does not cause that, so the test delivers the removal in place of placement. |
 | `BalanceTest`: three hot shards | As strict, for a narrower case | The old test fails with its seed. [Stripes cool its shards](hot-shard-test-lost-its-hot-shards.md), which makes it wrong; those rates were not measured again. The case no longer runs with stripes. |
