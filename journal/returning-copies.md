@@ -19,4 +19,6 @@ returning-child-after-restart-stays-down showed that only the servers' memory kn
 and raises it if its own map gives it more. Children inherit the record. It changes no decision that a leader with that memory would make, and waits for the same members.
 Slots that were served before a second loss count too. `ReturningChildTest` fails without it.
 
-**Limits.** The record needs cluster version 2. Without it, or if the leader restarts before its first tick has logged it, a restarted leader keeps both copies, and those slots stay down.
+The record is ignorable, because a replica without it only keeps both copies. My first version needed cluster version 2, and left the slots down for good after a restart at version 1.
+
+**Limit.** That remains so if every voter restarts within the 250 ms before a leader has logged the record, or under release 1.0.0. At version 1, the returning child is resolved only after `upgrade finalize`.

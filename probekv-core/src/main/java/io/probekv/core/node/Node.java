@@ -1,7 +1,9 @@
 package io.probekv.core.node;
 
 import io.probekv.core.placement.agent.Placement;
+import io.probekv.core.placement.group.PlacementCopyEditor;
 import io.probekv.core.placement.map.MembershipRules;
+import io.probekv.core.replication.CopyEditor;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
 import io.probekv.core.replication.host.ReplicaHost;
@@ -99,7 +101,7 @@ public final class Node {
         () -> getRouter().getClusterMap().servers().size() > ClusterMap.REPLICATION_FACTOR);
     replicaHost.setLossDelay(() -> StripeHints.computeLeaseMs(getRouter().getClusterMap()));
     replicaHost.setClusterVersion(this::getClusterVersion);
-    replicaHost.setCopyEditorFactory(shardHost::openCopy);
+    replicaHost.setCopyEditorFactory(this::openCopy);
     context.registerNode(loop.getLoopIndex(), this);
   }
 
@@ -116,6 +118,12 @@ public final class Node {
     return context.settings.synchronizesClocks()
         ? clock.createHybridClock()
         : new HybridClock(loop::getWallClockMicros);
+  }
+
+  private CopyEditor openCopy(int groupId) {
+    return groupId == ClusterMap.PLACEMENT_GROUP_ID
+        ? new PlacementCopyEditor(store)
+        : shardHost.openCopy(groupId);
   }
 
   private StateMachine openStateMachine(int groupId, ReplicatedLog log) {

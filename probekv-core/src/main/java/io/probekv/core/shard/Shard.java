@@ -124,7 +124,9 @@ public final class Shard implements StateMachine {
     if (leader != null) {
       leader
           .getLog()
-          .appendCommand(new ShardCommand.ServedSlots(lossEpoch, endSlot), CommandLog.NO_CALLBACK);
+          .appendCommand(
+              new ShardCommand.RaiseCeiling(0, new ShardCommand.ServedSlots(lossEpoch, endSlot)),
+              CommandLog.NO_CALLBACK);
     }
   }
 

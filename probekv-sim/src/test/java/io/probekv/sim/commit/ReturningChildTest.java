@@ -2,47 +2,65 @@ package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A server returns with a child that no map had when the loss of its parent was accepted. */
-final class ReturningChildTest extends LostDiskFixture {
+final class ReturningChildTest {
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void parentKeepsTheSlotsThatItHasServed(boolean isRestarted) {
-    SimServer leader = getLeader(2);
-    commitWrite(coordinator, createAdd(secondKey, 1));
-    simulator.runForMs(500);
-    observer.kill();
-    cluster.getServers().stream()
-        .filter(
-            server ->
-                server.findShard(1) != null && !server.getZone().equals(coordinator.getZone()))
-        .forEach(SimServer::kill);
-    splitAt(secondKey.getSlot());
-    commitWrite(coordinator, createAdd(secondKey, 100));
-    SimServer returning = moveReplica(3, coordinator);
-    network.isolateServer(returning.getId());
-    for (SimServer victim : List.of(coordinator, leader)) {
-      victim.cutPower();
-      victim.setStartMap(observer.getMap());
-    }
-    destroyDisks(List.of(coordinator, leader));
-    acceptLoss(2);
-    commitWrite(observer, createAdd(secondKey, 10));
-    if (isRestarted) {
-      simulator.runForMs(6000);
-      cluster.getServers().forEach(SimServer::kill);
-      cluster.getServers().forEach(SimServer::start);
-      simulator.runForMs(3000);
+  @CsvSource({"2, false", "2, true", "1, true"})
+  void parentKeepsTheSlotsThatItHasServed(int clusterVersion, boolean isRestarted) {
+    new Scenario(clusterVersion).checkNewCommitSurvives(isRestarted);
+  }
+
+  private static final class Scenario extends LostDiskFixture {
+    Scenario(int clusterVersion) {
+      super(clusterVersion);
     }
 
-    network.healPartitions();
-    simulator.runForMs(10_000);
+    void checkNewCommitSurvives(boolean isRestarted) {
+      SimServer leader = getLeader(2);
+      commitWrite(coordinator, createAdd(secondKey, 1));
+      simulator.runForMs(500);
+      observer.kill();
+      cluster.getServers().stream()
+          .filter(
+              server ->
+                  server.findShard(1) != null && !server.getZone().equals(coordinator.getZone()))
+          .forEach(SimServer::kill);
+      splitAt(secondKey.getSlot());
+      commitWrite(coordinator, createAdd(secondKey, 100));
+      SimServer returning = moveReplica(3, coordinator);
+      network.isolateServer(returning.getId());
+      for (SimServer victim : List.of(coordinator, leader)) {
+        victim.cutPower();
+        victim.setStartMap(observer.getMap());
+      }
+      destroyDisks(List.of(coordinator, leader));
+      acceptLoss(2);
+      commitWrite(observer, createAdd(secondKey, 10));
+      if (isRestarted) {
+        simulator.runForMs(6000);
+        cluster.getServers().forEach(SimServer::kill);
+        cluster.getServers().forEach(SimServer::start);
+        simulator.runForMs(3000);
+      }
 
-    cluster.waitUntilHealthy();
-    assertThat(readBothKeys()).containsExactly(null, "11");
+      network.healPartitions();
+      simulator.runForMs(10_000);
+      assertThat(
+              cluster.awaitReply(
+                  observer
+                      .openConnection(0)
+                      .sendRequest(new ClusterRequest.FinalizeUpgrade(ClusterVersions.SECOND))))
+          .isEqualTo(OK);
+
+      cluster.waitUntilHealthy();
+      assertThat(readBothKeys()).containsExactly(null, "11");
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.cluster.SimServer;
@@ -25,6 +26,21 @@ final class UnfinalizedLossTest extends LostDiskFixture {
     acceptLossTwice();
 
     assertThat(readBothKeys()).containsExactly(null, "1");
+  }
+
+  @Test
+  void placementGroupResumesFromSuchASurvivor() {
+    stopSurvivorAfterACommit();
+    holdMessages(message -> message instanceof PlacementMessage.Reconfigure);
+    List<SimServer> successors = List.of(moveReplica(0, coordinator), moveReplica(0, leader));
+    destroyDisks(successors);
+
+    acceptLossTwice();
+
+    assertThat(successors)
+        .allMatch(server -> cluster.findLeaderStatus(0).membership().isVoter(server.getId()));
+
+    splitAt(secondKey.getSlot());
   }
 
   @Test

@@ -2,8 +2,6 @@ package io.probekv.sim.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.SeedRange;
@@ -81,16 +79,10 @@ final class FaultSimulationTest {
   })
   @CsvFileSource(resources = "/failed-seeds.csv")
   void keepsGuaranteesUnderFaultsBeforeFinalization(long seed) {
-    Throwable failure =
-        catchThrowable(
+    assertThatCode(
             () ->
-                FaultSimulation.runSeed(
-                    new Simulator(seed), new Coverage(), ClusterVersions.FIRST));
-
-    assumeFalse(
-        seed == 500_007_013_696L && String.valueOf(failure).contains("stopped after accept-loss"),
-        "expected failure: at cluster version 1, a surviving child blocks its parent's recovery");
-    assertThat(failure).doesNotThrowAnyException();
+                FaultSimulation.runSeed(new Simulator(seed), new Coverage(), ClusterVersions.FIRST))
+        .doesNotThrowAnyException();
   }
 
   /** Searches the sources, because some of these tests are in other modules. */

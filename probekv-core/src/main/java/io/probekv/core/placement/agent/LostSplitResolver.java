@@ -176,8 +176,7 @@ final class LostSplitResolver {
         .computeIfAbsent(parent.groupId(), id -> new HashMap<>())
         .merge(epoch, mappedEndSlot, Math::max);
     int endSlot = findServedEndSlot(parent).orElse(0);
-    if (activeVersion.getClusterVersion() >= ClusterVersions.SECOND
-        && endSlot > shards.findServedEndSlot(parent.groupId(), epoch).orElse(0)) {
+    if (endSlot > shards.findServedEndSlot(parent.groupId(), epoch).orElse(0)) {
       shards.logServedSlots(parent.groupId(), epoch, endSlot);
     }
   }

@@ -338,7 +338,6 @@ public final class Recovery {
         copySearch.listServers(RaftMessage.CopyReply::hasMissedSplit).contains(best.serverId())
             && copySearch.listServers(reply -> !reply.supportsRetainedCopies()).isEmpty();
     return best.position().term() < LossEpochs.getFirstTerm(hardStateStore.getTerm())
-            && groupId != ClusterMap.PLACEMENT_GROUP_ID
             && (needsSplit || !poll.listReplacementVoters(best).isEmpty())
         ? new RaftMessage.CopyQuery(groupId, 0, List.of(), null, best.position())
         : null;

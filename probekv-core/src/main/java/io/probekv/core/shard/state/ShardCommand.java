@@ -116,7 +116,14 @@ public sealed interface ShardCommand {
 
   /** Lets leaders serve snapshots up to {@code timestamp}. A later leader's clock starts there. */
   @Tag(4)
-  record RaiseCeiling(@Fixed long timestamp) implements ShardCommand {}
+  record RaiseCeiling(
+      @Fixed long timestamp,
+      @Since(value = ClusterVersions.SECOND, ignorable = true) @Nullable ServedSlots servedSlots)
+      implements ShardCommand {
+    public RaiseCeiling(long timestamp) {
+      this(timestamp, null);
+    }
+  }
 
   /**
    * No shard needs the outcome of a transaction that started before {@code timestamp}, unless it
@@ -205,9 +212,8 @@ public sealed interface ShardCommand {
   record ConfirmStripes(List<StripedKey> stripes) implements ShardCommand {}
 
   /**
-   * No leader in {@code lossEpoch} has had the slots from {@code endSlot} on in its map's entry.
+   * No leader in {@code lossEpoch} has had the slots from {@code endSlot} on in its map's entry. A
+   * {@link RaiseCeiling} carries it, so that release 1.0.0 can skip it.
    */
-  @Tag(50)
-  @Since(ClusterVersions.SECOND)
-  record ServedSlots(long lossEpoch, int endSlot) implements ShardCommand {}
+  record ServedSlots(long lossEpoch, int endSlot) {}
 }

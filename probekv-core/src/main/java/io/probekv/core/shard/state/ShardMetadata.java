@@ -28,7 +28,8 @@ record ShardMetadata(
     List<ShardCommand.Outcome> unloggedOutcomes,
     List<ShardCommand.Fence> fences,
     @Since(ClusterVersions.SECOND) List<StripedKey> confirmedStripes,
-    @Since(ClusterVersions.SECOND) List<ShardCommand.ServedSlots> servedSlots,
+    @Since(value = ClusterVersions.SECOND, ignorable = true)
+        List<ShardCommand.ServedSlots> servedSlots,
     @Since(value = ClusterVersions.SECOND, ignorable = true) List<Long> exemptStartTimestamps) {
   static final int FORMAT_VERSION = 3;
   static final String DIRECTORY = "shard";

@@ -216,6 +216,9 @@ public final class ShardState {
       observeTimestamp(transactions.getMinStartTimestamp());
     } else if (command instanceof ShardCommand.RaiseCeiling raise) {
       ceiling = Math.max(ceiling, raise.timestamp());
+      if (raise.servedSlots() != null) {
+        servedSlots.add(raise.servedSlots());
+      }
     } else if (command instanceof ShardCommand.Expire expire) {
       observeLeaderClock(expire.cutoff().timestamp());
       data.getExpiryHistory()
@@ -253,8 +256,7 @@ public final class ShardState {
       data.getStripeIndex().confirmStripes(confirmation.stripes());
     } else if (command instanceof ShardCommand.RenewSnapshotLease renewal) {
       data.getRetainedSnapshots().resetLeaseAge(renewal.id());
-    } else if (command instanceof ShardCommand.ServedSlots served) {
-      servedSlots.add(served);
+
     } else if (command instanceof ShardCommand.DropSnapshot drop) {
       data.getRetainedSnapshots().dropSnapshot(drop.id());
     } else {
