@@ -11,7 +11,6 @@ import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.feed.FeedStatus;
 import io.probekv.protocol.feed.IdlePeriod;
-import io.probekv.protocol.feed.WallClockSample;
 import io.probekv.protocol.peer.LogicalWrites;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's record of its shard's commits. It changes in the step that applies a commit and is
@@ -233,8 +231,7 @@ public final class FeedLog {
   }
 
   /** {@code resolvedTimestamp} is what the shard's prepares allow. */
-  public FeedStatus createStatus(
-      int endSlot, long resolvedTimestamp, @Nullable WallClockSample wallClock) {
+  public FeedStatus createStatus(int endSlot, long resolvedTimestamp) {
     return new FeedStatus(
         endSlot,
         retentionMs,
@@ -242,8 +239,7 @@ public final class FeedLog {
         startTimestamp,
         // Until then the start may still rise.
         earlierPrepares.isEmpty() ? resolvedTimestamp : 0,
-        segments.getTotalBytes(),
-        wallClock);
+        segments.getTotalBytes());
   }
 
   /** Returns whether this replica has every commit that {@code read} asks for, and may serve it. */

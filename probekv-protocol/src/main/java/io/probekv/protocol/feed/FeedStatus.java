@@ -1,9 +1,5 @@
 package io.probekv.protocol.feed;
 
-import io.probekv.protocol.wire.ClusterVersions;
-import io.probekv.protocol.wire.Since;
-import org.jspecify.annotations.Nullable;
-
 /**
  * The state of one shard's part of the change feed.
  *
@@ -11,7 +7,6 @@ import org.jspecify.annotations.Nullable;
  * @param retentionMs the operator's retention, or 0
  * @param startTimestamp the shard has every commit after it
  * @param resolvedTimestamp the shard will get no further commit at or before it; 0 if unknown
- * @param wallClock the leader's clocks; null from release 1.0.0
  */
 public record FeedStatus(
     int endSlot,
@@ -19,8 +14,7 @@ public record FeedStatus(
     int leaseCount,
     long startTimestamp,
     long resolvedTimestamp,
-    long storedBytes,
-    @Since(value = ClusterVersions.SECOND, ignorable = true) @Nullable WallClockSample wallClock) {
+    long storedBytes) {
   public boolean isRecording() {
     return retentionMs > 0 || leaseCount > 0;
   }

@@ -14,7 +14,6 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.feed.FeedStatus;
-import io.probekv.protocol.feed.WallClockSample;
 import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayDeque;
@@ -252,7 +251,7 @@ public final class FeedService {
     while (!waiters.isEmpty() && waiters.element().commandCount() <= appliedCommandCount) {
       Waiter waiter = waiters.remove();
       if (!(waiter.request() instanceof FeedRequest.Read read)) {
-        waiter.onReply().accept(createReply(createStatus(), null));
+        waiter.onReply().accept(createReply(state.createFeedStatus(), null));
       } else if (!environment.feedReads.trySubmit(
           onEnded -> readPage(read, waiter.onReply().andThen(reply -> onEnded.run())))) {
         waiter.onReply().accept(OVERLOADED);
@@ -261,7 +260,7 @@ public final class FeedService {
   }
 
   private void readPage(FeedRequest.Read read, Consumer<Reply> onReply) {
-    FeedStatus status = createStatus();
+    FeedStatus status = state.createFeedStatus();
     if (log.isClosed()) {
       // A snapshot may be replacing the stored entries.
       onReply.accept(NO_LEADER);
@@ -271,15 +270,6 @@ public final class FeedService {
     } else {
       onReply.accept(createReply(status, null));
     }
-  }
-
-  private FeedStatus createStatus() {
-    // Until the cluster's time is known, the physical time is negative.
-    long timestamp = environment.clock.getPhysicalMicros();
-    return state.createFeedStatus(
-        timestamp < 0
-            ? null
-            : new WallClockSample(timestamp, environment.loop.getWallClockMicros() - timestamp));
   }
 
   private static Reply createReply(FeedStatus status, FeedReply.@Nullable Page page) {

@@ -14,7 +14,6 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.feed.FeedStatus;
-import io.probekv.protocol.feed.WallClockSample;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,9 +111,8 @@ public final class ShardState {
     return transactions;
   }
 
-  public FeedStatus createFeedStatus(@Nullable WallClockSample wallClock) {
-    return feed.createStatus(
-        endSlot, transactions.computeResolvedTimestamp(closedTimestamp), wallClock);
+  public FeedStatus createFeedStatus() {
+    return feed.createStatus(endSlot, transactions.computeResolvedTimestamp(closedTimestamp));
   }
 
   public int getFirstSlot() {
