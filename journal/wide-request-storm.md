@@ -48,4 +48,15 @@ Nothing was done for loops that are only slow, or for dense intents, which have 
 With `--large`, the oracle now checks these too. In 2 of 120 seeds, both on 50 ms links, one lasted over 2 s, up to 4.2 s. In the
 seed that was traced, the inherited ages of both members kept falling, so the waiter that had to go first did not stay ahead.
 Discarding an age that returns to one of its donors was worse: 19 of 50 hard seeds had a cycle of 1.4 s, instead of 11.
-This remains open.
+
+Traces of both seeds showed three causes.
+
+| Cause | Fix |
+|---|---|
+| A holder knew only the donors of its oldest chain, which omitted its direct waiter | It merges the nearest donors of all its holds. |
+| Two waiters were each other's donors, and passed each other in every period | The nearer donor goes last, and a donor whose age falls moves its blockers ahead too. |
+| An age outlived its origin, and reached -268 while real ages were above 100 | A chain restarts after 32 edges, which the ignorable `edgeCount` counts. |
+
+Of the first 20 `--large` seeds with 50 ms links, shared locks and mostly parallel requests, 2 failed before and none after. The longest such cycle
+fell from 2,400 to 1,600 ms, and the longest cycle of holders rose from 1,320 to 1,760 ms. The changes were not measured separately. `LockTableTest`
+has their cases. An age still moves one edge a period, so a long enough chain stays out of order for over 2 s. None of its members is deadlocked.

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class GrantScheduler {
   private record EndedWait(Waiter waiter, AcquireResult result) {}
 
+  /** Keeps the inheritance in one queue linear in its length. */
+  private static final int MAX_CHECKED_WAITER_COUNT = 32;
+
   final Map<Key, Lock> locks = new HashMap<>();
   final Set<Lock> contendedLocks = new LinkedHashSet<>();
   final Map<TxnId, LockOwner> waitingOwners = new HashMap<>();
@@ -82,21 +85,43 @@ final class GrantScheduler {
 
   void inheritAge(Waiter waiter, InheritedAge inheritedAge) {
     long effectiveAge = Math.min(inheritedAge.age(), waiter.owner.getAge());
+    waiter.inheritedAge = inheritedAge;
     // A donor's age may have fallen since it was passed on.
     for (TxnId donorId : inheritedAge.donors()) {
       LockOwner donor = waitingOwners.get(donorId);
       Waiter donorWaiter =
           donor == null || donor == waiter.owner ? null : waiter.lock.findWaiter(donor);
-      if (donorWaiter != null) {
+      if (donorWaiter != null && mustPrecede(waiter, donorWaiter)) {
         effectiveAge = Math.min(effectiveAge, donorWaiter.effectiveAge - 1);
       }
     }
-    waiter.inheritedAge = inheritedAge;
     waiter.inheritedAtMs = loop.getMonotonicMs();
     if (effectiveAge != waiter.effectiveAge && waiter.isQueued()) {
-      waiter.lock.requireQueue().moveWaiter(waiter, waiter.tier, effectiveAge);
+      WaitQueue queue = waiter.lock.requireQueue();
+      for (Waiter blocker : listPassedBlockers(waiter, effectiveAge)) {
+        queue.moveWaiter(blocker, blocker.tier, effectiveAge - 1);
+      }
+      queue.moveWaiter(waiter, waiter.tier, effectiveAge);
       grantWaiters(waiter.lock);
     }
+  }
+
+  /** Returns the waiters that must precede {@code donor}, and that {@code effectiveAge} passes. */
+  private static List<Waiter> listPassedBlockers(Waiter donor, long effectiveAge) {
+    return donor.lock.requireQueue().waiters.headSet(donor, false).descendingSet().stream()
+        .takeWhile(other -> other.effectiveAge >= effectiveAge)
+        .limit(MAX_CHECKED_WAITER_COUNT)
+        .filter(other -> mustPrecede(other, donor))
+        .toList();
+  }
+
+  /** Of two waiters that are each other's donors, the one that is the nearer donor goes last. */
+  private static boolean mustPrecede(Waiter waiter, Waiter donor) {
+    int donorIndex = waiter.inheritedAge.donors().indexOf(donor.owner.getTxnId());
+    return donorIndex >= 0
+        && donor.inheritedAge.donors().stream()
+            .limit(donorIndex + 1)
+            .noneMatch(waiter.owner.getTxnId()::equals);
   }
 
   void expireInheritedAges(long ttlMs) {

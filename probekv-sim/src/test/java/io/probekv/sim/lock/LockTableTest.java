@@ -265,6 +265,37 @@ class LockTableTest {
   }
 
   @Test
+  void donorDoesNotPassItsBlockerWhoseAgeCameFromAnotherChain() {
+    LockOwner holder = requestLock("holder", EXCLUSIVE, GRANTED);
+    LockOwner donor = requestLock("donor", EXCLUSIVE, QUEUED);
+    LockOwner blocker = requestLock("blocker", EXCLUSIVE, QUEUED);
+    InheritedAge age =
+        new InheritedAge(-5, List.of(holder.getTxnId()))
+            .selectOlder(new InheritedAge(-4, List.of(donor.getTxnId())));
+    table.inheritAge(blocker.listWaiters().get(0), age);
+
+    // The donor's own age has passed through the blocker earlier.
+    table.inheritAge(
+        donor.listWaiters().get(0),
+        new InheritedAge(-10, List.of(holder.getTxnId(), blocker.getTxnId())));
+
+    assertThat(table.findLock(KEY).getHead().getOwner()).isSameAs(blocker);
+  }
+
+  @Test
+  void ageDoesNotOutliveItsOriginIndefinitely() {
+    InheritedAge age = InheritedAge.NONE;
+    LockOwner waiter = fixture.createOwner("origin");
+    for (int index = 0; index < 200; index++) {
+      LockOwner holder = fixture.createOwner("holder");
+      age = age.extendChain(waiter.getTxnId(), waiter.getAge(), holder.getTxnId());
+      waiter = holder;
+    }
+
+    assertThat(age.age()).isGreaterThan(100);
+  }
+
+  @Test
   void inheritedAgeOrdersTheQueueUntilItExpires() {
     requestLock("holder", EXCLUSIVE, GRANTED);
     LockOwner older = requestLock("older", EXCLUSIVE, QUEUED);
