@@ -41,7 +41,8 @@ final class CycleValidator {
 
   private static final long RESEND_INTERVAL_MS = 125;
   private static final long TIMEOUT_MS = 5000;
-  private static final int MAX_VALIDATIONS_PER_VICTIM = 4;
+  private static final int MAX_IMMEDIATE_VALIDATIONS = 4;
+  private static final int MAX_VALIDATIONS_PER_VICTIM = 6;
   private static final int MAX_RECENT_DEADLOCKS = 64;
 
   /** Bounds the size of a result, which has the key of each edge. */
@@ -145,15 +146,16 @@ final class CycleValidator {
       return;
     }
     long nowMs = loop.getMonotonicMs();
+    if (running.size() >= MAX_IMMEDIATE_VALIDATIONS
+        && nowMs - running.get(running.size() - 1).startedAtMs
+            < DetectorLimits.REFRESH_INTERVAL_MS) {
+      return;
+    }
     if (running.size() == MAX_VALIDATIONS_PER_VICTIM) {
-      // Only the newest is replaced: validations that wait for a paused server then block no other,
-      // and
-      // the older ones can finish on a slow link.
-      int lastIndex = running.size() - 1;
-      if (nowMs - running.get(lastIndex).startedAtMs < DetectorLimits.REFRESH_INTERVAL_MS) {
-        return;
-      }
-      running.remove(lastIndex);
+      // The first three can finish on any slow link. The others rotate, so validations that wait
+      // for
+      // a paused server block none, and each lasts for at least three intervals.
+      running.remove(MAX_IMMEDIATE_VALIDATIONS - 1);
     }
     Validation validation =
         new Validation(++lastValidationId, WaitPaths.getSource(nominatedCycle), cycle, nowMs);
