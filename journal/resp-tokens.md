@@ -20,7 +20,9 @@ buffer, the sticky error state, the age inherited by the connection, and `Client
 | The loop that ran `TXN.BEGIN` owns it, and others forward | Chosen. The outcome stays in 8 MiB of memory per loop; after that a commit gets `OUTCOME_UNKNOWN`. |
 
 The token contains the attempt's age, so `RETRY` needs no lookup and survives the owner. A forged age only changes
-the choice of victim, which the Java client can do too.
+the choice of victim, which the Java client can do too. Signing ages would not prevent that. A retry keeps its age for any time and may run
+other operations, so a server cannot tell it from a new transaction with an old attempt's genuine age. Refusing reuse or old ages
+would take the age from real retries. `OpenLockBugsTest` shows the effect.
 
 Forwarding uses the lossy peer messages. Since every step is idempotent, the origin just repeats its request. A close
 notice can be lost, or the origin killed, so the owner also polls the connection of each open transaction.

@@ -33,4 +33,26 @@ final class OpenLockBugsTest {
     assertThat(codes.get(expectedVictimIndex)).isEqualTo(ErrorCode.DEADLOCK);
     assertThat(codes.get(1 - expectedVictimIndex)).isNull();
   }
+
+  /** Each server runs for 1 ms after every {@code turnMs}. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "400, true"})
+  void cycleOnSaturatedServersLastsOverTwoSeconds(int turnMs, boolean isLate) {
+    Key firstKey = fixture.cluster.findKey(1, "first");
+    Key secondKey = fixture.cluster.findKey(2, "second");
+    ScriptedTransaction older = fixture.beginHolder(firstKey);
+    ScriptedTransaction younger = fixture.beginHolder(secondKey);
+    older.lockAndCommit(secondKey);
+    younger.lockAndCommit(firstKey);
+    fixture.simulator.runForMs(2);
+
+    for (int elapsedMs = 0; elapsedMs < 2000; elapsedMs += turnMs + 1) {
+      fixture.simulator.runForMs(1);
+      fixture.cluster.getServers().forEach(server -> server.getProcess().pause());
+      fixture.simulator.runForMs(turnMs);
+      fixture.cluster.getServers().forEach(server -> server.getProcess().resume());
+    }
+
+    assertThat(younger.getErrorCode()).isEqualTo(isLate ? null : ErrorCode.DEADLOCK);
+  }
 }
