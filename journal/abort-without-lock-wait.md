@@ -9,9 +9,15 @@ got `ABORTED`.
 `isOutsideLockQueue`. An owner of 1.0.0 does not, so its steps count as waiting after their first resend.
 
 The rule that ends a wait for a recently locked key after 50 ms had the same mistake. On slow links it aborted every retry,
-and each abort renewed the suspicion. Its threshold is now at least six times the loop's fastest recent commit. It remains a
-guess: within a second of an abort, a command on those keys that is slow for another reason is aborted too.
+and each abort renewed the suspicion. A threshold of six times the fastest recent commit still aborted commands that were slow for another
+reason. That rule now needs the evidence too. Owner checks bring it only after 100 to 350 ms, which failed seven cases of `SharedConnectionTest`. So
+a shard reports a call that queues behind a holder of 200 ms within 5 ms, in at most 160 messages a second.
 
-**Cost.** A real wait of a plain write or forwarded step is ended up to 200 ms later.
+**Commands that are only ordered after a waiter.** A model tester's refund on free keys waited 9.7 s behind a payment with one common key, because
+such a delay never counted. It now does, unless the command has all keys that the waiters share. Shards do not say which key is locked, so
+a second transfer from a locked account to another payee ends the wait too.
 
-**Tests.** `AbortReasonTest`; checks/bugs/resp/abort-without-lock-wait.py.
+**Cost.** A real wait of a plain write or forwarded step is ended up to 200 ms later. On 50 ms links a forwarded commit delays its connection for 830 ms,
+including its five messages outside the queue.
+
+**Tests.** `AbortReasonTest`; checks/bugs/resp/abort-without-lock-wait.py and ordered-command-waits-unbounded.py.

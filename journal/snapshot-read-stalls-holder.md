@@ -16,6 +16,9 @@ Behind a full queue, the first fix aborted only the loop's own tokens, and a mod
 unread. A connection now remembers its latest 32 forwarded holders. A holder that has never used the connection is unknown to
 it, so that commit waits for the reads, which each end by themselves.
 
+Reading the code showed two more bugs. The 400 ms grew with the loop's fastest commit, so one first commit that had waited 3 s for a lock made
+them 18 s; they are now fixed. And a conditional rollback that its owner did not answer was repeated without its condition; it is now dropped.
+
 **Cost.** A contended holder is also aborted behind reads that are slow for another reason.
 
 **Tests.** `SnapshotReadStallTest`; checks/bugs/resp/snapshot-read-stalls-holder.py.

@@ -3,6 +3,7 @@ package io.probekv.sim.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.txn.Coordinator;
+import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.sim.NetworkConditions;
 import io.probekv.sim.resp.SimRespCluster.Client;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each abort of a RESP command has its documented cause, and its retry keeps its age. */
@@ -55,6 +57,73 @@ class AbortReasonTest {
     resp.simulator.runForMs(600);
 
     assertThat(replies.get(0).getNow("")).startsWith("-ABORTED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TXN.BEGIN GETFORUPDATE a",
+        "TXN.COMMIT %s SET a 1",
+        "TXN.COMMIT %2$s SET a 1",
+        "TXN.GETFORUPDATE %2$s a",
+        "TXN.EXEC id ADD a 1",
+        "SET a 1"
+      })
+  void lockWaitOnSlowLinksEndsWithin600Ms(String command) {
+    delayLinks();
+    assertThat(shared.runCommand("SET b 1")).isEqualTo("+OK");
+    other.beginTransaction("GETFORUPDATE a");
+    String localToken = shared.beginTransaction("");
+    CompletableFuture<String> reply =
+        shared.sendCommand(command.formatted(localToken, other.beginTransaction("")));
+    resp.simulator.runForMs(30);
+    long startMs = resp.simulator.getNowMs();
+    shared.runCommand("PING");
+
+    // A forwarded command needs five messages of 50 ms outside the lock queue.
+    assertThat(resp.simulator.getNowMs() - startMs)
+        .isLessThan(command.contains("%2$s") ? 850 : 600);
+    assertThat(reply.join()).contains("ABORTED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TXN.COMMIT %s SET a 1", "SET a 1"})
+  void retryThatIsSlowWithoutALockWaitIsNotAborted(String command) {
+    String holder = other.beginTransaction("GETFORUPDATE a");
+    assertThat(runBeforePing(command)).startsWith("-ABORTED");
+    other.runCommand("TXN.ROLLBACK " + holder);
+    resp.simulator.runForMs(300);
+    long lossEndMs = resp.simulator.getNowMs() + 150;
+    resp.cluster
+        .getNetwork()
+        .addFilter(
+            envelope ->
+                !(envelope.message() instanceof ShardMessage.Prepare)
+                    || resp.simulator.getNowMs() >= lossEndMs);
+
+    assertThat(runBeforePing(command)).isEqualTo("+OK");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other, true", "customer, false"})
+  void orderedCommandEndsTheWaitUnlessItHasAllKeysOfTheWaiter(String payee, boolean isAborted) {
+    shared.runCommand("MSET customer 9 merchant 9");
+    other.beginTransaction("GETFORUPDATE customer");
+    List<CompletableFuture<String>> replies =
+        shared.sendPipeline(
+            "TXN.EXEC payment ADDMIN customer -5 0 ADD merchant 5",
+            "TXN.EXEC refund ADDMIN merchant -5 0 ADD " + payee + " 5");
+    resp.simulator.runForMs(600);
+
+    assertThat(replies).map(reply -> reply.getNow("").contains("ABORTED")).containsOnly(isAborted);
+  }
+
+  private String runBeforePing(String command) {
+    CompletableFuture<String> reply =
+        shared.sendCommand(command.formatted(shared.beginTransaction("")));
+    resp.simulator.runForMs(30);
+    shared.runCommand("PING");
+    return reply.join();
   }
 
   @Test

@@ -3,8 +3,10 @@ package io.probekv.sim.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +60,38 @@ class SnapshotReadStallTest {
     sendReads("MGET a b c d", 1);
 
     assertThat(shared.runCommand("TXN.GETFORUPDATE " + token + " free")).isEqualTo("[nil]");
+    assertThat(shared.runCommand("TXN.COMMIT " + token + " SET free 1")).isEqualTo("+OK");
+  }
+
+  @Test
+  void earlierSlowCommitDoesNotProlongTheCycle() {
+    String holder = other.beginTransaction("GETFORUPDATE slow");
+    CompletableFuture<String> slowCommit = shared.sendCommand("TXN.EXEC first SET slow 1");
+    resp.simulator.runForMs(3000);
+    other.runCommand("TXN.ROLLBACK " + holder);
+    assertThat(resp.awaitReply(slowCommit)).isEqualTo("+OK");
+
+    cycleThroughADelayedReplyEndsWithin600Ms("MGET a b c d", true);
+  }
+
+  @Test
+  void unansweredConditionalRollbackDoesNotAbortAHolderThatBlocksNobody() {
+    String token = other.beginTransaction("GETFORUPDATE merchant");
+    resp.cluster
+        .getNetwork()
+        .addFilter(
+            envelope ->
+                !(envelope.message() instanceof ShardMessage.ReadSnapshot)
+                    && !(envelope.message() instanceof TokenMessage.Request request
+                        && request.step() instanceof TokenMessage.Rollback rollback
+                        && rollback.isOnlyForBlocker()));
+    sendReads("MGET a b c d", 1);
+    CompletableFuture<String> slowRead = shared.sendCommand("TXN.BEGIN READONLY GET a b c d");
+
+    assertThat(shared.runCommand("TXN.GETFORUPDATE " + token + " free")).isEqualTo("[nil]");
+    assertThat(slowRead).isDone();
+    resp.simulator.runForMs(3000);
+
     assertThat(shared.runCommand("TXN.COMMIT " + token + " SET free 1")).isEqualTo("+OK");
   }
 

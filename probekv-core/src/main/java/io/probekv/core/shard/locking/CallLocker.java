@@ -50,6 +50,7 @@ public final class CallLocker {
   private final ShardDetector detector;
   private final CallWaits waits;
   private final CallLoader loader;
+  private final StalledWaitReporter waitReporter;
   private final LockRequester requester;
   private final Listener listener;
   private final ArrayDeque<EndedWait> endedWaits = new ArrayDeque<>();
@@ -71,6 +72,7 @@ public final class CallLocker {
     earlyRelease = locks.getEarlyRelease();
     stripes = locks.getStripes();
     detector = locks.getDetector();
+    waitReporter = new StalledWaitReporter(context);
     loader = new CallLoader(context);
     requester =
         new LockRequester(
@@ -362,6 +364,7 @@ public final class CallLocker {
     if (call instanceof ShardMessage.Prepare prepare && prepare.maxAddWaitMs() > 0) {
       waits.scheduleWithdrawal(wait, prepare.maxAddWaitMs());
     } else {
+      waitReporter.reportIfStalled(transaction);
       detector.onRequestQueued(transaction, call.waitId(), call.options().probes());
     }
   }

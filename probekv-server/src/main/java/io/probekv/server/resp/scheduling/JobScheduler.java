@@ -118,17 +118,10 @@ public final class JobScheduler {
     this.runner = new JobRunner(service, connectionId, this::completeJob, this::splitBatch);
     this.readWindow = new ReadWindow(service.replyBudget, this::advance);
     this.quota = new CommandQuota(service.commandPool);
-    this.plainWrites = new PlainWriteMonitor(loop, runner, entries, service.commitLatency);
+    this.plainWrites = new PlainWriteMonitor(loop, runner, entries);
     this.stallMonitor =
         new StallMonitor(
-            loop,
-            runner,
-            entries,
-            service.commitLatency,
-            quota,
-            plainWrites,
-            output::hasUnreadInput,
-            this::advance);
+            loop, runner, entries, quota, plainWrites, output::hasUnreadInput, this::advance);
   }
 
   public InputBacklog getInputBacklog() {
@@ -409,7 +402,6 @@ public final class JobScheduler {
   }
 
   private void completeJob(JobEntry entry, RespValue reply) {
-    long durationMs = loop.getMonotonicMs() - entry.changedAtMs;
     changeRunningCounts(entry, -1);
     readWindow.recordEnd(entry, reply);
     if (closed) {
@@ -425,7 +417,7 @@ public final class JobScheduler {
     if (entry.successor != null) {
       markReady(entry.successor);
     }
-    stallMonitor.recordReply(entry, durationMs);
+    stallMonitor.recordReply(entry);
     advance();
   }
 

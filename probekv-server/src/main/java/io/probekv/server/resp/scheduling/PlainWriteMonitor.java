@@ -44,7 +44,6 @@ final class PlainWriteMonitor {
   private final Loop loop;
   private final JobRunner runner;
   private final Queue<JobEntry> entries;
-  private final CommitLatency commitLatency;
 
   /** The only key of a write that was just given up. */
   private final SuspectKeys lockedKeys = new SuspectKeys(200);
@@ -57,9 +56,7 @@ final class PlainWriteMonitor {
   /** Saves a search of the queue for each refusal. */
   private @Nullable JobEntry delayedEntry;
 
-  PlainWriteMonitor(
-      Loop loop, JobRunner runner, Queue<JobEntry> entries, CommitLatency commitLatency) {
-    this.commitLatency = commitLatency;
+  PlainWriteMonitor(Loop loop, JobRunner runner, Queue<JobEntry> entries) {
     this.loop = loop;
     this.runner = runner;
     this.entries = entries;
@@ -101,8 +98,8 @@ final class PlainWriteMonitor {
   boolean isBlocked(JobEntry entry, long runningMs) {
     return runningMs >= MAX_SUSPECT_DELAY_MS
         && entry.isPlainWrite()
-        && ((runningMs >= commitLatency.getSuspectThresholdMs() && isSuspect(entry))
-            || (runningMs >= MAX_DELAY_MS && entry.lockWaitCheck.getAsBoolean()));
+        && (runningMs >= MAX_DELAY_MS || isSuspect(entry))
+        && entry.lockWaitCheck.getAsBoolean();
   }
 
   /** Returns whether {@code entry} is a plain write that must not share a transaction. */

@@ -19,7 +19,6 @@ public final class RespService {
   private final TokenTable tokenTable;
   private final TokenRouter tokenRouter;
 
-  final CommitLatency commitLatency = new CommitLatency();
   final CoordinatorAccess.Factory attempts;
 
   /** {@code isMember} tells whether a server id is in the cluster map. */

@@ -63,7 +63,6 @@ final class StallMonitor {
   private final Loop loop;
   private final JobRunner runner;
   private final Queue<JobEntry> entries;
-  private final CommitLatency commitLatency;
   private final CommandQuota quota;
   private final BooleanSupplier hasUnreadInput;
   private final Runnable onChecked;
@@ -77,7 +76,6 @@ final class StallMonitor {
       Loop loop,
       JobRunner runner,
       Queue<JobEntry> entries,
-      CommitLatency commitLatency,
       CommandQuota quota,
       PlainWriteMonitor plainWrites,
       BooleanSupplier hasUnreadInput,
@@ -87,7 +85,6 @@ final class StallMonitor {
     this.loop = loop;
     this.runner = runner;
     this.entries = entries;
-    this.commitLatency = commitLatency;
     this.quota = quota;
     this.onChecked = onChecked;
   }
@@ -119,8 +116,7 @@ final class StallMonitor {
     }
   }
 
-  void recordReply(JobEntry entry, long durationMs) {
-    commitLatency.recordReply(entry, durationMs, loop.getMonotonicMs());
+  void recordReply(JobEntry entry) {
     budget.recordReply(Objects.requireNonNull(entry.reply));
     if (!suspectKeys.isEmpty() && entry.hasCommitted()) {
       KeyQueues.visitKeys(entry.job, (key, commutes) -> suspectKeys.removeKey(key));
@@ -166,9 +162,7 @@ final class StallMonitor {
    * queue, so the evidence of that cycle is the waiter behind a delayed holder.
    */
   private void abortDelayedBlockers(JobEntry read) {
-    long cutoffMs =
-        loop.getMonotonicMs()
-            - Math.max(MAX_BLOCKER_DELAY_MS, commitLatency.getSuspectThresholdMs());
+    long cutoffMs = loop.getMonotonicMs() - MAX_BLOCKER_DELAY_MS;
     entries.stream()
         .filter(entry -> entry.isAwaitedByLockHolder() && entry.changedAtMs <= cutoffMs)
         .toList()
@@ -205,6 +199,9 @@ final class StallMonitor {
               || (!entry.isPastDeadline(loop.getMonotonicMs())
                   && wouldWait(entry, commonKeys, blockedUses)))) {
         followers.add(entry);
+        if (!isFull && getDelayMs(entry) >= maxDelayMs && !hasAllKeys(entry, commonKeys)) {
+          victimCount = waiters.size();
+        }
         addKeyUses(entry, blockedUses);
       } else if (getDelayMs(entry) >= maxDelayMs) {
         victimCount = waiters.size();
@@ -239,8 +236,8 @@ final class StallMonitor {
     long runningMs = getRunningMs(entry);
     long minWaitMs = entry.job instanceof Job.Begin ? MIN_HOLDER_DELAY_MS : MAX_DELAY_MS;
     return entry.mayTakeLocks()
-        && ((runningMs >= commitLatency.getSuspectThresholdMs() && isSuspect(entry))
-            || (runningMs >= minWaitMs && entry.lockWaitCheck.getAsBoolean()));
+        && (runningMs >= minWaitMs || (runningMs >= MAX_SUSPECT_DELAY_MS && isSuspect(entry)))
+        && entry.lockWaitCheck.getAsBoolean();
   }
 
   private boolean isSuspect(JobEntry entry) {
@@ -275,6 +272,12 @@ final class StallMonitor {
     @Nullable Set<Key> commonKeys = null;
     for (JobEntry entry : entries) {
       Set<Key> keys = entry.isRunning ? KeyQueues.listKeyUses(entry.job).keySet() : Set.of();
+      // Only a repeat has the same idempotency key, and it has the other keys too.
+      if (keys.size() > 1 && entry.job instanceof Job.Execute execute) {
+        keys.remove(execute.idempotencyKey());
+      } else if (keys.size() > 1 && entry.job instanceof Job.Begin begin) {
+        keys.remove(begin.options().idempotencyKey());
+      }
       if (!keys.isEmpty()) {
         keys.retainAll(commonKeys == null ? keys : commonKeys);
         if (keys.isEmpty()) {
@@ -296,7 +299,12 @@ final class StallMonitor {
         return true;
       }
     }
-    return !commonKeys.isEmpty() && uses.keySet().containsAll(commonKeys);
+    return hasAllKeys(entry, commonKeys);
+  }
+
+  private static boolean hasAllKeys(JobEntry entry, Set<Key> commonKeys) {
+    return !commonKeys.isEmpty()
+        && KeyQueues.listKeyUses(entry.job).keySet().containsAll(commonKeys);
   }
 
   private static void addKeyUses(JobEntry entry, Map<Key, Boolean> uses) {

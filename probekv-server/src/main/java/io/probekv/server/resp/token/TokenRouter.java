@@ -415,6 +415,11 @@ public final class TokenRouter {
   private void failCall(Call call, String reason) {
     TokenMessage.Request request = call.request;
     callsById.remove(request.callId());
+    if (request.step() instanceof TokenMessage.Rollback step && step.isOnlyForBlocker()) {
+      // No client sees this failure, and only the owner can evaluate the condition.
+      call.callback.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE, reason));
+      return;
+    }
     TokenMessage.Request rollback =
         createRequest(
             request.connectionId(),
