@@ -60,3 +60,4 @@ Traces of both seeds showed three causes.
 Of the first 20 `--large` seeds with 50 ms links, shared locks and mostly parallel requests, 2 failed before and none after. The longest such cycle
 fell from 2,400 to 1,600 ms, and the longest cycle of holders rose from 1,320 to 1,760 ms. The changes were not measured separately. `LockTableTest`
 has their cases. An age still moves one edge a period, so a long enough chain stays out of order for over 2 s. None of its members is deadlocked.
+One of the 120 seeds still fails, with seven members and 2,080 ms. `OpenLockBugsTest` scripts such a chain.

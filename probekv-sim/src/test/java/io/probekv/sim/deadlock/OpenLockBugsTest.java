@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,6 +33,30 @@ final class OpenLockBugsTest {
     List<ErrorCode> codes = fixture.awaitErrorCodes(List.of(older, younger));
     assertThat(codes.get(expectedVictimIndex)).isEqualTo(ErrorCode.DEADLOCK);
     assertThat(codes.get(1 - expectedVictimIndex)).isNull();
+  }
+
+  /** The chain's last member is queued behind the waiter of its first, and must pass that one. */
+  @ParameterizedTest
+  @CsvSource({"2, false", "30, true"})
+  void longCycleThroughAQueueLastsOverTwoSeconds(int chainLength, boolean hasVictim) {
+    Key commonKey = Key.of("chain" + chainLength);
+    ScriptedTransaction idleHolder = fixture.beginHolder(commonKey);
+    ScriptedTransaction waiter = fixture.beginTransaction();
+    List<ScriptedTransaction> chain =
+        IntStream.range(0, chainLength)
+            .mapToObj(index -> fixture.beginHolder(Key.of("chain" + index)))
+            .toList();
+    waiter.lockAndCommit(commonKey, Key.of("chain0"));
+    for (int index = 0; index < chainLength; index++) {
+      ScriptedTransaction member = chain.get(index);
+      ScriptedTransaction.runOnGrant(
+          member.lockShared(Key.of("chain" + (index + 1))), member::commitWrites);
+    }
+
+    fixture.simulator.runForMs(2000);
+    idleHolder.rollBack();
+
+    assertThat(fixture.awaitErrorCodes(chain).contains(ErrorCode.DEADLOCK)).isEqualTo(hasVictim);
   }
 
   /** Each server runs for 1 ms after every {@code turnMs}. */
