@@ -2,6 +2,7 @@ package io.probekv.core.stripe;
 
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.StripedKey;
@@ -12,12 +13,12 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A striped counter whose home key and stripes a transaction has all locked and read. */
-public record GatheredCounter(long value, int stripeCount, long stripeSum) {
+public record GatheredCounter(long value, int stripeCount, List<Key> nonzeroStripes) {
+  private static final byte[] ZERO = Decimals.formatLong(0);
 
   /**
    * Appends the writes that give the counter the effect of {@code write}, which must not violate a
-   * condition. An integer changes only the home key, so an accepted loss of the write loses no
-   * credit. Anything else removes the stripes.
+   * condition. An integer goes to the home key and keeps the stripes; anything else removes them.
    */
   public void appendWrites(Write write, List<Write> writes) {
     Write result =
@@ -28,11 +29,9 @@ public record GatheredCounter(long value, int stripeCount, long stripeSum) {
         result instanceof Write.Put put && put.ttlMs() == 0 && put.kind() == ValueKind.PLAIN
             ? Decimals.parseLong(put.value())
             : OptionalLong.empty();
-    if (number.isPresent()
-        && StripedCounter.isValidHomeValue(number.getAsLong())
-        && StripedCounter.isValidHomeValue(number.getAsLong() - stripeSum)) {
-      writes.add(
-          new StripedCounter(number.getAsLong() - stripeSum, stripeCount).toWrite(write.key()));
+    if (number.isPresent() && StripedCounter.isValidHomeValue(number.getAsLong())) {
+      writes.add(new StripedCounter(number.getAsLong(), stripeCount).toWrite(write.key()));
+      nonzeroStripes.forEach(stripe -> writes.add(new Write.Put(stripe, ZERO, 0)));
     } else {
       writes.add(result);
       new StripedKey(write.key(), stripeCount)

@@ -57,14 +57,17 @@ public final class StripeGather {
     Map<Key, GatheredCounter> gathered = new LinkedHashMap<>();
     int position = 0;
     for (Map.Entry<Key, StripedCounter> entry : countersByKey.entrySet()) {
-      StripedCounter counter = entry.getValue();
-      long stripeSum = 0;
-      for (int i = 0; i < counter.stripeCount(); i++, position++) {
-        stripeSum += Decimals.parseLong(stripeValues[position]).orElseThrow();
+      long sum = entry.getValue().homeValue();
+      List<Key> nonzeroStripes = new ArrayList<>();
+      for (int i = 0; i < entry.getValue().stripeCount(); i++, position++) {
+        long value = Decimals.parseLong(stripeValues[position]).orElseThrow();
+        sum += value;
+        if (value != 0) {
+          nonzeroStripes.add(stripeKeys.get(position));
+        }
       }
       gathered.put(
-          entry.getKey(),
-          new GatheredCounter(counter.homeValue() + stripeSum, counter.stripeCount(), stripeSum));
+          entry.getKey(), new GatheredCounter(sum, entry.getValue().stripeCount(), nonzeroStripes));
     }
     for (int i = 0; i < kinds.length; i++) {
       if (ValueKind.decodeKind(kinds, i) == ValueKind.STRIPED) {

@@ -59,8 +59,8 @@ public final class StripePlanner {
    *
    * @param countLeasableStripes returns the number of stripes that no prepared write removes
    * @param readHomeValue returns a counter's value without its stripes, if that is cached
-   * @param canMerge returns false while a voter would miss a merge or a funding. If only that voter
-   *     survived, it would lack the sum of the stripes.
+   * @param canMerge returns false while a voter would miss a merge. If only that voter survived, it
+   *     would lack the sum of the deleted stripes.
    */
   public StripePlanner(
       Loop loop,
@@ -183,7 +183,7 @@ public final class StripePlanner {
     if (usage.targetCount > stripeCount && usage.requestCount++ == MAX_FAILED_REQUESTS) {
       return false;
     }
-    if (needsFunds && usableCount > 0 && canMerge.getAsBoolean()) {
+    if (needsFunds && usableCount > 0) {
       requestRestripe(key, stripeCount, stripeCount);
     } else if (usage.targetCount != stripeCount
         && !isWithdrawing

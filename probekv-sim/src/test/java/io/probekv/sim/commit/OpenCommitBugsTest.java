@@ -12,13 +12,15 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 final class OpenCommitBugsTest extends StripeLossFixture {
   @ParameterizedTest
-  @CsvSource({"2000, 5", "0, 0"})
-  void fundingJustAfterTheSurvivorStoppedLosesCredits(int delayMs, String expectedBalance) {
+  @CsvSource({"false, 5", "true, 0"})
+  void fundingThatTheSurvivorMissedLosesCredits(boolean isFunded, String expectedBalance) {
     commitFiveStripeCredits();
-    observer.getProcess().pause();
-    simulator.runForMs(delayMs);
-    restripeSecondKey(1, 1);
     observer.kill();
+    if (isFunded) {
+      // An unchanged stripe count requests funding.
+      restripeSecondKey(1, 1);
+    }
+    assertThat(readStripe()).asString().isEqualTo(expectedBalance);
 
     destroyDisks(List.of(getLeader(2), coordinator));
     acceptLoss(2);

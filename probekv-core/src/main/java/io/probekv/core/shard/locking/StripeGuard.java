@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -38,7 +37,6 @@ public final class StripeGuard {
   private final Map<Key, Integer> stripeCounts;
   private final StripePlanner planner;
   private final StripeConfirmer confirmer;
-  private final BooleanSupplier canMoveCredits;
 
   /**
    * The undecided transactions that add stripes, by home key. Those stripes may have credits before
@@ -57,7 +55,6 @@ public final class StripeGuard {
     this.readCounter = readCounter;
     data = context.state.getData();
     stripeCounts = data.getStripeIndex().getStripeCounts();
-    canMoveCredits = context.replica::areAllVotersStreaming;
     confirmer = new StripeConfirmer(context);
     planner =
         new StripePlanner(
@@ -67,7 +64,7 @@ public final class StripeGuard {
             stripeCounts,
             this::countLeasableStripes,
             readCounter,
-            canMoveCredits);
+            context.replica::areAllVotersStreaming);
   }
 
   public StripePlanner getPlanner() {
@@ -144,8 +141,7 @@ public final class StripeGuard {
   public List<Key> listRefusedKeys(ShardTransaction transaction, ShardMessage.Prepare request) {
     List<Key> keys = new ArrayList<>(0);
     for (Write write : request.writes()) {
-      if (!isAllowed(transaction, write)
-          || (movesCreditsHome(request, write) && !canMoveCredits.getAsBoolean())) {
+      if (!isAllowed(transaction, write)) {
         keys.add(write.key());
       }
     }
@@ -155,12 +151,6 @@ public final class StripeGuard {
       }
     }
     return keys;
-  }
-
-  private boolean movesCreditsHome(ShardMessage.Prepare request, Write write) {
-    return request.options().label().equals(StripePlanner.RESTRIPE_LABEL)
-        && !(write instanceof Write.AddStripes)
-        && stripeCounts.containsKey(write.key());
   }
 
   private boolean hasPendingAddition(Key key) {
