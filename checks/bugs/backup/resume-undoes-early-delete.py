@@ -1,0 +1,28 @@
+"""`restore --resume` fails if an application has set and deleted a key that the interrupted run had not loaded.
+
+The control uses a key that is already loaded.
+"""
+from common import *
+
+KEYS = [f"session:{index}" for index in range(2000)]
+
+
+def check_promise():
+    with Cluster("--servers", 1) as cluster:
+        path, call = cluster.root + "/backup", Connection(cluster.ports[0]).call_until_success
+        arguments = ["--connect", cluster.addresses, path, "--threads", 1]
+        call("MSET", *(part for key in KEYS for part in (key, "valid")))
+        cluster.run_command("backup", *arguments)
+        call("DEL", *KEYS)
+        restore = cluster.start_command("restore", *arguments)
+        wait_until(lambda: any(call("MGET", *KEYS)), 60, "the first restored key")
+        restore.kill()
+        time.sleep(1)
+        key = next(key for key, value in zip(KEYS, call("MGET", *KEYS)) if (value is not None) == IS_CONTROL)
+        call("SET", key, "renewed")
+        call("DEL", key)
+        exit_code, _ = cluster.run_command("restore", "--resume", *arguments, check=False)
+        return exit_code == 0, f"restore --resume exited with {exit_code}, and the deleted {key} is {call('GET', key)!r}"
+
+
+run_script(check_promise)
