@@ -26,6 +26,10 @@ Release 1.0.0 reads the record as an interrupted snapshot, so a rollback works, 
 
 **A mistake on the way.** The first version left a prepare with the child's keys in the parent's copy. A restored parent could have committed it into the child's range.
 
+**A regression.** At first no removal by release 1.0.0 deleted anything. A model tester showed that an upgraded server then stayed unready after a move, and that its leftover parent blocked a drain
+(upgraded-server-unready-after-move and unconfirmed-parent-blocks-drain). At cluster version 1, a replica now asks the member that reported its removal whether it has a state, which 1.0.0 answers.
+That newer copy confirms the ranges that the map gives the group, once the map shows the removal.
+
 ## Cluster version 1
 
 Before `upgrade finalize`, a survivor could get no new voters, and could not discard a surviving child's slots: both need additions that release 1.0.0 refuses.
@@ -33,8 +37,7 @@ unfinalized-accept-loss-stays-down and seed 500007013696 showed a shard that sta
 copies. The second `accept-loss` restores it with the map's voters and slots, and the others get an ordinary snapshot. No member is left out of the poll, and the copy has every
 entry of the accepted log. The child is not affected, because any state of it takes precedence over a retained copy.
 
-**Costs.** A replica that has missed a split replays its log and flushes the store before it takes the snapshot. During an upgrade, a removed replica keeps its data until
-a member of its group runs this release. At version 1 these losses need two acceptances.
+**Costs.** A replica that has missed a split replays its log and flushes the store before it takes the snapshot. At version 1 these losses need two acceptances.
 
 **Limits.** A server that still runs 1.0.0 deletes its own copies as before. If one takes part in the recovery of a missed split, the shard can stay down until `upgrade finalize`.
 A restored parent loses an undecided transaction that also wrote the child's keys.

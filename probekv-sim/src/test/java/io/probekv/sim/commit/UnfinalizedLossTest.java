@@ -2,9 +2,12 @@ package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.PlacementMessage;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,6 +73,27 @@ final class UnfinalizedLossTest extends LostDiskFixture {
                 assertThat(server.getShard(3).readAppliedValue(secondKey))
                     .asString()
                     .isEqualTo("11"));
+  }
+
+  @Test
+  void removalWithoutRangesDeletesACopyOnlyIfItsSenderHasAState() {
+    holdMessages(
+        message ->
+            message instanceof RaftMessage.Removed
+                || message instanceof PlacementMessage.Reconfigure);
+    moveReplica(2, survivor);
+    Membership membership = cluster.findLeaderStatus(2).committedMembership();
+    var removal = new RaftMessage.Removed(2, membership.index(), membership);
+    holdMessages(message -> message instanceof RaftMessage.SnapshotOffer);
+    destroyDisks(List.of(coordinator));
+
+    network.deliverMessage(new Envelope(coordinator.getId(), survivor.getId(), removal));
+    simulator.runForMs(2000);
+    assertThat(survivor.findShard(2)).isNotNull();
+
+    network.deliverMessage(new Envelope(leader.getId(), survivor.getId(), removal));
+    simulator.runForMs(2000);
+    assertThat(survivor.findStatus(2)).isNull();
   }
 
   private void stopSurvivorAfterACommit() {
