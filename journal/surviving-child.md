@@ -57,7 +57,7 @@ so the old membership elects nobody.
 | Only list the parent before the child | A child with one lost disk needs no acceptance. |
 | Clear a replica of the child | It may be one of only two copies. |
 
-**Cost.** Both need cluster version 2. A parent with four voters whose quorum the child occupies still needs a `drain` of one of those servers; `status` names them.
+**Cost.** Both need cluster version 2; [retained-copies.md](retained-copies.md#cluster-version-1) covers version 1. A parent with four voters whose quorum the child occupies still needs a `drain` of one of those servers; `status` names them.
 
 **Tests.** `SurvivingChildTest`.
 
