@@ -45,6 +45,10 @@ a copy whose commit waited on another shard. A TTL counts from the prepare, so i
 Half of a TTL of a day made callers stop after 12 hours. The deadline is now also no later than the latest end of the call's last attempt. A TTL
 that only exceeds the last copy's start cannot suffice: a copy that starts a moment before the expiry arrives after it, and equals a new request.
 
+A model tester found two false refusals in those fixes. A pipeline of 4,000 payments never left back pressure, so all its commands dated from its start.
+A connection with expiring records now reads ahead, while the buffer budget has room, and dates each buffer. And a 1.0.0 caller that passed a failure's age
+to `withAge` was refused for good. Assigned ages are now marked, and reported ones are not. Such a call counts from each attempt's arrival.
+
 `PauseMonitor` alone was rejected for old clients, because it sees neither a delay in the network nor a late retry.
 
 **What no protocol can prevent.** Take two runs in which a server receives the same `TXN.EXEC` at the same time, on an idle connection.
@@ -57,6 +61,6 @@ retrying after the TTL: a retry after a lost connection equals a new call.
 **Cost.** A call with a TTL of 5 s gives up after 2 s, with `OUTCOME_UNKNOWN`. Requests and prepares with a deadline are 15 to 25 bytes
 longer. Their connection pings every 10 s, and after a minute without such a request, the next one waits for a ping. An `execute` of a 1.0.0 client with
 a record TTL takes one more attempt, its record lives for up to 2.5 s with a shorter TTL, and it can commit for at most 5 minutes. Past its deadline, it
-gets the stored outcome or `OUTCOME_UNKNOWN`. Behind 8 MiB of queued commands, a `TXN.EXEC` can count as older than it is, by the time for 64 MiB of input.
+gets the stored outcome or `OUTCOME_UNKNOWN`. Behind 8 MiB of unparsed input, a `TXN.EXEC` can count as older than it is, by the time for 64 MiB of input.
 
 **Tests.** `ClientOutcomeTest`, `ExecutionTest`, `ExecOutcomeTest`, `ImplicitWindowTest`, `InputBacklogTest`, and `checks/bugs/outcomes/*-runs-late.py`.

@@ -74,7 +74,7 @@ final class Execution {
 
   void start() {
     if (ImplicitWindows.needsAge(request)) {
-      sendReply(ImplicitWindows.assignAge(session.readClusterTime()));
+      session.sendReply(requestId, ImplicitWindows.assignAge(session.readClusterTime()));
     } else if (getRemainingMs() > 0) {
       commitOperations(/* isRecordLocked= */ false);
     } else {
@@ -234,6 +234,10 @@ final class Execution {
   }
 
   private void sendReply(Reply reply) {
-    session.sendReply(requestId, reply);
+    session.sendReply(
+        requestId,
+        reply instanceof Reply.Failure failure && ImplicitWindows.isWindowMissing(request)
+            ? ImplicitWindows.unmarkAge(failure)
+            : reply);
   }
 }

@@ -15,6 +15,11 @@ import io.probekv.protocol.retry.RecordDeadline;
  * its attempts one deadline. See journal/record-deadline.md.
  */
 final class ImplicitWindows {
+  /**
+   * An assigned age is a multiple of this, unlike one that the caller passed to {@code withAge}.
+   */
+  private static final long AGE_UNIT_MICROS = 1 << 16;
+
   private ImplicitWindows() {}
 
   static boolean isWindowMissing(TxnRequest.Execute request) {
@@ -35,20 +40,34 @@ final class ImplicitWindows {
         : new Reply.Failure(
             ErrorCode.ABORTED,
             "a request with a record TTL needs a start time, which its retry has",
-            nowTimestamp,
+            nowTimestamp - nowTimestamp % AGE_UNIT_MICROS,
             null);
   }
 
   /** {@code unreadMs} is how long {@code request} may have waited in this server's socket. */
   static CommitWindow createWindow(TxnRequest.Execute request, long nowTimestamp, long unreadMs) {
     long windowMs = RecordDeadline.computeWindowMs(request.recordTtlMs(), 0);
-    if (request.begin().age() <= 0) {
-      // No other attempt of its call can commit.
+    if (request.begin().age() <= 0 || request.begin().age() % AGE_UNIT_MICROS != 0) {
       return new CommitWindow(0, windowMs - unreadMs, 0);
     }
     long startTimestamp = Math.min(request.begin().age(), nowTimestamp);
     long remainingMs = windowMs - (nowTimestamp - startTimestamp) / 1000;
     return new CommitWindow(
         startTimestamp, windowMs, Math.max(0, remainingMs + RecordDeadline.CLOCK_MARGIN_MS));
+  }
+
+  /**
+   * Returns {@code failure} with an age that does not count as assigned. The call keeps its first
+   * age, and its caller may pass this one to a later call.
+   */
+  static Reply.Failure unmarkAge(Reply.Failure failure) {
+    return failure.age() == 0
+        ? failure
+        : new Reply.Failure(
+            failure.code(),
+            failure.message(),
+            failure.age() | 1,
+            failure.cycle(),
+            failure.retryAfterMs());
   }
 }

@@ -54,7 +54,7 @@ public final class BufferBudget {
   /**
    * Returns whether the buffers are well below the share at which large transactions are refused.
    */
-  boolean hasRoomForPage() {
+  public boolean hasRoomForPage() {
     return charge.getBytes() < 2 * guaranteedBytes;
   }
 }

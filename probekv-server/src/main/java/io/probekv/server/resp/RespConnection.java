@@ -17,6 +17,7 @@ import io.probekv.server.resp.codec.RespCommand;
 import io.probekv.server.resp.codec.RespParser;
 import io.probekv.server.resp.codec.RespValue;
 import io.probekv.server.resp.command.ConnectionCommands;
+import io.probekv.server.resp.scheduling.InputBacklog;
 import io.probekv.server.resp.scheduling.JobScheduler;
 import io.probekv.server.resp.scheduling.RespService;
 import io.probekv.transport.Addresses;
@@ -40,6 +41,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** The kernel would otherwise take 4 MiB of replies, which no budget counts. */
   private static final int SEND_BUFFER_BYTES = 256 << 10;
 
+  private static final long MAX_READ_AHEAD_BYTES = 8 << 20;
   private static final long WRITE_TIMEOUT_MS = 10_000;
 
   private final LoopContext context;
@@ -54,6 +56,10 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** The input that was read from the socket, and that the scheduler has had no room for. */
   private final ArrayDeque<ByteBuf> unparsedInput = new ArrayDeque<>(2);
 
+  /** For each buffer of {@link #unparsedInput}, the earliest time at which it may have arrived. */
+  private final ArrayDeque<Long> arrivalTimesMs = new ArrayDeque<>(2);
+
+  private final InputBacklog inputBacklog = new InputBacklog();
   private long unparsedBytes;
   private boolean parseScheduled;
   private long replyCount;
@@ -95,11 +101,11 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     authentication.checkCertificate();
     unparsedInput.add(input.retain());
     unparsedBytes += input.capacity();
-    boolean isBufferFull = !input.isWritable();
+    long nowMs = context.getLoop().getMonotonicMs();
+    arrivalTimesMs.add(nowMs - inputBacklog.getUnreadMs(nowMs));
+    inputBacklog.recordInput(nowMs, input.readableBytes(), !channel.config().isAutoRead());
+    inputBacklog.recordRead(nowMs, !input.isWritable(), context.getUnreadMs() > 0);
     parseInput();
-    scheduler
-        .getInputBacklog()
-        .recordRead(context.getLoop().getMonotonicMs(), isBufferFull, context.getUnreadMs() > 0);
   }
 
   @Override
@@ -144,7 +150,9 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
       startWriteTimer();
     } else {
-      channel.config().setAutoRead(unparsedInput.isEmpty());
+      boolean isReading = unparsedInput.isEmpty() || mayReadAhead();
+      inputBacklog.recordInput(context.getLoop().getMonotonicMs(), 0, !isReading);
+      channel.config().setAutoRead(isReading);
       if (!unparsedInput.isEmpty() && scheduler.acceptsCommands()) {
         scheduleParse();
       }
@@ -160,8 +168,21 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     scheduleFlush();
   }
 
+  @Override
+  public long getInputAgeMs() {
+    return arrivalTimesMs.isEmpty()
+        ? 0
+        : context.getLoop().getMonotonicMs() - arrivalTimesMs.element();
+  }
+
+  /** Only a read tells when input arrived. What stays in the socket must count as old. */
+  private boolean mayReadAhead() {
+    return scheduler.hasExpiringRecords()
+        && unparsedBytes < MAX_READ_AHEAD_BYTES
+        && context.getBufferBudget().hasRoomForPage();
+  }
+
   private void parseInput() {
-    long initialBytes = unparsedBytes;
     try {
       while (!unparsedInput.isEmpty()) {
         parser.parseInput(unparsedInput.element(), scheduler::acceptsCommands, this::submitCommand);
@@ -178,10 +199,6 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (inputEnded) {
       dropInput();
     }
-    scheduler
-        .getInputBacklog()
-        .recordParse(
-            context.getLoop().getMonotonicMs(), initialBytes - unparsedBytes, hasUnreadInput());
     FatalErrors.runOrHalt(scheduler::advance);
   }
 
@@ -205,6 +222,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private void releaseFirstInput() {
     ByteBuf input = unparsedInput.remove();
+    arrivalTimesMs.remove();
     unparsedBytes -= input.capacity();
     input.release();
   }

@@ -6,6 +6,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,18 @@ final class ImplicitWindowTest extends TwoShardFixture {
   @Test
   void callWithoutRetriesCommitsInItsOnlyAttempt() {
     assertThat(sendAttempt(coordinator, 0, false, 5_000)).isEqualTo(OK);
+  }
+
+  @Test
+  void laterCallWithTheAgeOfAFailureHasItsOwnWindow() {
+    SimTransaction holder = beginTransaction(observer);
+    awaitValues(holder.readForUpdate(firstKey));
+    long age = ((Reply.Failure) sendAttempt(coordinator, 0, true, 5_000)).age();
+    Reply.Failure failure = (Reply.Failure) sendAttempt(coordinator, age, true, 5_000);
+    cluster.awaitReply(holder.rollback());
+    simulator.runForMs(5_000);
+
+    assertThat(sendAttempt(coordinator, failure.age(), true, 5_000)).isEqualTo(OK);
   }
 
   private Reply sendAttempt(SimServer server, long age, boolean allowsRetry, long recordTtlMs) {

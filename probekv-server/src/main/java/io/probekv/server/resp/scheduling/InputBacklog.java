@@ -24,8 +24,8 @@ public final class InputBacklog {
   /** Whether every read since a pause or back pressure has filled its buffer. */
   private boolean isDraining;
 
-  /** Records that {@code byteCount} bytes were parsed, and whether further input has to wait. */
-  public void recordParse(long nowMs, long byteCount, boolean isBlocked) {
+  /** Records that {@code byteCount} bytes were read, and whether further input has to wait. */
+  public void recordInput(long nowMs, long byteCount, boolean isBlocked) {
     bytesSinceNextStart += byteCount;
     if (!isActive(nowMs) || bytesSinceNextStart >= MAX_SOCKET_BYTES) {
       startMs = isActive(nowMs) ? nextStartMs : nowMs;
@@ -39,12 +39,12 @@ public final class InputBacklog {
     }
   }
 
-  /** Returns how long a command that is parsed at {@code nowMs} may have waited. */
-  long getUnreadMs(long nowMs) {
+  /** Returns how long input that is read at {@code nowMs} may have waited. */
+  public long getUnreadMs(long nowMs) {
     return isActive(nowMs) ? nowMs - startMs : 0;
   }
 
-  /** Records a read of the socket, after its input has been passed to {@link #recordParse}. */
+  /** Records a read of the socket, after its input has been passed to {@link #recordInput}. */
   public void recordRead(long nowMs, boolean isBufferFull, boolean followsPause) {
     isDraining = isBufferFull && (followsPause || isActive(nowMs));
   }

@@ -40,6 +40,11 @@ public final class JobScheduler {
     /** Returns whether input waits for room in the queue. */
     boolean hasUnreadInput();
 
+    /** Returns how long the input that is being parsed may have waited for room. */
+    default long getInputAgeMs() {
+      return 0;
+    }
+
     void writeReply(RespValue reply, boolean resp3);
 
     /** Runs when nothing more can be started or written for now. */
@@ -78,7 +83,6 @@ public final class JobScheduler {
 
   private final Loop loop;
   private final Output output;
-  private final InputBacklog inputBacklog = new InputBacklog();
   private final JobRunner runner;
   private final ReadWindow readWindow;
   private final CommandQuota quota;
@@ -105,6 +109,7 @@ public final class JobScheduler {
   /** The sequence numbers of the {@code TXN.SCAN} commands without a reply, in ascending order. */
   private final LongLinkedOpenHashSet unfinishedScans = new LongLinkedOpenHashSet(0);
 
+  private boolean hasExpiringRecords;
   private long entryCount;
   private int runningPlainCount;
   private long heldReplyBytes;
@@ -124,8 +129,9 @@ public final class JobScheduler {
             loop, runner, entries, quota, plainWrites, output::hasUnreadInput, this::advance);
   }
 
-  public InputBacklog getInputBacklog() {
-    return inputBacklog;
+  /** Returns whether any command has had a record TTL, so that its time of arrival mattered. */
+  public boolean hasExpiringRecords() {
+    return hasExpiringRecords;
   }
 
   /** Adds a job, which starts in a later {@link #advance}. */
@@ -143,7 +149,10 @@ public final class JobScheduler {
     }
     JobEntry entry = new JobEntry(job, sizeBytes, resp3, loop.getMonotonicMicros());
     entry.sequence = entryCount++;
-    entry.unreadMs = inputBacklog.getUnreadMs(entry.arrivedAtMs);
+    entry.unreadMs = output.getInputAgeMs();
+    hasExpiringRecords |=
+        (job instanceof Job.Execute execute && execute.recordTtlMs() > 0)
+            || (job instanceof Job.Begin begin && begin.options().recordTtlMs() > 0);
     if (entry.isTokenScan()) {
       unfinishedScans.add(entry.sequence);
     }

@@ -8,14 +8,14 @@ class InputBacklogTest {
   private final InputBacklog backlog = new InputBacklog();
 
   @Test
-  void inputDatesFromTheFirstBlockedParseUntilTheBacklogIsRead() {
-    backlog.recordParse(1_000, 100, false);
+  void inputDatesFromTheFirstBlockedReadUntilTheBacklogIsRead() {
+    backlog.recordInput(1_000, 100, false);
     assertThat(backlog.getUnreadMs(2_000)).isZero();
 
-    backlog.recordParse(2_000, 100, true);
-    backlog.recordParse(9_000, 100, false);
-    backlog.recordParse(9_100, 100, true);
-    backlog.recordParse(9_200, 100, false);
+    backlog.recordInput(2_000, 100, true);
+    backlog.recordInput(9_000, 100, false);
+    backlog.recordInput(9_100, 100, true);
+    backlog.recordInput(9_200, 100, false);
 
     assertThat(backlog.getUnreadMs(9_300)).isEqualTo(7_300);
     assertThat(backlog.getUnreadMs(10_200)).isZero();
@@ -24,7 +24,7 @@ class InputBacklogTest {
   @Test
   void ageOfAContinuousBulkLoadIsBounded() {
     for (int nowMs = 0; nowMs <= 100_000; nowMs += 100) {
-      backlog.recordParse(nowMs, 1 << 20, true);
+      backlog.recordInput(nowMs, 1 << 20, true);
     }
 
     assertThat(backlog.getUnreadMs(100_000)).isBetween(3_200L, 6_400L);
@@ -33,7 +33,7 @@ class InputBacklogTest {
   @Test
   void inputOfAPauseStaysOldUntilTheSocketIsEmpty() {
     for (int nowMs = 0; nowMs <= 3_000; nowMs += 100) {
-      backlog.recordParse(nowMs, 100, false);
+      backlog.recordInput(nowMs, 100, false);
       backlog.recordRead(nowMs, true, nowMs < 1_000);
     }
     assertThat(backlog.getUnreadMs(3_100)).isEqualTo(3_100);

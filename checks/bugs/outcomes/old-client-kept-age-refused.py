@@ -1,0 +1,24 @@
+"""A new execute call of the previous release's client commits on free keys, also if it keeps an earlier failure's priority.
+
+The client of OLD_LAUNCHER (release 1.0.0) repeats a payment once a second with withAge(e.getAge()) and a record TTL of 10 s.
+Its account is locked until 5 s after the first failure. --control uses the client of LAUNCHER.
+"""
+from common import *
+
+
+def check_promise():
+    with Cluster("--servers", 1) as cluster:
+        if not IS_CONTROL:
+            cluster.launcher = os.environ["OLD_LAUNCHER"]
+        holder = Connection(cluster.ports[0])
+        token = holder.call_until_success("TXN.BEGIN", "GETFORUPDATE", "customer")[0]
+        program = cluster.start_java("KeptAge.java", cluster.addresses)
+        outcomes = [program.stdout.readline().strip()]
+        time.sleep(5)
+        assert holder.call("TXN.ROLLBACK", token) == "OK"
+        outcomes += program.stdout.read().split()
+        assert len(outcomes) > 1, outcomes
+        return outcomes[-1] != "OK", f"the calls got {', '.join(outcomes)}; the merchant has {holder.call('GET', 'merchant')}"
+
+
+run_script(check_promise)
