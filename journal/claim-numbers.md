@@ -24,26 +24,20 @@ durable, so 2 of 40 seeds with power losses took intact disks for lost. Within o
 
 ## Records at servers that were not asked
 
-The rule above needs every server with a record to answer. Two recoveries finish without one.
-
-| Recovery | Server that does not answer | Least number of a disk that is not intact |
-|---|---|---|
-| After `accept-loss` | [A member that only the lost disks knew](returning-incarnations.md) | The loss epoch, in the high bits |
-| A learner's | A member that is down | That, plus 16 times the index that it has caught up to |
-
-Such a replica claims that number after it has caught up, and repeats its round. Any claim is safe whatever its number, so this needs no new argument.
-The first round comes first because only an unraised claim reveals that the disk is superseded. A learner that knows of a predecessor
-skips too, since the predecessor's second claim may be in flight.
+The rule above needs every server with a record to answer. After `accept-loss`, [a member that only the lost disks knew](returning-incarnations.md) does not.
+So a disk that is not intact claims a number with the loss epoch in its high bits after it has caught up, and repeats its round. Any claim is safe whatever its number.
+The first round comes first because only an unraised claim reveals that the disk is superseded.
 
 **Rejected.** Raising the number without a second round lets a replaced process overtake its successor at a member that has not yet seen the successor's raised number.
-Recovering again instead of exiting lets two live processes stop each other in different groups. A second round for every voter would need all members again after a long snapshot.
+Recovering again instead of exiting lets two live processes stop each other in different groups.
 
-**Cost.** One more round trip and log entry for a learner whose group has a dead member.
+**Open.** A learner finishes without a member that is down. If dead processes left a higher claim only there, the running one exits once. No commit is lost by that.
 
-**Limit.** A learner can still exit once if its dead predecessor's second claim rested on an index that was later truncated, and reached only the silent member.
+**Failed attempt.** Such a learner claimed 16 times its log index, which fixed that case. But a child inherits its parent's numbers. A model tester showed that
+a late fork then brought a replaced disk's large number into the child, whose healthy leader exited. That needs fewer faults than the bug, so the change was undone.
 
 **A trusted disk must not skip.** Suppose that member M is silent, and has a claim D at or above the trusted disk's. In one run, D's process died in its recovery. In another, it
 finished with `trust-disk`, and the trusted disk is superseded. The refusal is the same in both, and M cannot tell them apart while D's later messages are delayed.
 So the trusted process must stop counting in both. It exits, and its next start recovers.
 
-**Tests.** `LearnerIncarnationTest.claimsOfDeadProcessesAtASilentMemberDoNotReplaceTheLearner`, and `SupersededDiskTest.trustedDiskExitsAtTheClaimOfADeadProcessThatASilentMemberHas`.
+**Tests.** `LearnerIncarnationTest.claimsOfDeadProcessesAtASilentMemberDoNotReplaceTheLearner` is the expected failure. The trusted disk has `SupersededDiskTest.trustedDiskExitsAtTheClaimOfADeadProcessThatASilentMemberHas`.

@@ -105,4 +105,4 @@ A follower ignored the entry, because its number was not higher. The follower be
 process still run, that leader could have confirmed it too, against the rule above.
 
 A claim in a leader's log or snapshot now replaces another disk's claim of the same number. That one cannot have finished, or the leader would have it.
-[claim-numbers.md](claim-numbers.md) covers a dead process's claim with a higher number.
+A dead process's claim with a higher number [can still stop its successor once](claim-numbers.md).

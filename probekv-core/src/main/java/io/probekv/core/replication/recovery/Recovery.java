@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
  * TotalLoss}.
  */
 public final class Recovery {
-  /** Each process that dies in its recovery can raise a member's record by one. */
-  private static final int NUMBERS_PER_INDEX = 16;
 
   /** The changes of term and role that a recovery causes. */
   public interface Transitions {
@@ -73,7 +71,6 @@ public final class Recovery {
   private long nonce;
 
   private boolean isClaimDurable;
-  private boolean hasSkippedNumbers;
 
   private boolean isDiskTrusted;
 
@@ -422,30 +419,15 @@ public final class Recovery {
     if (target != null
         && appliedState.isComplete()
         && !log.getPosition(log.getDurableIndex()).isBefore(target)) {
-      long minNumber = computeMinIncarnationNumber(target.index());
+      // A server that missed an accepted loss may have recorded any number of an earlier epoch.
+      long minNumber = LossEpochs.encodeVersion(hardStateStore.getTerm(), 1);
       if (recoveryStatus.getDiskState() != DiskState.INTACT
           && fencing.getOwnIncarnation().number() < minNumber) {
-        hasSkippedNumbers = true;
         claimIncarnation(minNumber);
       } else {
         transitions.finishRecovery();
       }
     }
-  }
-
-  /**
-   * Returns a number above a lost disk's records at the servers that have not answered. Those are
-   * from before an accepted loss or, for a learner, from before {@code targetIndex}. See
-   * journal/claim-numbers.md.
-   */
-  private long computeMinIncarnationNumber(long targetIndex) {
-    boolean mayHaveUnknownPredecessor =
-        !hasSkippedNumbers
-            && log.getMembership().isLearner(context.serverId)
-            && (hardStateStore.getHardState().hasLostData()
-                || !poll.listUnresponsiveMembers().isEmpty());
-    return LossEpochs.encodeVersion(
-        hardStateStore.getTerm(), mayHaveUnknownPredecessor ? targetIndex * NUMBERS_PER_INDEX : 1);
   }
 
   private void requestCatchUp() {
