@@ -12,6 +12,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -202,8 +203,10 @@ class ServerStorageTest {
   @Test
   void damagedDataBlockIsFatalAndTheNextStartIsEmpty() throws Exception {
     long continuityId = writeSampleData();
+    // A start compacts the metadata's table, but not the table with the newest sequence.
+    String dataTableName = findDataTable().getFileName().toString();
     try (StorageFixture fixture = openFixture()) {
-      flipBits("store/.*\\.sst");
+      flipBits("store/" + dataTableName);
       assertThatThrownBy(() -> fixture.store.get(DATA_KEY))
           .isInstanceOf(DamagedStorageException.class);
       assertThat(fixture.fatalErrors).hasSize(1);
@@ -488,6 +491,15 @@ class ServerStorageTest {
     }
   }
 
+  private Path findDataTable() throws IOException {
+    for (Path file : findFiles("store/.*\\.sst")) {
+      if (!Files.readString(file, StandardCharsets.ISO_8859_1).contains("shard/state")) {
+        return file;
+      }
+    }
+    throw new AssertionError("every table contains METADATA_KEY");
+  }
+
   private void flipBits(String pattern) throws IOException {
     for (Path file : findFiles(pattern)) {
       byte[] bytes = Files.readAllBytes(file);
@@ -498,8 +510,17 @@ class ServerStorageTest {
 
   private List<Path> findFiles(String pattern) throws IOException {
     Path state = root.resolve("data/state");
-    try (Stream<Path> files = Files.walk(state)) {
-      return files.filter(file -> state.relativize(file).toString().matches(pattern)).toList();
+    List<Path> paths = new ArrayList<>(List.of(state));
+    // Files.walk throws if a compaction deletes a listed file.
+    for (int i = 0; i < paths.size(); i++) {
+      if (Files.isDirectory(paths.get(i))) {
+        try (Stream<Path> children = Files.list(paths.get(i))) {
+          children.forEach(paths::add);
+        }
+      }
     }
+    return paths.stream()
+        .filter(path -> state.relativize(path).toString().matches(pattern))
+        .toList();
   }
 }
