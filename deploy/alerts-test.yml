@@ -67,3 +67,22 @@ tests:
           - {labels: '{alertname="ProbeKvDiskFull"}', value: 1}
           - {labels: '{alertname="ProbeKvCertificateExpiring"}', value: 1}
           - {labels: '{alertname="ProbeKvCredentialsRefused"}', value: 1}
+  # A leader is reported twice for a minute. Server b stops and its shard moves; then c stops with a whole shard.
+  - interval: 1m
+    input_series:
+      - series: 'up{job="probekv",instance="b"}'
+        values: 1x20 0x40
+      - series: 'probekv_replication_leaders{job="probekv",instance="a"}'
+        values: 1x9 2 1x9 2x40
+      - series: 'probekv_replication_leaders{job="probekv",instance="b"}'
+        values: 1x20 stale
+      - series: 'probekv_replication_leaders{job="probekv",instance="c"}'
+        values: 1x40 stale
+    promql_expr_test:
+      - expr: ALERTS{severity="critical"}
+        eval_time: 40m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{severity="critical",alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="ProbeKvShardWithoutLeader"}', value: 1}

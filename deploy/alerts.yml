@@ -21,6 +21,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} knows no leader for some of its replicas; run probekv status."
+      # A shard whose servers are all down reports nothing. Shards never merge, so the stable number of leaders never falls.
+      - alert: ProbeKvShardWithoutLeader
+        expr: >
+          (sum(probekv_replication_leaders) or vector(0))
+          < max_over_time(min_over_time(sum(probekv_replication_leaders)[5m:1m])[1d:5m])
+          and on () up{job="probekv"} == 0
+        for: 1m
+        labels: {severity: critical, scope: cluster}
+        annotations:
+          summary: "Servers are down, and the others have not taken over all of their shards; run probekv status."
       - alert: ProbeKvReplicaRecovering
         expr: sum without (loop) (probekv_replication_recovering) > 0
         for: 15m
