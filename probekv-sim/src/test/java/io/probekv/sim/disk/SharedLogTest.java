@@ -2,7 +2,11 @@ package io.probekv.sim.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.storage.LogStore;
+import io.probekv.core.storage.log.LogSettings;
 import io.probekv.protocol.peer.LogEntry;
+import io.probekv.sim.SimNetwork;
+import io.probekv.sim.Simulator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,6 +49,24 @@ class SharedLogTest {
       damagedCount += fixture.disk.getDamageCount();
     }
     assertThat(damagedCount).isBetween(SEED_COUNT, 5 * SEED_COUNT - 1);
+  }
+
+  @Test
+  void releaseIsDueAtHalfOfTheEntryLimit() {
+    Simulator simulator = new Simulator(1);
+    SimDisk disk = new SimDisk(simulator, new LogSettings(2048, 1 << 30, 1000));
+    disk.open(new SimNetwork(simulator).startProcess(1, 1));
+    LogStore log = disk.getLogStore(0);
+    for (int index = 1; index <= 700; index++) {
+      log.appendEntry(0, index, new LogEntry(1, 0, new byte[1]));
+      if (index % 50 == 0) {
+        simulator.runForMs(1000);
+      }
+      if (index == 500) {
+        assertThat(log.isReleaseNeeded(0)).isFalse();
+      }
+    }
+    assertThat(log.isReleaseNeeded(0)).isTrue();
   }
 
   @Test

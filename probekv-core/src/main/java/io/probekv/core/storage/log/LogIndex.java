@@ -1,6 +1,7 @@
 package io.probekv.core.storage.log;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,7 +11,12 @@ import org.jspecify.annotations.Nullable;
 final class LogIndex {
   private final NavigableMap<Integer, GroupIndex> groups = new TreeMap<>();
   private final IntArrayList closedSegmentSizes = new IntArrayList();
+
+  /** The value of {@link #appendCount} at the end of each closed segment. */
+  private final LongArrayList closedAppendCounts = new LongArrayList();
+
   private final int segmentBytes;
+  private long appendCount;
   private long closedSegmentBytes;
   private int lastSegment;
   private int endOffset;
@@ -22,6 +28,9 @@ final class LogIndex {
   GroupIndex applyRecord(LogRecord record, long position) {
     GroupIndex group = groups.computeIfAbsent(record.groupId(), GroupIndex::new);
     group.applyRecord(record, position);
+    if (record instanceof LogRecord.Append) {
+      appendCount++;
+    }
     return group;
   }
 
@@ -37,6 +46,7 @@ final class LogIndex {
     if (lastSegment != 0) {
       closedSegmentBytes += getLastSegmentBytes();
       closedSegmentSizes.add(getLastSegmentBytes());
+      closedAppendCounts.add(appendCount);
     }
     lastSegment = segment;
     endOffset = 0;
@@ -47,6 +57,17 @@ final class LogIndex {
       group.trimEntries(getFirstSegment());
     }
     closedSegmentBytes -= closedSegmentSizes.removeInt(0);
+    closedAppendCounts.removeLong(0);
+  }
+
+  /** Returns the last segment that at least {@code entryCount} appended entries follow, or 0. */
+  int findLastSegmentFollowedBy(int entryCount) {
+    for (int i = closedAppendCounts.size() - 1; i >= 0; i--) {
+      if (appendCount - closedAppendCounts.getLong(i) >= entryCount) {
+        return getFirstSegment() + i;
+      }
+    }
+    return 0;
   }
 
   int getFirstSegment() {

@@ -61,7 +61,7 @@ final class LogRetention {
   }
 
   /**
-   * Returns the last segment whose entries should be released now. They are due half of the size
+   * Returns the last segment whose entries should be released now. They are due half of either
    * limit early, so that writes need not wait for the store's flush.
    */
   int findLastDueSegment(boolean isSpaceLow) {
@@ -69,7 +69,9 @@ final class LogRetention {
         Math.max(MIN_ENFORCED_BYTES, settings.retainedBytes()) / settings.segmentBytes() / 2;
     return (int)
         Math.max(
-            index.getLastSegment() - segmentCount,
+            Math.max(
+                index.getLastSegment() - segmentCount,
+                index.findLastSegmentFollowedBy(settings.retainedEntryCount() / 2)),
             hasExcessSegment(isSpaceLow) ? index.getFirstSegment() : 0);
   }
 
