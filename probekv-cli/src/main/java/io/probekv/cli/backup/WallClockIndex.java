@@ -21,14 +21,20 @@ final class WallClockIndex {
   /** Timestamps that were sampled continuously, with one offset. */
   private record Period(
       long firstTimestamp, long lastTimestamp, long offsetMicros, long uncertaintyMicros) {
-    long getFirstUnixMicros() {
-      return firstTimestamp + offsetMicros;
+    boolean allowsOffset(long otherMicros) {
+      return otherMicros >= offsetMicros - MAX_ERROR_MICROS
+          && otherMicros <= offsetMicros + uncertaintyMicros + MAX_ERROR_MICROS;
     }
 
-    long getLastUnixMicros() {
-      return lastTimestamp + offsetMicros + uncertaintyMicros;
+    /** Returns the Unix times of this period by the offsets of {@code reference}. */
+    UnixInterval computeInterval(Period reference) {
+      return new UnixInterval(
+          firstTimestamp + reference.offsetMicros,
+          lastTimestamp + reference.offsetMicros + reference.uncertaintyMicros);
     }
   }
+
+  private record UnixInterval(long firstMicros, long lastMicros) {}
 
   private final List<Period> periods = new ArrayList<>();
 
@@ -92,19 +98,42 @@ final class WallClockIndex {
     return timestamps.getMin();
   }
 
+  /** Returns each period's Unix times. Equal offsets around an uncertain period determine them. */
+  private List<UnixInterval> listIntervals() {
+    List<UnixInterval> intervals = new ArrayList<>();
+    int certainIndex = -1;
+    for (int i = 0; i < periods.size(); i++) {
+      Period period = periods.get(i);
+      intervals.add(period.computeInterval(period));
+      if (period.uncertaintyMicros() > 0) {
+        continue;
+      }
+      if (certainIndex >= 0 && periods.get(certainIndex).allowsOffset(period.offsetMicros())) {
+        for (int j = certainIndex + 1; j < i; j++) {
+          if (periods.get(j).allowsOffset(period.offsetMicros())) {
+            intervals.set(j, periods.get(j).computeInterval(period));
+          }
+        }
+      }
+      certainIndex = i;
+    }
+    return intervals;
+  }
+
   /** Returns the periods that contain {@code unixMicros}, or else those beside it. */
   private List<Period> findPeriods(long unixMicros) {
+    List<UnixInterval> intervals = listIntervals();
     List<Period> containing = new ArrayList<>();
     List<Period> adjacent = new ArrayList<>();
     for (int i = 0; i < periods.size(); i++) {
       Period period = periods.get(i);
-      if (unixMicros < period.getFirstUnixMicros()) {
-        if (i == 0 || unixMicros > periods.get(i - 1).getLastUnixMicros()) {
+      if (unixMicros < intervals.get(i).firstMicros()) {
+        if (i == 0 || unixMicros > intervals.get(i - 1).lastMicros()) {
           adjacent.add(period);
         }
-      } else if (unixMicros <= period.getLastUnixMicros()) {
+      } else if (unixMicros <= intervals.get(i).lastMicros()) {
         containing.add(period);
-      } else if (i == periods.size() - 1 || unixMicros < periods.get(i + 1).getFirstUnixMicros()) {
+      } else if (i == periods.size() - 1 || unixMicros < intervals.get(i + 1).firstMicros()) {
         adjacent.add(period);
       }
     }

@@ -83,6 +83,27 @@ class WallClockIndexTest {
     assertThat(convertSeconds(2010)).isEqualTo(2005);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5 3600", "-3600 5"})
+  void pollWithoutAMajorityBetweenEqualOffsetsAffectsOnlyItsOwnTime(String serverOffsetsSeconds) {
+    addSamples(900, 999, 5);
+    addPoll(serverOffsetsSeconds, 5);
+    addSamples(1001, 1100, 5);
+
+    assertThat(convertSeconds(955)).isEqualTo(950);
+    assertThat(convertSeconds(1055)).isEqualTo(1050);
+    assertThatThrownBy(() -> convertSeconds(1005)).hasMessageContaining("ambiguous");
+  }
+
+  @Test
+  void pollWithoutAMajorityBetweenDifferentOffsetsAffectsItsWholeRange() {
+    addSamples(900, 999, 3600);
+    addPoll("5 3600", 5);
+    addSamples(1001, 1100, 5);
+
+    assertThatThrownBy(() -> convertSeconds(1055)).hasMessageContaining("ambiguous");
+  }
+
   private void addPoll(String serverOffsetsSeconds, long hostOffsetSeconds) {
     long timestamp = 1000 * SECOND_MICROS;
     index.addSample(
