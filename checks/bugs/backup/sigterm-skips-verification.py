@@ -1,4 +1,5 @@
 """A resumed continuous backup that is stopped during its verification must not report a restorable range.
+No stop ends with the exit code of the signal.
 
 File 1 is replaced by a named pipe without a writer, which stands for a long verification. The control leaves it intact.
 """
@@ -11,7 +12,8 @@ def check_promise():
         for _ in range(2):
             backup = cluster.start_continuous_backup(directory)
             backup.terminate()
-            backup.wait(30)
+            if backup.wait(30) not in (0, 1):
+                return True, f"backup exited with {backup.returncode} after SIGTERM"
         if not IS_CONTROL:
             os.remove(directory / "0000000001.backup")
             os.mkfifo(directory / "0000000001.backup")

@@ -155,6 +155,7 @@ public final class BackupCommand implements Callable<Integer> {
       }
       exitWithUnsavedCommits(destination.getState().describeRestorableRange());
     }
+    Runtime.getRuntime().halt(0);
   }
 
   private void exitWithUnsavedCommits(String state) {
