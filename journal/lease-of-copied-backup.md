@@ -9,7 +9,7 @@ in which case no backup was running.
 
 **Cost.** An unused lease stays until it expires.
 
-**Not changed.** If two copies of one `.partial` file resume at once, the first to finish ends the lease. By reading, the other fails
-and starts again when repeated. A lease for each run would leak one at each kill, and shards grant 64.
+**Not changed.** If two copies of one `.partial` file resume at once, the first to finish ends the lease. The other fails
+(`checks/bugs/backup/copied-partial-shares-lease.py`). A lease for each run would leak one at each kill, and shards grant 64.
 
 **Test.** checks/bugs/backup/resumed-copy-ends-lease.py.

@@ -21,6 +21,10 @@ the count matched (`checks/bugs/backup/resume-recreates-deleted-key.py`). The ma
 fails the restore. The cost is that the shards record the loaded keys too. The key is still written, and a delete of an unloaded key
 before a `--resume` is not seen; the cluster then equals the backup.
 
+**A failure after the marker's deletion.** A model tester saw that the last check follows that deletion, so `backup` accepted the
+failed cluster. The restore now writes the marker back. A backup that starts between those two commits is not refused at its start,
+and a kill between them leaves no marker.
+
 A key whose TTL is within the restore's age may have expired, so its deletion before the comparison is kept but fails nothing.
 
 Tests: `RestoreProcessTest.writeAfterTheComparisonFailsTheRestore`, `resumeDoesNotWriteALoadedKeyAgain`,

@@ -6,26 +6,6 @@ which exceed a replica's share of the free space. The control does not run the c
 from common import *
 
 SHARD_COUNT, CHANGE_BYTES, VALUE_BYTES = 32, 24 << 20, 256 << 10
-SMALL_DISK_SOURCE = """
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <sys/statvfs.h>
-int statvfs64(const char *path, struct statvfs64 *result) {
-  int status = ((int (*)(const char *, struct statvfs64 *))dlsym(RTLD_NEXT, "statvfs64"))(path, result);
-  if (status == 0) result->f_bavail = result->f_bfree = (1 << 30) / result->f_frsize;
-  return status;
-}
-int statvfs(const char *path, struct statvfs *result) { return statvfs64(path, (struct statvfs64 *)result); }
-"""
-
-
-class SmallDiskCluster(Cluster):
-    """Its servers have 1 GiB of free space."""
-
-    def start_servers(self, *options):
-        library = self.root + "/small_disk.so"
-        subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, "-xc", "-", "-ldl"], input=SMALL_DISK_SOURCE.encode(), check=True)
-        return super().start_servers(*options, environment={"LD_PRELOAD": library})
 
 
 def check_promise():

@@ -236,6 +236,9 @@ final class RestoreProcessTest {
     }
     assertThat(restore.join().assertExitCode(1).errors()).contains(FIRST_KEY + " was written");
     assertThat(readBalance(FIRST_KEY)).isEqualTo(95);
+    String file = directory.resolve("failed.backup").toString();
+    assertThat(runCommand("backup", file).assertExitCode(1).errors())
+        .contains("incomplete restore");
   }
 
   private static boolean hasLockWaiter(Key key) {

@@ -33,17 +33,28 @@ final class BackupLoader {
           .withBoundedConcurrency(true)
           .withRetryTimeout(Duration.ofMinutes(2));
 
+  /** Blocks until a batch may be written to the shard that ends at {@code endSlot}. */
+  interface BatchPacer {
+    void awaitCapacity(int endSlot, int sizeBytes) throws IOException;
+  }
+
   private record PendingBatch(List<BackupEntry> entries, CompletableFuture<Long> commit) {}
 
   private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private final ProbeKvClient client;
   private final ProgressReporter progress;
   private final RestoreMarker marker;
+  private final BatchPacer pacer;
   private final Key progressKey;
   private long expiringKeyCount;
 
   BackupLoader(
-      ProbeKvClient client, RestoreMarker marker, int rangeIndex, ProgressReporter progress) {
+      ProbeKvClient client,
+      RestoreMarker marker,
+      int rangeIndex,
+      ProgressReporter progress,
+      BatchPacer pacer) {
+    this.pacer = pacer;
     progressKey = marker.getProgressKey(rangeIndex);
     this.marker = marker;
     this.client = client;
@@ -55,7 +66,8 @@ final class BackupLoader {
     for (BackupEntry entry = reader.readEntry(); entry != null; ) {
       int endSlot = client.getClusterMap().findShard(entry.key().getSlot()).endSlot();
       List<BackupEntry> batch = new ArrayList<>();
-      for (int sizeBytes = 0;
+      int sizeBytes = 0;
+      for (;
           entry != null
               && batch.size() < MAX_BATCH_KEYS
               && sizeBytes < TARGET_BATCH_BYTES
@@ -68,6 +80,7 @@ final class BackupLoader {
       expiringKeyCount += batchExpiringCount;
       long endProgress = batchExpiringCount == 0 ? 0 : expiringKeyCount;
       awaitBatches(endProgress == 0 ? MAX_PENDING_BATCHES - 1 : 0);
+      pacer.awaitCapacity(endSlot, sizeBytes);
       pendingBatches.add(
           new PendingBatch(
               batch,

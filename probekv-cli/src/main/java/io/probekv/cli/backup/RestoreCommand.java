@@ -138,7 +138,8 @@ public final class RestoreCommand implements Callable<Integer> {
           point.listRanges(),
           threadCount,
           index ->
-              new BackupLoader(client, marker, index, progress).loadRange(point.openRange(index)));
+              new BackupLoader(client, marker, index, progress, monitor::awaitCapacity)
+                  .loadRange(point.openRange(index)));
       monitor.startComparison();
       RestoreAudit.checkCluster(client, point, /* isLoadComplete= */ true, threadCount, messages);
       monitor.checkComparison();
@@ -152,7 +153,19 @@ public final class RestoreCommand implements Callable<Integer> {
       // Once the marker is known to be this run's, its absence means that a deletion has committed.
       writeMarker(client, marker, unused -> false, List.of());
       writeMarker(client, marker, Objects::isNull, finalWrites);
-      monitor.checkMarkerDeletion();
+      try {
+        monitor.checkMarkerDeletion();
+      } catch (RuntimeException e) {
+        // The marker makes backup refuse the cluster of a failed restore.
+        writeMarker(
+            client,
+            marker,
+            Objects::isNull,
+            markerEntries.stream()
+                .<Write>map(entry -> BackupEntry.fromScanEntry(entry).toWrite())
+                .toList());
+        throw e;
+      }
     }
     return progress.getKeyCount();
   }

@@ -10,8 +10,11 @@ import io.probekv.client.feed.Subscription;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.PrintWriter;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -25,6 +28,16 @@ import org.jspecify.annotations.Nullable;
 final class RestoreWriteMonitor implements AutoCloseable {
   private record FoundWrite(Key key, long timestamp) {}
 
+  /** What has been loaded into one shard since {@code startTimestamp}. */
+  private static final class LoadWindow {
+    long startTimestamp;
+    int sizeBytes;
+  }
+
+  private static final int WINDOW_BYTES = 1 << 20;
+  private static final long POLL_INTERVAL_MS = 5;
+
+  private final Map<Integer, LoadWindow> windowsByEndSlot = new ConcurrentHashMap<>();
   private final ProbeKvClient client;
   private final RestoreMarker marker;
   private final Key prefix;
@@ -35,6 +48,7 @@ final class RestoreWriteMonitor implements AutoCloseable {
   private final FutureTask<Boolean> loadReader;
   private final FutureTask<Boolean> reader;
 
+  private volatile long readTimestamp;
   private volatile long loadedTimestamp = Long.MAX_VALUE;
   private volatile long comparedTimestamp = Long.MAX_VALUE;
 
@@ -60,6 +74,36 @@ final class RestoreWriteMonitor implements AutoCloseable {
                     () -> comparedTimestamp),
             true);
     new Thread(loadReader, "restore-delete-monitor").start();
+  }
+
+  /**
+   * Keeps a shard's load within two windows of the feed's reader, because a shard deletes unread
+   * entries that exceed its share of the disk.
+   */
+  void awaitCapacity(int endSlot, int sizeBytes) throws IOException {
+    LoadWindow window = windowsByEndSlot.computeIfAbsent(endSlot, unused -> new LoadWindow());
+    synchronized (window) {
+      if (window.sizeBytes >= WINDOW_BYTES) {
+        awaitLoadReader(window.startTimestamp);
+        window.startTimestamp = SnapshotScanner.readTimestamp(client);
+        window.sizeBytes = 0;
+      }
+      window.sizeBytes += sizeBytes;
+    }
+  }
+
+  private void awaitLoadReader(long timestamp) throws IOException {
+    try {
+      while (readTimestamp < timestamp && !loadReader.isDone()) {
+        Thread.sleep(POLL_INTERVAL_MS);
+      }
+      if (loadReader.isDone()) {
+        SlotRanges.awaitResult(loadReader);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted before the feed reached " + timestamp);
+    }
   }
 
   /** Makes every later write a conflict. Call it once the load has ended. */
@@ -115,6 +159,7 @@ final class RestoreWriteMonitor implements AutoCloseable {
           }
         }
         timestamp = batch.getResolvedTimestamp();
+        readTimestamp = timestamp;
       }
     }
     return null;
