@@ -13,4 +13,6 @@
   - A number in a file's name: each commit would wait for the file system's journal.
 - **Cost.** Each log sync is two `fdatasync` calls in sequence. Damage to the file, with a reboot, can make an intact disk count as old.
 - **Not detected.** Damage to the log together with the deletion of the file, which looks like a directory of release 1.0.0.
+- **Open.** Release 1.0.0 does not clear the loss marker (`checks/bugs/storage/loss-marker-survives-rollback.py`). Later frames
+  do not prove that it recorded the loss, because a reboot before the rollback hides the loss from it. So the marker still counts.
 - **Tests.** `ServerStorageTest.zeroedLastFrameIsALoss*` and `tornRecordOfTheLastSyncIsNoLoss`, `checks/bugs/storage/zeroed-log-tail.py`.
