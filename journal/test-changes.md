@@ -4,6 +4,24 @@ A fault test may only be replaced by one as strict. The verdicts below are model
 of the changes under review, other than the restorations. Where a verdict was in doubt, the old assertion was run against the new code. Changes that
 only follow a signature are left out.
 
+## From `575246bb` to `16841652`
+
+A model reviewer read the changed lines of the tests, `checks/` and the simulator. Changes after `318fdc29` were only read.
+
+| Test | Verdict | Note |
+|---|---|---|
+| `ReaderBacklogTest`: repeated readers | **Weaker, and not restored in this range** | `3525e758` gave its credits a lock timeout of 1.3 s. The old test fails all three rows on `eeaf61c2`, so adds with longer timeouts wait longer. With that commit's Java changes reversed on `318fdc29`, it passes, as do `LockTableTest`, `StarvationTest` and the fleet's `RecoveryTest`. |
+| `LearnerIncarnationTest`, `StripeLossTest` | Weaker, because their fixes were undone | Both bugs are known issues. Of the stripe cases, only funding is an expected failure; merge, debit and put were deleted. |
+| `accept_loss_waits_for_removed_server.py` | As strict; [the old test was wrong](removed-server-loss.md) | It also requires the refusal and the status, and holds. |
+| `expiry-stops-for-restored-prepare.py` | As strict; the old set-up was wrong | It still shows its bug on `3923dc48`. |
+| `readers-overrun-window.py` | As strict | Both counters fail on `575246bb`. The two scripts that it replaces hold on `318fdc29`. |
+| `EarlyReleaseTest`, `AcceptLossTest`, `WallClockIndexTest` | As strict, for a documented or changed rule | Each assertion is still exact. |
+| `RoundTripBaselinesTest` | Restored | A standing queue is 220 ms again, and a longer route takes 5 s instead of 4.5 s. |
+| `ServerStorageTest`: the damaged block | As strict | It damages only the table that it reads, with the same assertions. |
+| `OpenLockBugsTest`: two removed cases | Outdated | Their waits are now 586 and 1,010 ms. `PairLimitTest` and `WideAdmissionTest` replace them. |
+| `StaggeredRestartTest`, `GrowingGroupTest`, `FaultSimulationTest`, `RestoreProcessTest`, `joint_membership_never_repaired.py`, `sigterm-skips-verification.py` | Stricter | Fewer exemptions, or more assertions |
+| `checker.py`, `ReturningChildTest`, `InputBacklogTest`, `OldSnapshotReadTest`, `ScanRestartTest`, `RaftServer`, the fixtures | As strict | Only an idempotent call may report its kill inside `OUTCOME_UNKNOWN`. No assertion was lost. |
+
 ## From `84995378` to `f6ecf890`
 
 A model reviewer read the changed lines, and the earlier changes of the replication tests below. No third model checked the restorations.
