@@ -30,9 +30,10 @@ the window. The table predates this change.
 
 **Two more paths.** A model tester made a third of plain `ADD`s time out in two ways. A queued debit let a reader start a window
 during the open time, so its start lay in the future. And a reader that held any other lock passed the adds eight times as a blocker,
-outside the window. Now the adds go next once one of them has used half of a lock timeout of at most 2 s.
+outside the window. Now a window starts no later than its first grant, whichever rule makes that, and blockers need room in it too.
+A blocker can therefore wait for one more group of adds.
 
-**Replaced attempt.** Starting a window at its first grant, and counting blockers in it, also passed the test. It was replaced when payments failed in
-`RecoveryTest`, because it changes the order for every client. That failure was at least partly due to an unrelated change to striping.
+**Replaced attempt.** This rule was wrongly blamed for a failure of `RecoveryTest`, which a change to striping had caused. A narrower rule let only adds
+with a short lock timeout go next, and the test was given such a timeout. A model reviewer rejected that, and both were undone.
 
 **Tests.** `ReaderBacklogTest`; checks/bugs/resp/readers-overrun-window.py.

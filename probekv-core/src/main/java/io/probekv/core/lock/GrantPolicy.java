@@ -20,7 +20,6 @@ final class GrantPolicy {
 
   private static final int MAX_PASSING_HANDOVERS = 16;
   private static final int MAX_PRIORITY_PASSES = 8;
-  private static final int MAX_SHORT_TIMEOUT_MS = 2000;
 
   /**
    * Readers form no convoy past more exclusive requests than this. Unlike adds, they go on to wait
@@ -63,6 +62,13 @@ final class GrantPolicy {
             : tryEndWaitByBypass(head))) {
       head = lock.getHead();
     }
+    if (isHandover
+        && lock.firstHold != null
+        && lock.firstHold.mode != LockMode.ADD
+        && !lock.requireQueue().window.isStarted()) {
+      // Whichever rule has granted a reader, it blocks the adds from now on.
+      lock.requireQueue().window.restart(loop.getMonotonicMs());
+    }
     recordHead(lock);
   }
 
@@ -100,16 +106,17 @@ final class GrantPolicy {
     Waiter earliest = queue.getEarliest();
     Waiter prioritized =
         queue.prioritizedWaiters.isEmpty() ? head : queue.prioritizedWaiters.first();
+    boolean hasQueuedAdds = queue.getAddCount() > 0 && scheduler.hasCounter(lock);
     // Older transactions that are refused elsewhere keep returning, so age alone could starve it.
     if (earliest.handoverCount++ >= MAX_PASSING_HANDOVERS && earliest != head) {
       scheduler.tryEndWait(earliest);
-    } else if (hasOverdueAdd(lock)) {
-      grantAdds(lock, head);
     } else if (prioritized.grantPriority > head.grantPriority
         && earliest.handoverCount <= MAX_PASSING_HANDOVERS
-        && head.priorityPassCount++ < MAX_PRIORITY_PASSES) {
+        && head.priorityPassCount < MAX_PRIORITY_PASSES
+        && (!hasQueuedAdds || tryAdmitToWindow(lock, head, prioritized))) {
+      head.priorityPassCount++;
       scheduler.tryEndWait(prioritized);
-    } else if (queue.getAddCount() > 0 && scheduler.hasCounter(lock)) {
+    } else if (hasQueuedAdds) {
       handOverCounter(lock, head);
     } else {
       queue.window.restart(loop.getMonotonicMs());
@@ -121,35 +128,12 @@ final class GrantPolicy {
     WaitQueue queue = lock.requireQueue();
     List<Waiter> readers = lock.listWaiters(next -> !next.isAdd(), 1);
     if (!readers.isEmpty()
-        && (queue.window.isStarted()
-            ? queue.window.admitsReader(
-                lock.getWaiterCount() - queue.getAddCount(),
-                readers.get(0).queuedAtMs,
-                loop.getMonotonicMs())
-            : !head.isAdd())) {
-      queue.window.recordReader(getState(head).sinceMs);
+        && (queue.window.isStarted() || !head.isAdd())
+        && tryAdmitToWindow(lock, head, readers.get(0))) {
       scheduler.tryEndWait(readers.get(0));
       return;
     }
-    grantAdds(lock, head);
-  }
-
-  /** Returns whether a queued add has used half of a lock timeout that a window could outlast. */
-  private boolean hasOverdueAdd(Lock lock) {
-    long nowMs = loop.getMonotonicMs();
-    return lock.requireQueue().getAddCount() > 0
-        && lock.getWaiters().stream()
-            .anyMatch(
-                waiter ->
-                    waiter.isAdd()
-                        && waiter.owner.lockTimeoutMs <= MAX_SHORT_TIMEOUT_MS
-                        && nowMs - waiter.queuedAtMs >= waiter.owner.lockTimeoutMs / 2)
-        && scheduler.hasCounter(lock);
-  }
-
-  /** Ends the window of a free counter, and grants its queued adds. */
-  private void grantAdds(Lock lock, Waiter head) {
-    lock.requireQueue().window.end(loop.getMonotonicMs());
+    queue.window.end(loop.getMonotonicMs());
     if (head.isAdd()) {
       grantFloorBatch(lock, head);
     }
@@ -159,6 +143,19 @@ final class GrantPolicy {
           .filter(Waiter::isAdd)
           .forEach(scheduler::tryEndWait);
     }
+  }
+
+  /** Counts {@code reader} in the started window or in a new one, unless the window is full. */
+  private boolean tryAdmitToWindow(Lock lock, Waiter head, Waiter reader) {
+    WaitQueue queue = lock.requireQueue();
+    long nowMs = loop.getMonotonicMs();
+    if (queue.window.isStarted()
+        && !queue.window.admitsReader(
+            lock.getWaiterCount() - queue.getAddCount(), reader.queuedAtMs, nowMs)) {
+      return false;
+    }
+    queue.window.recordReader(getState(head).sinceMs, nowMs);
+    return true;
   }
 
   private boolean isOpenToAdds(Lock lock) {

@@ -32,7 +32,6 @@ public class LockOwner {
   private int flags;
   private int waiterCount;
   boolean isFirstRequest;
-  int lockTimeoutMs = Integer.MAX_VALUE;
   @Nullable Hold firstHold;
   @Nullable Waiter firstWaiter;
 
@@ -76,11 +75,6 @@ public class LockOwner {
     boolean wasSet = hasFlag(flag);
     flags &= ~flag.mask;
     return wasSet;
-  }
-
-  /** Records the lock timeout of its latest request. */
-  public final void setLockTimeoutMs(int lockTimeoutMs) {
-    this.lockTimeoutMs = lockTimeoutMs;
   }
 
   /** Records whether the transaction held no lock on any shard when it sent its latest request. */

@@ -44,9 +44,9 @@ final class ReaderWindow {
   }
 
   /** Records the grant to a reader that has blocked the adds since {@code blockingSinceMs}. */
-  void recordReader(long blockingSinceMs) {
+  void recordReader(long blockingSinceMs, long nowMs) {
     if (readerCount++ == 0) {
-      startMs = Math.max(openUntilMs, blockingSinceMs);
+      startMs = Math.min(nowMs, Math.max(openUntilMs, blockingSinceMs));
     }
   }
 

@@ -49,9 +49,7 @@ class ReaderBacklogTest {
         readers.add(reader);
       }
       if (elapsedMs % (8 * STEP_MS) == 0) {
-        LockOwner credit = fixture.createOwner("credit");
-        credit.setLockTimeoutMs(1300);
-        fixture.table.acquireAdd(credit, 1, KEY, 1, Write.NO_FLOOR);
+        requestCredit();
         if (hasDebits) {
           // The counter's committed value is 0, so only a pending credit could cover the debit.
           fixture.table.acquireAdd(fixture.createOwner("debit"), 1, KEY, -1, 0);

@@ -100,7 +100,6 @@ public final class CallLocker {
       transaction.chargePrepare(Costs.estimateMessage(call));
     }
     transaction.setFirstRequest(call.options().first());
-    transaction.setLockTimeoutMs(call.options().timeoutMs());
     if (call instanceof ShardMessage.Prepare && !transaction.waits.isEmpty()) {
       // Every read and reservation is answered by now, so a waiting one is a resent copy. Its
       // timeout, or an abort of its waiter, would release the prepared transaction.
