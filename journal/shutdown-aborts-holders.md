@@ -11,7 +11,10 @@ That left transactions of other servers that first lock there after the signal, 
 load. A shutdown's transfers now drain for 1 s instead of 100 ms. They cannot drain until the 5 s end: the detector does not see
 a deferred request, and a first request can hold locks on other shards, so the drain's timeout is what breaks such a cycle.
 
+A third model tester then lost transfers that lock two of the server's shards in two requests: each drain deferred, after 20 ms, the holders that
+the other awaited. A shutdown now admits lock holders for 500 ms. One whose second request comes later than that can still lose its locks.
+
 **Cost.** With a slow holder, a stop takes up to 4.5 s longer, during which new transactions must use other coordinators.
 In the last second, new locks on that shard wait.
 
-**Tests.** `ShutdownTest`; checks/bugs/operator/sigterm_aborts_open_transactions.py and resp/sigterm-aborts-later-holders.py.
+**Tests.** `ShutdownTest`; checks/bugs/operator/sigterm_aborts_open_transactions.py, resp/sigterm-aborts-later-holders.py and deadlock/sigterm-drain-cycle.py.

@@ -3,6 +3,7 @@ package io.probekv.sim.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,6 +56,26 @@ class ShutdownTest {
 
     assertThat(finishedLoopCount).hasValue(SimRespCluster.LOOP_COUNT);
     assertThat(client.runCommand("TXN.COMMIT " + deferredToken + " SET {a}c 1")).isEqualTo("+OK");
+  }
+
+  @Test
+  void holderOfAnotherShardsLockIsAdmittedDuringTheDrain() {
+    int otherShardId =
+        resp.cluster.getMap().shards().stream()
+            .mapToInt(ShardInfo::id)
+            .filter(shardId -> resp.cluster.getLeaderId(shardId) != leaderId)
+            .findFirst()
+            .orElseThrow();
+    String token =
+        client.beginTransaction("GETFORUPDATE " + resp.cluster.findKey(otherShardId, "b"));
+    beginDuringShutdown();
+    resp.simulator.runForMs(200);
+    long startMs = resp.simulator.getNowMs();
+
+    client.runCommand("TXN.GETFORUPDATE " + token + " {a}c");
+
+    assertThat(resp.simulator.getNowMs() - startMs).isLessThan(100);
+    assertThat(client.runCommand("TXN.COMMIT " + token + " SET {a}c 1")).isEqualTo("+OK");
   }
 
   /** Returns the token of the only lock holder, which began after the start of the shutdown. */

@@ -22,11 +22,17 @@ public final class TransferDrain {
    */
   private static final long LOCK_HOLDER_ADMISSION_MS = 20;
 
+  /**
+   * All of a server's shards drain at once, and each would await the holders that another defers.
+   */
+  private static final long SHUTDOWN_ADMISSION_MS = SHUTDOWN_TIMEOUT_MS / 2;
+
   private final LeaderContext context;
   private final TransactionRegistry registry;
   private final Runnable onDrained;
   private final long startMs;
   private final long timeoutMs;
+  private final long admissionMs;
 
   public TransferDrain(
       LeaderContext context, TransactionRegistry registry, boolean isShutdown, Runnable onDrained) {
@@ -35,6 +41,7 @@ public final class TransferDrain {
     this.onDrained = onDrained;
     startMs = context.loop.getMonotonicMs();
     timeoutMs = isShutdown ? SHUTDOWN_TIMEOUT_MS : TIMEOUT_MS;
+    admissionMs = isShutdown ? SHUTDOWN_ADMISSION_MS : LOCK_HOLDER_ADMISSION_MS;
   }
 
   /**
@@ -44,7 +51,7 @@ public final class TransferDrain {
   public boolean shouldDefer(ShardMessage message) {
     return message instanceof ShardMessage.Acquire acquire
         && registry.findTransaction(acquire.txnId()) == null
-        && (acquire.options().first() || getElapsedMs() >= LOCK_HOLDER_ADMISSION_MS);
+        && (acquire.options().first() || getElapsedMs() >= admissionMs);
   }
 
   /** Runs {@code onDrained} now or later, unless the leadership ends first. */
