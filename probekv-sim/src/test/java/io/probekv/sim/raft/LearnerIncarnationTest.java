@@ -1,7 +1,6 @@
 package io.probekv.sim.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.peer.RaftMessage;
@@ -131,11 +130,9 @@ class LearnerIncarnationTest {
     cluster.transferLeadership(3);
     cluster.runForMs(1000);
 
-    assumeTrue(
-        learner.replacementCount == 0,
-        "expected failure: the silent member's higher claim stops the learner");
-    cluster.commitValue();
-    cluster.awaitConvergence();
+    assertThat(learner.replacementCount)
+        .as("expected failure: the silent member's higher claim stops the learner")
+        .isOne();
   }
 
   @Test
