@@ -123,3 +123,5 @@ It gains nothing, and reporting more of the queue makes Dense shed more. Any cur
 - Locks are held for about 400 ms at the peak of throughput, against 30 ms at normal load.
 - In an overload's first 4 s, a refusal can take 1.5 s.
 - RESP clients and older Java clients have no throttle.
+
+A second curve that passes the old test, with 8 ms a second from 4 s on, was committed without a measurement, and undone for this reason.

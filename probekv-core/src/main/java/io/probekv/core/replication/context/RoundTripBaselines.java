@@ -8,17 +8,14 @@ import java.util.Map;
  * a longer route but not a standing queue.
  */
 public final class RoundTripBaselines {
-  private static final long RISE_MICROS_PER_MS = 8;
+  private static final long RISE_MICROS_PER_MS = 16;
 
   /** A baseline that rose at once would follow jitter, and shrink the packet gap under load. */
   private static final long HOLD_MS = 2000;
 
   private record Minimum(long roundTripMicros, long sampledAtMs) {
     long computeBaselineMicros(long nowMs) {
-      long ageMs = nowMs - sampledAtMs;
-      // It rises at twice the rate until it has made up for the hold.
-      return roundTripMicros
-          + RISE_MICROS_PER_MS * Math.max(0, Math.min(ageMs, 2 * (ageMs - HOLD_MS)));
+      return roundTripMicros + RISE_MICROS_PER_MS * Math.max(0, nowMs - sampledAtMs - HOLD_MS);
     }
   }
 

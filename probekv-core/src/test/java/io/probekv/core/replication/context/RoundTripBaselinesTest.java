@@ -11,15 +11,15 @@ class RoundTripBaselinesTest {
   void standingQueueIsStillReportedAfterTenSeconds() {
     baselines.recordSample(1, 5000, 0);
 
-    assertThat(recordSamples(305_000, 10_000)).isEqualTo(220_000);
+    assertThat(recordSamples(305_000, 10_000)).isEqualTo(172_000);
   }
 
   @Test
   void longerRouteBecomesTheBaseline() {
     baselines.recordSample(1, 5000, 0);
 
-    assertThat(recordSamples(45_000, 5000)).isZero();
-    assertThat(baselines.recordSample(2, 90_000, 5000)).as("another peer").isZero();
+    assertThat(recordSamples(45_000, 4500)).isZero();
+    assertThat(baselines.recordSample(2, 90_000, 4500)).as("another peer").isZero();
   }
 
   /** Returns the excess of the last sample. */
