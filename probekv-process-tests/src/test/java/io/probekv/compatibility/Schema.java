@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +26,16 @@ final class Schema {
   /** A component, variant or constant of {@code owner} that is newer than the schema. */
   record Addition(Class<?> owner, String name, Since since) {}
 
-  private final int version;
+  private final Predicate<Since> isIncluded;
   private final Map<String, String> layoutsByName = new TreeMap<>();
   private final List<Addition> laterAdditions = new ArrayList<>();
 
   Schema(Collection<Class<?>> rootTypes, int version) {
-    this.version = version;
+    this(rootTypes, since -> since.value() <= version);
+  }
+
+  Schema(Collection<Class<?>> rootTypes, Predicate<Since> isIncluded) {
+    this.isIncluded = isIncluded;
     rootTypes.forEach(this::addType);
   }
 
@@ -127,7 +132,7 @@ final class Schema {
   /** Returns false, and records the addition, if {@code member} is newer than the schema. */
   private boolean includeMember(Class<?> owner, String name, AnnotatedElement member) {
     Since since = member.getAnnotation(Since.class);
-    if (since != null && since.value() > version) {
+    if (since != null && !isIncluded.test(since)) {
       laterAdditions.add(new Addition(owner, name, since));
       return false;
     }
@@ -138,7 +143,10 @@ final class Schema {
     Since since = member.getAnnotation(Since.class);
     return since == null || since.value() == ClusterVersions.FIRST
         ? ""
-        : "@Since(" + since.value() + (since.ignorable() ? " ignorable) " : ") ");
+        : "@Since("
+            + since.value()
+            + (since.revised() ? " revised" : "")
+            + (since.ignorable() ? " ignorable) " : ") ");
   }
 
   private static Stream<Class<?>> listVariants(Class<?> type) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** Compares every message and stored record with its layout in the last release. */
 final class SchemaTest {
   private static final Path RELEASED_SCHEMA = Path.of("src/test/resources/released-schema.txt");
+  private static final Path UNREVISED_SCHEMA = Path.of("src/test/resources/unrevised-schema.txt");
   private static final String HEADER = "# Checked by SchemaTest. Cluster version ";
   private static final String RECORD_COMMAND =
       "mvn -Dquick test -Dtest=SchemaTest -Dsurefire.failIfNoSpecifiedTests=false"
@@ -61,6 +62,20 @@ final class SchemaTest {
             """,
             String.join("\n", changes), releasedVersion + 1, RELEASED_SCHEMA, RECORD_COMMAND)
         .isEmpty();
+  }
+
+  /** The file has the types whose layout in commit 575246bb differs from that of 1.0.0. */
+  @Test
+  void secondVersionChangesOnlyByRevisedAdditions() throws IOException {
+    Schema schema =
+        new Schema(rootTypes, since -> since.value() <= ClusterVersions.SECOND && !since.revised());
+    List<String> lines = Files.readAllLines(UNREVISED_SCHEMA);
+    assertThat(schema.findChanges(lines))
+        .as("servers, clients or data of 575246bb need revised = true in each new @Since(2)")
+        .isEmpty();
+    assertThat(schema.formatLines().stream().filter(line -> line.contains("@Since")))
+        .as("servers, clients or data of 575246bb need revised = true in each new @Since(2)")
+        .isSubsetOf(lines);
   }
 
   @Test

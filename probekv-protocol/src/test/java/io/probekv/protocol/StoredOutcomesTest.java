@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.StoredOutcomes;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +36,20 @@ class StoredOutcomesTest {
     assertThat(
             IdempotencyRecord.decodeRecord(KEY, value, ValueKind.RECORD, OPERATION_DIGEST).digest())
         .isEqualTo(OPERATION_DIGEST);
+  }
+
+  @Test
+  void requestDigestAfterOperationDigestIsCompared() {
+    byte[] digest = Arrays.copyOf(OPERATION_DIGEST, OPERATION_DIGEST.length + 1);
+    byte[] value =
+        new IdempotencyRecord(digest, IdempotencyRecord.ResultType.NONE, new byte[0])
+            .toWrite(KEY, 0)
+            .value();
+
+    assertThat(decodeOutcome(value, new byte[] {0})).isEqualTo(new Reply.Ok());
+    assertThat(decodeOutcome(value, IdempotencyRecord.NO_DIGEST)).isEqualTo(new Reply.Ok());
+    assertThat(((Reply.Failure) decodeOutcome(value, new byte[] {1})).code())
+        .isEqualTo(ErrorCode.IDEMPOTENCY_MISMATCH);
   }
 
   private static Reply decodeOutcome(byte[] value, byte[] requestDigest) {

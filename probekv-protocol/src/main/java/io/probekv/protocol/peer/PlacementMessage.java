@@ -117,7 +117,8 @@ public sealed interface PlacementMessage extends PeerMessage {
   record ReportAccepted(
       List<MapDelta> deltas,
       List<SlowServer> slowServers,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) List<Downtime> downtimes)
+      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+          List<Downtime> downtimes)
       implements PlacementMessage {}
 
   /** The part of a silent server's rebuild delay that has passed. */

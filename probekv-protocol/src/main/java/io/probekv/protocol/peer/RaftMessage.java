@@ -79,7 +79,8 @@ public sealed interface RaftMessage extends PeerMessage {
       int parentGroupId,
       long index,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long term,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) List<Fork> ancestors) {
+      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+          List<Fork> ancestors) {
     /** Returns this fork, followed by the {@code ancestors}. */
     public Stream<Fork> streamForks() {
       return Stream.concat(Stream.of(new Fork(parentGroupId, index, term)), ancestors.stream());
@@ -200,7 +201,7 @@ public sealed interface RaftMessage extends PeerMessage {
       Membership committedMembership,
       Membership membership,
       boolean isConfirmedLearner,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) long learnerVoteTerm)
+      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true) long learnerVoteTerm)
       implements RaftMessage, FromIncarnation {}
 
   /**
@@ -277,8 +278,9 @@ public sealed interface RaftMessage extends PeerMessage {
       int groupId,
       @Fixed long nonce,
       @Since(value = ClusterVersions.SECOND, ignorable = true) List<SnapshotRange> ranges,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) @Nullable Restoration restoration,
-      @Since(value = ClusterVersions.SECOND, ignorable = true)
+      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+          @Nullable Restoration restoration,
+      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
           @Nullable LogPosition positionToRetain)
       implements RaftMessage {}
 
@@ -298,15 +300,19 @@ public sealed interface RaftMessage extends PeerMessage {
       @Nullable ShardInfo missingGroup,
       @Since(value = ClusterVersions.SECOND, ignorable = true) boolean hasState,
       @Since(value = ClusterVersions.SECOND, ignorable = true) boolean hasOverlap,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) long retainedTimestamp,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean hasMissedSplit,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean supportsRetainedCopies)
+      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+          long retainedTimestamp,
+      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+          boolean hasMissedSplit,
+      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+          boolean supportsRetainedCopies)
       implements RaftMessage {}
 
   /**
    * As of {@code commitIndex} the group has {@code membership}, which excludes the receiver.
    *
    * @param lossEpoch the number of losses accepted before that entry; indexes repeat after each
+   * @param isUnconfirmed what commit 575246bb reads instead of {@code confirmedRanges}
    * @param confirmedRanges the keys of the sender's state if it has a leader; the receiver's copy
    *     of any other key may be the last one
    */
@@ -316,10 +322,21 @@ public sealed interface RaftMessage extends PeerMessage {
       long commitIndex,
       Membership membership,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long lossEpoch,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) List<SnapshotRange> confirmedRanges)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isUnconfirmed,
+      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+          List<SnapshotRange> confirmedRanges)
       implements RaftMessage {
     public Removed(int groupId, long commitIndex, Membership membership) {
-      this(groupId, commitIndex, membership, 0, List.of());
+      this(groupId, commitIndex, membership, 0, false, List.of());
+    }
+
+    public Removed(
+        int groupId,
+        long commitIndex,
+        Membership membership,
+        long lossEpoch,
+        List<SnapshotRange> confirmedRanges) {
+      this(groupId, commitIndex, membership, lossEpoch, confirmedRanges.isEmpty(), confirmedRanges);
     }
 
     public Removed withoutConfirmation() {

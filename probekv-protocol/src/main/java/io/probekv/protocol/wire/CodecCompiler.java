@@ -98,7 +98,7 @@ final class CodecCompiler {
       try {
         Since since = type.getField(((Enum<?>) constant).name()).getAnnotation(Since.class);
         if (since != null) {
-          versions.put(constant, since.value());
+          versions.put(constant, EnvelopeVersions.getAdditionVersion(since));
         }
       } catch (NoSuchFieldException e) {
         throw new IllegalArgumentException("cannot access " + constant, e);
@@ -115,7 +115,10 @@ final class CodecCompiler {
     Since since = element.getAnnotation(Since.class);
     return since == null
         ? codec
-        : bindValueCodec(name, new Addition(since.value(), since.ignorable(), codec.eraseType()));
+        : bindValueCodec(
+            name,
+            new Addition(
+                EnvelopeVersions.getAdditionVersion(since), since.ignorable(), codec.eraseType()));
   }
 
   private static TypeCodec compileComponent(AnnotatedType type) {

@@ -13,8 +13,8 @@ final class EnvelopeReader {
   private final Map<Integer, WireReader> sectionsByVersion = new HashMap<>();
 
   /** Consumes one envelope from {@code input}, which is just after the marker. */
-  EnvelopeReader(WireReader input, int maxVersion) {
-    this.maxVersion = maxVersion;
+  EnvelopeReader(WireReader input, int maxClusterVersion) {
+    maxVersion = EnvelopeVersions.computeMaxVersion(maxClusterVersion);
     int requiredVersion = input.readVarInt();
     if (Integer.compareUnsigned(requiredVersion, maxVersion) > 0) {
       throw new UnsupportedVersionException(requiredVersion, maxVersion);

@@ -20,6 +20,12 @@ public @interface Since {
   int value();
 
   /**
+   * Must be set on each addition to version 2 that commit 575246bb lacks. That build also writes
+   * version 2, and treats such an addition as one of a later version.
+   */
+  boolean revised() default false;
+
+  /**
    * For a component: whether an older reader may skip it. Otherwise that reader throws {@link
    * UnsupportedVersionException} unless the component is at its default.
    */

@@ -4,12 +4,13 @@ package io.probekv.protocol.wire;
 public final class UnsupportedVersionException extends MalformedMessageException {
   private static final long serialVersionUID = 1;
 
+  /** Both parameters are {@link EnvelopeVersions}. */
   UnsupportedVersionException(int requiredVersion, int maxVersion) {
     super(
         "the value needs cluster version "
-            + Integer.toUnsignedString(requiredVersion)
+            + Integer.toUnsignedString(EnvelopeVersions.toClusterVersion(requiredVersion))
             + ", but its reader is at version "
-            + maxVersion
+            + EnvelopeVersions.toClusterVersion(maxVersion)
             + "; upgrade the reader, and for a server run 'probekv upgrade finalize'");
   }
 }

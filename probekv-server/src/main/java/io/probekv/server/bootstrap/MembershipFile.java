@@ -46,8 +46,9 @@ record MembershipFile(
       ServerInfo server,
       ClusterMap map,
       BootstrapPlan plan,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) int writerVersion,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) long markerTimeNanos) {}
+      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true) int writerVersion,
+      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+          long markerTimeNanos) {}
 
   private static final String FILE_NAME = "membership";
 

@@ -61,7 +61,7 @@ public final class PlacementGroup implements StateMachine {
       int clusterVersion,
       MapDelta delta,
       int nextShardId,
-      @Since(ClusterVersions.SECOND) int skippedServerIdCount) {}
+      @Since(value = ClusterVersions.SECOND, revised = true) int skippedServerIdCount) {}
 
   private final Loop loop;
   private final ReplicatedLog log;

@@ -3,6 +3,8 @@ package io.probekv.core.replication.format;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import io.probekv.protocol.peer.RaftMessage.Removed;
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Since;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,7 @@ public record ReplicaHistory(
     @Nullable Removed removal,
     List<Incarnation> ownIncarnations,
     @Nullable ForkPoint forkPoint,
-    long learnerVoteTerm) {
+    @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true) long learnerVoteTerm) {
   static final ReplicaHistory EMPTY = new ReplicaHistory(null, List.of(), null, 0);
 
   /** After a recovery, only a member that took no part in it has an earlier incarnation. */

@@ -38,7 +38,8 @@ public record ReplicaRecord(
     @Nullable ForkPoint forkPoint,
     List<Incarnation> inheritedIncarnations,
     @Nullable List<KeyRange> partialRanges,
-    @Since(value = ClusterVersions.SECOND, ignorable = true) @Nullable RetainedCopy retainedCopy) {
+    @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+        @Nullable RetainedCopy retainedCopy) {
   /**
    * A state that is kept in case it is the last one. Only an accepted loss puts it to use.
    *

@@ -118,7 +118,8 @@ public sealed interface ShardCommand {
   @Tag(4)
   record RaiseCeiling(
       @Fixed long timestamp,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) @Nullable ServedSlots servedSlots)
+      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+          @Nullable ServedSlots servedSlots)
       implements ShardCommand {
     public RaiseCeiling(long timestamp) {
       this(timestamp, null);

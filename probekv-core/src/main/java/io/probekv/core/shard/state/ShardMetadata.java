@@ -28,9 +28,10 @@ record ShardMetadata(
     List<ShardCommand.Outcome> unloggedOutcomes,
     List<ShardCommand.Fence> fences,
     @Since(ClusterVersions.SECOND) List<StripedKey> confirmedStripes,
-    @Since(value = ClusterVersions.SECOND, ignorable = true)
+    @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
         List<ShardCommand.ServedSlots> servedSlots,
-    @Since(value = ClusterVersions.SECOND, ignorable = true) List<Long> exemptStartTimestamps) {
+    @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+        List<Long> exemptStartTimestamps) {
   static final int FORMAT_VERSION = 3;
   static final String DIRECTORY = "shard";
 
