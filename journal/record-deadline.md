@@ -47,7 +47,12 @@ that only exceeds the last copy's start cannot suffice: a copy that starts a mom
 
 A model tester found two false refusals in those fixes. A pipeline of 4,000 payments never left back pressure, so all its commands dated from its start.
 A connection with expiring records now reads ahead, while the buffer budget has room, and dates each buffer. And a 1.0.0 caller that passed a failure's age
-to `withAge` was refused for good. Assigned ages are now marked, and reported ones are not. Such a call counts from each attempt's arrival.
+to `withAge` was refused for good. Assigned ages are now marked, and reported ones are not.
+
+Such a call then counted from each attempt's arrival, so a delayed attempt paid twice in the simulator. It repeats nothing of any reply, but its
+caller's age also precedes all its attempts. Its deadline is now 5 minutes after that age, or half of the TTL if that is later, and its record
+lives until then. A refusal carries the current time as its age, for the caller's next call. Refusing the first attempt on each connection was rejected:
+nothing shows that the second was sent after the refusal.
 
 `PauseMonitor` alone was rejected for old clients, because it sees neither a delay in the network nor a late retry.
 
@@ -60,7 +65,7 @@ retrying after the TTL: a retry after a lost connection equals a new call.
 
 **Cost.** A call with a TTL of 5 s gives up after 2 s, with `OUTCOME_UNKNOWN`. Requests and prepares with a deadline are 15 to 25 bytes
 longer. Their connection pings every 10 s, and after a minute without such a request, the next one waits for a ping. An `execute` of a 1.0.0 client with
-a record TTL takes one more attempt, its record lives for up to 2.5 s with a shorter TTL, and it can commit for at most 5 minutes. Past its deadline, it
+a record TTL takes one more attempt, its record lives for up to 2.5 s with a shorter TTL, and it can commit for at most 5 minutes. With `withAge`, its record lives for up to 5 minutes with a shorter TTL. Past its deadline, it
 gets the stored outcome or `OUTCOME_UNKNOWN`. Behind 8 MiB of unparsed input, a `TXN.EXEC` can count as older than it is, by the time for 64 MiB of input.
 
 **Tests.** `ClientOutcomeTest`, `ExecutionTest`, `ExecOutcomeTest`, `ImplicitWindowTest`, `InputBacklogTest`, and `checks/bugs/outcomes/*-runs-late.py`.

@@ -90,12 +90,14 @@ final class Execution {
   }
 
   private Reply.Failure createDeadlineFailure() {
-    // A client that sends no window would report this copy's failure as the request's.
-    ErrorCode code =
-        ImplicitWindows.isWindowMissing(request)
-            ? ErrorCode.OUTCOME_UNKNOWN
-            : ErrorCode.UNAVAILABLE;
-    return new Reply.Failure(code, IdempotencyRecord.MAY_HAVE_EXPIRED, request.begin().age(), null);
+    // A client that sends no window would report this copy's failure as the request's. If its
+    // caller passes the failure's age to a later call, that call needs a window of its own.
+    boolean isWindowMissing = ImplicitWindows.isWindowMissing(request);
+    return new Reply.Failure(
+        isWindowMissing ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
+        IdempotencyRecord.MAY_HAVE_EXPIRED,
+        isWindowMissing ? session.readClusterTime() : request.begin().age(),
+        null);
   }
 
   /**

@@ -20,6 +20,9 @@ final class ImplicitWindows {
    */
   private static final long AGE_UNIT_MICROS = 1 << 16;
 
+  /** A caller's age can be much older than its call, so it gets at least this window. */
+  private static final long MIN_CALLER_AGE_WINDOW_MS = 300_000;
+
   private ImplicitWindows() {}
 
   static boolean isWindowMissing(TxnRequest.Execute request) {
@@ -47,13 +50,19 @@ final class ImplicitWindows {
   /** {@code unreadMs} is how long {@code request} may have waited in this server's socket. */
   static CommitWindow createWindow(TxnRequest.Execute request, long nowTimestamp, long unreadMs) {
     long windowMs = RecordDeadline.computeWindowMs(request.recordTtlMs(), 0);
-    if (request.begin().age() <= 0 || request.begin().age() % AGE_UNIT_MICROS != 0) {
+    long age = request.begin().age();
+    if (age <= 0) {
       return new CommitWindow(0, windowMs - unreadMs, 0);
     }
-    long startTimestamp = Math.min(request.begin().age(), nowTimestamp);
-    long remainingMs = windowMs - (nowTimestamp - startTimestamp) / 1000;
-    return new CommitWindow(
-        startTimestamp, windowMs, Math.max(0, remainingMs + RecordDeadline.CLOCK_MARGIN_MS));
+    long startTimestamp = Math.min(age, nowTimestamp);
+    boolean isAssigned = age % AGE_UNIT_MICROS == 0;
+    long remainingMs =
+        (isAssigned ? windowMs : Math.max(MIN_CALLER_AGE_WINDOW_MS, request.recordTtlMs() / 2))
+            - (nowTimestamp - startTimestamp) / 1000;
+    long minRecordTtlMs = Math.max(0, remainingMs + RecordDeadline.CLOCK_MARGIN_MS);
+    return isAssigned
+        ? new CommitWindow(startTimestamp, windowMs, minRecordTtlMs)
+        : new CommitWindow(0, Math.min(remainingMs, windowMs - unreadMs), minRecordTtlMs);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
@@ -11,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call of a 1.0.0 client applies at most once, whichever of its attempts is delayed. */
 final class ImplicitWindowTest extends TwoShardFixture {
@@ -46,6 +48,26 @@ final class ImplicitWindowTest extends TwoShardFixture {
     cluster.awaitReply(holder.rollback());
     simulator.runForMs(5_000);
 
+    assertThat(sendAttempt(coordinator, failure.age(), true, 5_000)).isEqualTo(OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 30_000, 310_000})
+  void delayedAttemptWithTheCallersAgeDoesNotApplyAgain(long delayMs) {
+    long callerAge = ((Reply.Failure) sendAttempt(coordinator, 0, true, 5_000)).age() | 1;
+    assertThat(sendAttempt(coordinator, callerAge, true, 5_000)).isEqualTo(OK);
+    simulator.runForMs(delayMs);
+
+    sendAttempt(observer, callerAge, true, 5_000);
+
+    assertThat(readBothKeys()).containsExactly("1", null);
+  }
+
+  @Test
+  void refusalOfAnOutdatedAgeHasAnAgeForTheNextCall() {
+    Reply.Failure failure = (Reply.Failure) sendAttempt(coordinator, 1, true, 5_000);
+
+    assertThat(failure.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(sendAttempt(coordinator, failure.age(), true, 5_000)).isEqualTo(OK);
   }
 
