@@ -37,6 +37,10 @@ unfinalized-accept-loss-stays-down and seed 500007013696 showed a shard that sta
 copies. The second `accept-loss` restores it with the map's voters and slots, and the others get an ordinary snapshot. No member is left out of the poll, and the copy has every
 entry of the accepted log. The child is not affected, because any state of it takes precedence over a retained copy.
 
+A model tester noticed that a rollback between the two acceptances hid that copy: 1.0.0 took it for an interrupted snapshot, reported that no server had a copy,
+and deleted it on acceptance. Its record now has a component that 1.0.0 must refuse, until the copy is restored or replaced. That server cannot be rolled back meanwhile.
+Restoring it on the first acceptance would only shorten the window. A copy that was retained without a loss still allows a rollback, since 1.0.0 would never have kept it.
+
 **Costs.** A replica that has missed a split replays its log and flushes the store before it takes the snapshot. At version 1 these losses need two acceptances.
 
 **Limits.** A server that still runs 1.0.0 deletes its own copies as before. If one takes part in the recovery of a missed split, the shard can stay down until `upgrade finalize`.

@@ -1,12 +1,17 @@
 package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.UnsupportedVersionException;
+import io.probekv.protocol.wire.WireReader;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimServer;
 import java.util.List;
@@ -29,6 +34,19 @@ final class UnfinalizedLossTest extends LostDiskFixture {
     acceptLossTwice();
 
     assertThat(readBothKeys()).containsExactly(null, "1");
+  }
+
+  @Test
+  void previousReleaseRefusesTheLastCopyUntilItIsRestored() {
+    stopSurvivorAfterACommit();
+    destroyDisks(List.of(moveReplica(2, coordinator), moveReplica(2, leader)));
+
+    acceptLoss(2);
+    assertThatThrownBy(this::readRecordAtFirstVersion)
+        .isInstanceOf(UnsupportedVersionException.class);
+
+    acceptLoss(2);
+    assertThat(readRecordAtFirstVersion().partialRanges()).isNull();
   }
 
   @Test
@@ -94,6 +112,11 @@ final class UnfinalizedLossTest extends LostDiskFixture {
     network.deliverMessage(new Envelope(leader.getId(), survivor.getId(), removal));
     simulator.runForMs(2000);
     assertThat(survivor.findStatus(2)).isNull();
+  }
+
+  private ReplicaRecord readRecordAtFirstVersion() {
+    byte[] bytes = survivor.getDisk().getStore(0).get(ReplicaRecord.encodeKey(2));
+    return Codec.of(ReplicaRecord.class).read(new WireReader(bytes), ClusterVersions.FIRST);
   }
 
   private void stopSurvivorAfterACommit() {

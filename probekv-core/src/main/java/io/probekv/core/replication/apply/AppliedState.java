@@ -78,11 +78,15 @@ public final class AppliedState {
     }
   }
 
-  /** Makes the replica need a snapshot, and keeps its keys until then. */
-  public void retainState() {
+  /**
+   * Makes the replica need a snapshot, and keeps its keys until then.
+   *
+   * @param isAccepted whether an accepted loss has chosen them as the best copy
+   */
+  public void retainState(boolean isAccepted) {
     listener.onStateClearing();
     closeStateMachine();
-    retainer.retainState();
+    retainer.retainState(isAccepted);
   }
 
   /**
@@ -104,7 +108,7 @@ public final class AppliedState {
     if (group == null || !KeyRanges.containsAll(redundantRanges, group.ranges())) {
       fetchMap(senderId);
     } else if (isComplete()) {
-      retainState();
+      retainState(/* isAccepted= */ false);
     }
     return false;
   }

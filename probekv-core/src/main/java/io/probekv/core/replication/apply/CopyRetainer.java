@@ -47,12 +47,10 @@ final class CopyRetainer {
   }
 
   /** Starts with the last checkpoint of a state machine that has been closed. */
-  void retainState() {
+  void retainState(boolean isAccepted) {
     isRunning = true;
-    storedState.writeRetainedCopy(
-        writer -> {},
-        storedState.getRanges(),
-        new RetainedCopy(storedState.getRecord().applied().index(), 0),
+    storedState.retainCheckpoint(
+        isAccepted,
         () -> {
           isRunning = false;
           resumeIfNeeded();
@@ -137,7 +135,10 @@ final class CopyRetainer {
             .map(
                 part ->
                     ReplicaRecord.createEmpty(part.groupId())
-                        .withPartialState(part.ranges(), new RetainedCopy(0, timestamp)))
+                        .withPartialState(
+                            part.ranges(),
+                            new RetainedCopy(0, timestamp),
+                            storedState.getRecord().isCopyAccepted()))
             .toList();
     StoreBatch changes = editor.takeCheckpoint();
     // Protects the parts until their replicas claim them.

@@ -82,6 +82,7 @@ final class Format1 {
         null,
         List.of(),
         old.partialRanges(),
-        null);
+        null,
+        false);
   }
 }

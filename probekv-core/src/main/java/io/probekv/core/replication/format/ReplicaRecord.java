@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param partialRanges null if the state is complete; otherwise the ranges that a snapshot has
  *     partly filled
  * @param retainedCopy set if {@code partialRanges} hold a consistent state that may be outdated
+ * @param isCopyAccepted whether that copy has survived an accepted loss. It makes release 1.0.0
+ *     refuse the record, because that release would report that no copy is left.
  */
 public record ReplicaRecord(
     int version,
@@ -39,7 +41,8 @@ public record ReplicaRecord(
     List<Incarnation> inheritedIncarnations,
     @Nullable List<KeyRange> partialRanges,
     @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
-        @Nullable RetainedCopy retainedCopy) {
+        @Nullable RetainedCopy retainedCopy,
+    @Since(value = ClusterVersions.SECOND, revised = true) boolean isCopyAccepted) {
   /**
    * A state that is kept in case it is the last one. Only an accepted loss puts it to use.
    *
@@ -70,7 +73,8 @@ public record ReplicaRecord(
         null,
         List.of(),
         null,
-        null);
+        null,
+        false);
   }
 
   public static ReplicaRecord createEmpty(int groupId) {
@@ -83,7 +87,8 @@ public record ReplicaRecord(
         null,
         List.of(),
         List.of(),
-        null);
+        null,
+        false);
   }
 
   public static List<ReplicaRecord> readAll(Store store) {
@@ -129,14 +134,16 @@ public record ReplicaRecord(
         forkPoint,
         inheritedIncarnations,
         null,
-        null);
+        null,
+        false);
   }
 
   public ReplicaRecord withPartialState(List<KeyRange> ranges) {
-    return withPartialState(ranges, null);
+    return withPartialState(ranges, null, false);
   }
 
-  public ReplicaRecord withPartialState(List<KeyRange> ranges, @Nullable RetainedCopy copy) {
+  public ReplicaRecord withPartialState(
+      List<KeyRange> ranges, @Nullable RetainedCopy copy, boolean isAccepted) {
     return new ReplicaRecord(
         version,
         groupId,
@@ -146,7 +153,8 @@ public record ReplicaRecord(
         forkPoint,
         inheritedIncarnations,
         ranges,
-        copy);
+        copy,
+        isAccepted);
   }
 
   public ReplicaRecord withParent(ForkPoint point, List<Incarnation> parentIncarnations) {
@@ -159,6 +167,7 @@ public record ReplicaRecord(
         point,
         parentIncarnations,
         partialRanges,
-        retainedCopy);
+        retainedCopy,
+        isCopyAccepted);
   }
 }

@@ -172,7 +172,7 @@ final class Replica
         && leaderTracker.getLeaderId() == 0
         && log.getLastPosition().equals(lastPosition)) {
       becomeFollower();
-      appliedState.retainState();
+      appliedState.retainState(/* isAccepted= */ true);
     }
   }
 
@@ -449,7 +449,7 @@ final class Replica
     LOGGER.warn("Server {} discards its state of group {}: {}", context.serverId, groupId, reason);
     context.metrics.discardedStates.increment();
     becomeFollower();
-    appliedState.retainState();
+    appliedState.retainState(/* isAccepted= */ false);
   }
 
   /** Stops all activity. The replica's claim on its key ranges remains. */

@@ -56,8 +56,17 @@ public final class StoredState {
       ReplicaRecord.RetainedCopy copy,
       Runnable onWritten) {
     claimRanges(newRanges);
-    record = record.withPartialState(newRanges, copy);
+    record = record.withPartialState(newRanges, copy, record.isCopyAccepted());
     writeWithRecord(changes, record, onWritten);
+  }
+
+  /** Makes the last checkpoint a retained copy. See {@link ReplicaRecord#isCopyAccepted}. */
+  public void retainCheckpoint(boolean isAccepted, Runnable onWritten) {
+    record =
+        record.withPartialState(
+            ranges, new ReplicaRecord.RetainedCopy(record.applied().index(), 0), isAccepted);
+    claimRanges(ranges);
+    writeWithRecord(writer -> {}, record, onWritten);
   }
 
   public boolean isClosed() {
