@@ -6,8 +6,12 @@
 the gap between the command's own check and its request. Commands with only `--shards` keep working, so each waiting replica also remembers the best copy that it has offered.
 If the current one is worse, its description says so, and the id is required.
 
-**Rejected.** Requiring the id always would break the documented procedure of 1.0.0. Only the replicas' memory would not survive their restart.
+That memory did not survive a restart, so the hard state now has it, until the recovery finishes. A replica describes a loss only once the record is synced.
 
-**Limit.** A command without ids accepts a grown loss if the waiting servers have restarted since the listing. Nothing then records what the operator saw.
+**Rejected.** Requiring the id always would break the documented procedure of 1.0.0.
 
-**Tests.** checks/bugs/recovery/grown-loss-accepted.py and `StaleSurvivorTest.lossThatHasGrownSinceItsListingIsRefused`.
+**Cost.** One sync before a loss is listed.
+
+**Limit.** If every waiting replica loses its disk again, no record of the listing is left. That is a new loss, and only `--loss-ids` tells it from the listed one.
+
+**Tests.** checks/bugs/recovery/grown-loss-accepted.py and `StaleSurvivorTest.lossThatHasGrownSinceItsListingIsRefused`, with and without a restart.

@@ -12,6 +12,8 @@ import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The last copy of shard 2 is on a server that has missed membership changes. */
 final class StaleSurvivorTest extends LostDiskFixture {
@@ -48,13 +50,19 @@ final class StaleSurvivorTest extends LostDiskFixture {
     checkShardResumes();
   }
 
-  @Test
-  void lossThatHasGrownSinceItsListingIsRefused() {
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "kill", "power loss"})
+  void lossThatHasGrownSinceItsListingIsRefused(String restartCause) {
     SimServer firstSuccessor = moveReplica(2, survivor);
     coordinator.kill();
     destroyDisks(List.of(leader, firstSuccessor, moveReplica(2, coordinator)));
     String listedLoss = leader.findStatus(2).possibleLoss();
     assertThat(PossibleLosses.hasGrown(listedLoss)).isFalse();
+    if (!restartCause.equals("none")) {
+      cluster
+          .getServers()
+          .forEach(restartCause.equals("kill") ? SimServer::kill : SimServer::cutPower);
+    }
 
     destroyDisks(List.of(coordinator));
 

@@ -1,6 +1,7 @@
 package io.probekv.core.replication.format;
 
 import io.probekv.protocol.peer.Incarnation;
+import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import io.probekv.protocol.peer.RaftMessage.Removed;
 import io.probekv.protocol.wire.ClusterVersions;
@@ -18,27 +19,44 @@ import org.jspecify.annotations.Nullable;
  * @param forkPoint the origin of the group, as a member has reported it
  * @param learnerVoteTerm the last term in which this server may have voted for a candidate whose
  *     promotion it did not know to be committed, or 0
+ * @param listedCopy the best copy that the current recovery has offered to {@code accept-loss}
  */
 public record ReplicaHistory(
     @Nullable Removed removal,
     List<Incarnation> ownIncarnations,
     @Nullable ForkPoint forkPoint,
-    @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true) long learnerVoteTerm) {
-  static final ReplicaHistory EMPTY = new ReplicaHistory(null, List.of(), null, 0);
+    @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true) long learnerVoteTerm,
+    @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+        @Nullable ListedCopy listedCopy) {
+  /**
+   * A log that ends at {@code position}, or if that is empty, a retained copy of {@code timestamp}.
+   */
+  public record ListedCopy(LogPosition position, long timestamp) {
+    public boolean isBefore(ListedCopy other) {
+      return position.isBefore(other.position)
+          || (position.equals(other.position) && timestamp < other.timestamp);
+    }
+  }
+
+  static final ReplicaHistory EMPTY = new ReplicaHistory(null, List.of(), null, 0, null);
 
   /** After a recovery, only a member that took no part in it has an earlier incarnation. */
   private static final int RETAINED_INCARNATION_COUNT = 8;
 
   public ReplicaHistory withForkPoint(ForkPoint point) {
-    return new ReplicaHistory(removal, ownIncarnations, point, learnerVoteTerm);
+    return new ReplicaHistory(removal, ownIncarnations, point, learnerVoteTerm, listedCopy);
   }
 
   public ReplicaHistory withLearnerVoteTerm(long term) {
-    return new ReplicaHistory(removal, ownIncarnations, forkPoint, term);
+    return new ReplicaHistory(removal, ownIncarnations, forkPoint, term, listedCopy);
+  }
+
+  public ReplicaHistory withListedCopy(@Nullable ListedCopy copy) {
+    return new ReplicaHistory(removal, ownIncarnations, forkPoint, learnerVoteTerm, copy);
   }
 
   ReplicaHistory withRemoval(@Nullable Removed newRemoval) {
-    return new ReplicaHistory(newRemoval, ownIncarnations, forkPoint, learnerVoteTerm);
+    return new ReplicaHistory(newRemoval, ownIncarnations, forkPoint, learnerVoteTerm, listedCopy);
   }
 
   ReplicaHistory withOwnIncarnation(Incarnation incarnation) {
@@ -46,12 +64,17 @@ public record ReplicaHistory(
         removal,
         Stream.concat(ownIncarnations.stream(), Stream.of(incarnation)).toList(),
         forkPoint,
-        learnerVoteTerm);
+        learnerVoteTerm,
+        listedCopy);
   }
 
   ReplicaHistory withRecoveryFinished() {
     int excessCount = Math.max(0, ownIncarnations.size() - RETAINED_INCARNATION_COUNT);
     return new ReplicaHistory(
-        null, ownIncarnations.stream().skip(excessCount).toList(), forkPoint, learnerVoteTerm);
+        null,
+        ownIncarnations.stream().skip(excessCount).toList(),
+        forkPoint,
+        learnerVoteTerm,
+        null);
   }
 }

@@ -4,6 +4,9 @@ import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
+import io.probekv.core.replication.format.HardState;
+import io.probekv.core.replication.format.ReplicaHistory;
+import io.probekv.core.replication.format.ReplicaHistory.ListedCopy;
 import io.probekv.core.replication.state.Fencing;
 import io.probekv.core.replication.state.HardStateStore;
 import io.probekv.core.replication.state.LeaderTracker;
@@ -21,6 +24,7 @@ import io.probekv.protocol.peer.RaftMessage.RecoveryReply;
 import io.probekv.protocol.wire.ClusterVersions;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -77,10 +81,9 @@ public final class Recovery {
   /** The best log at the acceptance of a loss, or null without one. */
   private @Nullable LogPosition acceptedPosition;
 
-  /** The best log and the newest retained copy from which a description has offered to resume. */
-  private LogPosition listedPosition = LogPosition.EMPTY;
+  /** The unsynced writes of {@link ReplicaHistory#listedCopy}. */
+  private int pendingListingCount;
 
-  private long listedTimestamp;
   private boolean hasReportedOccupiedRange;
   private long lossResumeMs = Long.MAX_VALUE;
   private int sourceId;
@@ -220,6 +223,7 @@ public final class Recovery {
       totalLoss.recreateIfAccepted();
     }
     updateTarget();
+    recordListedCopy();
   }
 
   private void sendRequests(boolean includesAnswered) {
@@ -317,7 +321,7 @@ public final class Recovery {
     }
     if (request instanceof RaftMessage.CopyQuery) {
       // The retained copy will have the same commits.
-      listedPosition = LogPosition.EMPTY;
+      saveListedCopy(null);
     }
     target = null;
     if (context.isHeartbeatTick()) {
@@ -363,37 +367,61 @@ public final class Recovery {
    * null.
    */
   public @Nullable String describePossibleLoss() {
+    if (!isAwaitingAcceptance()) {
+      return null;
+    }
+    ListedCopy listed = getListedCopy();
+    ListedCopy best = findBestCopy();
+    if (listed == null || listed.isBefore(best) || pendingListingCount > 0) {
+      // After a restart, the replica must still know whether the loss has grown.
+      return null;
+    }
+    return totalLoss.isDetected()
+        ? totalLoss.describeLoss(best.isBefore(listed))
+        : PossibleLosses.formatLoss(
+            "servers " + poll.listLostQuorum() + " have lost their disks",
+            "entry " + best.position().index() + " of term " + best.position().term(),
+            best.isBefore(listed));
+  }
+
+  private boolean isAwaitingAcceptance() {
     if (!poll.listUnconfirmedMembers().isEmpty()
         || !poll.listUnresponsiveSeeds().isEmpty()
         || !hasFoundAllCopies()) {
-      return null;
+      return false;
     }
-    if (totalLoss.isDetected()) {
-      return totalLoss.isAccepted() ? null : totalLoss.describeLoss(recordListedCopy());
-    }
-    List<Integer> lostIds = poll.listLostQuorum();
-    if (target != null || acceptedPosition != null || lostIds.isEmpty()) {
-      return null;
-    }
-    LogPosition best = poll.getBestCopy().position();
-    return PossibleLosses.formatLoss(
-        "servers " + lostIds + " have lost their disks",
-        "entry " + best.index() + " of term " + best.term(),
-        recordListedCopy());
+    return totalLoss.isDetected()
+        ? !totalLoss.isAccepted()
+        : target == null && acceptedPosition == null && !poll.listLostQuorum().isEmpty();
   }
 
-  /** Returns whether an earlier description had a better copy than the current one. */
-  private boolean recordListedCopy() {
+  private ListedCopy findBestCopy() {
     LogPosition position = poll.getBestCopy().position();
     CopySearch.Holder holder = copySearch.findNewestHolder();
-    long timestamp = holder == null || !position.equals(LogPosition.EMPTY) ? 0 : holder.timestamp();
-    if (position.isBefore(listedPosition)
-        || (position.equals(listedPosition) && timestamp < listedTimestamp)) {
-      return true;
+    return new ListedCopy(
+        position, holder == null || !position.equals(LogPosition.EMPTY) ? 0 : holder.timestamp());
+  }
+
+  private @Nullable ListedCopy getListedCopy() {
+    return hardStateStore.getHardState().getHistory().listedCopy();
+  }
+
+  /** Makes the best copy durable, which allows {@link #describePossibleLoss} to offer it. */
+  private void recordListedCopy() {
+    ListedCopy listed = getListedCopy();
+    if (isAwaitingAcceptance() && (listed == null || listed.isBefore(findBestCopy()))) {
+      saveListedCopy(findBestCopy());
     }
-    listedPosition = position;
-    listedTimestamp = timestamp;
-    return false;
+  }
+
+  private void saveListedCopy(@Nullable ListedCopy copy) {
+    if (!Objects.equals(copy, getListedCopy())) {
+      HardState hardState = hardStateStore.getHardState();
+      hardStateStore.saveHardState(
+          hardState.withHistory(hardState.getHistory().withListedCopy(copy)));
+      pendingListingCount++;
+      context.logStore.sync(() -> pendingListingCount--);
+    }
   }
 
   /** A parent that has the group's keys must resume first, because it must fork or discard them. */
