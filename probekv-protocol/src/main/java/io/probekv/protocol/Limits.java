@@ -48,7 +48,8 @@ public final class Limits {
     }
     if (write.key().isStripe()
         || write instanceof Write.AddStripes
-        || (write instanceof Write.Put put && put.kind() == ValueKind.STRIPED)) {
+        || (write instanceof Write.Put put
+            && (put.kind() == ValueKind.STRIPED || put.kind() == ValueKind.STRIPED_WITH_MOVES))) {
       return STRIPE_ACCESS;
     }
     if (write instanceof Write.Put put) {

@@ -1,5 +1,8 @@
 package io.probekv.protocol;
 
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Since;
+
 /** What a stored value is. It is stored beside the value, so no bytes can imitate another kind. */
 public enum ValueKind {
   /** An application's value. A missing key also has this kind. */
@@ -8,13 +11,26 @@ public enum ValueKind {
   RECORD,
   /** Written in disk format 1, which stored no kind: a plain value or a format 1 record. */
   UNTYPED,
-  /** The home value of a {@link StripedCounter}. Clients only ever see the plain sum. */
-  STRIPED;
+  /**
+   * The home value of a {@link StripedCounter}, or a binary {@link StripeValue}. Clients only ever
+   * see the plain sum.
+   */
+  STRIPED,
+  /**
+   * How a {@link #STRIPED} value with a moved sum is written and stored, so that a server that
+   * would drop that sum refuses it. Reads return it as {@link #STRIPED}.
+   */
+  @Since(value = ClusterVersions.SECOND, revised = true)
+  STRIPED_WITH_MOVES;
 
   /** The kinds of a reply whose values are all {@link #PLAIN}. */
   public static final byte[] ALL_PLAIN = new byte[0];
 
   private static final ValueKind[] VALUES = values();
+
+  public boolean isStriped() {
+    return this == STRIPED || this == STRIPED_WITH_MOVES;
+  }
 
   /** Returns the byte that represents this kind in a reply. */
   @SuppressWarnings("EnumOrdinal") // The ordinal is the documented encoding.

@@ -1,6 +1,8 @@
 package io.probekv.protocol;
 
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -72,14 +74,37 @@ public sealed interface Write extends Operation {
   }
 
   /**
-   * Lists {@code stripeCount} stripes in a home value that lists {@code currentCount}. It commutes
-   * with adds. No client may send it.
+   * Lists {@code stripeCount} stripes in a home value that lists {@code currentCount}. With equal
+   * counts, it moves credits from a stripe or to a home value. It commutes with adds. No client may
+   * send it, and none receives it.
+   *
+   * @param delta is added to the key's number
+   * @param movedDelta is added to the key's {@link StripedCounter#movedSum}
    */
   @Tag(3)
-  record AddStripes(Key key, int currentCount, int stripeCount) implements Write {
+  record AddStripes(
+      Key key,
+      int currentCount,
+      int stripeCount,
+      @Since(value = ClusterVersions.SECOND, revised = true) long delta,
+      @Since(value = ClusterVersions.SECOND, revised = true) long movedDelta)
+      implements Write {
+    public AddStripes(Key key, int currentCount, int stripeCount) {
+      this(key, currentCount, stripeCount, 0, 0);
+    }
+
+    /** Returns one side of a move of {@code amount} from stripes to their home value. */
+    public static AddStripes createMove(Key key, long amount) {
+      return new AddStripes(key, 0, 0, key.isStripe() ? -amount : amount, amount);
+    }
+
+    public boolean isMove() {
+      return stripeCount == currentCount;
+    }
+
     @Override
     public Add asAdd() {
-      return new Add(key, 0, NO_FLOOR);
+      return new Add(key, delta, key.isStripe() ? StripedCounter.STRIPE_BIAS : NO_FLOOR);
     }
   }
 }

@@ -80,6 +80,7 @@ public final class Node {
             createHybridClock(),
             context.settings.txn(),
             context.settings.flow(),
+            context.activeVersion::getClusterVersion,
             this::tryLock);
     shardHost =
         new ShardHost(

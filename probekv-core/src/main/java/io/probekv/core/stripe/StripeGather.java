@@ -2,6 +2,7 @@ package io.probekv.core.stripe;
 
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.ValueKind;
@@ -30,7 +31,7 @@ public final class StripeGather {
   public static @Nullable StripeGather findGather(List<Key> keys, byte[][] values, byte[] kinds) {
     StripeGather gather = null;
     for (int i = 0; i < kinds.length; i++) {
-      if (ValueKind.decodeKind(kinds, i) == ValueKind.STRIPED) {
+      if (ValueKind.decodeKind(kinds, i) == ValueKind.STRIPED && !keys.get(i).isStripe()) {
         gather = gather == null ? new StripeGather(keys, values, kinds) : gather;
         gather.addCounter(keys.get(i), StripedCounter.decodeValue(values[i]));
       }
@@ -57,17 +58,12 @@ public final class StripeGather {
     Map<Key, GatheredCounter> gathered = new LinkedHashMap<>();
     int position = 0;
     for (Map.Entry<Key, StripedCounter> entry : countersByKey.entrySet()) {
-      long sum = entry.getValue().homeValue();
-      List<Key> nonzeroStripes = new ArrayList<>();
-      for (int i = 0; i < entry.getValue().stripeCount(); i++, position++) {
-        long value = Decimals.parseLong(stripeValues[position]).orElseThrow();
-        sum += value;
-        if (value != 0) {
-          nonzeroStripes.add(stripeKeys.get(position));
-        }
+      List<StripeValue> stripes = new ArrayList<>(entry.getValue().stripeCount());
+      for (int i = 0; i < entry.getValue().stripeCount(); i++) {
+        stripes.add(StripeValue.decodeValue(stripeValues[position++]));
       }
       gathered.put(
-          entry.getKey(), new GatheredCounter(sum, entry.getValue().stripeCount(), nonzeroStripes));
+          entry.getKey(), new GatheredCounter(entry.getValue().computeValue(stripes), stripes));
     }
     for (int i = 0; i < kinds.length; i++) {
       if (ValueKind.decodeKind(kinds, i) == ValueKind.STRIPED) {

@@ -25,6 +25,7 @@ import io.probekv.protocol.peer.CoordinatorMessage;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,7 @@ public final class Coordinator {
       HybridClock clock,
       TxnSettings settings,
       FlowSettings flow,
+      IntSupplier clusterVersion,
       BiConsumer<TxnRequest.TryLock, Consumer<Reply>> localShards) {
     this.localShards = localShards;
     context =
@@ -56,12 +58,13 @@ public final class Coordinator {
             clock,
             settings,
             flow,
+            clusterVersion,
             new CoordinatorDetector<>(loop, router, new DetectorHost()));
     table = new TransactionTable(context);
     responseHandler = new ResponseHandler(table);
     progressMonitor = new ProgressMonitor(table);
     restriper =
-        new Restriper(loop, createSession((requestId, reply) -> {}, ClientOrigin.SERVER, true));
+        new Restriper(context, createSession((requestId, reply) -> {}, ClientOrigin.SERVER, true));
     loop.schedule(ProgressMonitor.TICK_MS, this::tick);
   }
 

@@ -1,10 +1,10 @@
 package io.probekv.core.txn;
 
 import io.micrometer.core.instrument.Counter;
-import io.probekv.core.runtime.Loop;
 import io.probekv.core.stripe.StripePlanner;
-import io.probekv.protocol.Decimals;
+import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
@@ -41,8 +41,6 @@ final class Restriper {
   private static final TxnOptions OPTIONS =
       new TxnOptions(false, 1, TIMEOUT_MS, StripePlanner.RESTRIPE_LABEL);
 
-  private static final byte[] ZERO = Decimals.formatLong(0);
-
   /** One request in progress. */
   private final class Step {
     private final Key key;
@@ -59,10 +57,10 @@ final class Restriper {
     void start() {
       if (targetCount > currentCount) {
         List<Key> stripes = listStripes(currentCount, targetCount);
-        sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), unused -> addStripes(stripes));
+        sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), values -> openStripes(stripes, values));
       } else if (targetCount == currentCount) {
         int fundingCount = Math.min(currentCount, MAX_FUNDING_STRIPES);
-        int skippedCount = loop.getRandom().nextInt(currentCount - fundingCount + 1);
+        int skippedCount = context.loop().getRandom().nextInt(currentCount - fundingCount + 1);
         List<Key> stripes = listStripes(skippedCount, skippedCount + fundingCount);
         sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), values -> fundHome(stripes, values));
       } else {
@@ -74,27 +72,47 @@ final class Restriper {
       }
     }
 
-    private void addStripes(List<Key> stripes) {
+    /** A merged stripe keeps its moved sum, which must not change between the read and the put. */
+    private void openStripes(List<Key> stripes, TxnReply.Values unlockedValues) {
+      if (context.canRecordMoves()) {
+        sendRead(
+            new TxnRequest.Read(handle, OPTIONS, true, stripes),
+            values -> addStripes(null, stripes, values));
+      } else {
+        addStripes(OPTIONS, stripes, unlockedValues);
+      }
+    }
+
+    private void addStripes(@Nullable TxnOptions begin, List<Key> stripes, TxnReply.Values values) {
       List<Write> writes = new ArrayList<>();
-      writes.add(new Write.AddStripes(key, currentCount, targetCount));
-      stripes.forEach(stripe -> writes.add(new Write.Put(stripe, ZERO, 0)));
-      commitWrites(OPTIONS, writes);
+      long movedSum = 0;
+      for (int i = 0; i < stripes.size(); i++) {
+        StripeValue opened = parseStripe(values, i).moveCredits(context.canRecordMoves(), false);
+        movedSum += opened.movedSum();
+        writes.add(opened.toWrite(stripes.get(i)));
+      }
+      writes.add(0, new Write.AddStripes(key, currentCount, targetCount, 0, movedSum));
+      commitWrites(begin, writes);
     }
 
     private void fundHome(List<Key> stripes, TxnReply.Values values) {
-      List<Write> writes = new ArrayList<>();
+      List<Write.AddStripes> moves = new ArrayList<>();
       long total = 0;
       for (int i = 0; i < stripes.size(); i++) {
-        long amount = Math.min(parseStripe(values, i), StripedCounter.MAX_DELTA_MAGNITUDE - total);
+        long amount =
+            Math.min(
+                parseStripe(values, i).creditSum(), StripedCounter.MAX_DELTA_MAGNITUDE - total);
         if (amount > 0) {
-          writes.add(new Write.Add(stripes.get(i), -amount, StripedCounter.STRIPE_BIAS));
+          moves.add(Write.AddStripes.createMove(stripes.get(i), amount));
           total += amount;
         }
       }
       if (total > 0) {
-        writes.add(new Write.Add(key, total, Write.NO_FLOOR));
+        moves.add(Write.AddStripes.createMove(key, total));
       }
-      commitWrites(OPTIONS, writes);
+      boolean recordsMoves = context.canRecordMoves();
+      commitWrites(
+          OPTIONS, moves.stream().<Write>map(move -> recordsMoves ? move : move.asAdd()).toList());
     }
 
     private void lockStripes(TxnReply.Values home) {
@@ -109,17 +127,24 @@ final class Restriper {
       List<Key> stripes = listStripes(targetCount, counter.stripeCount());
       sendRead(
           new TxnRequest.Read(handle, null, true, stripes),
-          values -> mergeStripes(counter.homeValue(), stripes, values));
+          values -> mergeStripes(counter, stripes, values));
     }
 
-    private void mergeStripes(long homeValue, List<Key> stripes, TxnReply.Values values) {
+    private void mergeStripes(StripedCounter counter, List<Key> stripes, TxnReply.Values values) {
       List<Write> writes = new ArrayList<>();
-      long sum = homeValue;
+      List<StripeValue> merged = new ArrayList<>();
+      long sum = counter.homeValue();
+      long movedSum = counter.movedSum();
       for (int i = 0; i < stripes.size(); i++) {
-        sum += parseStripe(values, i);
-        writes.add(new Write.Delete(stripes.get(i)));
+        StripeValue stripe = parseStripe(values, i);
+        merged.add(stripe);
+        sum += stripe.creditSum();
+        movedSum -= stripe.movedSum();
+        writes.add(stripe.moveCredits(context.canRecordMoves(), true).toWrite(stripes.get(i)));
       }
-      writes.add(new StripedCounter(sum, targetCount).toWrite(key));
+      // The credits of lost moves are only known from all stripes, so the last merge takes them.
+      long homeValue = targetCount == 0 ? counter.computeValue(merged) : sum;
+      writes.add(new StripedCounter(homeValue, targetCount, movedSum).toWrite(key));
       commitWrites(null, writes);
     }
 
@@ -158,7 +183,7 @@ final class Restriper {
     }
   }
 
-  private final Loop loop;
+  private final CoordinatorContext context;
   private final ClientSession session;
   private final Counter stepCounter;
   private final Counter mergeCounter;
@@ -167,11 +192,11 @@ final class Restriper {
   private long lastHandle;
 
   /** {@code session} must access stripes. */
-  Restriper(Loop loop, ClientSession session) {
-    this.loop = loop;
+  Restriper(CoordinatorContext context, ClientSession session) {
+    this.context = context;
     this.session = session;
-    stepCounter = loop.getMeters().counter("probekv.counters.restripes");
-    mergeCounter = loop.getMeters().counter("probekv.counters.merges");
+    stepCounter = context.loop().getMeters().counter("probekv.counters.restripes");
+    mergeCounter = context.loop().getMeters().counter("probekv.counters.merges");
   }
 
   void handleRequest(CoordinatorMessage.Restripe request) {
@@ -190,7 +215,7 @@ final class Restriper {
     }
   }
 
-  private static long parseStripe(TxnReply.Values values, int index) {
-    return Decimals.parseLong(values.values().get(index)).orElseThrow();
+  private static StripeValue parseStripe(TxnReply.Values values, int index) {
+    return StripeValue.decodeValue(values.values().get(index));
   }
 }

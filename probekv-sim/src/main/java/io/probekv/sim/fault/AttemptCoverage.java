@@ -1,5 +1,6 @@
 package io.probekv.sim.fault;
 
+import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
@@ -41,11 +42,14 @@ final class AttemptCoverage implements Predicate<Envelope> {
   }
 
   private void recordWrite(TxnId txnId, Write write) {
-    if (write instanceof Write.AddStripes) {
+    if (write instanceof Write.AddStripes addition && !addition.isMove()) {
       kindsByTransaction.put(txnId, "that add stripes");
-    } else if (write instanceof Write.Add add && add.key().isStripe() && add.delta() < 0) {
+    } else if (write instanceof Write.AddStripes) {
       kindsByTransaction.put(txnId, "that fund a home value");
-    } else if (write instanceof Write.Delete && write.key().isStripe()) {
+    } else if (write.key().isStripe()
+        && (write instanceof Write.Delete
+            || (write instanceof Write.Put put
+                && StripeValue.decodeValue(put.value()).isClosed()))) {
       kindsByTransaction.put(txnId, "that remove stripes");
     }
   }

@@ -67,7 +67,8 @@ final class AttemptFaults {
         && acquire.reservedAdd() != null) {
       withdrawnIds.add(acquire.txnId());
     } else if (envelope.message() instanceof ShardMessage.Prepare prepare
-        && prepare.writes().stream().anyMatch(Write.AddStripes.class::isInstance)) {
+        && prepare.writes().stream()
+            .anyMatch(write -> write instanceof Write.AddStripes addition && !addition.isMove())) {
       homeShardIds.put(prepare.txnId(), prepare.shardId());
       onTarget.accept(prepare.shardId());
     }

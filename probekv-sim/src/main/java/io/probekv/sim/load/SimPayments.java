@@ -11,6 +11,7 @@ import io.probekv.bench.payments.PaymentMix;
 import io.probekv.bench.payments.PaymentWorkload;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -118,11 +119,12 @@ public final class SimPayments {
       return value;
     }
     StripedCounter counter = StripedCounter.decodeValue(value);
-    long sum = counter.homeValue();
-    for (Key stripe : new StripedKey(key, counter.stripeCount()).listStripes()) {
-      sum += Decimals.parseLong(readValue(map, serverLookup, stripe)).orElseThrow();
-    }
-    return Decimals.formatLong(sum);
+    List<StripeValue> stripes =
+        new StripedKey(key, counter.stripeCount())
+            .listStripes().stream()
+                .map(stripe -> StripeValue.decodeValue(readValue(map, serverLookup, stripe)))
+                .toList();
+    return Decimals.formatLong(counter.computeValue(stripes));
   }
 
   /** Returns the applied value of {@code key}, and requires that all running voters agree on it. */

@@ -2,8 +2,7 @@ package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.protocol.Write;
-import io.probekv.sim.cluster.SimTransaction;
+import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,37 +13,20 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 final class OpenCommitBugsTest extends StripeLossFixture {
   @ParameterizedTest
-  @CsvSource({"false, 5", "true, 0"})
-  void fundingThatTheSurvivorMissedLosesCredits(boolean isFunded, String expectedBalance) {
+  @CsvSource({"false, 5", "true, 10"})
+  void moveThatTheStripesSurvivorMissedCountsCreditsTwice(
+      boolean isFunded, String expectedBalance) {
     commitFiveStripeCredits();
-    observer.kill();
+    simulator.runForMs(500);
+    List<SimServer> followers = listFollowers(1);
+    followers.get(0).kill();
     if (isFunded) {
-      // An unchanged stripe count requests funding.
-      restripeSecondKey(1, 1);
+      moveCredits("funding");
     }
-    assertThat(readStripe()).asString().isEqualTo(expectedBalance);
 
-    destroyDisks(List.of(getLeader(2), coordinator));
-    acceptLoss(2);
+    destroyDisks(List.of(getLeader(1), followers.get(1)));
+    acceptLoss(1);
 
     assertThat(readBothKeys()).containsExactly("5", expectedBalance);
-  }
-
-  /** A plain key would return to 5, its value on the survivor. */
-  @ParameterizedTest
-  @CsvSource({"merge", "debit", "put"})
-  void writeThatTheSurvivorMissedLosesCredits(String write) {
-    commitFiveStripeCredits();
-    observer.kill();
-    switch (write) {
-      case "merge" -> restripeSecondKey(1, 0);
-      case "debit" -> commitWrite(coordinator, new Write.Add(secondKey, -1, 0));
-      default -> commitWrite(coordinator, SimTransaction.createPut(secondKey, "4"));
-    }
-
-    destroyDisks(List.of(getLeader(2), coordinator));
-    acceptLoss(2);
-
-    assertThat(readBothKeys()).containsExactly("5", "0");
   }
 }

@@ -2,11 +2,12 @@ package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.StripeValue;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimTransaction;
-import org.jspecify.annotations.Nullable;
 
 /** Stripes the second key, whose home is shard 2, onto shard 1. */
 abstract class StripeLossFixture extends LostDiskFixture {
@@ -14,21 +15,42 @@ abstract class StripeLossFixture extends LostDiskFixture {
   void commitFiveStripeCredits() {
     commitWrite(coordinator, SimTransaction.createPut(secondKey, "0"));
     restripeSecondKey(0, 1);
+    commitCredits(5);
+    assertThat(readStripe().creditSum()).isEqualTo(5);
+  }
+
+  /** Renews the coordinator's lease first. */
+  void commitCredits(int creditCount) {
     network.deliverMessage(
         new Envelope(
             coordinator.getId(),
             getLeader(2).getId(),
             new ShardMessage.QueryStripes(2, 0, secondKey)));
     simulator.runForMs(20);
-    for (int index = 0; index < 5; index++) {
+    for (int index = 0; index < creditCount; index++) {
       assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
     }
     simulator.runForMs(20);
-    assertThat(readStripe()).asString().isEqualTo("5");
   }
 
-  byte @Nullable [] readStripe() {
-    return getLeader(1).getShard(1).readAppliedValue(secondKey.getStripe(1));
+  StripeValue readStripe() {
+    return StripeValue.decodeValue(
+        getLeader(1).getShard(1).readAppliedValue(secondKey.getStripe(1)));
+  }
+
+  /** Moves the stripe's credits home, by the operation that {@code operationName} names. */
+  void moveCredits(String operationName) {
+    switch (operationName) {
+      case "funding" -> restripeSecondKey(1, 1);
+      case "merge" -> restripeSecondKey(1, 0);
+      case "debit" -> commitWrite(coordinator, new Write.Add(secondKey, -1, 0));
+      case "put" -> commitWrite(coordinator, SimTransaction.createPut(secondKey, "4"));
+      case "text" -> commitWrite(coordinator, SimTransaction.createPut(secondKey, "text"));
+      case "delete" -> commitWrite(coordinator, new Write.Delete(secondKey));
+      default -> throw new IllegalArgumentException("unknown operationName " + operationName);
+    }
+    simulator.runForMs(200);
+    assertThat(readStripe().creditSum()).isZero();
   }
 
   void restripeSecondKey(int currentCount, int targetCount) {

@@ -2,12 +2,95 @@ package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Write;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A striped counter whose home shard has no copy left is lost like a plain key. */
+/** An accepted loss of a counter's home shard takes no credit from the stripes on other shards. */
 final class StripeLossTest extends StripeLossFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"funding", "merge", "debit", "put", "text", "delete"})
+  void lostMoveLosesNoCredit(String operationName) {
+    commitFiveStripeCredits();
+    observer.kill();
+    moveCredits(operationName);
+
+    loseHomeShardExceptObserver();
+
+    assertThat(readBothKeys()).containsExactly("5", "5");
+    assertCounterAcceptsWrites(5);
+  }
+
+  @Test
+  void creditsBetweenLostMovesCountOnceBesideThoseOfKeptMoves() {
+    commitFiveStripeCredits();
+    moveCredits("merge");
+    restripeSecondKey(0, 1);
+    simulator.runForMs(500);
+    commitCredits(2);
+    moveCredits("funding");
+    observer.kill();
+    for (String operationName : List.of("funding", "put", "merge")) {
+      commitCredits(3);
+      assertThat(readStripe().creditSum()).isEqualTo(3);
+      moveCredits(operationName);
+    }
+    restripeSecondKey(0, 1);
+    assertThat(readStripe().isClosed()).isFalse();
+
+    loseHomeShardExceptObserver();
+
+    assertThat(readBothKeys()).containsExactly("16", "16");
+    assertCounterAcceptsWrites(16);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void creditsOfALostMoveSurviveFundingAndMergesInSteps(int stripeCount) {
+    commitFiveStripeCredits();
+    restripeSecondKey(1, stripeCount);
+    observer.kill();
+    moveCredits("funding");
+    loseHomeShardExceptObserver();
+
+    commitCredits(2);
+    restripeSecondKey(stripeCount, stripeCount);
+    for (int count = stripeCount; count > 0; count--) {
+      restripeSecondKey(count, count - 1);
+      assertThat(readBothKeys()).containsExactly("7", "7");
+    }
+    assertThat(readStripe().isClosed()).isTrue();
+  }
+
+  @Test
+  void recreatedCounterHasNoCreditsOfTheDeletedOne() {
+    commitFiveStripeCredits();
+    moveCredits("delete");
+
+    commitFiveStripeCredits();
+
+    assertThat(readBothKeys()).containsExactly("10", "5");
+  }
+
+  private void loseHomeShardExceptObserver() {
+    destroyDisks(List.of(getLeader(2), coordinator));
+    acceptLoss(2);
+  }
+
+  private void assertCounterAcceptsWrites(long balance) {
+    commitCredits(2);
+    assertThat(
+            awaitErrorCode(
+                beginTransaction(coordinator).commit(new Write.Add(secondKey, -balance - 3, 0))))
+        .isEqualTo(ErrorCode.CONDITION_FAILED);
+    commitWrite(coordinator, new Write.Add(secondKey, -balance - 2, 0));
+    commitCredits(1);
+    assertThat(readBothKeys().get(1)).isEqualTo("1");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, -5})
   void counterWithoutAnyHomeCopyIsAbsentBecauseItsCreditsMayBeSpent(int homeDelta) {
@@ -17,7 +100,7 @@ final class StripeLossTest extends StripeLossFixture {
     destroyDisks(List.of(getLeader(2), coordinator, observer));
     acceptLoss(2);
 
-    assertThat(readStripe()).asString().isEqualTo("5");
+    assertThat(readStripe().creditSum()).isEqualTo(5);
     assertThat(readBothKeys()).containsExactly("5", null);
   }
 }

@@ -13,6 +13,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.CpuModel;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.Simulator;
@@ -107,6 +108,7 @@ class AdmissionTest {
         new HybridClock(loop::getWallClockMicros),
         TxnSettings.DEFAULT,
         FlowSettings.DEFAULT,
+        ClusterVersions::getNewestSupported,
         (request, onReply) -> {});
   }
 

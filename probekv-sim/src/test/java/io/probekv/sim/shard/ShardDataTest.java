@@ -22,6 +22,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.Write;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.disk.SimDisk;
@@ -82,13 +83,28 @@ class ShardDataTest {
     Key key = Key.of("counter");
     data.addDelta(key, 10, 100);
     data.addDelta(key, 5, 300);
-    data.addStripes(key, 3, 200);
+    data.addStripes(new Write.AddStripes(key, 0, 3), 200);
 
     assertThat(StoredValues.decodeValue(data.readAt(key, 150))).asString().isEqualTo("10");
     assertThat(StoredValues.decodeValue(data.readAt(key, 250)))
         .isEqualTo(new StripedCounter(10, 3).encodeValue());
     assertThat(StoredValues.decodeValue(data.readAt(key, 300)))
         .isEqualTo(new StripedCounter(15, 3).encodeValue());
+  }
+
+  @Test
+  void readHasTheMovesOfItsTimestampWhenTheyApplyOutOfOrder() throws Exception {
+    Key key = Key.of("counter");
+    data.addStripes(new Write.AddStripes(key, 0, 3, 0, 40), 100);
+    data.addStripes(Write.AddStripes.createMove(key, 5), 300);
+    data.addStripes(Write.AddStripes.createMove(key, 2), 200);
+
+    assertThat(StoredValues.decodeValue(data.readAt(key, 150)))
+        .isEqualTo(new StripedCounter(0, 3, 40).encodeValue());
+    assertThat(StoredValues.decodeValue(data.readAt(key, 250)))
+        .isEqualTo(new StripedCounter(2, 3, 42).encodeValue());
+    assertThat(StoredValues.decodeValue(data.readAt(key, 300)))
+        .isEqualTo(new StripedCounter(7, 3, 47).encodeValue());
   }
 
   @ParameterizedTest

@@ -2,8 +2,10 @@ package io.probekv.sim.stripe;
 
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.stripe.StripeSettings;
+import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
@@ -53,9 +55,17 @@ abstract class StripeFixture {
     return follower;
   }
 
-  /** Returns the bytes that the leader of {@code part}, a home key or a stripe, has applied. */
+  /**
+   * Returns the bytes that the leader of the home key {@code part} has applied. For a stripe,
+   * returns its credits in decimal, or null if it is closed.
+   */
   final byte[] readPart(Key part) {
-    return getLeader(part).getShard(getShardId(part)).readAppliedValue(part);
+    byte[] value = getLeader(part).getShard(getShardId(part)).readAppliedValue(part);
+    if (!part.isStripe()) {
+      return value;
+    }
+    StripeValue stripe = StripeValue.decodeValue(value);
+    return stripe.isClosed() ? null : Decimals.formatLong(stripe.creditSum());
   }
 
   final int countStripes() {

@@ -5,6 +5,7 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.StripedKey;
+import io.probekv.protocol.Write;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -195,6 +196,7 @@ public final class ShardData {
     requireHistory(timestamp);
     boolean hasVisibleAdds = false;
     long visibleDelta = 0;
+    long movedDelta = 0;
     int stripeCount = 0;
     while (version.getMaxTimestamp() > timestamp) {
       if (!cache.isRetained(version.getPrevious())) {
@@ -204,10 +206,13 @@ public final class ShardData {
       if (version.isAdd() && version.getCommitTimestamp() <= timestamp) {
         hasVisibleAdds = true;
         visibleDelta += version.getDelta();
-        int listedCount = StoredValues.getStripeCount(version.copyValue());
-        if (listedCount > StoredValues.getStripeCount(previous.copyValue())) {
+        byte[] after = version.copyValue();
+        byte[] before = previous.copyValue();
+        int listedCount = StoredValues.getStripeCount(after);
+        if (listedCount > StoredValues.getStripeCount(before)) {
           stripeCount = Math.max(stripeCount, listedCount);
         }
+        movedDelta += StoredValues.getMovedSum(after) - StoredValues.getMovedSum(before);
       }
       version = previous;
       visitedVersionCount++;
@@ -215,7 +220,7 @@ public final class ShardData {
 
     return hasVisibleAdds
         ? StoredValues.addStripes(
-            StoredValues.addDelta(version.copyValue(), visibleDelta), stripeCount)
+            StoredValues.addDelta(version.copyValue(), visibleDelta), stripeCount, movedDelta)
         : expiryHistory.filterExpired(key, version.copyValue(prefixBytes), timestamp);
   }
 
@@ -263,14 +268,17 @@ public final class ShardData {
     appendCommit(key, sum, previous, commitTimestamp).markAsAdd(delta);
   }
 
-  /** Applies {@link io.probekv.protocol.Write.AddStripes}, as an add of 0. */
-  public void addStripes(Key key, int stripeCount, long commitTimestamp) {
+  /** Applies {@code addition} as an add. */
+  public void addStripes(Write.AddStripes addition, long commitTimestamp) {
+    Key key = addition.key();
     long previous = retainNewest(key, loadNewest(key));
     byte[] stored =
         StoredValues.addStripes(
-            StoredValues.addDelta(cache.getVersion(previous).copyValue(), 0), stripeCount);
+            StoredValues.addDelta(cache.getVersion(previous).copyValue(), addition.delta()),
+            addition.stripeCount(),
+            addition.movedDelta());
     stripeIndex.recordValue(key, stored, commitTimestamp);
-    appendCommit(key, stored, previous, commitTimestamp).markAsAdd(0);
+    appendCommit(key, stored, previous, commitTimestamp).markAsAdd(addition.delta());
   }
 
   public long getDirtyBytes() {

@@ -23,7 +23,11 @@ public final class StoredValues {
 
   /** Indexed by the stored code, so a new kind goes last. Format 1 always wrote code 0. */
   private static final ValueKind[] KINDS = {
-    ValueKind.UNTYPED, ValueKind.PLAIN, ValueKind.RECORD, ValueKind.STRIPED
+    ValueKind.UNTYPED,
+    ValueKind.PLAIN,
+    ValueKind.RECORD,
+    ValueKind.STRIPED,
+    ValueKind.STRIPED_WITH_MOVES
   };
 
   private StoredValues() {}
@@ -42,7 +46,8 @@ public final class StoredValues {
 
   /** Returns the kind of {@code stored}, which is {@code PLAIN} for a missing value. */
   public static ValueKind getKind(byte @Nullable [] stored) {
-    return stored == null ? ValueKind.PLAIN : KINDS[(stored[0] & 0xFF) >> 1];
+    ValueKind kind = stored == null ? ValueKind.PLAIN : KINDS[(stored[0] & 0xFF) >> 1];
+    return kind.isStriped() ? ValueKind.STRIPED : kind;
   }
 
   public static long getExpiry(byte @Nullable [] stored) {
@@ -88,25 +93,37 @@ public final class StoredValues {
   static byte[] addDelta(byte @Nullable [] stored, long delta) {
     if (getKind(stored) == ValueKind.STRIPED) {
       StripedCounter home = decodeStriped(stored);
-      StripedCounter sum = new StripedCounter(home.homeValue() + delta, home.stripeCount());
-      return encodeValue(sum.encodeValue(), NO_EXPIRY, ValueKind.STRIPED);
+      StripedCounter sum =
+          new StripedCounter(home.homeValue() + delta, home.stripeCount(), home.movedSum());
+      return encodeValue(sum.encodeValue(), NO_EXPIRY, sum.getKind());
     }
     long counter =
         getExpiry(stored) != NO_EXPIRY ? 0 : Decimals.parseLong(decodeValue(stored)).orElseThrow();
     return encodeValue(Decimals.formatLong(counter + delta), NO_EXPIRY, ValueKind.PLAIN);
   }
 
-  /** Returns the counter {@code stored} with at least {@code stripeCount} stripes. */
-  static byte[] addStripes(byte[] stored, int stripeCount) {
-    if (stripeCount <= getStripeCount(stored)) {
+  /**
+   * Returns the counter or stripe {@code stored} with at least {@code stripeCount} stripes, and
+   * with {@code movedDelta} added to its moved sum.
+   */
+  static byte[] addStripes(byte[] stored, int stripeCount, long movedDelta) {
+    if (stripeCount <= getStripeCount(stored) && movedDelta == 0) {
       return stored;
     }
     long homeValue =
         getKind(stored) == ValueKind.STRIPED
             ? decodeStriped(stored).homeValue()
             : Decimals.parseLong(decodeValue(stored)).orElseThrow();
-    return encodeValue(
-        new StripedCounter(homeValue, stripeCount).encodeValue(), NO_EXPIRY, ValueKind.STRIPED);
+    StripedCounter counter =
+        new StripedCounter(
+            homeValue,
+            Math.max(stripeCount, getStripeCount(stored)),
+            getMovedSum(stored) + movedDelta);
+    return encodeValue(counter.encodeValue(), NO_EXPIRY, counter.getKind());
+  }
+
+  static long getMovedSum(byte @Nullable [] stored) {
+    return getKind(stored) == ValueKind.STRIPED ? decodeStriped(stored).movedSum() : 0;
   }
 
   static int getStripeCount(byte @Nullable [] stored) {

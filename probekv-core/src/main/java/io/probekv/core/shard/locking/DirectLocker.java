@@ -11,7 +11,6 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.AttemptIdentity;
 import io.probekv.protocol.client.Reply;
@@ -257,8 +256,7 @@ public final class DirectLocker {
     Write.Put put = locks.getEarlyRelease().findUncommittedPut(key);
     byte[] stored = data.readLatest(key);
     return !locks.getStripes().isPart(key)
-        && (put == null
-            || (put.kind() != ValueKind.STRIPED && put.value().length <= MAX_VALUE_BYTES))
+        && (put == null || (!put.kind().isStriped() && put.value().length <= MAX_VALUE_BYTES))
         && (stored == null
             || (stored.length <= MAX_VALUE_BYTES
                 && StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY));

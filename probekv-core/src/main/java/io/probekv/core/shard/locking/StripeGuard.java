@@ -10,6 +10,7 @@ import io.probekv.protocol.Condition;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
+import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
@@ -86,6 +87,12 @@ public final class StripeGuard {
   OptionalLong readPart(Key key) {
     byte[] stored = data.readLatest(key);
     byte[] value = StoredValues.decodeValue(stored);
+    if (key.isStripe()) {
+      StripeValue stripe = StripeValue.decodeValue(value);
+      return stripe.isClosed()
+          ? OptionalLong.empty()
+          : OptionalLong.of(StripedCounter.STRIPE_BIAS + stripe.creditSum());
+    }
     if (value == null) {
       return OptionalLong.empty();
     }
@@ -93,19 +100,16 @@ public final class StripeGuard {
         StoredValues.getKind(stored) == ValueKind.STRIPED
             ? StripedCounter.decodeValue(value).homeValue()
             : Decimals.parseLong(value).orElseThrow();
-    if (key.isStripe()) {
-      return OptionalLong.of(StripedCounter.STRIPE_BIAS + number);
-    }
     return StripedCounter.isValidHomeValue(number) ? OptionalLong.of(number) : OptionalLong.empty();
   }
 
   /** Takes note of the {@code writes} that {@code transaction} has in the log. */
   public void recordPrepare(ShardTransaction transaction, List<Write> writes) {
     for (int i = 0; i < writes.size(); i++) {
-      if (writes.get(i) instanceof Write.AddStripes addition) {
+      if (writes.get(i) instanceof Write.AddStripes addition && !addition.isMove()) {
         pendingAdditions.values().removeIf(other -> other.released);
         pendingAdditions.put(addition.key(), transaction);
-      } else if (!stripeCounts.isEmpty() && !(writes.get(i) instanceof Write.Add)) {
+      } else if (!stripeCounts.isEmpty() && writes.get(i).asAdd() == null) {
         recordMerge(transaction, writes.get(i));
       }
     }
@@ -113,7 +117,7 @@ public final class StripeGuard {
 
   private void recordMerge(ShardTransaction transaction, Write write) {
     int remainingCount =
-        write instanceof Write.Put put && put.kind() == ValueKind.STRIPED
+        write instanceof Write.Put put && put.kind().isStriped()
             ? StripedCounter.decodeValue(put.value()).stripeCount()
             : 0;
     if (remainingCount < stripeCounts.getOrDefault(write.key(), 0)) {
@@ -165,7 +169,9 @@ public final class StripeGuard {
   private boolean isAllowed(ShardTransaction transaction, Write write) {
     Key key = write.key();
     if (write instanceof Write.AddStripes addition) {
-      return canAddStripes(transaction, addition);
+      return addition.isMove()
+          ? canMoveCredits(transaction, key)
+          : canAddStripes(transaction, addition);
     }
     if (!isPart(key)) {
       return true;
@@ -176,6 +182,12 @@ public final class StripeGuard {
           && table.getHeldMode(transaction, key) == LockMode.ADD;
     }
     return key.isStripe() || transaction.readStripedKeys.contains(key);
+  }
+
+  /** Only a home value that lists stripes can store a moved sum. */
+  private boolean canMoveCredits(ShardTransaction transaction, Key key) {
+    return table.getHeldMode(transaction, key) == LockMode.ADD
+        && (key.isStripe() || stripeCounts.containsKey(key));
   }
 
   /** The home value and its pending adds must be within the bounds of a striped counter. */

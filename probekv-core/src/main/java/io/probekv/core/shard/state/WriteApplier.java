@@ -39,7 +39,7 @@ final class WriteApplier {
       if (write instanceof Write.Add add) {
         data.addDelta(add.key(), add.delta(), commitTimestamp);
       } else if (write instanceof Write.AddStripes addition) {
-        data.addStripes(addition.key(), addition.stripeCount(), commitTimestamp);
+        data.addStripes(addition, commitTimestamp);
       } else if (write instanceof Write.Put put) {
         putValue(
             put.key(),

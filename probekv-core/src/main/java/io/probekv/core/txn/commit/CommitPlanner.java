@@ -52,7 +52,11 @@ final class CommitPlanner {
             requestId,
             transaction.createFailure(ErrorCode.CONDITION_FAILED, violation));
       }
-      writes = expandWrites(transaction.getLocks().getGatheredCounters(), writes);
+      writes =
+          expandWrites(
+              transaction.getLocks().getGatheredCounters(),
+              transaction.getContext().canRecordMoves(),
+              writes);
       conditions =
           conditions.stream()
               .filter(
@@ -83,14 +87,15 @@ final class CommitPlanner {
         .orElse(null);
   }
 
-  private static List<Write> expandWrites(Map<Key, GatheredCounter> counters, List<Write> writes) {
+  private static List<Write> expandWrites(
+      Map<Key, GatheredCounter> counters, boolean recordsMoves, List<Write> writes) {
     List<Write> expanded = new ArrayList<>();
     for (Write write : writes) {
       GatheredCounter counter = counters.get(write.key());
       if (counter == null) {
         expanded.add(write);
       } else {
-        counter.appendWrites(write, expanded);
+        counter.appendWrites(write, recordsMoves, expanded);
       }
     }
     return expanded;

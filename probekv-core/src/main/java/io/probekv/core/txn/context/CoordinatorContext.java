@@ -8,6 +8,8 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.stripe.StripeHints;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.wire.ClusterVersions;
+import java.util.function.IntSupplier;
 
 /** The services that the transactions of one coordinator share. None knows an operation. */
 public record CoordinatorContext(
@@ -21,6 +23,7 @@ public record CoordinatorContext(
     LabelLimits labelLimits,
     TxnMetrics metrics,
     StripeHints stripeHints,
+    IntSupplier clusterVersion,
     CoordinatorDetector<?> detector) {
   public static CoordinatorContext create(
       Loop loop,
@@ -28,6 +31,7 @@ public record CoordinatorContext(
       HybridClock clock,
       TxnSettings settings,
       FlowSettings flow,
+      IntSupplier clusterVersion,
       CoordinatorDetector<?> detector) {
     ShardLinks links = new ShardLinks(loop, router, clock, flow);
     return new CoordinatorContext(
@@ -41,7 +45,13 @@ public record CoordinatorContext(
         new LabelLimits(flow),
         new TxnMetrics(loop.getMeters()),
         new StripeHints(loop, router, shardId -> links.getLink(shardId).checkResponsive()),
+        clusterVersion,
         detector);
+  }
+
+  /** Returns whether every server can read a {@link io.probekv.protocol.StripeValue#movedSum}. */
+  public boolean canRecordMoves() {
+    return clusterVersion.getAsInt() >= ClusterVersions.SECOND;
   }
 
   /**
