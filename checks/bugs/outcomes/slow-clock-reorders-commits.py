@@ -1,12 +1,15 @@
 """A commit that starts after a restart is ordered after every commit that was acknowledged before it.
 
-Six servers hold two shards. One shard commits "debit", and all servers are killed. Two servers of the other shard start first, with
-wall clocks that are 1 h behind, and commit "shipment". The rest start with right clocks. With --control all clocks are right.
+Six servers hold two shards. Those of one shard are killed, the other commits "debit", and its servers are killed too. Two servers of the
+first shard start alone, with wall clocks that are 1 h behind, and get a commit of "shipment". If they refuse it, it is repeated after
+the rest have started, with the same clocks. With --control all clocks are right.
 It needs libfaketime.
 """
 from common import *
 
 IDLE_SECONDS = 25
+PROBE_COUNT = 5
+CLOCK_OFFSET_SECONDS = 0 if IS_CONTROL else -3600
 TAGS = [f"{{t{index}}}" for index in range(8)]
 
 
@@ -37,28 +40,38 @@ def check_promise():
         debit_key = TAGS[replies.index("unpaid")] + "debit"
         shipment_key = next(tag for tag, reply in zip(TAGS, replies) if isinstance(reply, RespError)) + "shipment"
 
+        for index in early_indexes:
+            cluster.send_signal(index, signal.SIGKILL)
         time.sleep(IDLE_SECONDS)
         readers[0].call_until_success("SET", debit_key, "paid")
         debit_time = time.monotonic()
-        for index in range(6):
+        for index in late_indexes:
             cluster.send_signal(index, signal.SIGKILL)
         time.sleep(1)
         for index in early_indexes[:2]:
-            cluster.start_server_with_clock(index, 0 if IS_CONTROL else -3600)
+            cluster.start_server_with_clock(index, CLOCK_OFFSET_SECONDS)
         connection = connect_when_listening(cluster.ports[early_indexes[0]])
-        connection.call_until_success("SET", shipment_key, "shipped", attempt_count=300)
-        real_seconds = time.monotonic() - debit_time
-        token, shipment = connection.call_until_success("TXN.BEGIN", "READONLY", "GET", shipment_key)
+
+        def commit_shipment():
+            connection.call_until_success("SET", shipment_key, "shipped", attempt_count=300)
+            return time.monotonic() - debit_time, *connection.call_until_success("TXN.BEGIN", "READONLY", "GET", shipment_key)
+
+        is_served_alone = False
+        for _ in range(PROBE_COUNT):
+            time.sleep(0.5)
+            is_served_alone |= not isinstance(connection.call("SET", shipment_key + "-probe", ""), RespError)
+        shipment_result = commit_shipment() if is_served_alone else None
         for index in early_indexes[2:] + late_indexes:
-            cluster.start_server_with_clock(index, 0)
+            cluster.start_server_with_clock(index, CLOCK_OFFSET_SECONDS)
+        real_seconds, token, shipment = shipment_result or commit_shipment()
         wait_until(lambda: connection.call("TXN.GET", token, shipment_key) and connection.call("GET", debit_key) == "paid", 90, "the other shard")
         debit = connection.call("TXN.GET", token, debit_key)
 
         consumer = cluster.start_command("changes", "--connect", cluster.addresses, "--from", cursor)
-        end_timestamp = time.time() * 1e6
-        wait_until(lambda: any(line["timestamp"] > end_timestamp for line in parse_feed(consumer)), 60, "the feed")
+        connection.call_until_success("SET", debit_key + "-end", "")
+        wait_until(lambda: debit_key + "-end" in consumer.read_output(), 60, "the feed")
         timestamps = {line["writes"][0]["key"]: line["timestamp"] for line in parse_feed(consumer) if line["type"] == "commit"}
-        if len(timestamps) != 2:
+        if not {debit_key, shipment_key} <= timestamps.keys():
             return True, f"the feed has only {timestamps}"
         feed_seconds = (timestamps[shipment_key] - timestamps[debit_key]) / 1e6
         return feed_seconds < 0 or debit == ["unpaid"], (

@@ -6,6 +6,7 @@ import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.PeerMessage;
@@ -124,6 +125,13 @@ public abstract class TwoShardFixture {
     cluster.getServers().forEach(SimServer::kill);
     cluster.getServers().forEach(SimServer::start);
     cluster.waitUntilHealthy();
+  }
+
+  /** Also ends the wait of {@code server} for the time of the shards that are down. */
+  final void trustDisk(SimServer server) {
+    server
+        .getNode(0)
+        .handleClusterRequest(new ClusterRequest.TrustDisk(server.getId()), reply -> {});
   }
 
   final ErrorCode awaitErrorCode(CompletableFuture<Reply> reply) {

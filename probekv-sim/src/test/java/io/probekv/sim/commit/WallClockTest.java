@@ -201,6 +201,7 @@ class WallClockTest extends TwoShardFixture {
     cluster.getServers().forEach(SimServer::kill);
     earlyServers.forEach(server -> server.setClockSkewMs(-HOUR_MS));
     earlyServers.forEach(SimServer::start);
+    earlyServers.forEach(this::trustDisk);
     simulator.runForMs(3000);
     commitWrite(getLeader(2), createAdd(secondKey, 1));
     SimTransaction snapshot = beginSnapshot(getLeader(2));
@@ -220,15 +221,17 @@ class WallClockTest extends TwoShardFixture {
     cluster.getServers().forEach(SimServer::kill);
     simulator.runForMs(20_000);
     servers.get(0).start();
+    trustDisk(servers.get(0));
     simulator.runForMs(500);
     servers.get(0).getProcess().pause();
     servers.get(1).start();
+    trustDisk(servers.get(1));
     simulator.runForMs(8000);
     // The resumed server reads its socket before its timer sends a current reading.
     network.addFilter(
         envelope ->
-            !(envelope.message() instanceof PlacementMessage.ClockReading reading)
-                || reading.isSet()
+            !(envelope.message() instanceof PlacementMessage.ClockReading sent)
+                || sent.isSet()
                 || envelope.from() != servers.get(0).getId());
     servers.get(0).getProcess().resume();
     simulator.runForMs(3000);
@@ -237,8 +240,9 @@ class WallClockTest extends TwoShardFixture {
     simulator.runUntil("a clock reading", 2000, () -> !heldMessages.isEmpty());
     resume.run();
 
-    long timeMicros = ((PlacementMessage.ClockReading) heldMessages.get(0).message()).timeMicros();
-    assertThat(servers.get(0).getProcess().getLoop(0).getWallClockMicros() - timeMicros)
+    var reading = (PlacementMessage.ClockReading) heldMessages.get(0).message();
+    assertThat(reading.isSet()).isTrue();
+    assertThat(servers.get(0).getProcess().getLoop(0).getWallClockMicros() - reading.timeMicros())
         .isBetween(0L, 150_000L);
   }
 
