@@ -16,16 +16,30 @@ put the cluster's time ahead after every quick restart. Logging the time in each
 ## Servers that stopped first
 
 Suppose a shard's servers stop, the others commit for another hour and stop, and the first then start alone with clocks an hour behind.
-Their commits and snapshots get timestamps below acknowledged ones. This was first called unfixable, which is true only of the timestamps.
+Their commits and snapshots got timestamps below acknowledged ones. This was twice called unfixable.
 
-A snapshot can be refused. Once a replica has rejoined its group, it serves no unretained snapshot that precedes a commit which it has by then.
-A later read of the early snapshot thus gets `UNAVAILABLE` instead of omitting the commit. If the other servers kept running behind a partition,
-nothing rejoins, and the clock difference is unbounded until it heals, as for any servers that cannot exchange messages.
+The first attempt refused snapshots: a replica that has rejoined its group serves no unretained snapshot that precedes a commit which it has by then.
+That left the feed's order wrong. It also left snapshots wrong if the others kept running behind a partition, because then nothing rejoins.
 
-No protocol can order the timestamps. Let one group start alone, commit A and stop, and then another start alone and commit B. In a second run
-they take turns in the other order, with wall clocks that show each the same times as before. All disks and messages are equal, so the feed has
-one order in both runs. The only escape is that a group waits for the others, and a group must resume once its own three servers are back.
-A and B share no key, so either order is serializable.
+**Someone must wait.** Let one group start alone, commit A and stop, and then another start alone and commit B. In a second run they take turns in the
+other order, with wall clocks that show each the same times as before. All disks and messages are equal, so the feed has one order in both runs.
+A group that cannot exchange a message with the other, directly or through a third server, must therefore not commit in one of the runs.
+"No guarantee depends on a wall clock" and "a group resumes when its own three servers are back" cannot both hold, and the second costs only time.
+
+**Fix.** Every commit is on a quorum of a shard, whose servers have saved a time within 1 s of it. A server that finds no running one therefore asks all
+servers for their saved times, and takes the highest once the silent ones form no quorum of any shard (`StartupReadings`). One silent server, or one
+silent zone, delays nothing. A server counts only if its own map passes the same test, since the asker's map may predate a move. Readings expire
+after 1 s, because their sender may then commit behind a partition. `status` and `/ready` name the awaited servers, and `trust-disk` ends the wait.
+
+| Rejected | Why |
+|---|---|
+| A bound on timestamps, leased from the placement group or a majority of servers | Running servers would stop when the lease ends. The chosen rule costs nothing while any server runs. |
+| Slow the time while a shard is down, and restart above it | Two groups that restart in turn still have no order. |
+| Wait only if a wall clock is before the saved time | A clock can be behind by less than the downtime. |
+| Wait only with the feed on, and otherwise refuse snapshots | Snapshots of both sides must be refused when the times merge, which needs an epoch in every read. |
+
+A server of an earlier build still starts from wall clocks, and the others adopt its time. A lost or old disk has also lost its saved time: if the only
+other server of that quorum is silent, wall clocks decide. The refusal of snapshots remains for these cases, and for `trust-disk`.
 
 ## A timestamp that is far ahead
 
@@ -35,10 +49,11 @@ results since [shard time](shard-time.md): TTLs do not use timestamps, and the c
 
 ## Cost
 
-Two synced writes of 16 bytes a second. After all servers restart at once, shards may wait for up to 1 s.
+Two synced writes of 16 bytes a second. After all servers restart at once, shards may wait for up to 1.3 s,
+and each server connects to every other. If a quorum of any shard does not return then, **no shard serves** until it does, or until `trust-disk`.
 A restarted replica that becomes the leader no longer serves the snapshots between its last checkpoint and its return.
 
 ## Tests
 
 `WallClockTest.commitAfterARestartWithEarlierClocksFollowsOneOnAShardThatIsStillDown` fails without the fix.
-`checks/bugs/outcomes/slow-clock-reorders-commits.py` shows it on processes. `StaggeredRestartTest` covers servers that stopped first.
+`StaggeredRestartTest` covers servers that stopped first, and `checks/bugs/outcomes/slow-clock-reorders-commits.py` shows them on processes.

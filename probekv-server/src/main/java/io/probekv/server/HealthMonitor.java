@@ -13,6 +13,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.probekv.core.node.Node;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectReply.Replica;
@@ -192,7 +193,9 @@ final class HealthMonitor {
         return "shard " + groupId + " has no known leader";
       }
       // Its group could not commit without another member, so no other server may stop.
-      if (replica.status().role() == Role.FOLLOWER && !replica.status().waitReason().isEmpty()) {
+      boolean isLagging =
+          replica.status().role() == Role.FOLLOWER && !replica.status().waitReason().isEmpty();
+      if (isLagging || replica.status().waitReason().contains(Node.CLOCK_WAIT_REASON)) {
         return "shard " + groupId + " reports: " + replica.status().waitReason();
       }
     }

@@ -149,8 +149,9 @@ final class Inspector {
   private InspectReply.Replica describeReplica(Node node, ReplicaStatus status) {
     Shard shard = node.getShardHost().findShard(status.groupId());
     LockTable<?> locks = shard == null ? null : shard.getLockTable();
+    String clockWait = shard == null ? "" : node.describeClockWait();
     return new InspectReply.Replica(
-        status,
+        clockWait.isEmpty() ? status : status.appendWaitReason(clockWait),
         shard == null ? null : shard.getStats(),
         locks == null ? 0 : locks.getWaitingOwnerCount(),
         storage.getShardSizes().findSize(status.groupId()));

@@ -20,7 +20,9 @@ import picocli.CommandLine.Option;
     description = {
       "Declare that a server's disk is current, so that its replicas stop waiting for absent members.",
       "It is refused for a disk that is provably empty or old. If the disk was restored from an older",
-      "copy in a way that left no proof, acknowledged commits can be lost."
+      "copy in a way that left no proof, acknowledged commits can be lost.",
+      "After a restart of all servers, it also ends the wait for the time of absent shards. The wall",
+      "clocks must then be right."
     })
 public final class TrustDiskCommand implements Callable<Integer> {
   @Mixin ConnectOptions connect = new ConnectOptions();

@@ -19,10 +19,12 @@ import java.util.stream.Stream;
  * rises. Servers exchange readings and adopt the highest, so they agree within a message delay.
  *
  * <p>A starting server takes the time of a running one. Wall clocks only set the time of a cluster
- * whose servers all start together, and never below the time that a server has saved. Loop 0 does
- * the exchanges. See journal/shard-time.md.
+ * whose servers all start together, and never below the times in {@link StartupReadings}. Loop 0
+ * does the exchanges. See journal/shard-time.md.
  */
 final class ClusterClock {
+  static final String WAIT_REASON = "waiting for the cluster's time from servers ";
+
   private static final long TICK_MS = 100;
 
   /** Bounds the drift between monotonic clocks to about a message delay. */
@@ -47,6 +49,10 @@ final class ClusterClock {
   private final ArrayDeque<Runnable> deferredDeliveries = new ArrayDeque<>();
   private final ClockStore store;
   private final long startMonotonicMicros;
+  private final StartupReadings startupReadings;
+
+  /** False if no silent server can have used a later time, or if an operator has declared that. */
+  private boolean requiresAllShards = true;
 
   /** The last saved time, or 0. Until the clock is set, it is that of the previous process. */
   private long savedMicros;
@@ -57,14 +63,20 @@ final class ClusterClock {
   private long offsetMicros = NO_OFFSET;
   private int exchangeCount;
 
+  // The state of startupReadings at the last tick. A scan of the map for each reading is too slow.
+  private volatile List<Integer> silentIds = List.of();
+  private volatile List<Integer> awaitedIds = List.of();
+
   ClusterClock(
       Loop loop, ShardRouter router, ClockStore store, IntFunction<ClusterClock> getClockOfLoop) {
     this.store = store;
     savedMicros = store.getSavedMicros();
     startMonotonicMicros = loop.readMonotonicMicros();
+    startupReadings = new StartupReadings(loop.getServerId(), loop::getMonotonicMs);
     this.loop = loop;
     this.router = router;
     this.getClockOfLoop = getClockOfLoop;
+    checkStartupReadings();
   }
 
   HybridClock createHybridClock() {
@@ -82,6 +94,22 @@ final class ClusterClock {
     return offsetMicros != NO_OFFSET;
   }
 
+  /** Lets the servers that answer set the time, without those of the other shards. */
+  void ignoreSilentServers() {
+    requiresAllShards = false;
+    checkStartupReadings();
+  }
+
+  /** Returns which servers keep this server's clocks from being set, or the empty string. */
+  String describeWait() {
+    if (isSet()) {
+      return "";
+    }
+    ClusterClock first = getClockOfLoop.apply(0);
+    List<Integer> serverIds = first.silentIds.isEmpty() ? first.awaitedIds : first.silentIds;
+    return serverIds.isEmpty() ? "" : WAIT_REASON + serverIds;
+  }
+
   /** Runs {@code delivery} once the clock is set. Beyond the queue's bound, its message is lost. */
   void deferDelivery(Runnable delivery) {
     if (deferredDeliveries.size() < MAX_DEFERRED_MESSAGES) {
@@ -94,6 +122,7 @@ final class ClusterClock {
       wallClockPeerId = senderId == wallClockPeerId ? 0 : wallClockPeerId;
       publishTime(reading.timeMicros());
     } else if (!isSet() || senderId == wallClockPeerId) {
+      startupReadings.addReading(senderId, reading);
       // A time that is too high would stay. One that waited in a socket is raised by the next.
       if (tryPublishWallClock(Math.min(reading.timeMicros(), readWallClockMicros()))) {
         wallClockPeerId = senderId;
@@ -104,16 +133,19 @@ final class ClusterClock {
     }
   }
 
-  /** Returns false while the previous process may have used a later time than it would publish. */
+  /** Returns false while a server may have used a later time than it would publish. */
   private boolean tryPublishWallClock(long wallClockMicros) {
-    boolean isAfterPreviousProcess =
-        isSet()
-            || wallClockMicros >= savedMicros + MAX_UNSAVED_MICROS
-            || loop.getMonotonicMicros() - startMonotonicMicros >= MAX_UNSAVED_MICROS;
-    if (isAfterPreviousProcess) {
-      publishTime(wallClockMicros);
+    boolean isAfterAllProcesses =
+        isSet() || (isAfterPreviousProcess(wallClockMicros) && awaitedIds.isEmpty());
+    if (isAfterAllProcesses) {
+      publishTime(Math.max(wallClockMicros, startupReadings.getMinTimeMicros()));
     }
-    return isAfterPreviousProcess;
+    return isAfterAllProcesses;
+  }
+
+  private boolean isAfterPreviousProcess(long wallClockMicros) {
+    return wallClockMicros >= savedMicros + MAX_UNSAVED_MICROS
+        || loop.getMonotonicMicros() - startMonotonicMicros >= MAX_UNSAVED_MICROS;
   }
 
   /** The loop's wall clock is cached for a turn, and a server's first turns are long. */
@@ -130,7 +162,9 @@ final class ClusterClock {
       return;
     }
     if (!isSet()) {
-      listPeers().forEach(peerId -> sendReading(peerId, true));
+      checkStartupReadings();
+      ClockReading request = createReading(true);
+      listStartupPeers().forEach(peerId -> loop.send(peerId, request));
       if (isQuorumAlone()) {
         tryPublishWallClock(readWallClockMicros());
       }
@@ -144,6 +178,12 @@ final class ClusterClock {
     if (exchangeInterval.tryStart(loop.getMonotonicMs())) {
       exchangeReadings();
     }
+  }
+
+  private void checkStartupReadings() {
+    ClusterMap map = router.getClusterMap();
+    silentIds = requiresAllShards ? startupReadings.listSilentServers(map) : List.of();
+    awaitedIds = requiresAllShards ? startupReadings.listAwaitedServers(map) : List.of();
   }
 
   /** The placement leader connects all servers. The other peers do while it is unreachable. */
@@ -205,8 +245,33 @@ final class ClusterClock {
   }
 
   private void sendReading(int serverId, boolean requestsReply) {
-    long timeMicros = isSet() ? loop.getMonotonicMicros() + offsetMicros : readWallClockMicros();
-    loop.send(serverId, new ClockReading(timeMicros, isSet(), requestsReply));
+    loop.send(serverId, createReading(requestsReply));
+  }
+
+  private ClockReading createReading(boolean requestsReply) {
+    if (isSet()) {
+      return new ClockReading(loop.getMonotonicMicros() + offsetMicros, true, requestsReply);
+    }
+    long wallClockMicros = readWallClockMicros();
+    boolean isAfterPreviousProcess = isAfterPreviousProcess(wallClockMicros);
+    return new ClockReading(
+        wallClockMicros,
+        false,
+        requestsReply,
+        savedMicros + (isAfterPreviousProcess ? MAX_UNSAVED_MICROS : 0),
+        !isAfterPreviousProcess || !silentIds.isEmpty());
+  }
+
+  /** A server asks beyond its peers only if those cannot give it the time. */
+  private Stream<Integer> listStartupPeers() {
+    if (!requiresAllShards || (startupReadings.isEmpty() && !isQuorumAlone())) {
+      return listPeers().stream();
+    }
+    Stream<Integer> others =
+        router.getClusterMap().servers().stream()
+            .map(ServerInfo::id)
+            .filter(id -> id != loop.getServerId() && !startupReadings.isCurrent(id));
+    return Stream.concat(listPeers().stream(), others).distinct();
   }
 
   private boolean isQuorumAlone() {

@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * Everything that runs on one loop of a server. The server and the simulator both use this class.
  */
 public final class Node {
+  /** The start of a nonempty {@link #describeClockWait}. */
+  public static final String CLOCK_WAIT_REASON = ClusterClock.WAIT_REASON;
+
   private static final long HANDOVER_POLL_MS = 20;
 
   /**
@@ -142,6 +145,9 @@ public final class Node {
         replicaHost,
         new ShardHostAdapter(shardHost),
         () -> coordinator.startDraining("was removed from the cluster"));
+    if (context.isBootstrapping) {
+      clock.ignoreSilentServers();
+    }
     clock.start();
     replicaHost.start();
     if (!context.isBootstrapping) {
@@ -214,6 +220,11 @@ public final class Node {
     return placement.isCutOff();
   }
 
+  /** Returns which servers the shards await before they serve requests, or the empty string. */
+  public String describeClockWait() {
+    return clock.describeWait();
+  }
+
   /** Handles a message whose routing key selects this loop. */
   public void handleMessage(int from, PeerMessage message) {
     placement.checkSender(from);
@@ -250,6 +261,7 @@ public final class Node {
     } else if (request instanceof ClusterRequest.Feed feed) {
       FeedDispatcher.dispatchRequest(loop, context, feed, onReply);
     } else if (request instanceof ClusterRequest.TrustDisk) {
+      loop.runOnLoop(0, () -> context.getNode(0).clock.ignoreSilentServers());
       replicaHost.trustDisk(onReply);
     } else if (request instanceof ClusterRequest.AcceptLoss acceptance) {
       replicaHost.acceptLoss(acceptance, onReply);

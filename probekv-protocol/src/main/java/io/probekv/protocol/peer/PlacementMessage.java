@@ -149,10 +149,24 @@ public sealed interface PlacementMessage extends PeerMessage {
   @Tag(175)
   record RunningRelease(@Fixed long pollId, Release release) implements PlacementMessage {}
 
-  /** The sender's cluster time or, unless that {@code isSet}, its wall clock. */
+  /**
+   * The sender's cluster time or, unless that {@code isSet}, its wall clock.
+   *
+   * @param minTimeMicros unless {@code isWaiting}, no earlier than the sender's previous process
+   * @param isWaiting whether the sender's clock awaits other servers, or the end of that process
+   */
   @Tag(172)
-  record ClockReading(@Fixed long timeMicros, boolean isSet, boolean requestsReply)
-      implements PlacementMessage {}
+  record ClockReading(
+      @Fixed long timeMicros,
+      boolean isSet,
+      boolean requestsReply,
+      @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true) long minTimeMicros,
+      @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true) boolean isWaiting)
+      implements PlacementMessage {
+    public ClockReading(long timeMicros, boolean isSet, boolean requestsReply) {
+      this(timeMicros, isSet, requestsReply, 0, false);
+    }
+  }
 
   /** Asks a member of a child whose split an accepted loss has removed from the sender's log. */
   @Tag(180)

@@ -3,46 +3,141 @@ package io.probekv.sim.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
-import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.PlacementMessage.ClockReading;
+import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A snapshot never has only the later of two commits, whatever the order of restarts. */
+/** Timestamps follow real time, whatever the order of restarts and the wall clocks. */
 final class StaggeredRestartTest extends TwoShardFixture {
+  private static final long HOUR_MS = 3_600_000;
+
+  /** The servers of shard 2, which stop 25 s before the commit on shard 1. */
+  private final List<SimServer> earlyServers = List.of(getLeader(2), coordinator, observer);
+
+  private final List<SimServer> lateServers =
+      cluster.getServers().stream().filter(server -> !earlyServers.contains(server)).toList();
+
   StaggeredRestartTest() {
     super(NodeSettings.DEFAULT);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {0, -10_000, -3_600_000})
-  void snapshotOfServersThatRestartAloneOmitsNoEarlierCommit(long skewMs) {
-    List<SimServer> earlyServers = List.of(getLeader(2), coordinator, observer);
     earlyServers.forEach(SimServer::kill);
     simulator.runForMs(25_000);
     commitWrite(getLeader(1), createAdd(firstKey, 1));
-    cluster.getServers().stream().filter(SimServer::isRunning).forEach(SimServer::kill);
-    for (SimServer server : earlyServers) {
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, false", "-10000, false", "-3600000, false",
+    "0, true", "-10000, true", "-3600000, true"
+  })
+  void snapshotOfServersThatRestartAloneOmitsNoEarlierCommit(long skewMs, boolean isPartitioned) {
+    if (isPartitioned) {
+      network.partitionServers(listIds(earlyServers), listIds(lateServers));
+    } else {
+      lateServers.forEach(SimServer::kill);
+    }
+    startServers(earlyServers, skewMs);
+    CompletableFuture<Reply> commit = beginTransaction(coordinator).commit(createAdd(secondKey, 1));
+    simulator.runForMs(500);
+    SimTransaction snapshot =
+        coordinator.openConnection(0).beginTransaction(new TxnOptions(true, 0, 0, ""));
+    CompletableFuture<Reply> firstRead = snapshot.readKeys(secondKey);
+    simulator.runForMs(200);
+
+    network.healPartitions();
+    lateServers.forEach(SimServer::start);
+    cluster.waitUntilHealthy();
+
+    assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
+    assertThat(awaitValues(firstRead)).hasSize(1);
+    assertThat(awaitValues(snapshot.readKeys(firstKey))).containsExactly("1");
+    assertThat(readBothKeys()).containsExactly("1", "1");
+  }
+
+  /** The feed's order is that of these timestamps. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, -10_000, -HOUR_MS})
+  void commitsResumeAtALaterTimeOnceAServerOfEveryQuorumHasAnswered(long skewMs) {
+    long earlierMicros = readClusterTime(getLeader(1));
+    lateServers.forEach(SimServer::kill);
+    startServers(earlyServers.subList(0, 2), skewMs);
+    startServers(lateServers.subList(0, 1), skewMs);
+    assertThat(coordinator.getNode(0).describeClockWait())
+        .contains(listIds(lateServers.subList(1, 3)).toString());
+
+    startServers(lateServers.subList(1, 2), skewMs);
+
+    assertThat(coordinator.getNode(0).describeClockWait()).isEmpty();
+    assertThat(readClusterTime(coordinator)).isGreaterThan(earlierMicros);
+    commitWrite(coordinator, createAdd(secondKey, 1));
+  }
+
+  @Test
+  void serverWithAnOutdatedMapWaitsForTheReplicasThatOthersKnow() {
+    lateServers.forEach(SimServer::kill);
+    ClusterMap map = coordinator.getMap();
+    ShardInfo shard = map.shards().get(0);
+    ShardInfo outdatedShard =
+        new ShardInfo(1, shard.firstSlot(), shard.endSlot(), listIds(earlyServers), 0);
+    coordinator.setStartMap(
+        new ClusterMap(
+            map.clusterId(),
+            map.version(),
+            map.servers(),
+            List.of(outdatedShard, map.shards().get(1)),
+            map.placementGroup()));
+    // The other servers' maps would correct it.
+    network.addFilter(envelope -> envelope.message() instanceof ClockReading);
+
+    startServers(earlyServers, -HOUR_MS);
+
+    assertThat(coordinator.getNode(0).describeClockWait()).isNotEmpty();
+  }
+
+  @Test
+  void trustDiskEndsTheWaitOfAllServers() {
+    lateServers.forEach(SimServer::kill);
+    startServers(earlyServers, 0);
+    assertThat(observer.getNode(0).describeClockWait()).isNotEmpty();
+
+    trustDisk(observer);
+    simulator.runForMs(500);
+
+    commitWrite(coordinator, createAdd(secondKey, 1));
+  }
+
+  private void startServers(List<SimServer> servers, long skewMs) {
+    // The last clock readings of killed servers are in flight.
+    simulator.runForMs(100);
+    for (SimServer server : servers) {
       server.setClockSkewMs(skewMs);
       server.start();
     }
     simulator.runForMs(3000);
-    commitWrite(getLeader(2), createAdd(secondKey, 1));
-    SimTransaction snapshot =
-        getLeader(2).openConnection(0).beginTransaction(new TxnOptions(true, 0, 0, ""));
-    assertThat(awaitValues(snapshot.readKeys(secondKey))).containsExactly("1");
+  }
 
-    cluster.getServers().forEach(SimServer::start);
-    cluster.waitUntilHealthy();
+  private long readClusterTime(SimServer server) {
+    List<Envelope> readings =
+        network.recordMessages(
+            envelope ->
+                envelope.from() == server.getId() && envelope.message() instanceof ClockReading);
+    simulator.runUntil("a clock reading", 2000, () -> !readings.isEmpty());
+    ClockReading reading = (ClockReading) readings.get(0).message();
+    assertThat(reading.isSet()).isTrue();
+    return reading.timeMicros();
+  }
 
-    if (skewMs == 0) {
-      assertThat(awaitValues(snapshot.readKeys(firstKey))).containsExactly("1");
-    } else {
-      assertThat(awaitErrorCode(snapshot.readKeys(firstKey))).isEqualTo(ErrorCode.UNAVAILABLE);
-    }
-    assertThat(readBothKeys()).containsExactly("1", "1");
+  private static List<Integer> listIds(List<SimServer> servers) {
+    return servers.stream().map(SimServer::getId).toList();
   }
 }
