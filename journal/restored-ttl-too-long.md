@@ -10,7 +10,9 @@ A model tester found three causes on server processes.
 
 The timestamps of the prepare and the commit alone would be wrong: a restart with later wall clocks between them would drop a live key.
 Cutoffs alone, the first version, gave replicas different values, which a model tester saw in replays. So cutoffs only bound the difference of
-the timestamps. Replicas can still differ after an outage during the wait, or if one runs release 1.0.0.
+the timestamps. Replicas still differed after an outage during the wait, because a leader applies an outcome ahead of its last cutoffs.
+An entry therefore also has the rest of the timestamps' difference. A consumer subtracts the sum, which is equal on all replicas of this release,
+and a restore only the bounded part.
 
 A write that replaces a striped counter is now recorded by its own shard, which knows when its TTL started.
 
@@ -22,5 +24,5 @@ The first fix needs cluster version 2.
 
 ## Tests
 
-Three cases of `RestoredTtlTest` fail without the fixes. `checks/bugs/backup/ttl-after-quorum-loss.py`, `ttl-after-lock-wait.py` and
+Four cases of `RestoredTtlTest` fail without the fixes. `checks/bugs/backup/ttl-after-quorum-loss.py`, `ttl-after-lock-wait.py` and
 `ttl-from-stale-cutoff.py` show them on processes.

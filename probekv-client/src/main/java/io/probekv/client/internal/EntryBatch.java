@@ -32,13 +32,11 @@ public final class EntryBatch implements FeedBatch {
           lastTxnId = entry.txnId();
           commits.add(new FeedCommit(lastTxnId.toString(), entry.timestamp(), new ArrayList<>()));
         }
+        long waitMs = part.elapsedTtlMs() + part.uncountedWaitMs();
         commits
             .get(commits.size() - 1)
             .writes()
-            .addAll(
-                part.elapsedTtlMs() < MIN_TTL_REDUCTION_MS
-                    ? part.writes()
-                    : part.listWritesAtCommit());
+            .addAll(part.listWritesAfter(waitMs < MIN_TTL_REDUCTION_MS ? 0 : waitMs));
       }
     }
     return commits;

@@ -163,9 +163,13 @@ public final class FeedLog {
     return earlierPrepares.contains(txnId);
   }
 
-  /** {@code elapsedTtlMs} of the writes' TTLs had passed by {@code commitTimestamp}. */
+  /** {@code elapsedTtlMs} of the commit's {@code waitMs} counted against the writes' TTLs. */
   public void recordCommit(
-      TxnId txnId, long commitTimestamp, List<Write> physicalWrites, long elapsedTtlMs) {
+      TxnId txnId,
+      long commitTimestamp,
+      List<Write> physicalWrites,
+      long waitMs,
+      long elapsedTtlMs) {
     if (!isRecording()) {
       return;
     }
@@ -177,7 +181,8 @@ public final class FeedLog {
         Objects.requireNonNullElse(logicalWritesByPrepare.remove(txnId), LogicalWrites.UNCHANGED)
             .translateWrites(physicalWrites);
     if (!writes.isEmpty()) {
-      addEntry(FeedEntry.ofWrites(commitTimestamp, txnId, writes, elapsedTtlMs), commitTimestamp);
+      FeedEntry.Writes content = new FeedEntry.Writes(writes, elapsedTtlMs, waitMs - elapsedTtlMs);
+      addEntry(FeedEntry.ofWrites(commitTimestamp, txnId, content), commitTimestamp);
     }
   }
 

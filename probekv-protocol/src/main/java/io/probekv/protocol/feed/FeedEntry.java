@@ -30,32 +30,40 @@ public record FeedEntry(@Fixed long timestamp, TxnId txnId, byte[] encodedConten
   /**
    * The client's writes to the shard.
    *
-   * @param elapsedTtlMs how much of their TTLs had passed by the commit
+   * @param elapsedTtlMs how much of their TTLs had passed by the commit, by one replica's cutoffs
+   * @param uncountedWaitMs the rest of the time from the prepare to the commit. The sum of the two
+   *     is equal on all replicas.
    */
   public record Writes(
       List<Write> writes,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) long elapsedTtlMs)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long elapsedTtlMs,
+      @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true) long uncountedWaitMs)
       implements Content {
     /** Returns the writes with the TTLs that they have left at the commit. */
     public List<Write> listWritesAtCommit() {
-      return elapsedTtlMs == 0 ? writes : writes.stream().map(this::reduceTtl).toList();
+      return listWritesAfter(elapsedTtlMs);
     }
 
-    private Write reduceTtl(Write write) {
+    /** Returns the writes with TTLs that are shorter by {@code durationMs}. */
+    public List<Write> listWritesAfter(long durationMs) {
+      return durationMs == 0
+          ? writes
+          : writes.stream().map(write -> reduceTtl(write, durationMs)).toList();
+    }
+
+    private static Write reduceTtl(Write write, long durationMs) {
       return write instanceof Write.Put put && put.ttlMs() != 0
-          ? new Write.Put(
-              put.key(), put.value(), Math.max(1, put.ttlMs() - elapsedTtlMs), put.kind())
+          ? new Write.Put(put.key(), put.value(), Math.max(1, put.ttlMs() - durationMs), put.kind())
           : write;
     }
   }
 
   public static FeedEntry ofWrites(long timestamp, TxnId txnId, List<Write> writes) {
-    return ofWrites(timestamp, txnId, writes, 0);
+    return ofWrites(timestamp, txnId, new Writes(writes, 0, 0));
   }
 
-  public static FeedEntry ofWrites(
-      long timestamp, TxnId txnId, List<Write> writes, long elapsedTtlMs) {
-    return new FeedEntry(timestamp, txnId, WRITES_CODEC.encode(new Writes(writes, elapsedTtlMs)));
+  public static FeedEntry ofWrites(long timestamp, TxnId txnId, Writes content) {
+    return new FeedEntry(timestamp, txnId, WRITES_CODEC.encode(content));
   }
 
   /** The entry is at the period's start, so a reader has it before any timestamp within it. */

@@ -40,6 +40,9 @@ public record FeedFilter(Key prefix, int partitionIndex, int partitionCount) {
         content.writes().stream().filter(write -> write.key().startsWith(prefix)).toList();
     return writes.isEmpty()
         ? null
-        : FeedEntry.ofWrites(entry.timestamp(), txnId, writes, content.elapsedTtlMs());
+        : FeedEntry.ofWrites(
+            entry.timestamp(),
+            txnId,
+            new FeedEntry.Writes(writes, content.elapsedTtlMs(), content.uncountedWaitMs()));
   }
 }

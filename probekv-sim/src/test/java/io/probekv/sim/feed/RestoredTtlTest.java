@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.cli.backup.BackupEntry;
 import io.probekv.cli.backup.SimBackup;
+import io.probekv.client.feed.FeedOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
@@ -14,6 +15,7 @@ import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.cluster.SimConnection;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,48 @@ final class RestoredTtlTest extends FeedFixture {
     assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
 
     assertOnlyFirstKeyIsRestored(backup, startMs);
+  }
+
+  @Test
+  void consumersTtlIsEqualOnAllReplicasAfterAnOutageDuringALockWait() {
+    String cursor = startFeed().getStartCursor().toString();
+    SimTransaction holder = coordinator.openConnection(0).beginTransaction();
+    cluster.awaitReply(holder.readForUpdate(secondKey));
+    CompletableFuture<Reply> commit =
+        coordinator
+            .openConnection(0)
+            .beginTransaction()
+            .commit(new Write.Put(firstKey, new byte[1], TTL_MS), new Write.Delete(secondKey));
+    simulator.runForMs(4000);
+    // The leader applies the outcome ahead of its last cutoffs, and the followers after them.
+    int leaderId = cluster.getLeaderId(1);
+    Runnable resume =
+        cluster
+            .getNetwork()
+            .addFilter(
+                envelope ->
+                    envelope.to() != leaderId || !(envelope.message() instanceof RaftMessage));
+    simulator.runForMs(800);
+    cluster.awaitReply(holder.rollback());
+    assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
+    simulator.runForMs(10);
+    resume.run();
+
+    List<Long> ttlsMs = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      pollCommits(subscribe(FeedOptions.DEFAULT.withCursor(cursor)), 1000).stream()
+          .flatMap(delivered -> delivered.writes().stream())
+          .filter(Write.Put.class::isInstance)
+          .forEach(put -> ttlsMs.add(((Write.Put) put).ttlMs()));
+      SimServer leader = getLeader(1);
+      leader.kill();
+      simulator.runForMs(2000);
+      leader.start();
+      cluster.waitUntilHealthy();
+    }
+
+    assertThat(ttlsMs).hasSize(2).containsOnly(ttlsMs.get(0));
+    assertThat(ttlsMs.get(0)).isLessThan(TTL_MS - 4400);
   }
 
   @Test

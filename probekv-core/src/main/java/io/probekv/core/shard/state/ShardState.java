@@ -382,28 +382,28 @@ public final class ShardState {
     observeTimestamp(commitTimestamp);
     applier.applyWrites(prepare, commitTimestamp, isLeading);
     transactions.addCommit(prepare, commitTimestamp);
+    long waitMs = computeTtlWaitMs(prepare, commitTimestamp);
     feed.recordCommit(
         prepare.txnId(),
         commitTimestamp,
         prepare.writes(),
-        computeElapsedTtlMs(prepare, commitTimestamp));
+        waitMs,
+        waitMs == 0 ? 0 : Math.min(waitMs, computeMaxElapsedMs(prepare, commitTimestamp)));
     commitCount++;
   }
 
   /** The store counts a TTL from the prepare, and the feed from the commit, which may be later. */
-  private long computeElapsedTtlMs(ShardCommand.Prepare prepare, long commitTimestamp) {
-    if (prepare.shardTime() == ShardCommand.Prepare.NO_SHARD_TIME || !feed.isRecording()) {
-      return 0;
-    }
-    // Timestamps are equal on all replicas, but can jump. Cutoffs bound the time that has passed.
+  private long computeTtlWaitMs(ShardCommand.Prepare prepare, long commitTimestamp) {
+    return prepare.shardTime() == ShardCommand.Prepare.NO_SHARD_TIME || !feed.isRecording()
+        ? 0
+        : Math.max(0, commitTimestamp - prepare.timestamp() - HybridClock.MAX_LEAD_MICROS) / 1000;
+  }
+
+  /** Timestamps are equal on all replicas, but can jump. Cutoffs bound the time that has passed. */
+  private long computeMaxElapsedMs(ShardCommand.Prepare prepare, long commitTimestamp) {
     ExpiryCutoff cutoff = data.getExpiryHistory().findNearest(commitTimestamp);
     long commitTime = cutoff.shardTime() - Math.max(0, cutoff.timestamp() - commitTimestamp);
-    long elapsedMs =
-        Math.min(
-                commitTimestamp - prepare.timestamp() - HybridClock.MAX_LEAD_MICROS,
-                commitTime - prepare.shardTime() + MAX_CUTOFF_AGE_MICROS)
-            / 1000;
-    return Math.max(0, elapsedMs);
+    return Math.max(0, commitTime - prepare.shardTime() + MAX_CUTOFF_AGE_MICROS) / 1000;
   }
 
   /** Takes a logged reading of the leader's clock, which is the same on every replica. */
