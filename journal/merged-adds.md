@@ -7,7 +7,7 @@ declined for an overflow, although its result is 1. A crossed floor named an `AD
 
 **Fix.**
 
-- `MergedAdd` also yields a condition for its least and its greatest partial sum, if those are beyond the final one.
+- `MergedAdd` also yields one condition for its least and its greatest partial sum, if those are beyond the final one.
 - A condition makes an add's lock exclusive, and a credit with a fee is common on a hot key. So the coordinator omits the conditions of small
   sums. A shard whose committed value is 2^62 or more in magnitude withdraws that attempt, and the next has them.
 - Deltas without an int64 sum stay separate writes. The coordinator locks and reads that key, and commits the result as a put.
@@ -16,7 +16,8 @@ declined for an overflow, although its result is 1. A crossed floor named an `AD
 **Pending adds.** At first the shard tested only the committed value. Beside another transaction's undecided add of over 2^61, the commits could
 take an order in which a partial sum overflows. The shard now withdraws whichever of the two comes second, and its next attempt locks the key exclusively.
 
-**Cost.** Adds of both signs to one key count as two or three operations towards the limit in bytes, because their conditions are sent. At first they also counted as keys. A coordinator of 1.0.0 locks such a
+**Cost.** The conditions at first counted toward the limits, so a transaction that 1.0.0 accepted got `ERR`. They no longer do. Two conditions for
+each of 100,000 keys would not fit in a frame, so one add checks both sums: its delta the greatest, and its floor the least. A coordinator of 1.0.0 locks such a
 key exclusively for a newer Java client, and refuses unmerged adds with `ERR`.
 
 **Test.** `MergedAddsTest`.

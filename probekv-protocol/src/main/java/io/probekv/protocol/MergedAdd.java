@@ -1,7 +1,7 @@
 package io.probekv.protocol;
 
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive adds to one key. They all succeed exactly when {@code sum} and the {@link
@@ -11,6 +11,8 @@ import java.util.List;
  * @param minPartialSum the least sum of the first deltas
  */
 record MergedAdd(Write.Add sum, Write.Add floorSource, long minPartialSum, long maxPartialSum) {
+  private static final String OVERFLOW = "the result would overflow int64";
+
   static MergedAdd of(Write.Add add) {
     return new MergedAdd(add, add, Math.min(0, add.delta()), Math.max(0, add.delta()));
   }
@@ -24,8 +26,7 @@ record MergedAdd(Write.Add sum, Write.Add floorSource, long minPartialSum, long 
     // value + sum.delta >= sum.floor exactly when the final value >= sum.floor + add.delta.
     boolean isFloorOutOfRange = overflows(sum.floor(), add.delta());
     if (isFloorOutOfRange && add.delta() > 0) {
-      throw new RequestException(
-          ErrorCode.CONDITION_FAILED, add.describeFailure("the result would overflow int64"));
+      throw new RequestException(ErrorCode.CONDITION_FAILED, add.describeFailure(OVERFLOW));
     }
     long earlierFloor =
         sum.floor() == Write.NO_FLOOR || isFloorOutOfRange
@@ -39,20 +40,49 @@ record MergedAdd(Write.Add sum, Write.Add floorSource, long minPartialSum, long 
         Math.max(maxPartialSum, delta));
   }
 
-  /** Returns the conditions that no partial sum overflows. Adds of one sign need none. */
+  /** Returns the condition that no partial sum overflows. Adds of one sign need none. */
   List<Condition> listRangeChecks() {
-    List<Condition> checks = new ArrayList<>(0);
-    if (minPartialSum < Math.min(0, sum.delta())) {
-      checks.add(createRangeCheck(minPartialSum));
+    if (checksMinimum() && checksMaximum()) {
+      return List.of(new Condition.Addable(createTwoSidedCheck()));
     }
-    if (maxPartialSum > Math.max(0, sum.delta())) {
-      checks.add(createRangeCheck(maxPartialSum));
-    }
-    return checks;
+    return checksMinimum() || checksMaximum()
+        ? List.of(new Condition.Addable(createAdd(checksMinimum() ? minPartialSum : maxPartialSum)))
+        : List.of();
   }
 
-  private Condition createRangeCheck(long partialSum) {
-    return new Condition.Addable(new Write.Add(sum.key(), partialSum, Write.NO_FLOOR));
+  /** Returns {@code message} without a floor that the caller never sent, or null if it has none. */
+  @Nullable String restoreMessage(String message) {
+    if (sum.describeCrossedFloor().equals(message)) {
+      return floorSource.describeCrossedFloor();
+    }
+    if (!checksMinimum() || !checksMaximum()) {
+      return null;
+    }
+    Write.Add check = createTwoSidedCheck();
+    if (check.describeCrossedFloor().equals(message)) {
+      return createAdd(minPartialSum).describeFailure(OVERFLOW);
+    }
+    String prefix = check.describeFailure("");
+    return message.startsWith(prefix)
+        ? createAdd(maxPartialSum).describeFailure(message.substring(prefix.length()))
+        : null;
+  }
+
+  private boolean checksMinimum() {
+    return minPartialSum < Math.min(0, sum.delta());
+  }
+
+  private boolean checksMaximum() {
+    return maxPartialSum > Math.max(0, sum.delta());
+  }
+
+  /** Its floor is crossed exactly if the least partial sum overflows. */
+  private Write.Add createTwoSidedCheck() {
+    return new Write.Add(sum.key(), maxPartialSum, Long.MIN_VALUE - minPartialSum + maxPartialSum);
+  }
+
+  private Write.Add createAdd(long partialSum) {
+    return new Write.Add(sum.key(), partialSum, Write.NO_FLOOR);
   }
 
   private static boolean overflows(long value, long delta) {

@@ -27,8 +27,9 @@ public final class WriteBuffer {
   private final List<MergedAdd> replacedAdds = new ArrayList<>(0);
   private final Map<Key, List<Write>> unmergedWrites = new LinkedHashMap<>();
 
-  /** The number of range checks in {@link #mergedAdds}, and of {@link #unmergedWrites}. */
-  private int extraOperationCount;
+  // The range checks are not the caller's operations, and count toward no limit.
+  private int rangeCheckCount;
+  private long rangeCheckBytes;
 
   private int unmergedWriteCount;
   private long sizeBytes;
@@ -55,7 +56,7 @@ public final class WriteBuffer {
         unmergedWrites
             .computeIfAbsent(write.key(), unused -> Collections.synchronizedList(new ArrayList<>()))
             .add(write);
-        countExtraOperations(List.of(write), 1);
+        sizeBytes += write.getSizeBytes();
         unmergedWriteCount++;
         return;
       }
@@ -71,24 +72,23 @@ public final class WriteBuffer {
   }
 
   private Write mergeAfterAdds(MergedAdd adds, Write write) {
-    countExtraOperations(adds.listRangeChecks(), -1);
     if (write instanceof Write.Add add) {
+      countRangeChecks(adds, -1);
       MergedAdd extended = adds.appendAdd(add);
       mergedAdds.put(add.key(), extended);
-      countExtraOperations(extended.listRangeChecks(), 1);
+      countRangeChecks(extended, 1);
       return extended.sum();
     }
     mergedAdds.remove(write.key());
-    adds.listRangeChecks().forEach(this::appendCondition);
     appendCondition(new Condition.Addable(adds.sum()));
     replacedAdds.add(adds);
     return write;
   }
 
-  private void countExtraOperations(List<? extends Operation> operations, int sign) {
-    for (Operation operation : operations) {
-      extraOperationCount += sign;
-      sizeBytes += (long) sign * operation.getSizeBytes();
+  private void countRangeChecks(MergedAdd adds, int sign) {
+    for (Condition check : adds.listRangeChecks()) {
+      rangeCheckCount += sign;
+      rangeCheckBytes += (long) sign * check.getSizeBytes();
     }
   }
 
@@ -98,11 +98,11 @@ public final class WriteBuffer {
   }
 
   private int getOperationCount() {
-    return writesByKey.size() + conditions.size() + extraOperationCount;
+    return writesByKey.size() + conditions.size() + unmergedWriteCount + rangeCheckCount;
   }
 
   public long estimateHeapBytes() {
-    return sizeBytes + (long) OPERATION_OVERHEAD_BYTES * getOperationCount();
+    return sizeBytes + rangeCheckBytes + (long) OPERATION_OVERHEAD_BYTES * getOperationCount();
   }
 
   public boolean hasWrite(Key key) {
@@ -118,6 +118,7 @@ public final class WriteBuffer {
 
   public List<Condition> getConditions() {
     List<Condition> all = new ArrayList<>(conditions);
+    replacedAdds.forEach(adds -> all.addAll(adds.listRangeChecks()));
     mergedAdds.values().forEach(adds -> all.addAll(adds.listRangeChecks()));
     return all;
   }
@@ -125,8 +126,8 @@ public final class WriteBuffer {
   /** Returns {@code message}, but with the caller's own add if it names a merged one's floor. */
   public String restoreMessage(String message) {
     return Stream.concat(mergedAdds.values().stream(), replacedAdds.stream())
-        .filter(adds -> adds.sum().describeCrossedFloor().equals(message))
-        .map(adds -> adds.floorSource().describeCrossedFloor())
+        .map(adds -> adds.restoreMessage(message))
+        .filter(Objects::nonNull)
         .findFirst()
         .orElse(message);
   }

@@ -58,6 +58,7 @@ final class RequestChecks {
     Set<Key> keys = new ObjectOpenHashSet<>(Math.min(writes.size(), Limits.MAX_TRANSACTION_KEYS));
     Set<Key> unmergedKeys = AddRanges.findUnmergedKeys(writes);
     long totalBytes = 0;
+    long writtenKeyBytes = 0;
     for (Write write : writes) {
       String problem =
           keys.add(write.key()) || unmergedKeys.contains(write.key())
@@ -67,19 +68,25 @@ final class RequestChecks {
         return problem;
       }
       totalBytes += write.getSizeBytes();
+      writtenKeyBytes += write.key().getBytes().length;
     }
     int rangeCheckCount = 0;
+    long rangeCheckBytes = 0;
     for (Condition condition : commit.conditions()) {
       String problem = Limits.checkOperation(condition);
       if (problem != null) {
         return problem;
       }
       totalBytes += condition.getSizeBytes();
-      rangeCheckCount += condition instanceof Condition.Addable ? 1 : 0;
+      if (condition instanceof Condition.Addable) {
+        rangeCheckCount++;
+        rangeCheckBytes += condition.getSizeBytes();
+      }
     }
-    // The two range checks of a merged add are not the caller's conditions.
+    // A merged add's range check is not the caller's condition. Earlier builds send up to two.
     int conditionCount = commit.conditions().size() - Math.min(rangeCheckCount, 2 * writes.size());
-    return Limits.checkTotals(writes.size() + conditionCount, totalBytes);
+    return Limits.checkTotals(
+        writes.size() + conditionCount, totalBytes - Math.min(rangeCheckBytes, writtenKeyBytes));
   }
 
   /** The commit that it leads to checks the sizes. */

@@ -2,7 +2,15 @@ package io.probekv.sim.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteBuffer;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.wire.Codec;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import java.math.BigInteger;
@@ -12,6 +20,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several adds to one key have the result of their execution in order. */
@@ -100,6 +109,42 @@ class MergedAddsTest {
             client.runCommand(
                 "TXN.COMMIT " + client.beginTransaction("") + " ADD k 1 ADDMIN k -5 0"))
         .startsWith(expected);
+  }
+
+  /** A value of 2^62 or more makes the coordinator send the range checks to the shard. */
+  @ParameterizedTest
+  @CsvSource({
+    "2304, 4096, 0",
+    "2304, 4096, 4611686018427387904",
+    "100000, 94, 4611686018427387904"
+  })
+  void rangeChecksCountTowardNoLimit(int keyCount, int keyBytes, long initialValue) {
+    WriteBuffer buffer = new WriteBuffer();
+    String key = "";
+    for (int index = 0; index < keyCount; index++) {
+      key = ("{t}%0" + (keyBytes - 3) + "d").formatted(index);
+      for (long delta : new long[] {1L << 57, -(1L << 58), (1L << 57) + 1}) {
+        buffer.append(new Write.Add(Key.of(key), delta, Write.NO_FLOOR));
+      }
+    }
+    client.runCommand("SET " + key + " " + initialValue);
+    TxnRequest commit =
+        new TxnRequest.Commit(
+            1, new TxnOptions(false, 0, 0, ""), buffer.getWrites(), buffer.getConditions());
+
+    assertThat(Codec.of(TxnRequest.class).encode(commit)).hasSizeLessThan(Limits.MAX_FRAME_BYTES);
+    assertThat(resp.cluster.awaitReply(resp.cluster.openConnection(1).sendRequest(commit)))
+        .isEqualTo(new Reply.Ok());
+    assertThat(client.runCommand("GET " + key)).isEqualTo(Long.toString(initialValue + 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MIN_VALUE, Long.MAX_VALUE})
+  void partialSumsOfBothSignsReportAnOverflow(long initialValue) {
+    client.runCommand("SET k " + initialValue);
+
+    assertThat(client.runCommand("TXN.EXEC id ADD k 1 ADD k -2 ADD k 1"))
+        .matches("-CONDITION_FAILED ADD k -?1 failed: the result would overflow int64.*");
   }
 
   private static long drawNumber(Random random) {

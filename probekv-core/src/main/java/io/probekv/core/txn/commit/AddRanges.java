@@ -81,7 +81,7 @@ public final class AddRanges {
 
   private static boolean isSmallRangeCheck(Condition condition) {
     return condition instanceof Condition.Addable check
-        && check.add().floor() == Write.NO_FLOOR
+        && check.add().floor() <= Long.MIN_VALUE + 2 * MAX_SMALL_PARTIAL_SUM
         && check.add().delta() >= -MAX_SMALL_PARTIAL_SUM
         && check.add().delta() <= MAX_SMALL_PARTIAL_SUM;
   }
