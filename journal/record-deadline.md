@@ -56,14 +56,24 @@ nothing shows that the second was sent after the refusal.
 
 `PauseMonitor` alone was rejected for old clients, because it sees neither a delay in the network nor a late retry.
 
+**A delay in the network.** A client that gives up closes its connection, so a delayed `TXN.EXEC` is followed by the connection's end, within a
+round trip. The server started the command first, and its commit won the race. A command that follows a gap of its whole window now waits for
+up to 250 ms (`IdleGaps`), and is dropped if the connection ends. That is a quarter of its `TIMEOUT` at most.
+
+Dating every command to its connection's previous one was rejected. An idle connection's payments would all get `OUTCOME_UNKNOWN` first, a pool
+would resend them on other idle connections, and the second argument below shows that one could still apply twice.
+
 **What no protocol can prevent.** Take two runs in which a server receives the same `TXN.EXEC` at the same time, on an idle connection.
 In one, the network has delayed it, and its resend's record has expired. In the other, the client sent both commands when they arrived, and reuses
 an expired key. All servers receive the same bytes at the same times, so they execute it in both runs or in neither. Neither would mean keeping
 every key for ever, since a deleted key equals a new one. RESP has no request from a server, and its clients repeat nothing of a reply.
+Refusing doubtful commands does not help either. A server that ever applies a payment accepts some sequence of copies on one connection, such as
+a refused one and its resend. A client that gets no reply may send that same sequence, and then succeed on another connection. The network, or a proxy
+that answers TCP's keep-alives, later delivers each copy at the time at which the first client sent it.
 An abandoned `TXN.BEGIN IDEMPOTENCY` is safe, because its commit needs the token. The same argument covers two calls of a 1.0.0 client, and its `runIdempotent`
 retrying after the TTL: a retry after a lost connection equals a new call.
 
-**Cost.** A call with a TTL of 5 s gives up after 2 s, with `OUTCOME_UNKNOWN`. Requests and prepares with a deadline are 15 to 25 bytes
+**Cost.** The first `TXN.EXEC` after an idle time of half its TTL, or 5 minutes, takes up to 250 ms longer. A call with a TTL of 5 s gives up after 2 s, with `OUTCOME_UNKNOWN`. Requests and prepares with a deadline are 15 to 25 bytes
 longer. Their connection pings every 10 s, and after a minute without such a request, the next one waits for a ping. An `execute` of a 1.0.0 client with
 a record TTL takes one more attempt, its record lives for up to 2.5 s with a shorter TTL, and it can commit for at most 5 minutes. With `withAge`, its record lives for up to 5 minutes with a shorter TTL. Past its deadline, it
 gets the stored outcome or `OUTCOME_UNKNOWN`. Behind 8 MiB of unparsed input, a `TXN.EXEC` can count as older than it is, by the time for 64 MiB of input.

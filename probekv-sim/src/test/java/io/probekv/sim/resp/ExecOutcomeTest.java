@@ -57,6 +57,38 @@ class ExecOutcomeTest {
     assertThat(other.runCommand("GET a")).isEqualTo("1");
   }
 
+  /** The second row is an expected failure: nothing tells that copy from a new request. */
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 2"})
+  void commandThatTheNetworkDelayedIsDroppedIfItsConnectionCloses(
+      boolean isClosed, String expectedValue) {
+    String command = "TXN.EXEC id EX 5 ADD a 1";
+    assertThat(other.runCommand(command)).isEqualTo("+OK");
+    resp.simulator.runForMs(6_000);
+
+    var unused = client.sendCommand(command);
+    resp.simulator.runForMs(100);
+    if (isClosed) {
+      client.close();
+    }
+    resp.simulator.runForMs(1_000);
+
+    assertThat(other.runCommand("GET a")).isEqualTo(expectedValue);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EX 5, 300", "EX 5 TIMEOUT 40, 40", "EX 60, 20", "LABEL none, 20"})
+  void onlyTheFirstCommandAfterAnIdleWindowIsDelayed(String options, long maxDurationMs) {
+    resp.simulator.runForMs(6_000);
+    long startMs = resp.simulator.getNowMs();
+    assertThat(client.runCommand("TXN.EXEC first " + options + " ADD a 1")).isEqualTo("+OK");
+    long secondStartMs = resp.simulator.getNowMs();
+    assertThat(client.runCommand("TXN.EXEC second " + options + " ADD a 1")).isEqualTo("+OK");
+
+    assertThat(secondStartMs - startMs).isLessThan(maxDurationMs);
+    assertThat(resp.simulator.getNowMs() - secondStartMs).isLessThan(20);
+  }
+
   @Test
   void commandInTheSocketOfAPausedServerDoesNotOutliveTheRecordOfAResend() {
     String command = "TXN.EXEC id EX 5 ADD a 1";

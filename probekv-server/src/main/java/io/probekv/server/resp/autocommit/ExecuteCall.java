@@ -63,16 +63,21 @@ public final class ExecuteCall {
     retries.getPolicy().backdateRequest(context.getCommandAgeMs(queuedMs, unreadMs) - queuedMs);
   }
 
-  /** Starts the first attempt, and returns what retries it. */
-  public RetryLoop start() {
-    if (context.loop.getMonotonicMs() < deadlineMs) {
-      retries.startAttempt();
+  /** Starts the first attempt within {@code maxDelayMs}, and returns what retries it. */
+  public RetryLoop start(long maxDelayMs) {
+    long remainingMs = deadlineMs - context.loop.getMonotonicMs();
+    if (remainingMs <= 0) {
+      reportFailure(createTimeoutFailure().toUnknownOutcome());
+    } else if (maxDelayMs > 0) {
+      retries.scheduleAttempt(Math.min(maxDelayMs, remainingMs / 4), createTimeoutFailure());
     } else {
-      reportFailure(
-          Reply.Failure.of(ErrorCode.TXN_TIMEOUT, RetryPolicy.describeTimeout(timeoutMs))
-              .toUnknownOutcome());
+      retries.startAttempt();
     }
     return retries;
+  }
+
+  private Reply.Failure createTimeoutFailure() {
+    return Reply.Failure.of(ErrorCode.TXN_TIMEOUT, RetryPolicy.describeTimeout(timeoutMs));
   }
 
   public boolean isQueuedForLock() {

@@ -63,8 +63,13 @@ public final class RetryLoop {
       reportFailure(failure);
       return;
     }
+    scheduleAttempt(delayMicros / 1000, failure);
+  }
+
+  /** Starts an attempt after {@code delayMs}, or reports {@code failure} if the call has ended. */
+  void scheduleAttempt(long delayMs, Reply.Failure failure) {
     loop.schedule(
-        delayMicros / 1000,
+        delayMs,
         () -> {
           if (cancelled || abortCause != null || policy.isPastDeadline(loop.getMonotonicMicros())) {
             reportFailure(failure);

@@ -31,6 +31,9 @@ final class JobEntry {
   /** How long back pressure may have kept the command in its socket. */
   long unreadMs;
 
+  /** See {@link IdleGaps#getEarliestStartMs}. */
+  long earliestStartMs = IdleGaps.NO_DELAY;
+
   @Nullable RespValue reply;
   long replyBytes;
   boolean isRunning;

@@ -111,7 +111,7 @@ final class JobRunner {
               entry.unreadMs,
               callback);
       entry.lockWaitCheck = call::isQueuedForLock;
-      entry.retries = call.start();
+      entry.retries = call.start(entry.earliestStartMs - service.loop.getMonotonicMs());
       entry.cancelTask = entry.retries::cancel;
     } else {
       startStep((Job.Step) entry.job, callback);

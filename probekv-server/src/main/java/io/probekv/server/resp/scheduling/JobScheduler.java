@@ -88,6 +88,7 @@ public final class JobScheduler {
   private final CommandQuota quota;
   private final CommandMetrics metrics;
   private final StallMonitor stallMonitor;
+  private final IdleGaps idleGaps;
   private final PlainWriteMonitor plainWrites;
 
   /** Every entry whose reply is not yet written, in command order. */
@@ -119,6 +120,7 @@ public final class JobScheduler {
   public JobScheduler(RespService service, long connectionId, Output output) {
     this.loop = service.loop;
     this.output = output;
+    this.idleGaps = new IdleGaps(loop.getMonotonicMs());
     this.metrics = service.metrics;
     this.runner = new JobRunner(service, connectionId, this::completeJob, this::splitBatch);
     this.readWindow = new ReadWindow(service.replyBudget, this::advance);
@@ -150,6 +152,10 @@ public final class JobScheduler {
     JobEntry entry = new JobEntry(job, sizeBytes, resp3, loop.getMonotonicMicros());
     entry.sequence = entryCount++;
     entry.unreadMs = output.getInputAgeMs();
+    idleGaps.recordCommand(loop.getMonotonicMs());
+    if (job instanceof Job.Execute execute) {
+      entry.earliestStartMs = idleGaps.getEarliestStartMs(execute.recordTtlMs());
+    }
     hasExpiringRecords |=
         (job instanceof Job.Execute execute && execute.recordTtlMs() > 0)
             || (job instanceof Job.Begin begin && begin.options().recordTtlMs() > 0);
