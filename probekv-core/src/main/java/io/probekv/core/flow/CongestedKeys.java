@@ -10,7 +10,10 @@ import java.util.Set;
 /** The keys of one shard on which locking may thrash. */
 public final class CongestedKeys {
   static final long TTL_MS = 30_000;
-  static final int MAX_KEY_COUNT = 2048;
+  private static final int MAX_KEY_COUNT = 2048;
+
+  /** A server leads dozens of shards, and a key may have 4 KiB. */
+  private static final int MAX_KEY_BYTES = 512 << 10;
 
   /**
    * Above this share of queued late requests, each marks its key. Thrashing starts before every key
@@ -25,6 +28,7 @@ public final class CongestedKeys {
   /** The marked keys on which transactions start. Others add no permits. */
   private final Set<Key> firstLockKeys = new LinkedHashSet<>();
 
+  private long keyBytes;
   private long lastThirdLockMs;
   private double conflictRate = 2 * MIN_CONFLICT_RATE;
 
@@ -77,12 +81,22 @@ public final class CongestedKeys {
   public void removeExpiredKeys(long nowMs) {
     if (expiryMsByKey.values().removeIf(expiryMs -> expiryMs <= nowMs)) {
       firstLockKeys.retainAll(expiryMsByKey.keySet());
+      keyBytes = sumKeyBytes(expiryMsByKey.keySet());
     }
   }
 
   public void markKey(Key key, long nowMs) {
-    if (expiryMsByKey.size() < MAX_KEY_COUNT || containsKey(key)) {
-      expiryMsByKey.put(key, nowMs + TTL_MS);
+    if (hasRoom(expiryMsByKey.size(), keyBytes) || containsKey(key)) {
+      keyBytes += expiryMsByKey.put(key, nowMs + TTL_MS) == null ? key.getBytes().length : 0;
     }
+  }
+
+  /** Returns whether a table of {@code keyCount} keys with {@code keyBytes} takes another. */
+  static boolean hasRoom(int keyCount, long keyBytes) {
+    return keyCount < MAX_KEY_COUNT && keyBytes < MAX_KEY_BYTES;
+  }
+
+  static long sumKeyBytes(Set<Key> keys) {
+    return keys.stream().mapToLong(key -> key.getBytes().length).sum();
   }
 }

@@ -31,6 +31,7 @@ public final class UpgradeDeadlockKeys {
   }
 
   private final Map<Key, KeyState> statesByKey = new HashMap<>();
+  private long keyBytes;
   private double wideConflictRate;
 
   public boolean containsKey(Key key) {
@@ -42,6 +43,7 @@ public final class UpgradeDeadlockKeys {
     KeyState state = statesByKey.get(key);
     if (state != null && --state.score == 0) {
       statesByKey.remove(key);
+      keyBytes -= key.getBytes().length;
     }
   }
 
@@ -64,8 +66,11 @@ public final class UpgradeDeadlockKeys {
   }
 
   private void addScore(Key key, int score, boolean isConflict, long nowMs) {
-    if (isConflict && statesByKey.size() < CongestedKeys.MAX_KEY_COUNT) {
-      statesByKey.computeIfAbsent(key, unused -> new KeyState());
+    if (isConflict
+        && CongestedKeys.hasRoom(statesByKey.size(), keyBytes)
+        && !statesByKey.containsKey(key)) {
+      statesByKey.put(key, new KeyState());
+      keyBytes += key.getBytes().length;
     }
     KeyState state = statesByKey.get(key);
     if (state != null && (isConflict || state.isLimited)) {
@@ -76,6 +81,10 @@ public final class UpgradeDeadlockKeys {
   }
 
   public void removeExpiredKeys(long nowMs) {
-    statesByKey.values().removeIf(state -> nowMs - state.lastUpgradeMs >= CongestedKeys.TTL_MS);
+    if (statesByKey
+        .values()
+        .removeIf(state -> nowMs - state.lastUpgradeMs >= CongestedKeys.TTL_MS)) {
+      keyBytes = CongestedKeys.sumKeyBytes(statesByKey.keySet());
+    }
   }
 }

@@ -39,6 +39,12 @@ public final class Shard implements StateMachine {
   /** An expired key is deleted this much later, so that open snapshots can still read it. */
   private static final int SWEEP_AGE_SECONDS = 10;
 
+  /**
+   * A follower charges only older prepares. A large transaction's own would otherwise make the
+   * server refuse its remaining shards.
+   */
+  private static final long PREPARE_CHARGE_DELAY_MICROS = 5_000_000;
+
   private final int id;
   private final ShardEnvironment environment;
   private final SnapshotPins pins;
@@ -49,6 +55,7 @@ public final class Shard implements StateMachine {
   private final DeferredMessages deferredMessages;
   private final LeaderSearches searches;
   private final MemoryCharge fenceCharge;
+  private final MemoryCharge prepareCharge;
   private @Nullable ShardLeader leader;
   private boolean isCheckpointRequested;
   private boolean hasRejoinedGroup;
@@ -79,6 +86,7 @@ public final class Shard implements StateMachine {
             entry -> deliverMessage(entry.senderId(), entry.message()));
     searches = new LeaderSearches(id, environment);
     fenceCharge = new MemoryCharge(environment.loop.getMemory());
+    prepareCharge = new MemoryCharge(environment.loop.getMemory());
   }
 
   public int getId() {
@@ -288,6 +296,7 @@ public final class Shard implements StateMachine {
   public void close() {
     onLeadershipLost();
     fenceCharge.setBytes(0);
+    prepareCharge.setBytes(0);
     state.getData().close();
     onClosed.run();
   }
@@ -361,6 +370,9 @@ public final class Shard implements StateMachine {
 
   void tick(long periodMs) {
     fenceCharge.setBytes(state.getTransactions().estimateFenceBytes());
+    long chargedBefore = environment.clock.getPhysicalMicros() - PREPARE_CHARGE_DELAY_MICROS;
+    prepareCharge.setBytes(
+        leader == null ? state.getTransactions().estimatePrepareBytesBefore(chargedBefore) : 0);
     if (getLeaderId() != 0 && log.getAppliedTerm() == log.getTerm()) {
       recordRejoin();
     }

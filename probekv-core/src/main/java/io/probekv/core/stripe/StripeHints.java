@@ -28,6 +28,9 @@ import java.util.function.IntPredicate;
 public final class StripeHints {
   private static final int MAX_HINT_COUNT = 1 << 16;
 
+  /** The heap of a hint with the longest key that is striped. */
+  private static final int MAX_HINT_BYTES = 384;
+
   // A lease grows with the cluster, so that a home leader's rate of renewals does not.
   private static final long MIN_LEASE_MS = 2000;
   private static final long LEASE_MS_PER_SERVER = 50;
@@ -76,7 +79,8 @@ public final class StripeHints {
     } else if (message.stripeCount() == 0) {
       removeHint(message.key());
     } else {
-      if (hintsByKey.size() == MAX_HINT_COUNT) {
+      long shareBytes = loop.getMemory().getLimitBytes() / 8 / loop.getLoopCount();
+      if (hintsByKey.size() >= Math.min(MAX_HINT_COUNT, shareBytes / MAX_HINT_BYTES)) {
         hintsByKey.clear();
       }
       Hint hint = hintsByKey.computeIfAbsent(message.key(), unused -> new Hint());

@@ -1,5 +1,6 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.core.flow.Costs;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.ErrorCode;
@@ -74,6 +75,14 @@ public final class LoggedTransactions {
   /** Estimates the heap of the fences, and of their copy in a checkpoint. */
   public long estimateFenceBytes() {
     return fences.size() * FENCE_BYTES;
+  }
+
+  /** Estimates the heap of the leading prepares that are older than {@code timestamp}. */
+  public long estimatePrepareBytesBefore(long timestamp) {
+    return prepared.values().stream()
+        .takeWhile(transaction -> transaction.prepare.timestamp() < timestamp)
+        .mapToLong(transaction -> Costs.estimateOperations(transaction.prepare.writes()))
+        .sum();
   }
 
   public boolean hasPrepareWithTtl() {
